@@ -9,6 +9,8 @@
 **Fix.** The owner's server, and about 16 members' for each retraction, fetch its signed run from the log's evidence and keep it. In a new epoch they carry it back once
 its post is there. The host decides it like any carrier's copy, so there is no new call or rule, and nobody can retract what its owner did not.
 
+Later it [gained a proof](witnessed-retraction-rejected.md), and a way to [return in parts](witness-orphans-reply.md).
+
 **Test.** `retracted::a_reader_who_saw_a_retraction_shows_no_text_after_a_loss_and_brings_it_back`.
 
 **Cost.** Up to about 17 calls to the host for each retraction, and 10,000 stored runs for each group on a witness's disk.

@@ -53,6 +53,7 @@ pub(super) fn signed_edits(
                 is_barred: entry.is_void(),
                 ..precedent
             }),
+            picked: None,
             is_revoked: false,
         })
     };

@@ -7,16 +7,18 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attestation, Blob, Claim, Device, EditId, Hash, Invalid, OpenRun, Precedent, PublicKey, Run,
-    Signature, Signed, Verdict, cbor,
+    Action, Attestation, Blob, Claim, Device, Edit, EditId, Hash, Invalid, OpenRun, Precedent,
+    PublicKey, Run, Signature, Signed, Verdict, cbor,
 };
 
 /// The first byte of a wrapped run, which is an array of two. A run is a map.
 const WRAPPED: u8 = 0x82;
 /// The first byte of a run that is [marked](mark_revoked), which is an array of one.
 const MARKED: u8 = 0x81;
+/// The first byte of a run from which edits are [picked](pick), which is an array of three.
+const PICKED: u8 = 0x83;
 
-/// Why the one edit of a run is not to be decided as usual.
+/// Why a run is not to be decided as usual. It holds one edit, unless it is witnessed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub enum Grounds {
@@ -24,6 +26,13 @@ pub enum Grounds {
     Attested(Vec<Signed<Attestation>>),
     /// The key that signed it says that it need not wait for its `after`.
     Unchained(Signature),
+    /// It holds only retractions, and comes from someone who saw them saved but cannot sign them apart.
+    Witnessed {
+        /// The places in the run of those that are to be decided now, in order.
+        places: Vec<u8>,
+        /// What shows that these were saved in an earlier epoch.
+        attestations: Vec<Signed<Attestation>>,
+    },
 }
 
 /// Which attestations count.
@@ -40,6 +49,8 @@ pub struct Trust {
 impl Grounds {
     /// The most attestations that go with an edit.
     pub const ATTESTATIONS: usize = 2;
+    /// The most that go with a witnessed run.
+    pub const WITNESSED_ATTESTATIONS: usize = 16;
     /// The most bytes in one of them.
     const ATTESTATION_BYTES: usize = 8 << 10;
 
@@ -65,6 +76,10 @@ impl Grounds {
         match self {
             Self::Attested(all) => all.iter().map(each).sum(),
             Self::Unchained(_) => size_of::<Self>(),
+            Self::Witnessed {
+                places,
+                attestations,
+            } => places.len() + attestations.iter().map(each).sum::<usize>(),
         }
     }
 
@@ -76,19 +91,88 @@ impl Grounds {
         open: &OpenRun,
         trust: Trust,
     ) -> Result<Option<Blob>, Invalid> {
-        let [(id, _)] = open.edits[..] else {
-            return Err(Invalid::Shape("grounds go with a run of one edit"));
-        };
-        let all = match self {
-            Self::Attested(all) => all,
-            &Self::Unchained(sig) => {
-                return match Self::unchaining_claim(open.run.key, id, sig).holds() {
+        match (self, &open.edits[..]) {
+            (Self::Attested(all), &[(id, _)]) => Self::attested(encoded, open, id, all, trust),
+            (&Self::Unchained(sig), &[(id, _)]) => {
+                match Self::unchaining_claim(open.run.key, id, sig).holds() {
                     true => Ok(Some(wrap(encoded, None))),
                     false => Err(Invalid::Mismatch("the signature that unchains an edit")),
-                };
+                }
             }
-        };
+            (
+                Self::Witnessed {
+                    places,
+                    attestations,
+                },
+                _,
+            ) => Self::witnessed(encoded, open, places, attestations, trust),
+            _ => Err(Invalid::Shape("grounds go with a run of one edit")),
+        }
+    }
+
+    fn attested(
+        encoded: &Blob,
+        open: &OpenRun,
+        id: EditId,
+        all: &[Signed<Attestation>],
+        trust: Trust,
+    ) -> Result<Option<Blob>, Invalid> {
         Invalid::within("an edit's attestations", all.len(), Self::ATTESTATIONS)?;
+        let Some(genuine) = Self::genuine(all, trust)? else {
+            return Ok(None);
+        };
+        let precedent_in = |said: &[_]| Precedent::of(open.group, id, said);
+        let precedent = precedent_in(&genuine);
+        // Its author was told no, and must not find it saved because a key was replaced.
+        let claimed = || Vec::from_iter(all.iter().flat_map(Signed::unverified));
+        if precedent.is_none()
+            && precedent_in(&claimed()).is_some_and(|it| matches!(it.verdict, Verdict::Rejected(_)))
+        {
+            return Err(Invalid::Mismatch("the key that attested a rejection"));
+        }
+        Ok(Some(precedent.map_or_else(
+            || encoded.clone(),
+            |precedent| wrap(encoded, Some(precedent)),
+        )))
+    }
+
+    /// Retractions are not ranked, so the first one's precedent serves for all. Unless each is shown to
+    /// have been saved, they are decided as new ones.
+    fn witnessed(
+        encoded: &Blob,
+        open: &OpenRun,
+        places: &[u8],
+        all: &[Signed<Attestation>],
+        trust: Trust,
+    ) -> Result<Option<Blob>, Invalid> {
+        let retracts = |(_, edit): &(_, Edit)| matches!(edit.action, Action::Retract { .. });
+        let is_within = |last: &u8| usize::from(*last) < open.edits.len();
+        if !open.edits.iter().all(retracts)
+            || !places.is_sorted_by(|a, b| a < b)
+            || !places.last().is_some_and(is_within)
+        {
+            return Err(Invalid::Shape(
+                "a witness names, in order, some edits of a run that holds only retractions",
+            ));
+        }
+        let most = places.len().min(Self::WITNESSED_ATTESTATIONS);
+        Invalid::within("a witness's attestations", all.len(), most)?;
+        let Some(genuine) = Self::genuine(all, trust)? else {
+            return Ok(None);
+        };
+        let saved = |place: &u8| {
+            Precedent::of(open.group, open.edits[usize::from(*place)].0, &genuine)
+                .filter(|it| matches!(it.verdict, Verdict::Saved(_)))
+        };
+        let precedents: Option<Vec<_>> = places.iter().map(saved).collect();
+        Ok(Some(pick(encoded, precedents.map(|it| it[0]), places)))
+    }
+
+    /// The attestations whose keys are not replaced, or `None` if one is not of an earlier epoch.
+    fn genuine(
+        all: &[Signed<Attestation>],
+        trust: Trust,
+    ) -> Result<Option<Vec<Attestation>>, Invalid> {
         let mut genuine = Vec::new();
         for signed in all {
             let size_bytes = signed.bytes.len();
@@ -105,22 +189,7 @@ impl Grounds {
         if genuine.iter().any(|it| it.epoch == 0) {
             return Err(Invalid::Shape("an attestation's epoch is 1 or more"));
         }
-        if genuine.iter().any(|it| it.epoch >= trust.epoch) {
-            return Ok(None);
-        }
-        let precedent_in = |said: &[_]| Precedent::of(open.group, id, said);
-        let precedent = precedent_in(&genuine);
-        // Its author was told no, and must not find it saved because a key was replaced.
-        let claimed = || Vec::from_iter(all.iter().flat_map(Signed::unverified));
-        if precedent.is_none()
-            && precedent_in(&claimed()).is_some_and(|it| matches!(it.verdict, Verdict::Rejected(_)))
-        {
-            return Err(Invalid::Mismatch("the key that attested a rejection"));
-        }
-        Ok(Some(precedent.map_or_else(
-            || encoded.clone(),
-            |precedent| wrap(encoded, Some(precedent)),
-        )))
+        Ok((genuine.iter().all(|it| it.epoch < trust.epoch)).then_some(genuine))
     }
 }
 
@@ -137,15 +206,16 @@ impl Run {
     }
 
     fn open_wrapped(bytes: &[u8]) -> Result<OpenRun, Invalid> {
-        let Some((run, precedent)) = unwrap(bytes)? else {
+        let Some((run, precedent, picked)) = unwrap(bytes)? else {
             return Self::open(bytes);
         };
         let mut open = Self::open(&run)?;
-        let [(_, edit)] = &mut open.edits[..] else {
-            return Err(Invalid::Shape("a wrapped run holds one edit"));
-        };
-        edit.after = None;
-        open.precedent = precedent;
+        match &mut open.edits[..] {
+            _ if picked.is_some() => {}
+            [(_, edit)] => edit.after = None,
+            _ => return Err(Invalid::Shape("a wrapped run holds one edit")),
+        }
+        (open.precedent, open.picked) = (precedent, picked);
         Ok(open)
     }
 }
@@ -160,10 +230,21 @@ pub fn mark_revoked(run: &Blob) -> Blob {
     Blob::of(&(run,))
 }
 
-/// What [`wrap`] was given, if that made these bytes.
-pub fn unwrap(bytes: &[u8]) -> Result<Option<(Blob, Option<Precedent>)>, Invalid> {
-    let is_wrapped = bytes.first() == Some(&WRAPPED);
-    is_wrapped.then(|| cbor::decode(bytes)).transpose()
+/// An encoded run of which only the edits at `places` count, with the precedent that they share.
+pub fn pick(run: &Blob, precedent: Option<Precedent>, places: &[u8]) -> Blob {
+    Blob::of(&(run, precedent, places))
+}
+
+/// A run, its precedent, and the places that are picked.
+pub type Unwrapped = (Blob, Option<Precedent>, Option<Vec<u8>>);
+
+/// What [`wrap`] or [`pick`] was given, if that made these bytes.
+pub fn unwrap(bytes: &[u8]) -> Result<Option<Unwrapped>, Invalid> {
+    match bytes.first() {
+        Some(&WRAPPED) => cbor::decode(bytes).map(|(run, precedent)| Some((run, precedent, None))),
+        Some(&PICKED) => cbor::decode(bytes).map(Some),
+        _ => Ok(None),
+    }
 }
 
 fn unchain_message(id: EditId) -> Hash {

@@ -46,8 +46,10 @@ pub struct OpenRun {
     pub run: Run,
     /// Each of `run.edits`, decoded, with its id.
     pub edits: Vec<(EditId, Edit)>,
-    /// What a node found attested of its one edit; see [`Run::open_admitted`].
+    /// What a node found attested of its one edit, or of those picked; see [`Run::open_admitted`].
     pub precedent: Option<Precedent>,
+    /// The places, in order, of the only edits that are to be decided.
+    pub picked: Option<Vec<u8>>,
     /// Whether that node knew its key to be revoked, in whichever group.
     pub is_revoked: bool,
 }
@@ -86,6 +88,7 @@ impl Run {
             run,
             edits,
             precedent: None,
+            picked: None,
             is_revoked: false,
         })
     }

@@ -59,7 +59,15 @@ pub fn admit<L: Ledger>(
         known: known.clone(),
     };
     let mut answers = Vec::with_capacity(run.edits.len());
-    for (id, edit) in &run.edits {
+    for (place, (id, edit)) in run.edits.iter().enumerate() {
+        if (run.picked.as_ref()).is_some_and(|it| it.binary_search(&(place as u8)).is_err()) {
+            answers.push(Answer::Retry(Retry {
+                why: Wait::Waiting,
+                delay_ms: WAITING_DELAY_MS,
+                edit: None,
+            }));
+            continue;
+        }
         answers.push(admit_edit(
             ledger,
             &mut signer,

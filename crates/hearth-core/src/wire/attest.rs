@@ -29,7 +29,7 @@ pub struct Attestations {
     pub epoch: u32,
     /// Those of the edits that have a verdict.
     pub verdicts: Vec<EditVerdict>,
-    /// They cover the rejected edits, and the asker's own entries that had an effect.
+    /// They cover the rejected edits, the asker's own entries that had an effect, and anyone's retractions.
     pub attestations: Vec<Signed<Attestation>>,
     /// Who can read the group. It is left out for a stranger and for a revoked key.
     #[serde(default, skip_serializing_if = "Option::is_none")]

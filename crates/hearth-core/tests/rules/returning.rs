@@ -399,3 +399,48 @@ fn an_attestation_counts_only_for_its_edit_from_an_earlier_epoch_by_a_key_in_use
     );
     assert!(counts(by("thief", 5), trust).is_err());
 }
+
+#[test]
+fn a_witness_brings_back_only_the_retractions_that_it_names_and_can_prove() {
+    let mut host = Host::new();
+    let posts = [host.post(), host.post()].map(|post| host.save("ann", post));
+    host.back_up();
+    let [first, second] = posts.map(|post| host.keep("ann", Action::Retract { post }));
+    let other = host.keep("ann", Action::Leave {});
+    let run_of = |edits: [&Kept; 2]| {
+        let drafts = edits.map(|it| Draft {
+            id: it.written.id,
+            bytes: Run::open(&it.written.run).unwrap().run.edits.remove(0),
+        });
+        device("ann").seal(host.group, drafts.iter())
+    };
+    let (run, mixed) = (run_of([&first, &second]), run_of([&first, &other]));
+    host.restore();
+    let key = device("ann").key.public();
+    host.keep("ann/root", Action::RevokeKey { key, sig: None });
+
+    let carry = |run: &Blob, places: &[u8], shown: &Kept| {
+        let grounds = Grounds::Witnessed {
+            places: places.to_vec(),
+            attestations: shown.attestations.clone(),
+        };
+        let proposed = grounds.apply(run, &Run::open(run).unwrap(), host.trust());
+        let open = Run::open_admitted(&proposed.ok()?.unwrap()).unwrap();
+        let Ok(answers) = rules::admit(
+            &mut host.ledger.clone(),
+            &open,
+            rules::Terms::at(host.now_ms),
+        );
+        Some(Vec::from_iter(answers.into_iter().map(|it| match it {
+            Answer::Saved(_) => "saved",
+            Answer::Rejected(it) => it.reason.code(),
+            Answer::Retry(_) => "undecided",
+        })))
+    };
+    assert_eq!(carry(&run, &[1], &second).unwrap(), ["undecided", "saved"]);
+    assert_eq!(carry(&run, &[0, 1], &second).unwrap(), ["key_revoked"; 2]);
+    for places in [&[][..], &[2], &[1, 0], &[1, 1]] {
+        assert_eq!(carry(&run, places, &second), None);
+    }
+    assert_eq!(carry(&mixed, &[0], &first), None);
+}

@@ -41,7 +41,7 @@ impl Link {
     }
 
     /// Whether the host is of 0.1.0, which gives verdicts and no proof of them.
-    fn lacks_attestations(&self, group: GroupId) -> bool {
+    pub(super) fn lacks_attestations(&self, group: GroupId) -> bool {
         let question = GetAttestations {
             group,
             ids: Vec::new(),
@@ -209,7 +209,7 @@ impl Home {
 
     /// As much of the answer as a host without attestations can give. It ends its connections in a
     /// new epoch, so the answer is of `epoch` unless another is heard of first.
-    async fn bare_verdicts(
+    pub(super) async fn bare_verdicts(
         &self,
         device: &Device,
         GetAttestations { group, ids, .. }: GetAttestations,

@@ -2,7 +2,8 @@
 //!
 //! The device that retracted a post may be away, while another of its owner's missed the retraction and
 //! gives the host the text again. So some of a group's members are *witnesses*: they keep the signed run of
-//! each retraction that they see, and carry it back. The host decides it like any carrier's copy.
+//! each retraction that they see, with the host's attestation, and carry it back. The host takes it as it
+//! would from its author, so also if the device has been revoked since.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -11,18 +12,19 @@ use std::time::Duration;
 use hearth_client::Applied;
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::Submission;
-use hearth_core::wire::call::{GetLog, GetVerdicts};
+use hearth_core::wire::call::{GetAttestations, GetLog, GetVerdicts, Log};
 use hearth_core::{
-    Action, Blob, Device, EditId, Effect, GroupId, PageKey, Run, Seq, Standing, Verdict, limits,
+    Action, Attestation, Blob, Device, EditId, Effect, Grounds, GroupId, PageKey, Reason, Run, Seq,
+    Signed, Standing, Verdict, limits,
 };
 use tokio::time::{Instant, sleep};
 
 use super::Link;
 use crate::Error;
 use crate::home::Home;
-use crate::store::witnessed;
+use crate::store::witnessed::{self, Testimony};
 
-/// How many of a group's members witness a retraction, on average, beside the owner. Each costs the host a call.
+/// How many of a group's members witness a retraction, on average, beside the owner. Each costs the host two calls.
 const WITNESSES: u32 = 16;
 /// How many retractions of one group wait for their runs to be fetched.
 const UNFETCHED: usize = 10_000;
@@ -40,7 +42,7 @@ impl Link {
     /// Notes the retractions among `entries`, if this server is to witness them.
     pub(super) fn witness(&mut self, group: GroupId, entries: &[Applied]) -> Option<()> {
         let others = entries.iter().map(|it| &it.entry).filter(|it| {
-            matches!(it.effect, Effect::Retract { at: Some(_), .. }) && !self.is_home_of(&it.author)
+            matches!(it.effect, Effect::Retract { .. }) && !self.is_home_of(&it.author)
         });
         let seqs = Vec::from_iter(others.map(|it| it.seq));
         seqs.first()?;
@@ -76,6 +78,99 @@ fn retractions_in(run: &Blob) -> Option<Vec<[EditId; 2]>> {
         _ => None,
     });
     each.collect()
+}
+
+type Verdicts = HashMap<EditId, Verdict>;
+
+fn is_saved(verdicts: &Verdicts, id: &EditId) -> bool {
+    matches!(verdicts.get(id), Some(Verdict::Saved(_)))
+}
+
+/// The edits that an attestation shows as saved.
+fn saved_by(attestation: &Signed<Attestation>) -> BTreeSet<EditId> {
+    let rows = attestation.unverified().into_iter().flat_map(|it| it.edits);
+    let saved = rows.filter(|it| matches!(it.verdict, Verdict::Saved(_)));
+    saved.map(|it| it.id).collect()
+}
+
+/// The grounds on which some of a run's `edits` can return now, and whether any is lost at all.
+///
+/// One whose post is lost too waits for that, or the post's replies would lose their parent. A copy
+/// that came with no proof may have been rejected for its key, which the proof overrules.
+fn next_grounds(
+    edits: &[[EditId; 2]],
+    testimony: Testimony,
+    verdicts: &Verdicts,
+) -> (Option<Grounds>, bool) {
+    let is_lost = |id: &EditId| match verdicts.get(id) {
+        Some(Verdict::Rejected(it)) => it.reason == Reason::KeyRevoked,
+        other => other.is_none(),
+    };
+    let (mut places, mut attestations, mut any_lost) = (BTreeSet::new(), Vec::new(), false);
+    for attestation in testimony.attestations {
+        let (saved, before) = (saved_by(&attestation), places.len());
+        for (place, [id, post]) in (0..=u8::MAX).zip(edits) {
+            if saved.contains(id) && is_lost(id) {
+                any_lost = true;
+                if is_saved(verdicts, post) || testimony.overtaken.contains(post) {
+                    places.insert(place);
+                }
+            }
+        }
+        attestations.extend((places.len() > before).then_some(attestation));
+        if attestations.len() == Grounds::WITNESSED_ATTESTATIONS {
+            break;
+        }
+    }
+    let places = Vec::from_iter(places);
+    let grounds = (!places.is_empty()).then_some(Grounds::Witnessed {
+        places,
+        attestations,
+    });
+    (grounds, any_lost)
+}
+
+impl Link {
+    /// Carries what can return now of a run. Says whether the host has all of it.
+    fn carry_witnessed(
+        &mut self,
+        run: Blob,
+        edits: &[[EditId; 2]],
+        testimony: Testimony,
+        verdicts: &Verdicts,
+    ) -> Result<bool, Error> {
+        let mut submission = Submission {
+            token: 0,
+            run,
+            bodies: Vec::new(),
+            backlog: true,
+            grounds: None,
+        };
+        // A host that gave no proof may be too old to decide only a part of a run.
+        if testimony.attestations.is_empty() {
+            let mut lost = edits.iter().filter(|[id, _]| !verdicts.contains_key(id));
+            let is_back = lost.clone().next().is_none();
+            if !is_back
+                && lost
+                    .all(|[_, post]| is_saved(verdicts, post) || testimony.overtaken.contains(post))
+            {
+                self.client().carry(submission)?;
+            }
+            return Ok(is_back);
+        }
+        let (grounds, any_lost) = next_grounds(edits, testimony, verdicts);
+        if let Some(Grounds::Witnessed { places, .. }) = &grounds {
+            let rest = (0..=u8::MAX)
+                .zip(edits)
+                .filter(|it| !places.contains(&it.0));
+            let rest = rest.map(|(_, [id, _])| *id).collect();
+            let open = Run::open(&submission.run)?;
+            submission.grounds = grounds.map(Box::new);
+            self.client().carry(submission)?;
+            self.client().set_aside(open.group, &open.run.author, &rest);
+        }
+        Ok(!any_lost)
+    }
 }
 
 impl Home {
@@ -137,8 +232,7 @@ impl Home {
                 None if log.stale => return Ok(()),
                 None => last,
             };
-            let named = |run| Some((retractions_in(&run)?.first()?[0], run));
-            let runs = Vec::from_iter(log.evidence.into_iter().filter_map(named));
+            let runs = self.testified(&device, (group, epoch), log).await?;
             (self
                 .db
                 .write(move |db| witnessed::add(db, group, epoch, &runs)))
@@ -148,12 +242,55 @@ impl Home {
         }
     }
 
-    /// Carries the runs from earlier epochs that the host lacks. One whose post is lost too waits for that,
-    /// or the post's replies would lose their parent. Says whether none is left.
+    /// The runs in a reply that hold only retractions, each with its first edit's id and with what
+    /// the host says of it.
+    async fn testified(
+        &self,
+        device: &Device,
+        (group, epoch): (GroupId, u32),
+        Log { seq, evidence, .. }: Log,
+    ) -> Result<Vec<(EditId, Blob, Testimony)>, Error> {
+        let runs = evidence.into_iter();
+        let runs = Vec::from_iter(runs.filter_map(|run| Some((retractions_in(&run)?, run))));
+        let ids = Vec::from_iter(runs.iter().flat_map(|it| it.0.as_flattened()).copied());
+        let (mut verdicts, mut attestations) = (Verdicts::new(), Vec::new());
+        for ids in ids.chunks(limits::CALL_ITEMS) {
+            let question = GetAttestations {
+                group,
+                ids: ids.to_vec(),
+                closings_after: seq,
+            };
+            let is_old = self.link.lock().lacks_attestations(group);
+            let found = match is_old {
+                true => self.bare_verdicts(device, question, epoch).await,
+                false => self.call(device, question).await,
+            };
+            let found = found.map_err(|problem| Error::Unavailable(problem.to_string()))?;
+            // A stale server's verdicts are true, but it may lack some.
+            if found.stale || found.epoch != epoch {
+                return Err(Error::Unavailable("the answer is not confirmed".into()));
+            }
+            verdicts.extend(found.verdicts.iter().map(|it| (it.id, it.verdict)));
+            attestations.extend(found.attestations.into_iter().map(|it| (saved_by(&it), it)));
+        }
+        let testified = |(edits, run): (Vec<[EditId; 2]>, Blob)| {
+            let covering = (attestations.iter())
+                .filter(|(saved, _)| edits.iter().any(|[id, _]| saved.contains(id)));
+            let posts = edits.iter().map(|[_, post]| *post);
+            let testimony = Testimony {
+                attestations: covering.map(|it| it.1.clone()).collect(),
+                overtaken: posts.filter(|it| !is_saved(&verdicts, it)).collect(),
+            };
+            (edits[0][0], run, testimony)
+        };
+        Ok(runs.into_iter().map(testified).collect())
+    }
+
+    /// Carries the runs from earlier epochs that the host lacks. Says whether none is left.
     async fn carry_back(&self, group: GroupId, epoch: u32) -> Result<bool, Error> {
         let runs = self.db.read(move |db| witnessed::before(db, group, epoch));
-        let runs = runs.await?.into_iter();
-        let runs = Vec::from_iter(runs.filter_map(|run| Some((retractions_in(&run)?, run))));
+        let opened = |(run, testimony)| Some((retractions_in(&run)?, run, testimony));
+        let runs = Vec::from_iter(runs.await?.into_iter().filter_map(opened));
         let Some(device) = self.link.lock().member_in(group) else {
             return Ok(runs.is_empty());
         };
@@ -174,18 +311,10 @@ impl Home {
             }
         }
         let (count, mut settled) = (runs.len(), Vec::new());
-        for (edits, run) in runs {
-            let mut open = edits.iter().filter(|[id, _]| !verdicts.contains_key(id));
-            if open.clone().next().is_none() {
+        for (edits, run, testimony) in runs {
+            let mut link = self.link_in(Some(epoch))?;
+            if link.carry_witnessed(run, &edits, testimony, &verdicts)? {
                 settled.push(edits[0][0]);
-            } else if open.any(|[_, post]| matches!(verdicts.get(post), Some(Verdict::Saved(_)))) {
-                self.link_in(Some(epoch))?.client().carry(Submission {
-                    token: 0,
-                    run,
-                    bodies: Vec::new(),
-                    backlog: true,
-                    grounds: None,
-                })?;
             }
         }
         let is_over = settled.len() == count;

@@ -1,7 +1,8 @@
 //! The signed runs of other members' retractions, which this server [carries back](crate::link) after a loss.
 
-use hearth_core::{Blob, EditId, GroupId};
+use hearth_core::{Attestation, Blob, EditId, GroupId, Signed, cbor};
 use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
 
 use super::{execute, rows};
 use crate::Error;
@@ -9,17 +10,29 @@ use crate::Error;
 /// How many of the newest are kept for each group.
 const KEPT: usize = 10_000;
 
+/// What the host said of a run, in the epoch that saved it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// Those that show any of its edits as saved. An older host gives none.
+    pub(crate) attestations: Vec<Signed<Attestation>>,
+    /// The posts that it retracted before they were saved.
+    pub(crate) overtaken: Vec<EditId>,
+}
+
 /// Adds runs that are saved in `epoch`, each under its first edit's id.
 pub(crate) fn add(
     db: &Connection,
     group: GroupId,
     epoch: u32,
-    runs: &[(EditId, Blob)],
+    runs: &[(EditId, Blob, Testimony)],
 ) -> Result<(), Error> {
-    for (id, run) in runs {
-        let sql = "INSERT INTO witnessed (grp, id, epoch, run) VALUES (?1, ?2, ?3, ?4)
-                   ON CONFLICT DO UPDATE SET epoch = ?3, run = ?4 WHERE length(?4) >= length(run)";
-        execute(db, sql, (group.0, id.0, epoch, &run[..]))?;
+    for (id, run, testimony) in runs {
+        let sql =
+            "INSERT INTO witnessed (grp, id, epoch, run, testimony) VALUES (?1, ?2, ?3, ?4, ?5)
+                   ON CONFLICT DO UPDATE SET epoch = ?3, run = ?4, testimony = ?5
+                   WHERE epoch = ?3 AND length(?4) >= length(run)";
+        let testimony = cbor::encode(testimony);
+        execute(db, sql, (group.0, id.0, epoch, &run[..], testimony))?;
     }
     let sql = "DELETE FROM witnessed WHERE grp = ?1 AND place <= (SELECT place FROM witnessed
                WHERE grp = ?1 ORDER BY place DESC LIMIT 1 OFFSET ?2)";
@@ -33,10 +46,16 @@ pub(crate) fn groups_before(db: &Connection, epoch: u32) -> Result<Vec<GroupId>,
 }
 
 /// Those runs of one group.
-pub(crate) fn before(db: &Connection, group: GroupId, epoch: u32) -> Result<Vec<Blob>, Error> {
-    let sql = "SELECT run FROM witnessed INDEXED BY witnessed_by_epoch WHERE epoch < ? AND grp = ?";
+pub(crate) fn before(
+    db: &Connection,
+    group: GroupId,
+    epoch: u32,
+) -> Result<Vec<(Blob, Testimony)>, Error> {
+    let sql = "SELECT run, testimony FROM witnessed INDEXED BY witnessed_by_epoch
+               WHERE epoch < ? AND grp = ?";
     rows(db, sql, (epoch, group.0), |row| {
-        Ok(row.get::<_, Vec<u8>>(0)?.into())
+        let [run, testimony] = [0, 1].map(|it| row.get::<_, Vec<u8>>(it));
+        Ok((run?.into(), cbor::decode(&testimony?)?))
     })
 }
 

@@ -8,8 +8,8 @@ use hearth_core::rules::{Closing, ClosingAt, LastClosing, Needless, ShutAt};
 use hearth_core::wire::call::{Attestations, EditPrecedent, EditVerdict, GetAttestations, Readers};
 use hearth_core::wire::{Pass, Problem};
 use hearth_core::{
-    Attestation, Attested, Blob, Closings, Did, FORMAT_VERSION, GroupId, Invalid, NamedClosing,
-    PageKey, Place, Receipt, Run, Seq, Signed, SigningKey, Verdict,
+    Attestation, Attested, Blob, Closings, Did, Effect, FORMAT_VERSION, GroupId, Invalid,
+    NamedClosing, PageKey, Place, Receipt, Run, Seq, Signed, SigningKey, Verdict,
 };
 use hearth_replica::machine::GroupReader;
 use hearth_store::Error;
@@ -120,9 +120,12 @@ fn closings(
 pub(super) fn take_precedents(evidence: &mut [Blob]) -> Result<Vec<EditPrecedent>, Invalid> {
     let mut precedents = Vec::new();
     for bytes in evidence {
-        if let Some((run, precedent)) = admitted::unwrap(bytes)? {
-            let id = Run::open(&run)?.edits[0].0;
-            precedents.extend(precedent.map(|precedent| EditPrecedent { id, precedent }));
+        if let Some((run, precedent, picked)) = admitted::unwrap(bytes)? {
+            let edits = Run::open(&run)?.edits;
+            for &place in picked.as_deref().unwrap_or(&[0]) {
+                let id = edits[usize::from(place)].0;
+                precedents.extend(precedent.map(|precedent| EditPrecedent { id, precedent }));
+            }
             *bytes = run;
         }
     }
@@ -211,7 +214,8 @@ impl Answerer<'_> {
             .collect())
     }
 
-    /// What can be attested of some verdicts: of the saved ones only `author`'s, if one is given.
+    /// What can be attested of some verdicts: of the saved ones only `author`'s, if one is given, and
+    /// retractions, which witnesses bring back.
     fn attested(
         &self,
         verdicts: &[EditVerdict],
@@ -231,7 +235,10 @@ impl Answerer<'_> {
         seqs.sort_unstable();
         seqs.dedup();
         let entries = self.group.entries(&seqs).map_err(unreadable)?.into_iter();
-        for entry in entries.filter(|it| author.is_none_or(|author| author == it.author)) {
+        for entry in entries.filter(|it| {
+            author.is_none_or(|author| author == it.author)
+                || matches!(it.effect, Effect::Retract { .. })
+        }) {
             // The number of an edit that returned void says nothing of where it belongs among the others.
             if !entry.is_void()
                 || self

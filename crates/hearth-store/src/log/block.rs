@@ -2,8 +2,8 @@
 //!
 //! A block is the number before its first entry, and then runs. A run is its device's number, its
 //! admission time, its signature and its [records](super::record). A device's author, key and grant
-//! are stored once for the whole group. The number of records follows the signature; if the run's edit
-//! was taken back after a loss, a zero and its precedent come between them.
+//! are stored once for the whole group. The number of records follows the signature; if the run's edits
+//! were taken back after a loss, a zero and their precedent come between them.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -246,7 +246,12 @@ impl Block {
                     edits: records.iter().map(Record::edit).collect(),
                     sig: Signature(*sig),
                 });
+                let saved = (0..=u8::MAX).zip(&records).filter(|it| it.1.is_saved());
                 runs.push(match cursor.precedent {
+                    Some(bytes) if records.len() > 1 => {
+                        let places = Vec::from_iter(saved.map(|it| it.0));
+                        admitted::pick(&run, Some(cbor::decode(bytes)?), &places)
+                    }
                     Some(bytes) => admitted::wrap(&run, Some(cbor::decode(bytes)?)),
                     None => run,
                 });

@@ -93,6 +93,17 @@ fn a_text_is_shown_again_once_its_retraction_proves_to_be_a_revoked_devices() {
     assert_eq!(phone.edit(&retraction)["reason"], "key_revoked");
 }
 
+#[track_caller]
+fn until_witnessed(reader: &Cli) {
+    eventually("the reader has the signed retraction", || {
+        // The database is locked, so its bytes are searched for the action's encoding.
+        let bytes = std::fs::read(reader.home.join("home.db")).unwrap();
+        memchr::memmem::find(&bytes, b"\x67retract\xa1\x64post").is_some()
+    });
+    // A kill could still undo that write. This read waits for its commit.
+    reader.ok(&["outbox"]);
+}
+
 /// The host loses a retraction, and only a device that missed it returns. Gives the group, and a
 /// reader who saw the retraction and is away.
 fn after_a_lost_retraction() -> (Dev, String, Cli) {
@@ -110,11 +121,7 @@ fn after_a_lost_retraction() -> (Dev, String, Cli) {
     for reader in [&b, &stranger] {
         assert_eq!(reader.texts(group), ["(retracted)"]);
     }
-    eventually("the reader has the signed retraction", || {
-        // The database is locked, so its bytes are searched for the action's encoding.
-        let bytes = std::fs::read(b.home.join("home.db")).unwrap();
-        memchr::memmem::find(&bytes, b"\x67retract\xa1\x64post").is_some()
-    });
+    until_witnessed(&b);
     dev.kill("home-a");
     dev.kill("home-b");
     dev.lose_all_since_the_backup();
@@ -149,6 +156,89 @@ fn a_reader_who_saw_a_retraction_and_cannot_bring_it_back_shows_no_text() {
         dev.go_online("stranger");
     }
     assert!(dev.files_holding("stranger", TEXT).is_empty());
+}
+
+#[test]
+fn a_witness_brings_back_the_retraction_of_a_device_that_was_revoked_since() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let uri = &a.post(group, TEXT);
+    let phone = dev.add_paired(&a, "phone");
+    let key = &phone.ok(&["whoami"]).text("device");
+    assert_eq!([phone.texts(group), b.texts(group)], [[TEXT]; 2]);
+    dev.back_up_host();
+    dev.kill("home-a");
+    phone.ok(&["retract", uri]);
+    until_witnessed(&b);
+    dev.kill("phone");
+    dev.kill("home-b");
+    dev.lose_all_since_the_backup();
+    dev.restart("home-a");
+    dev.until_noticed("home-a");
+    a.ok(&["device", "revoke", key]);
+
+    dev.restart("home-b");
+    let newcomer = dev.add_home("newcomer");
+    eventually("it is back", || newcomer.texts(group) == ["(retracted)"]);
+    assert_eq!(b.fresh(&["audit", group])["sound"], true);
+}
+
+#[test]
+fn a_witness_brings_back_a_retraction_that_overtook_its_post() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let phone = dev.add_paired(&a, "phone");
+    for member in [&a, &b, &phone] {
+        member.texts(group);
+    }
+    dev.back_up_host();
+    dev.kill("phone");
+    dev.go_offline("home-a");
+    let post = a.queue(&["post", group, "general", TEXT]);
+    dev.kill("home-a");
+    dev.restart_offline("phone");
+    phone.queue(&["retract", &post.text("uri"), "--group", group]);
+    dev.go_online("phone");
+    until_witnessed(&b);
+    dev.kill("phone");
+    dev.lose_all_since_the_backup();
+
+    dev.restart("home-a");
+    a.verdict(&post);
+    let newcomer = dev.add_home("newcomer");
+    eventually("the post is rejected or retracted", || {
+        newcomer.texts(group).iter().all(|it| it == "(retracted)")
+    });
+}
+
+#[test]
+fn a_witness_holds_back_only_that_part_of_a_run_whose_posts_are_still_lost() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    a.post(group, "old");
+    dev.back_up_host();
+    let new = &a.post(group, "new");
+    b.texts(group);
+    b.ok(&["post", group, "general", "reply", "--reply-to", new]);
+    a.ok(&["retract-all", group]);
+    until_witnessed(&b);
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+    let newcomer = dev.add_home("newcomer");
+    eventually("the old post is retracted", || {
+        newcomer.texts(group) == ["(retracted)"]
+    });
+
+    dev.restart("home-a");
+    eventually("the reply is back with its parent", || {
+        newcomer.texts(group) == ["(retracted)", "(retracted)", "reply"]
+    });
+    let parents = newcomer.fresh(&["read", group]).column("posts", "parent");
+    assert!(!parents[2].is_null());
+    assert_eq!(b.fresh(&["audit", group])["sound"], true);
 }
 
 #[test]
