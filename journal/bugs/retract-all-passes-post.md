@@ -7,4 +7,5 @@
   `retract-all` is made at once, and again when the posts have arrived.
 - **Test:** `tunnel.test.js`, "a press keeps its place behind a post that is on its way, and ahead of the next".
 - **Cost:** A press that may not pass waits for the upload, and says so.
-- **What failed:** This was a regression of the fix in `photos-hold-retraction.md`.
+- **What failed:** This was a regression of the fix in `photos-hold-retraction.md`. The first fix let a ban or a change to private pass its own waiting opposite,
+  which a model saw by reading it. Now only a withdrawal passes a press that waits.

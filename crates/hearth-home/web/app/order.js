@@ -6,8 +6,9 @@ import { toast } from "./notices.js";
 import { connection } from "./socket.js";
 
 /** The changes that need not wait for a post, as in the outbox. */
+const WITHDRAWALS = ["retract", "abandon"];
 const PASSING = [
-  ...["retract", "abandon", "revise", "react", "set_name"],
+  ...[...WITHDRAWALS, "revise", "react", "set_name"],
   ...["ban", "ban_and_hide", "remove", "timeout", "hide", "revoke_invite"],
 ];
 
@@ -15,6 +16,8 @@ const PASSING = [
 const unsent = new Set();
 /** The last press that later posts wait for. @type {Promise<unknown>} */
 let pressed = Promise.resolve();
+/** How many writes wait. Only a withdrawal passes one, since it may be what a later one undoes. */
+let waitingWrites = 0;
 
 /** Gives a post its place: what it waits for, and what to call when it no longer waits. */
 export function takePlace() {
@@ -33,12 +36,15 @@ export function takePlace() {
  */
 export function callInOrder(method, input) {
   const [isAll, ask] = [method === "retract-all", () => call(method, input)];
-  if (unsent.size === 0 || !connection() || !(isAll || waits(method, input))) return ask();
+  const isBehind = unsent.size > 0 || waitingWrites > 0;
+  if (!isBehind || !connection() || !(isAll || waits(method, input))) return ask();
   // The posts that are up come down at once, and those on their way as they arrive.
   const first = isAll && ask().catch(() => {});
   toast("This waits for your posts that are on their way. Keep this page open.", "pending");
   const done = Promise.all([first, pressed, ...unsent]).then(ask);
-  pressed = done.catch(() => {});
+  const count = isAll ? 0 : 1;
+  waitingWrites += count;
+  pressed = done.catch(() => {}).then(() => (waitingWrites -= count));
   return done;
 }
 
@@ -50,6 +56,7 @@ function waits(method, input) {
   if (method !== "write") return false;
   const { change } = /** @type {{ change: Record<string, Record<string, unknown>> }} */ (input);
   const [[kind, fields]] = Object.entries(change);
+  if (waitingWrites > 0) return !WITHDRAWALS.includes(kind);
   const loosens = kind !== "react" && fields.on === false;
   return fields.public !== false && (loosens || !PASSING.includes(kind));
 }

@@ -136,3 +136,22 @@ test("a group that was only read is forgotten, though another tab has it open", 
   await tabs[1].go(`group=${group}&page=settings`);
   await tabs[1].sees("Forget this group");
 });
+
+test("a press that may pass a post does not pass an earlier press", async () => {
+  const { group, ash } = await together();
+  const { did } = await dev.b.run("whoami");
+  await dev.a.run("ban", group, did);
+  await ash.page.evaluate(`import("/app/order.js").then(({ takePlace, callInOrder }) => {
+    const post = takePlace();
+    const presses = [false, true].map((on) =>
+      callInOrder("write", { group: "${group}", change: { ban: { member: "${did}", on } } }));
+    post.leave();
+    return Promise.all(presses);
+  })`);
+  await dev.a.run("flush");
+  const { edits } = await dev.a.run("outbox", "--limit", "2");
+  assert.deepEqual(
+    edits.map((/** @type {{ status: string }} */ edit) => edit.status),
+    ["saved", "saved"],
+  );
+});
