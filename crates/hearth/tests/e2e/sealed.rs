@@ -319,20 +319,27 @@ fn a_ban_with_no_proof_returns_though_the_device_that_made_it_was_revoked() {
     let mut dev = Dev::start();
     let (owner, member) = dev.members();
     let group = &owner.found_with(&[&member]);
-    owner.found_with(&[]);
-    let laptop = dev.add_home("laptop");
+    let (laptop, tablet) = (dev.add_home("laptop"), dev.add_home("tablet"));
     let key = add_device(&owner, &laptop);
+    let awaited = add_device(&owner, &tablet);
     dev.back_up_host();
+    // Only the tablet is left with the ban, so the revocation returns first.
+    dev.kill("home-a");
     let ban = laptop.ok(&["ban", group, &member.did()]);
-    owner.add_peer(&laptop);
-    assert_eq!(owner.verdict(&ban)["status"], "saved");
+    tablet.add_peer(&laptop);
+    assert_eq!(tablet.verdict(&ban)["status"], "saved");
+    ["laptop", "tablet"].iter().for_each(|home| dev.kill(home));
+    dev.restart("home-a");
     owner.ok(&["device", "revoke", &key]);
-    dev.kill("laptop");
     dev.lose_the_proofs_too(&["home-a"]);
     dev.restart("home-a");
-    dev.until_noticed("home-a");
+    eventually("only the tablet is still to report", || {
+        dev.seals(group).contains(&awaited)
+    });
+    dev.restart("tablet");
+    dev.until_noticed("tablet");
 
     eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
-    assert_eq!(owner.verdict(&ban)["status"], "saved");
+    assert_eq!(tablet.verdict(&ban)["status"], "saved");
     assert_eq!(owner.fresh(&["audit", group])["sound"], true);
 }
