@@ -6,6 +6,9 @@
 - **Fix.** A personal server does not send the posts and revisions that are pending behind such a change, unless its view shows that the group is private anyway. They are listed as rejected (`refused`),
   in the transaction that stores the verdict, and `resend` sends each. One that a paired device hands over later is known by its chain (`link/exposed.rs`).
 - **Tests:** e2e `offline::order::posts_are_not_sent_when_going_private_is_rejected_and_can_be_sent_again`, and the one after it.
+- **What failed.** A model that tested the first fix found three bugs in it, which the last three tests of that file show. It went by a view that might be far behind, and so freed a post (stale-view-frees-posts)
+  or stopped one needlessly (stale-view-refuses-posts). The verdict is now taken in only once the view has the conflicting entry, or is fresh; with no host in reach, the posts are stopped.
+  A pin of a stopped post waited for ever (pin-of-unsent-post-waits), and is now stopped with it. A restart stopped posts that were written after another device had reported the rejection (restart-refuses-later-posts).
 - **Cost.** Those posts must be sent again by hand. One more query for each thousand edits of another device.
 - **Not chosen.** To hold them until the member acts, since the change that is sent again would wait behind them. To have the host reject them, since it keeps no rejected edit, and a post need not have that change as its `after`.
-- **Limits.** A rejected ban or removal stops no post. A text that is handed over later is not stopped if its chain does not lead to the change, or if the device gives it to a carrier before it reaches the host itself.
+- **Limits.** A rejected ban or removal stops no post. Where another device reports the rejection, the posts are stopped in the next transaction, and a crash between the two leaves them pending. A text that is handed over later is not stopped if its chain does not lead to the change, or if the device gives it to a carrier before it reaches the host itself.

@@ -95,7 +95,12 @@ impl Home {
             link.send(&stored, record, true)?;
             heard.extend((stored.fate != edits::Fate::Pending).then_some(stored));
         }
-        heard.iter().for_each(|it| link.heed_hearsay(it));
+        // What rested on them was stopped when they were heard of. The texts that are left came later.
+        for it in heard {
+            if let edits::Fate::Decided(verdict) = it.fate {
+                (link.client()).settle(it.group, it.author, it.id(), Some(verdict));
+            }
+        }
         Ok(Arc::new(Self {
             db,
             keys,

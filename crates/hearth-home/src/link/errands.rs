@@ -122,7 +122,9 @@ impl Home {
         for verdict in found {
             link.answered(group, author, verdict.id, verdict.verdict.into());
         }
-        link.stop_exposed(group, author, exposed);
+        if let Some((why, texts)) = exposed {
+            link.stop_exposed(group, author, why, texts);
+        }
         for (record, stored) in rest {
             if stored.is_refused() || link.exposed.contains(&stored.id()) {
                 link.client().settle(group, author, stored.id(), None);

@@ -94,6 +94,7 @@ impl Home {
             chores.extend(link.attend(duties));
             next = link.client().poll_event();
         }
+        link.take_deferred();
         link.cargo.drive(link.connection.client());
         if link.client().serial() > link.host.serial {
             // An attestation by a key that has been replaced will count for nothing.
@@ -254,6 +255,9 @@ impl Link {
     }
 
     pub(crate) fn answered(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
+        if self.defer((group, author, id), answer.verdict()) {
+            return;
+        }
         self.keep_order(group, author, id, answer);
         let is_its_own = |why| {
             matches!(

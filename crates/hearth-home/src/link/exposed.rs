@@ -1,12 +1,12 @@
 //! Texts that were written for a private group, after a change to private that was then rejected.
 //!
 //! The host would save them, for anyone to read. So they are not sent, and are listed as rejected.
-//! Their author can send each again.
+//! So are the edits that name them. Their author can send each again.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use hearth_client::View;
-use hearth_core::{Action, Did, EditId, GroupId, Reason, Verdict};
+use hearth_core::{Action, Class, Did, EditId, GroupId, Reason, Rejection, Verdict};
 use rusqlite::Connection;
 
 use super::{Link, Note};
@@ -16,46 +16,144 @@ use crate::store::edits::{self, Fate, Stored};
 const NOT_SENT: &str = "You wrote this after making the group private, and that change was \
     rejected. So it was not sent, since anyone could have read it.";
 
-/// Whether a change to private with this verdict has failed against its author's will.
-pub(super) fn exposes(verdict: Verdict) -> bool {
-    matches!(verdict, Verdict::Rejected(why) if why.reason != Reason::Abandoned)
+#[derive(Default)]
+pub(super) struct Exposed {
+    /// The edits that have been stopped since the start. The disk may not say so yet.
+    stopped: HashSet<EditId>,
+    /// The rejections that are not taken in until the view shows whether their group is private, each
+    /// with its epoch. Those changes stay pending meanwhile, also on disk, and so hold back their texts.
+    deferred: HashMap<(GroupId, Did, EditId), (Rejection, Option<u32>)>,
+}
+
+impl Exposed {
+    /// Whether an edit has been stopped.
+    pub(super) fn contains(&self, id: &EditId) -> bool {
+        self.stopped.contains(id)
+    }
+}
+
+/// The rejection, if a change to private with this verdict has failed against its author's will.
+fn failure(verdict: Verdict) -> Option<Rejection> {
+    match verdict {
+        Verdict::Rejected(why) if why.reason != Reason::Abandoned => Some(why),
+        _ => None,
+    }
 }
 
 impl Link {
-    /// Gives up on such texts, unless the group is private anyway.
-    pub(super) fn stop_exposed(&mut self, group: GroupId, author: Did, texts: Vec<EditId>) {
+    /// What rests on an edit, if that is a change to private: pending, or listed as lost.
+    fn resting_on(&mut self, (group, author, id): (GroupId, Did, EditId)) -> Vec<EditId> {
+        let mut texts = self.client().texts_resting_on(group, author, id);
+        texts.extend(self.waits.texts_behind(&id));
+        texts
+    }
+
+    /// Whether the view is new enough to say how a group stood at a rejection.
+    fn has_caught_up(&mut self, group: GroupId, why: Rejection) -> bool {
+        match why.cause.filter(|_| why.reason == Reason::Conflict) {
+            Some(cause) => (self.client().view(group)).is_some_and(|it| it.seq() >= cause),
+            None => self.client().status(group).is_some_and(|it| it.fresh),
+        }
+    }
+
+    /// Whether it is not, and is about to be.
+    fn is_catching_up(&mut self, group: GroupId, why: Rejection) -> bool {
+        let is_fed = self.followed(group).is_some_and(|it| it.problem.is_none());
+        is_fed && self.client().view(group).is_some() && !self.has_caught_up(group, why)
+    }
+
+    /// Puts off a verdict that may expose texts, if the view is about to tell. Returns whether it has.
+    pub(super) fn defer(&mut self, edit: (GroupId, Did, EditId), verdict: Option<Verdict>) -> bool {
+        let (group, epoch) = (edit.0, self.host.epoch);
+        let why = verdict.and_then(failure).filter(|why| {
+            self.offline.is_none()
+                && !self.resting_on(edit).is_empty()
+                && self.is_catching_up(group, *why)
+        });
+        (self.exposed.deferred).extend(why.map(|why| (edit, (why, epoch))));
+        why.is_some()
+    }
+
+    /// Takes in the verdicts that were put off, and need wait no more.
+    pub(super) fn take_deferred(&mut self) {
+        for (edit @ (group, author, id), (why, epoch)) in std::mem::take(&mut self.exposed.deferred)
+        {
+            if epoch.is_some() && epoch != self.host.epoch {
+                continue;
+            }
+            match self.is_catching_up(group, why) {
+                true => _ = self.exposed.deferred.insert(edit, (why, epoch)),
+                false => self.answered(group, author, id, Verdict::Rejected(why).into()),
+            }
+        }
+    }
+
+    /// Gives up on what rests on an edit with this verdict, if that is a change to private that failed.
+    pub(super) fn heed_failure(
+        &mut self,
+        (group, author, id): (GroupId, Did, EditId),
+        verdict: Verdict,
+    ) {
+        if let Some(why) = failure(verdict) {
+            let texts = self.resting_on((group, author, id));
+            self.stop_exposed(group, author, why, texts);
+        }
+    }
+
+    /// Gives up on such texts, unless the group is known to be private anyway.
+    pub(super) fn stop_exposed(
+        &mut self,
+        group: GroupId,
+        author: Did,
+        why: Rejection,
+        texts: Vec<EditId>,
+    ) {
+        if texts.is_empty() {
+            return;
+        }
         let core = self.client().view(group).and_then(View::core);
-        if texts.is_empty() || core.is_some_and(|it| !it.profile.public) {
+        if core.is_some_and(|it| !it.profile.public) && self.has_caught_up(group, why) {
             return;
         }
         let texts = BTreeSet::from_iter(texts);
         self.client().cancel_each(group, &author, &texts);
         for id in texts {
             self.forget_sending(group, id);
-            self.exposed.insert(id);
+            self.exposed.stopped.insert(id);
             (self.notes).push(Note::Settled(id, Fate::Refused(NOT_SENT.into())));
         }
     }
 }
 
-/// The texts among a member's `edits` to one group whose chains lead to such a change. Another device
-/// may hand one over only after this one has heard of the rejection.
+/// The texts among a member's `edits` to one group whose chains lead to such a change, and the edits that
+/// name those, with the last such rejection. Another device may hand one over only after this one has heard of it.
 pub(super) fn among<'a>(
     db: &Connection,
     (group, author): (GroupId, &Did),
     edits: impl Iterator<Item = &'a Stored>,
-) -> Result<Vec<EditId>, Error> {
-    let has_failed = |it: &Stored| {
-        matches!(&it.edit.action, Action::SetProfile { profile, .. } if !profile.public)
-            && matches!(it.fate, Fate::Decided(verdict) if exposes(verdict))
+) -> Result<Option<(Rejection, Vec<EditId>)>, Error> {
+    let with_failure = |it: Stored| match (&it.edit.action, &it.fate) {
+        (Action::SetProfile { profile, .. }, &Fate::Decided(verdict)) if !profile.public => {
+            Some((it.id(), failure(verdict)?))
+        }
+        _ => None,
     };
     let failed = edits::rejected_shaping(db, author, group)?.into_iter();
-    let mut leads = HashMap::<_, _>::from_iter(failed.filter(has_failed).map(|it| (it.id(), true)));
-    let Some(oldest_us) = leads.keys().map(|it| it.created_us()).min() else {
-        return Ok(Vec::new());
+    let failed = BTreeMap::from_iter(failed.filter_map(with_failure));
+    let Some((oldest, &why)) = failed.keys().next().zip(failed.values().next_back()) else {
+        return Ok(None);
     };
-    let mut found = Vec::new();
-    for text in edits.filter(|it| it.edit.action.content().is_some()) {
+    let oldest_us = oldest.created_us();
+    let mut leads = HashMap::<_, _>::from_iter(failed.keys().map(|id| (*id, true)));
+    let mut found = BTreeSet::new();
+    for text in edits.filter(|it| it.edit.action.class() != Class::Withdrawal) {
+        let mut named = text.edit.action.names().into_iter().flatten();
+        if named.any(|it| found.contains(&it)) {
+            found.insert(text.id());
+        }
+        if text.edit.action.content().is_none() {
+            continue;
+        }
         let (mut next, mut passed) = (text.edit.after, Vec::new());
         let is_exposed = loop {
             match next.filter(|it| it.created_us() >= oldest_us) {
@@ -70,5 +168,5 @@ pub(super) fn among<'a>(
         leads.extend(passed.into_iter().map(|it| (it, is_exposed)));
         found.extend(is_exposed.then(|| text.id()));
     }
-    Ok(found)
+    Ok(Some((why, found.into_iter().collect())))
 }

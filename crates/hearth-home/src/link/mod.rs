@@ -79,8 +79,7 @@ pub(crate) struct Link {
     /// What is yet to be written to disk, in order.
     notes: Vec<Note>,
     errands: Errands,
-    /// The texts that have been [stopped](exposed) since the start. The disk may not say so yet.
-    exposed: HashSet<EditId>,
+    exposed: exposed::Exposed,
     returns: Returns,
     waits: Waits,
     /// The groups whose members' standings are being asked for, and who is to be next. `None` is all.
@@ -124,7 +123,7 @@ impl Link {
             calls: HashMap::new(),
             notes: Vec::new(),
             errands: Errands::default(),
-            exposed: HashSet::new(),
+            exposed: Default::default(),
             returns: Returns::default(),
             waits: Waits::default(),
             inquiries: HashMap::new(),
@@ -323,11 +322,7 @@ impl Link {
     fn keep_order(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
         let is_in = |it: &mut Seat| it.standing == Some(Standing::Active);
         if let Some(verdict) = answer.verdict() {
-            if exposed::exposes(verdict) {
-                let mut texts = self.client().texts_resting_on(group, author, id);
-                texts.extend(self.waits.texts_behind(&id));
-                self.stop_exposed(group, author, texts);
-            }
+            self.heed_failure((group, author, id), verdict);
             self.client().settle(group, author, id, Some(verdict));
         } else if self.moves.contains_key(&id) && self.seat(group, &author).is_some_and(is_in) {
             self.client().waive(group, author, id);

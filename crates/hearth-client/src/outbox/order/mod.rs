@@ -453,11 +453,17 @@ impl Order {
         })
     }
 
-    /// The posts and revisions that were written after an edit that is here.
+    /// The posts and revisions that were written after an edit that is here, and what names them.
     pub(super) fn texts_after(&self, id: &EditId) -> Vec<EditId> {
         let later = self.entries.range(self.places[id]..);
-        let texts = later.filter(|(_, it)| it.mark.has_body && it.prospect == Prospect::Sound);
-        texts.map(|(_, it)| it.id).collect()
+        let mut found = HashSet::default();
+        for (_, it) in later.filter(|(_, it)| it.prospect == Prospect::Sound) {
+            let names_one = it.mark.names.iter().flatten().any(|id| found.contains(id));
+            if it.mark.has_body || names_one && it.mark.rank != Rank::Withdrawal {
+                found.insert(it.id);
+            }
+        }
+        found.into_iter().collect()
     }
 
     /// What a new edit would need.

@@ -1,6 +1,6 @@
 //! A member's edits keep their order across devices, carriers and restarts.
 
-use crate::harness::{Cli, Dev, Fields, eventually};
+use crate::harness::{Cli, Dev, Fields, eventually, post};
 
 #[test]
 fn a_paired_devices_edits_follow_the_earlier_ones_that_it_holds() {
@@ -207,4 +207,64 @@ fn a_rejection_that_another_device_reports_keeps_no_post_from_a_carrier() {
         });
         dev.go_offline("phone");
     }
+}
+
+/// What becomes of a post, and its pin, behind a change to private that loses a conflict. The phone's
+/// view is far behind, and shows the opposite of how the group stands.
+fn behind_a_lost_conflict(is_public: bool) -> [serde_json::Value; 2] {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let set = |public: bool| a.ok(&["group", "set", group, "--public", &public.to_string()]);
+    set(!is_public);
+    let phone = dev.add_paired(&a, "phone");
+    phone.texts(group);
+    dev.kill("phone");
+    let writer = a.api();
+    for _ in 0..3000 {
+        writer.call(&post(group, &"x".repeat(1000))).unwrap();
+    }
+    set(is_public);
+    dev.kill("home-a");
+    dev.restart_offline("phone");
+    phone.queue(&["group", "set", group, "--public", "false"]);
+    let secret = phone.queue(&["post", group, "general", "secret"]);
+    let pin = phone.queue(&["pin", &secret.text("uri")]);
+    dev.go_online("phone");
+    [secret, pin].map(|it| phone.verdict(&it)["status"].clone())
+}
+
+#[test]
+fn a_view_that_is_behind_frees_no_post_from_a_rejected_change_to_private() {
+    assert_eq!(behind_a_lost_conflict(true), ["rejected"; 2]);
+}
+
+#[test]
+fn nor_does_it_stop_one_in_a_group_that_is_private_anyway() {
+    assert_eq!(behind_a_lost_conflict(false), ["saved"; 2]);
+}
+
+#[test]
+fn a_restart_stops_no_post_that_was_written_after_that_rejection_was_known() {
+    let mut dev = Dev::start();
+    let (a, phone, group) = &two_devices(&mut dev);
+    dev.restart("home-a");
+    a.ok(&["group", "set", group, "--about", "Fridays"]);
+    dev.kill("home-a");
+    dev.restart_offline("phone");
+    let private = phone.queue(&["group", "set", group, "--public", "false"]);
+    dev.restart_offline("home-a");
+    sync(phone);
+    dev.kill("phone");
+    dev.go_online("home-a");
+    assert_eq!(a.verdict(&private)["reason"], "conflict");
+    dev.go_offline("home-a");
+    dev.restart_offline("phone");
+    sync(phone);
+    assert_eq!(phone.edit(&private)["reason"], "conflict");
+    dev.kill("home-a");
+
+    let post = phone.queue(&["post", group, "general", "we stay public"]);
+    dev.go_online("phone");
+    assert_eq!(phone.verdict(&post)["status"], "saved");
 }
