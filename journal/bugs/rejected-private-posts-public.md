@@ -9,6 +9,7 @@
 - **What failed.** A model that tested the first fix found three bugs in it, which the last three tests of that file show. It went by a view that might be far behind, and so freed a post (stale-view-frees-posts)
   or stopped one needlessly (stale-view-refuses-posts). The verdict is now taken in only once the view has the conflicting entry, or is fresh; with no host in reach, the posts are stopped.
   A pin of a stopped post waited for ever (pin-of-unsent-post-waits), and is now stopped with it. A restart stopped posts that were written after another device had reported the rejection (restart-refuses-later-posts).
+- **A fourth** (unsent-post-shows-twice): one device stopped a post that the other still sent, so `resend` doubled it. `resend` now abandons the first copy. The other device can still get that saved before the abandonment.
 - **Cost.** Those posts must be sent again by hand. One more query for each thousand edits of another device.
 - **Not chosen.** To hold them until the member acts, since the change that is sent again would wait behind them. To have the host reject them, since it keeps no rejected edit, and a post need not have that change as its `after`.
 - **Limits.** A rejected ban or removal stops no post. Where another device reports the rejection, the posts are stopped in the next transaction, and a crash between the two leaves them pending. A text that is handed over later is not stopped if its chain does not lead to the change, or if the device gives it to a carrier before it reaches the host itself.

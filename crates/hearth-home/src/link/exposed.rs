@@ -11,10 +11,7 @@ use rusqlite::Connection;
 
 use super::{Link, Note};
 use crate::Error;
-use crate::store::edits::{self, Fate, Stored};
-
-const NOT_SENT: &str = "You wrote this after making the group private, and that change was \
-    rejected. So it was not sent, since anyone could have read it.";
+use crate::store::edits::{self, Fate, NOT_SENT, Stored};
 
 #[derive(Default)]
 pub(super) struct Exposed {

@@ -20,6 +20,10 @@ pub(crate) const DISOWNED: &str = "A revoked device signed it, so this server do
 pub(crate) const LOST: &str = "It needs an edit that the host lost, whose author has not returned. \
     It is sent again by itself if they do.";
 
+/// The refusal of a text, or of what names one, behind a change to private that was rejected.
+pub(crate) const NOT_SENT: &str = "You wrote this after making the group private, and that change was \
+    rejected. So it was not sent, since anyone could have read it.";
+
 /// A withdrawal that is rejected for want of membership, or as made already, holds all the same.
 const HOLDING: [Reason; 3] = [
     Reason::NotMember,

@@ -17,7 +17,7 @@ use crate::Error;
 use crate::api::{Resend, Written};
 use crate::home::Home;
 use crate::members::Member;
-use crate::store::edits::{self, Fate, Stored};
+use crate::store::edits::{self, Fate, NOT_SENT, Stored};
 use crate::store::{resends, web};
 use crate::views::CONFIRM_PATIENCE;
 
@@ -25,6 +25,8 @@ use crate::views::CONFIRM_PATIENCE;
 pub(crate) struct Again {
     pub(crate) group: GroupId,
     composed: Composed,
+    /// The old edit, if only this server has given up on it, so that another device may still send it.
+    unsent: Option<EditId>,
     /// The parts of a profile or role in which it replaces a change that was made since.
     pub(crate) overwrites: Vec<&'static str>,
 }
@@ -48,6 +50,10 @@ impl Home {
         let again = self.again_with(member, request, fetched).await?;
         if let Action::Found { profile, .. } = again.action() {
             return (self.found(member, profile.clone(), again.composed.0.nonce)).await;
+        }
+        if let Some(edit) = again.unsent {
+            let abandon = (writing(Action::Abandon { edit }), Vec::new());
+            self.submit(member, again.group, abandon).await?;
         }
         let edits = self.submit(member, again.group, again.composed).await?;
         Ok(edits.into())
@@ -121,6 +127,7 @@ impl Home {
         Ok(Again {
             group,
             composed: (Writing { nonce, ..again }, parts),
+            unsent: (stored.fate == Fate::Refused(NOT_SENT.into())).then(|| stored.id()),
             overwrites,
         })
     }

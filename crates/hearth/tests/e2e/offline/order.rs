@@ -158,6 +158,13 @@ fn nor_is_one_that_a_device_is_handed_after_it_has_heard_of_that_rejection() {
     sync(phone);
     assert_eq!(phone.verdict(&secret)["reason"], "refused");
     assert!(phone.texts(group).is_empty());
+
+    // Sending it again leaves the first copy no way in, whichever device still has that.
+    phone.ok(&["resend", &secret.text("id")]);
+    phone.ok(&["flush"]);
+    let abandons = phone.ok(&["outbox"]).column("edits", "action");
+    assert!(abandons.contains(&"abandon".into()));
+    assert_eq!(phone.texts(group), ["secret"]);
 }
 
 #[test]
