@@ -434,6 +434,10 @@ async fn a_writer_is_told_to_reconnect_when_the_relays_upstream_dies() {
     let relay = cluster.relay(&[cluster.address(1), cluster.address(2)]);
     let mut writer = connect(relay.address()).await;
     writer.post(&owner, group, b"before").await;
+    // A relay whose first upstream is slow takes the second, so both die in turn.
+    cluster.kill(2);
+    cluster.start_node(2);
+    cluster.ready().await;
     cluster.kill(1);
     assert!(matches!(
         writer.receive().await,
