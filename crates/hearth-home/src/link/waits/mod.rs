@@ -18,6 +18,8 @@ use super::returning::Pair;
 
 /// For how long a thing must be missing before the edits that wait for it are stranded.
 const PATIENCE: Duration = Duration::from_secs(45);
+/// How many new connections begin that time anew.
+const RENEWALS: u8 = 3;
 /// How long a wait lasts before it is reviewed. Most end sooner.
 const GRACE: Duration = Duration::from_millis(500);
 /// A queue is polled after a quarter of its age, within these bounds.
@@ -98,6 +100,7 @@ enum Cause {
 struct Queue {
     edits: BTreeSet<EditId>,
     since: Instant,
+    renewals: u8,
     due: Instant,
     /// When an edit was last sent from it.
     woken: Option<Instant>,
@@ -293,9 +296,13 @@ impl Waits {
     }
 
     /// The host is back. While it was away nobody else could return either, so patience begins anew.
+    /// It does so only a few times, or on a link that often breaks nothing would be lost.
     pub(super) fn reconnected(&mut self, now: Instant) {
-        let patient = self.queues.values_mut().filter(|queue| !queue.is_lost);
-        patient.for_each(|queue| queue.since = now);
+        for queue in self.queues.values_mut() {
+            if !queue.is_lost && queue.renewals < RENEWALS {
+                (queue.since, queue.renewals) = (now, queue.renewals + 1);
+            }
+        }
     }
 
     /// When there is next something to review or to poll.
@@ -503,6 +510,7 @@ impl Waits {
             Queue {
                 edits: BTreeSet::new(),
                 since: now,
+                renewals: 0,
                 due: now + PAUSES.0,
                 woken: None,
                 scout: None,

@@ -335,3 +335,13 @@ fn the_client_is_told_of_an_edit_that_is_parked_for_a_joining_or_a_right() {
     scene.run(2 * GRACE);
     assert_eq!(scene.waits.take_lacking(), [(pair, id(0))]);
 }
+
+#[test]
+fn an_edit_is_stranded_though_the_link_keeps_breaking() {
+    let mut scene = Scene::new([Some(FOREIGN)]);
+    for _ in 0..10 {
+        scene.run(PATIENCE / 2);
+        scene.waits.reconnected(scene.now);
+    }
+    assert!(scene.stranded.contains(&0));
+}
