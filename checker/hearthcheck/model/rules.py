@@ -547,8 +547,8 @@ class Decision:
     def reacting(self, at: At) -> Map:
         member, reaction = self.group.numbers[self.edit.author], self.reaction(at)
         emoji, on = reaction[0] if reaction else self.fields["emoji"], self.fields["on"]
-        shown = [it for it in self.state.mark(at)[REACTIONS] if self.state.shown(at, it)]
-        full = reaction not in shown and len(shown) >= DIFFERENT_REACTIONS
+        taking = [it for it in self.state.mark(at)[REACTIONS] if self.state.takes_room(it)]
+        full = reaction not in taking and len(taking) >= DIFFERENT_REACTIONS
         refuse_if(on and full, "limit_reached")
         listed = reaction[2] if reaction else []
         overflowed = [member, emoji] in self.state.reactors(at, member)

@@ -111,6 +111,12 @@ class State:
         gone = [it for it in hidden if it in listed or [it, emoji] in self.reactors(at, it)]
         return int(count) - len(gone)
 
+    def takes_room(self, reaction: Row) -> bool:
+        """Whether the mark alone shows that it has a giver whom no ban hides."""
+        _, count, listed = reaction
+        hidden = {ban["member"] for ban in self.core["hidden"] if "member" in ban}
+        return bool(count > len(hidden) or set(listed) - hidden)
+
     def post(self, at: At) -> Map:
         """The post as `getPosts` shows it, but `available` stands for `unavailable` too."""
         timeline = self._pages[path(Kind.TIMELINE, at[0], at[1] // ROWS)]

@@ -165,7 +165,8 @@ class Lasting:
             await asyncio.sleep(began + SETTLED_S - monotonic())
             late = await self._found()
             await asyncio.gather(*(self._join_late(home, late) for home in self.members))
-            await until(self._has_texts, "every owner to be asked for their uncached text")
+            has_texts = partial(self._has_texts, fault)
+            await until(has_texts, "every owner to be asked for their uncached text")
 
     def _strikes(self) -> dict[str, Callable[[], AbstractAsyncContextManager[None]]]:
         first, *others = self.cluster.nodes
@@ -222,16 +223,21 @@ class Lasting:
         for group in (late, *self.groups):
             await reach(home, group, await save(home, "post", group, "general", "still here"))
 
-    async def _has_texts(self) -> bool:
-        """A node that cannot confirm the group may withhold texts, and says that it is stale."""
-        world, fresh = self.cluster.world.apart(), []
+    async def _has_texts(self, fault: str) -> bool:
+        """Only a node with no link to the group's leader may say that it is stale instead."""
+        world, (_, second, third) = self.cluster.world.apart(), self.cluster.nodes
         with suppress(*LOST):
-            for node in self.cluster.nodes[1:]:
+            place = await self.cluster.look(third, f"groups/{self.quiet}")
+            for node in (second, third):
                 async with world.connect(node.name) as line:
                     call = await line.call(Caller(), "getPosts", unbase32(self.quiet), channel=0)
                 if call.output and not call.output["stale"]:
-                    fresh.append({post["uri"] for post in call.output["posts"] if "body" in post})
-            return bool(fresh) and all(given == set(self.uncached) for given in fresh)
+                    given = {post["uri"] for post in call.output["posts"] if "body" in post}
+                    if given != set(self.uncached):
+                        return False
+                elif not (fault == "link" and node is second and place["leader"] == 1):
+                    return False
+            return True
         return False
 
 

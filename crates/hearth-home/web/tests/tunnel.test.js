@@ -3,8 +3,9 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { connect, createServer } from "node:net";
+import { join } from "node:path";
 import { test } from "node:test";
 import { launch } from "./harness/chromium.js";
 import { eventually, PATIENCE_MS } from "./harness/dev.js";
@@ -172,6 +173,36 @@ test("on a thin line a retraction passes a file, whichever way that goes", async
   const save = () => tab.page.locator(".file", { hasText: file.name }).click();
   await retractDuring("second slip", save, "retracted,retracted,available");
   assert.ok(readFileSync(await (await saving).path()).equals(file.buffer));
+});
+
+test("on a thin line a retraction passes more previews than a page has calls", async (t) => {
+  const { home, group, tunnel, tab } = await behindTunnel(t, "gallery");
+  await tab.go("page=data");
+  await tab.sees("Retract everything");
+  const path = join(dev.dir, "photo.png");
+  for (let count = 0; count < 18; count++) {
+    writeFileSync(path, randomBytes(300_000));
+    await home.run("post", group, "general", "a photo", "--attach", path, "--keep-metadata");
+  }
+  await home.run("post", group, "general", "a slip");
+  await tab.page.setViewportSize({ width: 1400, height: 8000 });
+  Object.assign(tunnel, { isThin: true, carried: 0 });
+  await tab.go(`group=${group}`);
+  const awaited = tab.page.locator("#main .preview:empty");
+  await eventually("all are on the page", async () => (await awaited.count()) === 18);
+  tunnel.carried = 0;
+  await eventually("they are on their way", () => tunnel.carried > 100_000);
+  await tab.use("a slip", "More");
+  await tab.press("Retract");
+  await tab.page.locator("#confirm-yes").click();
+  tunnel.carried = 0;
+  await eventually("the post is retracted", async () => {
+    const { posts } = await home.run("read", group, "general");
+    return posts.at(-1).status === "retracted";
+  });
+  assert.ok(tunnel.carried < 30_000 * THIN_BYTES_PER_MS, `it waited for ${tunnel.carried} bytes`);
+  tunnel.isThin = false;
+  await eventually("all were in sight", async () => (await awaited.count()) === 0);
 });
 
 test("a press keeps its place behind a post that is on its way, and ahead of the next", async (t) => {

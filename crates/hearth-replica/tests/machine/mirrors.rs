@@ -18,9 +18,18 @@ fn refresh(
     disk: &Arc<MemoryDisk>,
     last: Option<&Mirrored>,
 ) -> Result<(Mirrored, u64), Error> {
+    refresh_keeping(from, disk, last, &[])
+}
+
+fn refresh_keeping(
+    from: &Node,
+    disk: &Arc<MemoryDisk>,
+    last: Option<&Mirrored>,
+    kept: &[Mirrored],
+) -> Result<(Mirrored, u64), Error> {
     let (mut export, mut sent_bytes) = (from.machine.snapshot(SHARD), 0);
     let list = export.chunk(0, TIGHT.chunk_bytes)?.0;
-    let mut mirror = Mirror::begin(disk.clone(), &list, last, &[])?;
+    let mut mirror = Mirror::begin(disk.clone(), &list, last, kept)?;
     loop {
         let chunk = export.chunk(mirror.position(), TIGHT.chunk_bytes)?.0;
         sent_bytes += chunk.len() as u64;
@@ -104,6 +113,23 @@ fn a_power_cut_at_any_step_leaves_the_last_copy_whole_whatever_history_comes_nex
             if is_whole {
                 break;
             }
+        }
+    }
+}
+
+#[test]
+fn a_shorter_log_of_a_later_epoch_never_grows_over_a_copy_that_is_kept() {
+    // It is another history, or a start of the old one that then goes another way.
+    for histories in [[(2, 0), (2, 1)], [(1, 0), (2, 1)], [(1, 1), (2, 2)]] {
+        let (mut old, disk) = (history(1, 3), Arc::default());
+        let kept = [refresh(&Node::with(&old), &disk, None).unwrap().0];
+        for (seed, commands) in histories {
+            let mut new = history(seed, commands);
+            let node = Node::with(&new);
+            let refresh = || refresh_keeping(&node, &disk, None, &kept);
+            let (copy, _) = refresh().or_else(|_| refresh()).unwrap();
+            check(&disk, &kept[0], &mut old);
+            check(&disk, &copy, &mut new);
         }
     }
 }

@@ -220,12 +220,15 @@ impl Client {
     /// The next message, or `None` once the connection has closed. This client never moves, so it
     /// passes over `#unserved`.
     pub(crate) async fn receive(&mut self) -> Option<ServerMessage> {
-        loop {
-            match self.receive_any().await? {
-                ServerMessage::Unserved(_) => {}
-                message => return Some(message),
+        let other = async {
+            loop {
+                match self.receive_any().await? {
+                    ServerMessage::Unserved(_) => {}
+                    message => return Some(message),
+                }
             }
-        }
+        };
+        timeout(DEADLINE, other).await.unwrap()
     }
 
     pub(crate) async fn receive_any(&mut self) -> Option<ServerMessage> {

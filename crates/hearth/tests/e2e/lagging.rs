@@ -47,6 +47,9 @@ impl Following {
     /// The texts of the entries that bring one, whether they came with the entry or late.
     fn texts(&self) -> Vec<Value> {
         let printed = self.1.lock().unwrap();
+        let entries = printed.iter().filter(|it| it["event"] == "entry");
+        let seqs = Vec::from_iter(entries.map(|it| it["seq"].as_u64().unwrap()));
+        assert!(seqs.is_sorted_by(|a, b| a < b), "{seqs:?}");
         let lines = printed.iter().filter(|it| !it["uri"].is_null());
         let by_seq = lines.map(|it| (it["seq"].as_u64(), it["text"].clone()));
         let mut texts = BTreeMap::new();

@@ -245,7 +245,8 @@ fn longest(all: &[Logs], left_out: &[usize]) -> Logs {
     longest
 }
 
-fn tell(seed: u64) {
+/// Unless `settles`, each old disk comes back as soon as every node says that it is ready.
+fn tell(seed: u64, settles: bool) {
     eprintln!("seed {seed}");
     let mut story = Story::new(seed);
     story.swap_the_absent();
@@ -281,12 +282,14 @@ fn tell(seed: u64) {
     let mut kept = story.check(&Logs::new());
     for &place in &victims {
         let scene = &mut story.scene;
-        wait_until("every shard to settle", || {
-            let overview = scene.cluster.nodes[asked].overview().unwrap_or_default();
-            ["moving", "leaderless", "short"]
-                .iter()
-                .all(|it| overview[it] == 0)
-        });
+        if settles {
+            wait_until("every shard to settle", || {
+                let overview = scene.cluster.nodes[asked].overview().unwrap_or_default();
+                ["moving", "leaderless", "short"]
+                    .iter()
+                    .all(|it| overview[it] == 0)
+            });
+        }
         scene.inject(&[place], Fault::Kill);
         fs::remove_dir_all(scene.data(place)).unwrap();
         fs::rename(old_disk(scene, place), scene.data(place)).unwrap();
@@ -298,17 +301,17 @@ fn tell(seed: u64) {
 
 #[test]
 fn a_recovery_keeps_all_that_any_disk_had_with_seed_1() {
-    tell(1);
+    tell(1, false);
 }
 
 #[test]
 fn a_recovery_keeps_all_that_any_disk_had_with_seed_2() {
-    tell(2);
+    tell(2, true);
 }
 
 #[test]
 fn a_recovery_keeps_all_that_any_disk_had_with_seed_3() {
-    tell(3);
+    tell(3, true);
 }
 
 #[test]
@@ -316,5 +319,5 @@ fn a_recovery_keeps_all_that_any_disk_had_with_seed_3() {
 fn more_seeds() {
     let seeds = std::env::var("SEEDS").unwrap();
     let (first, end) = seeds.split_once("..").unwrap();
-    (first.parse().unwrap()..end.parse().unwrap()).for_each(tell);
+    (first.parse().unwrap()..end.parse().unwrap()).for_each(|seed| tell(seed, seed % 3 != 1));
 }

@@ -16,9 +16,9 @@ pub(super) struct Posts {
     /// Each (kind of reaction, member) that is in force.
     reactions: HashSet<Print>,
     /// How many members give each [kind](Posts::kind) of reaction.
-    givers: HashMap<Print, u32>,
-    /// The kinds that have had more givers than a post lists.
-    overflowed: HashSet<Print>,
+    givers: HashMap<Print, Givers>,
+    /// Those of `reactions` that were given while their kind listed all the members that it can.
+    unlisted: HashSet<Print>,
     /// The kinds that someone gives, on each post that has had any.
     kinds: HashMap<Print, Vec<Print>>,
     /// How the first of them spelled it, unless that is its key.
@@ -27,6 +27,12 @@ pub(super) struct Posts {
     clearings: HashMap<Print, u32>,
     /// The posts that are pinned in each list.
     lists: HashMap<String, HashSet<EditId>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Givers {
+    all: u32,
+    listed: u32,
 }
 
 /// There are tens of millions of these, so numbers take 32 bits and 0 stands for none.
@@ -94,30 +100,26 @@ impl Posts {
         Print::of(&(name, self.clearings.get(&name)))
     }
 
-    /// Whether a post can take one more giver of a kind, unless that depends on which givers the kinds
-    /// list. Kinds that only `hidden` members give take no room, up to a higher limit.
-    fn has_room(&self, post: &EditId, kind: Print, hidden: &HashMap<Print, Seq>) -> Option<bool> {
+    /// Whether a post can take one more giver of a kind. A kind that lists only `hidden` members, and
+    /// has no more givers than there are of those, takes no room, up to a higher limit.
+    fn has_room(&self, post: &EditId, kind: Print, hidden: &HashMap<Print, Seq>) -> bool {
         let kinds = self
             .kinds
             .get(&Print::of(post))
             .map_or(&[][..], Vec::as_slice);
-        let givers = |kind: &Print| self.givers.get(kind).copied().unwrap_or(0) as usize;
-        let shows = |kind: &&Print| {
-            let gives = |member: &&Print| self.reactions.contains(&Print::of(&(kind, member)));
-            givers(kind) > hidden.keys().filter(gives).count()
+        let takes_room = |kind: &&Print| {
+            let Givers { all, listed } = self.givers.get(kind).copied().unwrap_or_default();
+            let is_listed = |member: &&Print| {
+                let reaction = Print::of(&(kind, member));
+                self.reactions.contains(&reaction) && !self.unlisted.contains(&reaction)
+            };
+            all as usize > hidden.len() || listed as usize > hidden.keys().filter(is_listed).count()
         };
-        let surely = |kind: &&Print| {
-            shows(kind) && (!self.overflowed.contains(kind) || givers(kind) > hidden.len())
-        };
-        if kinds.len() < limits::EMOJIS || surely(&&kind) {
-            return Some(true);
+        if kinds.len() < limits::EMOJIS || takes_room(&&kind) {
+            return true;
         }
         let fits = kinds.len() < limits::HELD_EMOJIS || kinds.contains(&kind);
-        if fits && kinds.iter().filter(shows).count() < limits::EMOJIS {
-            return Some(true);
-        }
-        let may_fit = fits && kinds.iter().filter(surely).count() < limits::EMOJIS;
-        (!may_fit && !shows(&&kind)).then_some(false)
+        fits && kinds.iter().filter(takes_room).count() < limits::EMOJIS
     }
 
     fn spelling(&self, kind: Print, emoji: &str) -> String {
@@ -170,11 +172,8 @@ impl Model {
                 let kind = posts.kind(id, emoji);
                 let given = posts.reactions.contains(&Print::of(&(kind, author)));
                 judgment.object_if(given == *on, Reason::NoChange);
-                match on.then(|| posts.has_room(id, kind, &self.guards.hidden)) {
-                    Some(Some(has_room)) => judgment.object_if(!has_room, Reason::LimitReached),
-                    Some(None) => judgment.tolerate(Reason::LimitReached),
-                    None => {}
-                }
+                let is_full = *on && !posts.has_room(id, kind, &self.guards.hidden);
+                judgment.object_if(is_full, Reason::LimitReached);
             }
             Action::ClearReaction { post: id, emoji } => {
                 self.require(author, Permission::Hide, judgment);
@@ -379,20 +378,23 @@ impl Posts {
         let kinds = self.kinds.entry(Print::of(id)).or_default();
         if on && self.reactions.insert(reaction) {
             let givers = self.givers.entry(kind).or_default();
-            if *givers == 0 {
+            if givers.all == 0 {
                 kinds.push(kind);
                 self.spellings.remove(&kind);
                 self.spellings
                     .extend((text::key(emoji) != emoji).then(|| (kind, emoji.into())));
             }
-            *givers += 1;
-            if *givers as usize > hearth_core::page::Reaction::LISTED {
-                self.overflowed.insert(kind);
+            givers.all += 1;
+            if (givers.listed as usize) < hearth_core::page::Reaction::LISTED {
+                givers.listed += 1;
+            } else {
+                self.unlisted.insert(reaction);
             }
         } else if !on && self.reactions.remove(&reaction) {
             let givers = self.givers.get_mut(&kind)?;
-            *givers -= 1;
-            if *givers == 0 {
+            givers.all -= 1;
+            givers.listed -= u32::from(!self.unlisted.remove(&reaction));
+            if givers.all == 0 {
                 self.givers.remove(&kind);
                 kinds.retain(|it| *it != kind);
             }

@@ -153,8 +153,8 @@ pub(super) fn read<'a>(
 
 #[test]
 fn a_block_that_is_too_long_for_a_link_is_sent_in_pieces() {
-    let disk = Arc::new(crate::disk::MemoryDisk::default());
-    let (store, _) = crate::state::Store::open(disk).unwrap();
+    let open = || crate::state::Store::open(Arc::new(crate::disk::MemoryDisk::default())).unwrap();
+    let (store, _) = open();
     let space = store.new_space(crate::ShardId(0));
     let mut log = space.log_to_write().unwrap().append(Extent::default());
     for size_bytes in [100, 24 << 20, 100] {
@@ -165,10 +165,20 @@ fn a_block_that_is_too_long_for_a_link_is_sent_in_pieces() {
         ..Head::default()
     };
     let mut export = Export::new(Arc::new(Shard::new(space, head)));
-    let mut received = Extent::default();
-    while let (chunk, false) = export.chunk(export.position(), 1 << 20).unwrap() {
+    let (receiver, _) = open();
+    let mut import = super::Import::new(&receiver, crate::ShardId(0));
+    let (mut position, mut received) = (0, Extent::default());
+    let last = loop {
+        let (chunk, is_last) = export.chunk(position, 1 << 20).unwrap();
         assert!(chunk.len() < 4 << 20);
-        received.extend(Chunk::decode(&chunk).unwrap().payload);
-    }
+        if is_last {
+            break chunk;
+        }
+        if position > 0 {
+            received.extend(Chunk::decode(&chunk).unwrap().payload);
+        }
+        position = import.take(head.index, &chunk).unwrap();
+    };
+    import.end(head.index, &last).unwrap();
     assert_eq!(received, head.log);
 }

@@ -13,6 +13,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use hearth_core::wire::call::Log;
+use hearth_core::{Effect, Entry};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -180,6 +182,22 @@ impl Dev {
         reply["verdicts"].as_array().unwrap().clone()
     }
 
+    /// The whole of a public group's log.
+    fn entries(&self, group: &str) -> Vec<Entry> {
+        let node = &self.process(NODE).address;
+        let url = format!("http://{node}/xrpc/example.hearth.getLog?group={group}");
+        let mut entries = Vec::new();
+        loop {
+            let call = agent().get(format!("{url}&after={}", entries.len()));
+            let reply = call.call().unwrap().into_body().read_to_vec().unwrap();
+            let Some(frame) = serde_json::from_slice::<Log>(&reply).unwrap().frame else {
+                return entries;
+            };
+            let part = frame.entries(&frame.header.unverified().unwrap(), None);
+            entries.extend(part.unwrap().into_iter().map(|it| it.entry));
+        }
+    }
+
     /// Checks a node's roots and verdicts, through a new personal server, which it returns.
     fn check_log(&mut self, expected: &Expected) -> Cli {
         let reader = self.add_reader(&expected.phrase);
@@ -240,13 +258,19 @@ fn a_nodes_folder_and_a_members_export_give_the_same_roots_verdicts_and_bodies()
 
 #[test]
 fn the_devices_that_a_releases_groups_revoked_are_listed_for_the_whole_host() {
-    for (mut dev, _) in releases() {
+    for (mut dev, expected) in releases() {
         dev.add_lone_node(NODE);
         dev.start_node();
         let list = fs::read_to_string(dev.process(NODE).dir.join("data/revoked-devices"));
         let list = list.unwrap();
         let (searched, _) = list.split_once("whole").expect("the search is noted");
-        assert_eq!(searched.matches("did:").count(), 1, "{list}");
+        let revoked = dev.entries(&expected.public).into_iter();
+        let revoked = Vec::from_iter(revoked.filter_map(|entry| match entry.effect {
+            Effect::RevokeKey { key } => Some(format!("{} {key}", entry.author)),
+            _ => None,
+        }));
+        assert_eq!(revoked.len(), 1);
+        assert_eq!(searched.trim(), revoked[0]);
     }
 }
 
