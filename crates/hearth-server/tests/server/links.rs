@@ -310,6 +310,28 @@ async fn a_relay_whose_nodes_cannot_serve_a_group_says_so() {
 }
 
 #[tokio::test]
+async fn a_node_calls_a_group_unserved_only_while_it_is_cut_off() {
+    let mesh = Mesh::start().await;
+    let until_it_says = async |wanted: bool| {
+        for &Group { id: group, .. } in &mesh.groups {
+            eventually("the node says whether it serves the group", async || {
+                let mut client = mesh.cluster.connect(1).await;
+                client.ask([GetGroup { group }.into_call()]).await;
+                // The word may come just behind the first pong.
+                let says = names(&mut client, group).await || names(&mut client, group).await;
+                (says == wanted).then_some(())
+            })
+            .await;
+        }
+    };
+    until_it_says(false).await;
+    mesh.cut_off_first().await;
+    until_it_says(true).await;
+    (mesh.wires.iter()).for_each(|it| _ = it.carries.send_replace(true));
+    until_it_says(false).await;
+}
+
+#[tokio::test]
 async fn a_load_balancer_is_turned_away_from_a_node_that_serves_less_than_another() {
     let mesh = Mesh::start().await;
     let status = async |node| {

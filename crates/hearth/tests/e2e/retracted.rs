@@ -104,9 +104,9 @@ fn until_witnessed(reader: &Cli) {
     reader.ok(&["outbox"]);
 }
 
-/// The host loses a retraction, and only a device that missed it returns. Gives the group, and a
-/// reader who saw the retraction and is away.
-fn after_a_lost_retraction() -> (Dev, String, Cli) {
+/// A post is retracted after the host's backup, and the device that did it goes away. Gives the
+/// group, a witness, and a stopped device of the author's that missed the retraction.
+fn before_a_loss() -> (Dev, String, Cli, Cli) {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
     let group = &b.found_with(&[&a]);
@@ -123,12 +123,45 @@ fn after_a_lost_retraction() -> (Dev, String, Cli) {
     }
     until_witnessed(&b);
     dev.kill("home-a");
+    (dev, group.clone(), b, laptop)
+}
+
+/// The host loses a retraction, and only a device that missed it returns. Gives the group, and a
+/// reader who saw the retraction and is away.
+fn after_a_lost_retraction() -> (Dev, String, Cli) {
+    let (mut dev, ref group, b, laptop) = before_a_loss();
     dev.kill("home-b");
     dev.lose_all_since_the_backup();
     dev.restart("laptop");
     dev.until_noticed("laptop");
     eventually("the laptop has returned", || laptop.texts(group) == [TEXT]);
     (dev, group.clone(), b)
+}
+
+#[test]
+fn a_witness_that_runs_through_a_loss_brings_the_retraction_back() {
+    let (mut dev, ref group, b, laptop) = before_a_loss();
+    dev.lose_all_since_the_backup();
+    dev.restart("laptop");
+    dev.until_noticed("laptop");
+    let newcomer = dev.add_home("newcomer");
+    eventually("the host has it again", || {
+        assert_ne!(b.texts(group), [TEXT]);
+        [&newcomer, &laptop].map(|it| it.texts(group)) == [["(retracted)"]; 2]
+    });
+    dev.until_erased("", TEXT);
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_newcomer_is_shown_no_text_while_all_who_could_bring_its_retraction_back_are_away() {
+    let (mut dev, ref group, _) = after_a_lost_retraction();
+    let newcomer = dev.add_home("newcomer");
+    eventually("the post is retracted", || {
+        let shown = newcomer.texts(group);
+        assert_ne!(shown, [TEXT], "known issue");
+        shown == ["(retracted)"]
+    });
 }
 
 #[test]
@@ -156,6 +189,10 @@ fn a_reader_who_saw_a_retraction_and_cannot_bring_it_back_shows_no_text() {
         dev.go_online("stranger");
     }
     assert!(dev.files_holding("stranger", TEXT).is_empty());
+
+    // No witness is running, so only the author can do this.
+    dev.restart("home-a");
+    eventually("it is back", || newcomer.texts(group) == ["(retracted)"]);
 }
 
 #[test]
@@ -341,7 +378,6 @@ fn an_import_brings_back_no_rejected_post_that_retract_all_erased() {
     let export = dev.dir().join("export").to_str().unwrap().to_owned();
     a.ok(&["export-records", &export]);
     a.ok(&["retract-all", group]);
-    a.run(&["flush"]);
     let new = recovered(&mut dev, &a, "new");
     new.ok(&["import-records", &export]);
     dev.until_erased("new", TEXT);
