@@ -12,6 +12,8 @@
 recovered catalog lacks, so a restore now lists each shard's groups itself.
 
 **Tests:** `a_backups_file_gives_way_only_to_one_that_has_all_its_edits`, `it_hands_orders_to_a_survivor_and_follows_the_cluster_into_a_new_epoch` and
-`a_restore_finds_the_groups_that_a_shards_copy_has_and_the_catalog_lacks`.
+`a_restore_finds_the_groups_that_a_shards_copy_has_and_the_catalog_lacks`. That a short log of a new epoch overwrites no kept copy is shown by
+`mirrors::a_shorter_log_of_a_later_epoch_never_grows_over_a_copy_that_is_kept`. Its first form passed without the guard: a log that is longer than the old one's
+first block is found to be of another history anyway.
 
 **The cost:** the command reads the older file once before it begins.

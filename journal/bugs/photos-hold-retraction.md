@@ -6,6 +6,6 @@
   whatever its progress. Sixteen previews that waited for the host also stopped it reading.
 - **Fix:** Calls and replies go in pieces that carry an id, and take turns. Each side has at most four pieces unanswered, so no buffer on the way holds more.
   The server always reads, and files take at most half of a page's sixteen calls.
-- **Test:** `web/tests/tunnel.test.js`, "on a thin line a retraction passes a file".
+- **Test:** `web/tests/tunnel.test.js`, "on a thin line a retraction passes a file" and "… passes more previews than a page has calls".
 - **Cost:** Files move at 64 KiB for each round trip at most: by arithmetic, 640 KiB/s at 100 ms.
 - **What failed:** A second socket for large calls looked simpler, but a post could then have passed the ban before it.

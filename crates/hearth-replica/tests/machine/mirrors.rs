@@ -119,17 +119,10 @@ fn a_power_cut_at_any_step_leaves_the_last_copy_whole_whatever_history_comes_nex
 
 #[test]
 fn a_shorter_log_of_a_later_epoch_never_grows_over_a_copy_that_is_kept() {
-    // It is another history, or a start of the old one that then goes another way.
-    for histories in [[(2, 0), (2, 1)], [(1, 0), (2, 1)], [(1, 1), (2, 2)]] {
-        let (mut old, disk) = (history(1, 3), Arc::default());
-        let kept = [refresh(&Node::with(&old), &disk, None).unwrap().0];
-        for (seed, commands) in histories {
-            let mut new = history(seed, commands);
-            let node = Node::with(&new);
-            let refresh = || refresh_keeping(&node, &disk, None, &kept);
-            let (copy, _) = refresh().or_else(|_| refresh()).unwrap();
-            check(&disk, &kept[0], &mut old);
-            check(&disk, &copy, &mut new);
-        }
-    }
+    let (mut old, disk) = (history(1, 3), Arc::default());
+    let kept = [refresh(&Node::with(&old), &disk, None).unwrap().0];
+    // This log ends within the old one's first block, so nothing shows that it is another history.
+    let node = Node::with(&Model::of_size(2, 1, 2));
+    refresh_keeping(&node, &disk, None, &kept).unwrap();
+    check(&disk, &kept[0], &mut old);
 }

@@ -30,7 +30,11 @@ pub(crate) struct Model {
 impl Model {
     /// Three groups, founded and joined by one command.
     pub(crate) fn new(seed: u64) -> Self {
-        let (traffic, runs) = Traffic::new(seed, 3, 80);
+        Self::of_size(seed, 3, 80)
+    }
+
+    pub(crate) fn of_size(seed: u64, groups: usize, largest: usize) -> Self {
+        let (traffic, runs) = Traffic::new(seed, groups, largest);
         let mut model = Self {
             traffic,
             groups: BTreeMap::new(),

@@ -122,6 +122,7 @@ fn before_a_loss() -> (Dev, String, Cli, Cli) {
         assert_eq!(reader.texts(group), ["(retracted)"]);
     }
     until_witnessed(&b);
+    dev.until_erased("home-a", TEXT);
     dev.kill("home-a");
     (dev, group.clone(), b, laptop)
 }
