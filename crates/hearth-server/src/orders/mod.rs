@@ -42,9 +42,6 @@ const PRESS_PERIOD: Duration = Duration::from_secs(1);
 /// How long an order waits for other nodes' disks. The catalog brings it to a slow node anyway.
 const SPREAD_WAIT: Duration = Duration::from_secs(2);
 
-/// How many nodes are asked to pass an order on to those that it did not reach.
-const GO_BETWEENS: usize = 4;
-
 /// A node's orders, and its copy of the catalog with and without them.
 pub(crate) struct Orders {
     host: PublicKey,
@@ -293,14 +290,14 @@ pub(crate) async fn spread_revoked(node: Arc<Node>, devices: Vec<Revoked>) {
     tell_all(&node, Obey::Revoked(devices)).await;
 }
 
-/// A node that this one cannot reach may serve all the same, so a few others are asked to try.
+/// A node that this one cannot reach may serve all the same, so all the others are asked to try.
 async fn tell_all(node: &Node, obey: Obey) {
     let obeying = ask_soon(node, everyone(node), &obey).await;
     let missed = Vec::from_iter(&node.all_known() - &obeying);
     if !missed.is_empty() {
         let others = obeying.into_iter().filter(|it| *it != node.id());
         let pass_on = PassOn(obey, missed);
-        ask_soon(node, others.take(GO_BETWEENS), &pass_on).await;
+        ask_soon(node, others, &pass_on).await;
     }
 }
 

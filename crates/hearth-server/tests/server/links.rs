@@ -222,6 +222,39 @@ async fn an_order_is_obeyed_across_a_broken_link_before_it_succeeds() {
 }
 
 #[tokio::test]
+async fn an_order_is_obeyed_by_a_node_that_only_the_last_of_the_others_reaches() {
+    let (mut cluster, mut wires) = (Cluster::write(7, |_| {}), Vec::new());
+    for near in 1..=5 {
+        let wire = Wire::to(cluster.configs[&near].peer_listen).await;
+        let peers = &mut cluster.configs.get_mut(&7).unwrap().peers;
+        peers.insert(near as _, wire.address.to_string());
+        wires.push(wire);
+    }
+    (1..=7).for_each(|node| cluster.start_node(node));
+    cluster.ready().await;
+    let (mut writer, mut groups) = (cluster.connect(6).await, Vec::new());
+    for _ in 0..4 {
+        groups.push(writer.found(&Member::new()).await.id);
+    }
+    wires
+        .iter()
+        .for_each(|it| _ = it.carries.send_replace(false));
+    let linked = async || cluster.admin(7, "/status").await["linked"].clone();
+    let is_down = async || (linked().await == serde_json::json!([6])).then_some(());
+    eventually("the links are down", is_down).await;
+    for (before, group) in groups.into_iter().enumerate() {
+        eventually("the order is taken", async || {
+            let (admin, order) = (cluster.admin_client(1), Order::Suspend(group));
+            let given = spawn_blocking(move || admin.post::<Value>("/orders", &order).ok());
+            given.await.unwrap()
+        })
+        .await;
+        let far = cluster.admin(7, "/status").await;
+        assert_eq!(far["suspended"].as_array().unwrap().len(), before + 1);
+    }
+}
+
+#[tokio::test]
 async fn a_revocation_holds_across_a_broken_link_before_it_is_acknowledged() {
     let mesh = Mesh::start().await;
     let mut writer = mesh.cluster.connect(3).await;
