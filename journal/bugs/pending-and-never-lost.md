@@ -1,6 +1,6 @@
 # Edits stayed pending behind an absent member's lost edit
 
-**Found by** the random test of disasters (seeds 32047, 32158 and 32169), a model testing the seal (pins-return-slowly), and one testing members' servers (lost-link-blocks-paired).
+**Found by** the random test of disasters (seeds 32047, 32158, 32169 and 33111), a model testing the seal (pins-return-slowly), and one testing members' servers (lost-link-blocks-paired).
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -8,6 +8,7 @@
 | An owner's 12 edits waited behind the taking of a role, which followed its lost giving. | The giving waited for a joining, which has no id, so the outbox took it to be on its way. | The outbox is told of those waits too. |
 | 45 pins took 137 seconds to return, and 0.3 before. | A list's pins return in order, and three were of lost posts. Each held the list for 45 seconds. | Such a pin holds up only the pins of its own post. |
 | A paired device never saved an edit that merely followed a `lost` one. | It unchained only with its own key, though it held the other device's signature for that. | It uses that signature. |
+| A paired device kept a reply `pending` that its author's device listed as `lost`. | A trace showed that the wait was never reviewed, as happens when the edit is sent before a sync has stored it. The host's answer then never changed. | The next answer has it reviewed again. |
 | From reading: on a link that broke often, nothing became `lost`. | Each new connection began the 45 seconds anew. | Only the first three do. |
 | From reading: after a restart, a `lost` edit held up those that set the same thing. | It was put in the order again, and taken out only when it first became `lost`. | It is taken out whenever it is parked. |
 
@@ -15,8 +16,8 @@ The record of seed 32158 was not kept, and it did not fail in eight more runs of
 
 **Tests.** In `waits::tests`, `a_strangers_join_is_stranded_…`, `an_edit_is_stranded_though_…` and `the_client_is_told_of_an_edit_that_is_parked_for_a_joining_or_a_right`. In `order::sealed`, `a_returning_pin_…` and
 `a_returning_role_…`. `stranded::a_paired_device_frees_an_edit_from_a_lost_one_that_it_only_follows`. The last row has none.
+`an_edit_that_was_not_on_the_disk_…` covers only the waits' half of its fix, and no test forces that race. A script of it failed in 3 of 3 runs before the fix, and 0 of 8 after.
 
 **Cost.** A pin that returns late goes to its place as of then, so the list's order can differ from the lost one. Returning pins still take a round trip each.
 
-**Left.** Fresh seeds found two more wrong statuses. In 33111 a paired device kept a reply `pending` that its author's device listed as `lost`. `paired-never-lost` shows that, and the cause is not known.
-In 33096 a revoked device's retraction was back in the log, and the member's other device still listed it as `refused`. It seems to ask the host about such an edit only once.
+**Left.** In seed 33096 a revoked device's retraction was back in the log, and the member's other device still listed it as `refused`. It seems to ask the host about such an edit only once.

@@ -220,6 +220,7 @@ impl Home {
         if ids.is_empty() {
             return Ok(());
         }
+        let mut unstored = ids.clone();
         let waiting = self.read_surely(move |db| {
             let each = ids.iter().filter_map(|id| edits::get(db, *id).transpose());
             let with_facts = |it: Stored| Ok((facts_of(db, &it)?, restates_privacy(db, &it)?, it));
@@ -250,9 +251,12 @@ impl Home {
         }
         let (mut link, now) = (self.link_in(epoch)?, Instant::now());
         for (facts, restates, _) in &waiting {
+            unstored.remove(&facts.id);
             link.waits.review(now, facts, &missing);
             restates.inspect(|&it| link.waits.restrict(facts.id, it));
         }
+        // Another device's edit can be sent from here before a sync has stored it.
+        unstored.into_iter().for_each(|id| link.waits.put_off(id));
         link.stop_parked();
         Ok(())
     }

@@ -344,6 +344,11 @@ impl Waits {
         }
     }
 
+    /// An edit could not be reviewed, so the host's next answer calls for that again.
+    pub(super) fn put_off(&mut self, id: EditId) {
+        (self.waiters.entry(id)).and_modify(|it| it.is_answered = false);
+    }
+
     /// Has an edit reviewed.
     fn doubt(&mut self, now: Instant, id: EditId) {
         self.unreviewed.insert(id);

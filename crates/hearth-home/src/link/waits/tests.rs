@@ -345,3 +345,14 @@ fn an_edit_is_stranded_though_the_link_keeps_breaking() {
     }
     assert!(scene.stranded.contains(&0));
 }
+
+#[test]
+fn an_edit_that_was_not_on_the_disk_for_its_review_gets_another() {
+    let mut scene = Scene::new([Some(FOREIGN)]);
+    scene.step();
+    for id in scene.waits.take_unreviewed(scene.now + GRACE) {
+        scene.waits.put_off(id);
+    }
+    scene.run(MINUTE);
+    assert!(scene.stranded.contains(&0));
+}
