@@ -9,5 +9,8 @@
 
 A checkpoint also settled doubts before the cache's files had been read, when a miss proves nothing. It now only stores them.
 
-- **Cost.** A replica that has not been confirmed since its start erases a hidden text later: within a second of its confirmation or of that checkpoint. It does not serve the text
-  meanwhile. A retraction erases at once, as before.
+A model asked to break the fix found that a node which restarted without a majority kept hidden texts on its disk (`hidden-text-stays-without-majority`). A hiding is now settled as soon as
+all that is known to be committed has been applied. The test is `a_replayed_hiding_erases_its_text_without_a_majority`.
+
+- **Cost.** A replica that has not been confirmed since its start erases a hidden text up to half a second after its replay. A retraction erases at once, as before.
+- **Left.** An unhiding that the node does not yet know to be committed comes too late, and that node's copy of the text is erased.

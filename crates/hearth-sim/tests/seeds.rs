@@ -41,6 +41,12 @@ fn a_grown_cluster_recovers_under_seeds_that_once_hung() {
     }
 }
 
+/// In this seed late requests make a snapshot's source begin again, at a later checkpoint.
+#[test]
+fn the_chunks_of_two_snapshots_are_never_mixed() {
+    run::<Commands>(2_108_499);
+}
+
 #[test]
 fn members_keep_their_promises_under_every_fault() {
     try_seeds::<Edits>(24);

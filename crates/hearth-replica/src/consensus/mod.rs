@@ -317,6 +317,11 @@ impl Consensus {
         (replicas.map(|(shard, replica)| (*shard, replica.last_task_index()))).collect()
     }
 
+    /// Whether the machine has applied all of a shard that is known here to be committed.
+    pub fn has_applied_all(&self, shard: ShardId) -> bool {
+        (self.replicas.get(&shard)).is_some_and(Replica::has_applied_all)
+    }
+
     /// Whether it is ready, and not only because shards were given up. Those may still rest on a
     /// folder that is away, or on a copy that is in doubt.
     pub fn lacks_nothing(&self) -> bool {

@@ -133,6 +133,7 @@ impl Bodies {
         tokio::spawn(bodies.clone().keep_catching_up());
         tokio::spawn(bodies.clone().keep_to_the_epoch());
         tokio::spawn(bodies.clone().keep_inheriting());
+        tokio::spawn(bodies.clone().keep_erasing_the_hidden());
         let this = bodies.clone();
         node.peers()
             .on_message(move |_, Parcels::<true>(parcels)| this.transit.receive(parcels));

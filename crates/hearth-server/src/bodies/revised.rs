@@ -20,7 +20,7 @@ use hearth_store::disk::Disk;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Bodies, parts};
+use super::{Bodies, TEND_PERIOD, parts};
 
 const STORED: &str = "doubts-";
 const DRAFT: &str = "draft-of-doubts";
@@ -122,6 +122,36 @@ impl Bodies {
         let has_replayed = |shard| self.caught_up.has(shard) || self.node.has_replayed(shard);
         let is_due = |shard: &ShardId| has_replayed(*shard) && self.is_indexed(*shard);
         (shards.into_iter().filter(is_due)).try_for_each(|shard| self.settle_doubts(shard))
+    }
+
+    /// Erases what is hidden as of all that is known to be committed. The rest of a replay may need
+    /// a majority, which an erasure must not wait for.
+    pub(super) async fn keep_erasing_the_hidden(self: Arc<Self>) {
+        loop {
+            let mut shards = Vec::from_iter(self.doubts.posts.lock().keys().copied());
+            if !shards.is_empty() {
+                let replayed = self.node.with_consensus(|consensus| {
+                    shards.retain(|shard| consensus.has_applied_all(*shard));
+                    shards
+                });
+                for shard in replayed.await.unwrap_or_default() {
+                    self.erase_hidden(shard);
+                }
+            }
+            tokio::time::sleep(TEND_PERIOD).await;
+        }
+    }
+
+    fn erase_hidden(&self, shard: ShardId) {
+        self.with_shelves(shard, |[records, files]| {
+            let mut doubts = self.doubts.posts.lock();
+            let doubts = doubts.get_mut(&shard).into_iter();
+            for (post, _) in doubts.flat_map(|it| it.extract_if(|_, doubt| doubt.is_hidden)) {
+                records.erase(&post);
+                parts::erase(files, &post);
+            }
+            Ok(())
+        });
     }
 
     /// Makes a shard's erasures durable, or else its doubts, before a checkpoint.

@@ -241,6 +241,37 @@ async fn a_replayed_hiding_erases_a_text_only_if_it_still_stands() {
 }
 
 #[tokio::test]
+async fn a_replayed_hiding_erases_its_text_without_a_majority() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let (post, _) = client.post(&owner, group, TEXT).await;
+    until_copies(&cluster, TEXT, 3).await;
+    // Node 1 is then a part of every majority.
+    cluster.kill(3);
+    let [bodies, cached] = ["bodies", "../cached"].map(|it| cluster.configs[&1].data.join(it));
+    let [state, earlier] = ["state", "../earlier"].map(|it| cluster.configs[&1].data.join(it));
+    cluster.kill(1);
+    copy_folder(&bodies, &cached);
+    copy_folder(&state, &earlier);
+    cluster.start_node(1);
+    let hide = owner.edit(group.id, Action::Hide { post, on: true }).1;
+    let later = || owner.posts(group, 1).remove(0);
+    for run in [hide, later(), later()] {
+        let run = [run];
+        let is_saved = async || verdicts(&cluster.connect(1).await.submit(&run).await);
+        eventually("it is saved", is_saved).await;
+    }
+    [1, 2].into_iter().for_each(|node| cluster.kill(node));
+    // As if the erasure had not reached the disk.
+    fs::remove_dir_all(&bodies).unwrap();
+    fs::rename(cached, bodies).unwrap();
+    lose_checkpoints(&cluster, earlier);
+    assert_eq!(cluster.copies_on(1, TEXT), 1);
+    cluster.start_node(1);
+    let is_erased = async || (cluster.copies_on(1, TEXT) == 0).then_some(());
+    eventually("the text is erased", is_erased).await;
+}
+
+#[tokio::test]
 async fn a_dead_node_is_not_waited_for_once_the_others_have_handed_their_caches_on() {
     let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());

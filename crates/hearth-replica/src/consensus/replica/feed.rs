@@ -140,6 +140,10 @@ impl Replica {
         (self.log().position(self.log().last())).map_or(0, |at| at.task_index)
     }
 
+    pub(in crate::consensus) fn has_applied_all(&self) -> bool {
+        self.feed.has_applied(self.raft.raft_log.committed)
+    }
+
     /// How long the machine has applied nothing of what it was given.
     pub(in crate::consensus) fn machine_stuck_ms(&self, now_ms: u64) -> u64 {
         match self.feed.unapplied.is_empty() {

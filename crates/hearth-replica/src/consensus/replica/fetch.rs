@@ -26,6 +26,8 @@ const PATIENCE: (u64, u64) = (2, 60);
 pub(super) struct Fetch {
     source: NodeId,
     transfer: u64,
+    /// The checkpoint that the chunks so far were of. A late request can make the source begin again.
+    index: Option<u64>,
     /// The number of the chunk in hand or awaited.
     number: u64,
     /// How often it was asked for in vain.
@@ -79,15 +81,21 @@ impl Replica {
             tracing::info!(shard = %self.shard, %source, "fetching a snapshot");
             host.spare_fetches -= 1;
             let transfer = host.serial();
-            self.ask(host, source, transfer, 0);
+            self.ask(host, (source, transfer, None), 0);
         }
     }
 
-    fn ask(&mut self, host: &mut Host, source: NodeId, transfer: u64, number: u64) {
+    fn ask(
+        &mut self,
+        host: &mut Host,
+        (source, transfer, index): (NodeId, u64, Option<u64>),
+        number: u64,
+    ) {
         host.send(source, self.shard, Body::Fetch { transfer, number });
         self.fetch = Some(Fetch {
             source,
             transfer,
+            index,
             number,
             silences: 0,
             stage: Stage::Asking(host.now_ms),
@@ -142,7 +150,8 @@ impl Replica {
         };
         // The machine's writes do not pass through the log, which alone learns the free space.
         host.writer.look = true;
-        if !(is_valid && members.is_valid() && is_of_use && host.can_flush()) {
+        let is_same = *fetch.index.get_or_insert(*task_index) == *task_index;
+        if !(is_valid && is_same && members.is_valid() && is_of_use && host.can_flush()) {
             self.fetch = None;
         } else if chunk.last && !is_news {
             fetch.stage = Stage::Restoring(chunk.position.clone());
@@ -193,7 +202,9 @@ impl Replica {
             return;
         };
         match (fetch.stage, next) {
-            (Stage::Importing, Some(next)) => self.ask(host, fetch.source, fetch.transfer, next),
+            (Stage::Importing, Some(next)) => {
+                self.ask(host, (fetch.source, fetch.transfer, fetch.index), next)
+            }
             (Stage::Finishing(position, lineage), Some(_)) => {
                 self.set_lineage(host, lineage);
                 self.install(host, position);
@@ -216,6 +227,7 @@ impl Replica {
             self.fetch = Some(Fetch {
                 source: host.node,
                 transfer: 0,
+                index: None,
                 number: 0,
                 silences: 0,
                 stage: Stage::Reopening,
