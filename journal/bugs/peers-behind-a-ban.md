@@ -10,3 +10,5 @@
 - **Cost:** Such a post waits until the carrier has caught up, or its author connects. A carrier of an earlier release does not say what it believes.
 - **What failed:** The first fix gave the edit without its text, which was then saved blank while its author was away. It also counted a rejected ban for ever, so one
   double ban kept a member's posts from that peer for good. A model that tested the fix found both.
+  The second also held back a post from before a pending change to private, which waited for that post, so a carrier got neither saved. The next tester found that
+  (`post-before-private-blocks-carrier`). Now only a saved change counts.

@@ -84,7 +84,7 @@ pub trait Site: Sync {
     ) -> impl Future<Output = Result<M::Output, Problem>> + Send;
     /// The member's edits to a group that have no verdict.
     fn queued(&self, group: GroupId) -> impl Future<Output = io::Result<Vec<Stamp>>> + Send;
-    /// Whether the member makes a group private, by an edit that their view does not show yet.
+    /// Whether the member has made a group private, by a saved edit that their view does not show yet.
     fn goes_private(&self, _: GroupId) -> impl Future<Output = io::Result<bool>> + Send {
         async { Ok(false) }
     }

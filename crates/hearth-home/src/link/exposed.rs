@@ -59,11 +59,17 @@ impl Link {
         is_fed && self.client().view(group).is_some() && !self.has_caught_up(group, why)
     }
 
-    /// Puts off a verdict that may expose texts, if the view is about to tell. Returns whether it has.
+    fn looks_private(&mut self, group: GroupId) -> bool {
+        let core = self.client().view(group).and_then(View::core);
+        core.is_some_and(|it| !it.profile.public)
+    }
+
+    /// Puts off a verdict that may expose texts, if the view is about to tell, or suggests that it
+    /// exposes none. Returns whether it has.
     pub(super) fn defer(&mut self, edit: (GroupId, Did, EditId), verdict: Option<Verdict>) -> bool {
         let (group, epoch) = (edit.0, self.host.epoch);
         let why = verdict.and_then(failure).filter(|why| {
-            self.offline.is_none()
+            (self.offline.is_none() || self.looks_private(group))
                 && !self.resting_on(edit).is_empty()
                 && self.is_catching_up(group, *why)
         });
@@ -108,8 +114,7 @@ impl Link {
         if texts.is_empty() {
             return;
         }
-        let core = self.client().view(group).and_then(View::core);
-        if core.is_some_and(|it| !it.profile.public) && self.has_caught_up(group, why) {
+        if self.looks_private(group) && self.has_caught_up(group, why) {
             return;
         }
         let texts = BTreeSet::from_iter(texts);

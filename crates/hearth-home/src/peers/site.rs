@@ -71,7 +71,8 @@ impl Site for Resident {
         let (did, seq) = (self.member.did, self.seen(group));
         let unseen = (self.home.db).read(move |db| edits::shaping(db, &did, group, seq));
         let closes = |it: &Stored| matches!(&it.edit.action, Action::SetProfile { profile, .. } if !profile.public);
-        Ok(unseen.await?.iter().any(closes))
+        // No later text is offered while it is pending, and it may wait for an earlier one.
+        Ok((unseen.await?.iter()).any(|it| it.seq().is_some() && closes(it)))
     }
 
     async fn shuts_out(&self, group: GroupId, peer: Did) -> io::Result<bool> {

@@ -80,3 +80,46 @@ fn a_peer_is_given_no_text_by_a_member_whose_ban_of_them_came_second() {
     });
     assert!(dev.files_holding("home-b", "a secret").is_empty());
 }
+
+#[test]
+fn a_carrier_takes_a_post_that_was_written_before_a_pending_change_to_private() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    a.fresh(&["members", group]);
+    dev.go_offline("home-a");
+    a.queue(&["post", group, "general", "hello"]);
+    a.queue(&["group", "set", group, "--public", "false"]);
+    a.add_peer(&b);
+    eventually("both are saved", || {
+        a.run(&["peer", "sync"]);
+        a.ok(&["status"])["pending"] == 0
+    });
+    assert_eq!(b.texts(group), ["hello"]);
+}
+
+#[test]
+fn a_post_to_a_private_group_outlasts_a_carriers_word_that_a_change_of_its_about_was_rejected() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_private_with(&[&a]);
+    b.ok(&["role", "create", group, "mod", "--permissions", "profile"]);
+    b.ok(&["role", "give", group, "mod", &a.did()]);
+    a.fresh(&["members", group]);
+    dev.go_offline("home-a");
+    b.ok(&["group", "set", group, "--about", "Fridays"]);
+    b.fresh(&["members", group]);
+    dev.go_offline("home-b");
+    a.queue(&["group", "set", group, "--about", "Mondays"]);
+    assert_eq!(a.add_peer(&b)["given"], 1);
+    dev.kill("home-a");
+    dev.go_online("home-b");
+    eventually("it is delivered", || b.carrying() == 0);
+    dev.kill("home-b");
+    dev.restart_offline("home-a");
+    let post = a.queue(&["post", group, "general", "between us"]);
+    dev.restart_offline("home-b");
+    a.ok(&["peer", "sync"]);
+    dev.go_online("home-a");
+    assert_eq!(a.verdict(&post)["status"], "saved");
+}
