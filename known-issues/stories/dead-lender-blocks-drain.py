@@ -1,4 +1,4 @@
-"""A three-node cluster of 56c5a26 is upgraded, and node 3's machine does not come back. Nodes 1 and 2 have every cached text. Two nodes are added, and node 3 is replaced by itself.
+"""A three-node cluster of 0.1.0 is upgraded, and node 3's machine does not come back. Nodes 1 and 2 have every cached text. Two nodes are added, and node 3 is replaced by itself.
 `drain 1`, of a healthy node, must then end. CONTROL=1: node 3 dies a few seconds after the upgrade. OLD_HEARTH names the earlier release."""
 from rig import *
 from wire import Client, content, someone
