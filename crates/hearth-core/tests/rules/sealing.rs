@@ -747,6 +747,14 @@ fn a_revoked_devices_closing_with_no_proof_is_saved_only_on_its_authors_claim() 
     host.restore_sealed();
     assert!(is_sealed(host.replay(&lost)));
     host.claim("mod", &thiefs, closes("ann"));
+    let claim = Action::Claim {
+        epoch: 2,
+        edit: thiefs.written.id,
+        closes: closes("ann").into(),
+    };
+    let mut own = host.draft("owner", claim);
+    own.written.run = format::admitted::mark_revoked(&own.written.run);
+    assert!(is_rejected(host.replay(&own), Reason::KeyRevoked));
     host.claim("owner", &lost, closes("bob"));
     host.report("owner");
     assert!(is_rejected(host.replay(&thiefs), Reason::KeyRevoked));
