@@ -21,4 +21,4 @@ profile lets them go if the group is private now and the profile that it replace
 
 **Cost.** A post that is written straight after a ban or the like waits a round trip. Behind a profile that only restates privacy, posts wait the 45 seconds until that is `lost`.
 
-**Wrong guesses.** That the group is private now is not enough: an absent moderator's lost edit may have made it public. The blocked posts did not show at first, because the second fault hid them.
+**Wrong guesses.** The first fix let a device send a post that it had synced as `lost`, since returning edits stand ahead of a new change to private. That the group is private now is not enough: an absent moderator's lost edit may have made it public. The blocked posts did not show at first, because the second fault hid them.

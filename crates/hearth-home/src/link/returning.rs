@@ -405,7 +405,11 @@ impl Home {
                 // Only the host knows whether a proof still counts. Without one, nothing but their
                 // order says which of two edits was the last word.
                 let is_pending = !matches!(stored.fate, Fate::Decided(_));
-                if is_pending && stored.edit.action.class() != Class::Withdrawal {
+                let is_text = stored.edit.action.content().is_some();
+                if is_text && stored.is_stranded() && grounds.is_none() {
+                    // It may never have been saved, so it also follows a new change to private.
+                    (link.client()).expect(pair.0, pair.1, stored.key, stored.id(), &stored.edit);
+                } else if is_pending && stored.edit.action.class() != Class::Withdrawal {
                     let edit = (stored.id(), &stored.edit);
                     link.client().expect_again(pair, stored.key, edit, *place);
                     // It was never saved, so if it is rejected no later text may follow it.

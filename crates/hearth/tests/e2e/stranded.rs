@@ -60,15 +60,21 @@ fn posts_wait_for_a_lost_change_to_private_on_every_device_and_for_no_other_prof
     until_it_is(&owner, &free, "saved");
     posts.push(write(&owner, group));
 
+    // This device is given a post only once that is listed as lost.
+    let phone = dev.add_paired(&owner, "phone");
+    phone.fresh(&["group", "show", group]);
+    dev.signal("home-a", Signal::STOP);
+    let last = write(&phone, group);
+    until_it_is(&phone, &last, "lost");
+    dev.signal("home-a", Signal::CONT);
+    owner.add_peer(&phone);
+    owner.ok(&["ban", group, &owner.housemate("outsider").did()]);
+
     dev.kill("home-a");
     dev.restart("home-a");
     posts.push(write(&owner, group));
     posts.iter().for_each(|it| until_it_is(&owner, it, "lost"));
     owner.ok(&["ban", group, &owner.housemate("stranger").did()]);
-    let phone = dev.add_paired(&owner, "phone");
-    phone.fresh(&["group", "show", group]);
-    let last = write(&phone, group);
-    until_it_is(&phone, &last, "lost");
 
     dev.restart("home-b");
     let saved = |member: &Cli, edit| {
