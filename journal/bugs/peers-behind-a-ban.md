@@ -11,4 +11,5 @@
 - **What failed:** The first fix gave the edit without its text, which was then saved blank while its author was away. It also counted a rejected ban for ever, so one
   double ban kept a member's posts from that peer for good. A model that tested the fix found both.
   The second also held back a post from before a pending change to private, which waited for that post, so a carrier got neither saved. The next tester found that
-  (`post-before-private-blocks-carrier`). Now only a saved change counts.
+  (`post-before-private-blocks-carrier`). The third counted only a saved change, and so let a text go when a full disk had kept the verdict
+  from being written (`unwritten-verdict-frees-text`, which only that tester's script shows). Now a pending change counts for the texts that were written after it.

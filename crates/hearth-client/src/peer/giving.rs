@@ -51,10 +51,11 @@ impl<L: Line> Session<L> {
                 }
                 Question::Items { ids, public, .. } => {
                     let index = access.offered(&mut offered, group, clearance).await?;
-                    let mut batch = access.items(group, index, &ids).await?;
-                    if public && access.is_meant_private(group).await? {
-                        batch.items.retain(|item| item.body.is_none());
-                    }
+                    let private_us = match public {
+                        true => access.private_since_us(group).await?,
+                        false => u64::MAX,
+                    };
+                    let batch = access.items(group, index, &ids, private_us).await?;
                     self.send(&batch).await?;
                 }
                 Question::Verdicts { ids, .. } => {
@@ -122,19 +123,29 @@ impl<S: Site> Access<'_, S> {
         Ok(&last.as_ref().expect("just made").2)
     }
 
-    async fn is_meant_private(&self, group: GroupId) -> Result<bool, Failure> {
-        Ok(!self.is_public(group) || self.site.goes_private(group).await?)
+    async fn private_since_us(&self, group: GroupId) -> Result<u64, Failure> {
+        match self.is_public(group) {
+            true => Ok(self.site.private_since_us(group).await?.unwrap_or(u64::MAX)),
+            false => Ok(0),
+        }
     }
 
-    /// Those of the first of `ids` that are on offer.
-    async fn items(&self, group: GroupId, offer: &Index, ids: &[EditId]) -> Result<Batch, Failure> {
+    /// Those of the first of `ids` that are on offer, but for texts written from `private_us` on.
+    async fn items(
+        &self,
+        group: GroupId,
+        offer: &Index,
+        ids: &[EditId],
+        private_us: u64,
+    ) -> Result<Batch, Failure> {
         let (mut carried, mut own, mut bytes) = (Vec::new(), Vec::new(), 0);
         let mut answered = ids.len();
+        let may_go = |it: Stamp| !it.has(Stamp::BODY) || it.id.created_us() < private_us;
         self.site.with(|_, cargo| {
             for (place, &id) in ids
                 .iter()
                 .enumerate()
-                .filter(|(_, id)| offer.get(**id).is_some())
+                .filter(|(_, id)| offer.get(**id).is_some_and(may_go))
             {
                 if bytes >= BATCH_BYTES {
                     answered = place;

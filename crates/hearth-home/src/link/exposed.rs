@@ -69,7 +69,8 @@ impl Link {
     pub(super) fn defer(&mut self, edit: (GroupId, Did, EditId), verdict: Option<Verdict>) -> bool {
         let (group, epoch) = (edit.0, self.host.epoch);
         let why = verdict.and_then(failure).filter(|why| {
-            (self.offline.is_none() || self.looks_private(group))
+            // A peer can bring the cause of a conflict, but cannot make a view fresh.
+            (self.offline.is_none() || why.reason == Reason::Conflict && self.looks_private(group))
                 && !self.resting_on(edit).is_empty()
                 && self.is_catching_up(group, *why)
         });

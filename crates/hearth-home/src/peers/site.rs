@@ -67,12 +67,12 @@ impl Site for Resident {
             .await?)
     }
 
-    async fn goes_private(&self, group: GroupId) -> io::Result<bool> {
+    async fn private_since_us(&self, group: GroupId) -> io::Result<Option<u64>> {
         let (did, seq) = (self.member.did, self.seen(group));
         let unseen = (self.home.db).read(move |db| edits::shaping(db, &did, group, seq));
         let closes = |it: &Stored| matches!(&it.edit.action, Action::SetProfile { profile, .. } if !profile.public);
-        // No later text is offered while it is pending, and it may wait for an earlier one.
-        Ok((unseen.await?.iter()).any(|it| it.seq().is_some() && closes(it)))
+        let since_us = |it: Stored| it.seq().map_or(it.id().created_us(), |_| 0);
+        Ok(unseen.await?.into_iter().filter(closes).map(since_us).min())
     }
 
     async fn shuts_out(&self, group: GroupId, peer: Did) -> io::Result<bool> {
