@@ -13,3 +13,5 @@
   The second also held back a post from before a pending change to private, which waited for that post, so a carrier got neither saved. The next tester found that
   (`post-before-private-blocks-carrier`). The third counted only a saved change, and so let a text go when a full disk had kept the verdict
   from being written (`unwritten-verdict-frees-text`, which only that tester's script shows). Now a pending change counts for the texts that were written after it.
+  Holding the whole edit back also kept it from a carrier whose view was public because the host had lost the change, which
+  `returning::a_carrier_takes_no_text_from_an_author_who_has_yet_to_hear_of_the_loss` caught. A taker in a newer epoch gets the edit without its text.

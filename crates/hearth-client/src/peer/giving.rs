@@ -49,13 +49,23 @@ impl<L: Line> Session<L> {
                     let index = access.offered(&mut offered, group, clearance).await?;
                     self.send(&Blob::from(index.answer(&ranges)?)).await?;
                 }
-                Question::Items { ids, public, .. } => {
+                Question::Items {
+                    ids, public, epoch, ..
+                } => {
+                    // After a loss its view may never catch up with this one, so the edits go, bare.
+                    let is_ahead = epoch
+                        > access
+                            .site
+                            .with(|client, _| client.known_epoch().or(Some(1)));
                     let index = access.offered(&mut offered, group, clearance).await?;
-                    let private_us = match public {
+                    let private_us = match public && !is_ahead {
                         true => access.private_since_us(group).await?,
                         false => u64::MAX,
                     };
-                    let batch = access.items(group, index, &ids, private_us).await?;
+                    let mut batch = access.items(group, index, &ids, private_us).await?;
+                    if is_ahead {
+                        batch.items.iter_mut().for_each(|item| item.body = None);
+                    }
                     self.send(&batch).await?;
                 }
                 Question::Verdicts { ids, .. } => {

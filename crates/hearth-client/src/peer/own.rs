@@ -80,6 +80,7 @@ impl<L: Line> Session<L> {
                     ids,
                     bare,
                     public: false,
+                    epoch: None,
                 };
                 let (edits, epoch) = self.fetch(&mut ids, question).await?;
                 if edits.iter().any(|it| it.author != archive.device().author) {

@@ -154,6 +154,7 @@ impl<L: Line> Session<L> {
                 ids,
                 bare: false,
                 public: access.is_public(group),
+                epoch: site.with(|client, _| client.known_epoch()),
             };
             let (mut edits, epoch) = self.fetch(&mut ids, question).await?;
             edits.retain(|edit| edit.group == group);
