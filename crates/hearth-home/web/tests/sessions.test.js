@@ -199,7 +199,8 @@ test("an open page tells an impostor nothing, shows nothing of it, and goes on a
     [impostor.relay, impostor.sockets] = [home.contact().address, 0];
     assert.notEqual(impostor.relay, address);
     await eventually("the page has tried twice more", () => impostor.sockets >= 2);
-    assert.match(impostor.heard, /^(\/prove )+$/);
+    // The browser fetches the tab's icon when it likes, with no token.
+    assert.match(impostor.heard.replaceAll("/icon.svg undefined ", ""), /^(\/prove )+$/);
     assert.ok(await tab.lost.isVisible());
     assert.doesNotMatch(await tab.page.content(), /not Hearth/);
   } finally {

@@ -60,13 +60,15 @@ fn a_peer_is_given_no_text_by_a_member_whose_ban_of_them_came_second() {
     owner.ok(&["ban", group, banned]);
     a.queue(&["ban", group, banned]);
     a.add_peer(&carrier);
-    dev.kill("home-a");
-    dev.go_online("carrier");
-    eventually("it is delivered", || carrier.carrying() == 0);
-    // Without the host, the carrier gives the verdict and no frames.
-    dev.go_offline("carrier");
-    dev.restart_offline("home-a");
+    // A carrier that is killed before it has stored the receipt must fetch it again.
     eventually("the verdict is back", || {
+        dev.kill("home-a");
+        dev.go_online("carrier");
+        eventually("it is delivered", || carrier.carrying() == 0);
+        carrier.fresh(&["read", group]);
+        // Without the host, the carrier gives the verdict and no frames.
+        dev.go_offline("carrier");
+        dev.restart_offline("home-a");
         a.run(&["peer", "sync"]);
         a.ok(&["status"])["pending"] == 0
     });
