@@ -5,4 +5,9 @@
 - **Cause.** Only evening out avoided such a node. Repairs chose it.
 - **Fix.** Both ask one function, and a repair takes such a node only if no other can have the shard.
 - **Test.** `moves::a_node_whose_disk_may_return_is_given_no_only_copy`.
-- **Left.** If it is the last node that serves, it gets the shards. Refusing would block the drain for good when the disk is really gone.
+
+That left the case in which it is the last node that serves, or its shards have not been given up yet. The catalog alone cannot tell such a node from one that was only handed a
+lost shard's placement, so refusing by it would have blocked sound clusters. A node now says whether its trace knows of another folder. With one replica it then takes no shard
+while one of its own has no leader. The test is `giving_up::a_drain_puts_no_shard_on_a_folder_*`.
+
+- **Cost.** If the disk is really gone, the operator must remove that node and join it anew before it takes shards.

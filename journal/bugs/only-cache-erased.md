@@ -14,7 +14,5 @@ nobody. The test is the simulator's `catalog::a_leader_whose_catalog_lags_*`.
 A replica that cannot reach a dead peer never pays its debt, so the first fix alone would have kept that peer as a lender for good. A cache now also counts as filled once it is
 copied from a filled one. The test is `inheriting::a_dead_node_is_not_waited_for_*`.
 
-- **Cost.** A lender that is that far behind hears of no retraction, and keeps the text on its disk until the copying ends. It serves none. Each copying asks each peer one more question.
-- **Not chosen.** Keeping the cache through a snapshot. Only a walk through the whole new log could find what was retracted in between.
-- **Left.** A replica that still has its vote and needs a snapshot empties its cache, even if that is the only one. That takes a gibibyte of log while it is away, and no copying before.
-  So does a lender whose write-ahead log is damaged.
+- **Cost.** Each copying asks each peer one more question.
+- **Undone.** A lender that took no snapshot heard of no retraction, and a voter still emptied its cache. A snapshot now [keeps the cache](snapshot-erases-only-cache.md), and lenders take one again.

@@ -113,7 +113,7 @@ impl Machine for Tally {
                 self.stores
                     .push_back((shard, (index, term), Report::Flushed(index)))
             }
-            Task::Discard | Task::SetAside { .. } => {
+            Task::Discard | Task::MakeRoom | Task::SetAside { .. } => {
                 self.stores.push_back((shard, (0, 0), Report::Discarded))
             }
             Task::Weigh => self.reports.push((shard, Report::Weighed(self.gain_bytes))),

@@ -66,6 +66,8 @@ pub struct Outlook {
     pub surge: bool,
     /// Whether shards have moved since the cluster was last at rest. The margin is then dropped.
     pub is_moving: bool,
+    /// The nodes that have left a data folder for the one that they run on.
+    pub on_other_folders: Vec<NodeId>,
 }
 
 /// The moves to make now. Call it again once they are in the catalog.
@@ -103,6 +105,17 @@ impl Outlook {
         catalog: &'a Catalog,
     ) -> impl Iterator<Item = (&'a ShardId, &'a Placement)> {
         (catalog.placements.iter()).filter(|(shard, _)| !self.is_lost(catalog, **shard))
+    }
+
+    /// Whether a node's own disk may return with the only copy of a shard. The only copy of any that
+    /// it took meanwhile would then be left behind, so it is given none.
+    pub fn stands_in(&self, catalog: &Catalog, node: NodeId) -> bool {
+        let is_awaited = |shard: &ShardId| {
+            !self.shards.contains_key(shard) && catalog.holders(*shard).contains(&node)
+        };
+        catalog.policy.replicas == 1
+            && self.on_other_folders.contains(&node)
+            && catalog.placements.keys().any(is_awaited)
     }
 
     /// Whether a shard is given up, and has no leader.
@@ -206,10 +219,10 @@ impl<'a> Board<'a> {
         &self.catalog.placements[&shard].nodes
     }
 
-    /// Whether a shard is free to begin another move.
+    /// Whether a shard is free to begin another move. A dead lender stays one through that move.
     fn is_settled(&self, shard: ShardId) -> bool {
         self.outlook.shards.get(&shard).is_some_and(|it| it.settled)
-            && self.catalog.lenders(shard).is_empty()
+            && (self.catalog.lenders(shard).iter()).all(|it| self.is_dead(*it))
     }
 
     /// The nodes that must stay beside `nodes`, which are to hold `shard` from now on.
@@ -292,9 +305,10 @@ impl<'a> Board<'a> {
 
     /// Whether the only disk of a lost shard may return to `node`, in the place of its present folder.
     fn may_stand_in(&self, node: NodeId) -> bool {
-        self.catalog.given_up().iter().any(|shard| {
-            self.outlook.is_lost(self.catalog, *shard) && self.catalog.holders(*shard) == [node]
-        })
+        self.outlook.stands_in(self.catalog, node)
+            || self.catalog.given_up().iter().any(|shard| {
+                self.outlook.is_lost(self.catalog, *shard) && self.catalog.holders(*shard) == [node]
+            })
     }
 
     /// The best node to add to `nodes`. One that votes already has nothing to copy.
@@ -303,6 +317,7 @@ impl<'a> Board<'a> {
         free.copied().min_by_key(|node| {
             let (is_unsafe, held) = (self.may_stand_in(*node), self.share(*node).held);
             (
+                self.outlook.stands_in(self.catalog, *node),
                 is_unsafe,
                 self.neighbours(*node, nodes),
                 !voters.contains(node),
@@ -315,12 +330,13 @@ impl<'a> Board<'a> {
         let Some(nodes) = self.repaired(shard, progress) else {
             return;
         };
-        let has_time = |node: &NodeId| {
+        let may_take = |node: &NodeId| {
             progress.voters.contains(node)
                 || self.placed(shard).contains(node)
                 || self.share(*node).arrivals < ARRIVALS
+                    && !self.outlook.stands_in(self.catalog, *node)
         };
-        if nodes != self.placed(shard) && nodes.iter().all(has_time) {
+        if nodes != self.placed(shard) && nodes.iter().all(may_take) {
             self.place(shard, nodes);
         }
     }

@@ -78,13 +78,15 @@ pub enum Task {
         last: bool,
     },
     /// Erase the shard's state, durably and with any flush under way, and report
-    /// [`Report::Discarded`]. Its flushed index is then 0.
+    /// [`Report::Discarded`]. Its flushed index is then 0. The shard has left this node.
     Discard,
+    /// As [`Task::Discard`], but the shard stays, and its snapshot is to follow.
+    MakeRoom,
     /// Report [`Report::Weighed`].
     Weigh,
     /// Go back to the state that is on disk, as a restart would, and report [`Report::Reopened`].
     Reopen,
-    /// As [`Task::Discard`], but keep the state's files for the operator, and `log` beside them.
+    /// As [`Task::MakeRoom`], but keep the state's files for the operator, and `log` beside them.
     SetAside {
         /// The items that follow the state, if there are any.
         log: Bytes,
@@ -115,7 +117,7 @@ pub enum Report {
         /// `None` refuses the chunk: the old state stands, and another snapshot is fetched.
         next: Option<u64>,
     },
-    /// The answer to [`Task::Discard`] or [`Task::SetAside`].
+    /// The answer to [`Task::Discard`], [`Task::MakeRoom`] or [`Task::SetAside`].
     Discarded,
     /// The state is damaged, or differs from the majority's. It stays until a snapshot replaces
     /// it, and commands and checkpoints need no report until then.
@@ -188,6 +190,17 @@ impl Route {
     pub fn is_in_step(self) -> bool {
         self.leader.is_some() && !self.lags
     }
+}
+
+/// How far a replica's state has come, as indexes of its log. A replica with no vote has one too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Horizon {
+    /// The machine has applied all up to here.
+    pub applied: u64,
+    /// All up to here is known to be committed.
+    pub committed: u64,
+    /// Where the leader's log ended when it last said, if there is a leader.
+    pub leader_last: Option<u64>,
 }
 
 /// Why a proposal or read was refused.

@@ -107,7 +107,7 @@ impl Keeper {
             }
             Task::Weigh => Some(Report::Weighed(0)),
             Task::Reopen => Some(Report::Reopened(None)),
-            Task::Discard | Task::SetAside { .. } => {
+            Task::Discard | Task::MakeRoom | Task::SetAside { .. } => {
                 self.restore(host, encode(&(0_u64, Catalog::default())));
                 self.write(host);
                 Some(Report::Discarded)

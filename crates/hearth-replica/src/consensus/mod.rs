@@ -40,7 +40,7 @@ pub use config::{Config, MAX_COMMAND_BYTES, MAX_PACKET_BYTES};
 use hearth_store::{ShardId, wal};
 use host::Host;
 use inbox::Input;
-pub use io::{Event, Failure, Output, Refusal, ReplicaStatus, Report, Route, Task, Token};
+pub use io::{Event, Failure, Horizon, Output, Refusal, ReplicaStatus, Report, Route, Task, Token};
 pub use packet::Packet;
 use packet::{Ailment, Message};
 pub use recovery::{Inventory, Obstacle, Recovery};
@@ -320,6 +320,16 @@ impl Consensus {
     /// Whether the machine has applied all of a shard that is known here to be committed.
     pub fn has_applied_all(&self, shard: ShardId) -> bool {
         (self.replicas.get(&shard)).is_some_and(Replica::has_applied_all)
+    }
+
+    /// Whether this node has a replica of a shard, or state that is left of one.
+    pub fn holds(&self, shard: ShardId) -> bool {
+        self.replicas.contains_key(&shard) || self.leftovers.contains_key(&shard)
+    }
+
+    /// How far a shard's state has come, unless it is missing or being replaced.
+    pub fn horizon(&self, shard: ShardId) -> Option<Horizon> {
+        self.replicas.get(&shard)?.horizon()
     }
 
     /// Whether it is ready, and not only because shards were given up. Those may still rest on a

@@ -193,8 +193,6 @@ pub(super) enum Need {
         /// Whether a sound majority holds all of those.
         are_held: bool,
     },
-    /// The same, but it is only a lender. It stays behind, since it needs its cache more.
-    Cache,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -129,6 +129,11 @@ impl Consensus {
         Ok(())
     }
 
+    /// Whether the node has run on another data folder, which some shard may still rest on.
+    pub fn has_left_a_folder(&self) -> bool {
+        !self.past.left_off.is_empty()
+    }
+
     /// What the trace is to say once the job that is about to start is synced.
     pub(super) fn trace(&mut self) -> Option<Trace> {
         let (last, cluster) = (self.record.witness.reach()?, self.record.cluster?);

@@ -9,7 +9,7 @@ use super::{Checkpointed, Entries};
 use crate::ShardId;
 use crate::consensus::{Report, Token};
 
-/// Limits on memory. The defaults suit a server. Tests shrink them, to reach them often.
+/// Limits on memory and open files. The defaults suit a server. Tests shrink them, to reach them often.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     /// About how much of the groups' state is kept in memory.
@@ -18,6 +18,8 @@ pub struct Budget {
     pub frozen_bytes: usize,
     /// The size that a snapshot's chunk, or a step of merging or scrubbing, aims for.
     pub chunk_bytes: usize,
+    /// Each layer is an open file. While all shards have more than this, merging goes before other work.
+    pub layers: usize,
 }
 
 impl Default for Budget {
@@ -26,6 +28,7 @@ impl Default for Budget {
             cache_bytes: 512 << 20,
             frozen_bytes: 192 << 20,
             chunk_bytes: 1 << 20,
+            layers: usize::MAX,
         }
     }
 }
@@ -42,6 +45,10 @@ pub trait Listener: Send + Sync {
     }
     /// The shard's state is about to be erased or replaced, with no entries to say what changed.
     fn before_replace(&self, _: ShardId) -> io::Result<()> {
+        Ok(())
+    }
+    /// The same state is about to be erased for good, since the shard has left this node.
+    fn before_leave(&self, _: ShardId) -> io::Result<()> {
         Ok(())
     }
     /// A checkpoint is durable, and pages are served from it.

@@ -159,7 +159,8 @@ impl Machine {
             } => Job::Import { index, chunk, last },
             Task::Weigh => Job::Weigh,
             Task::Reopen => Job::Reopen,
-            Task::Discard => Job::Discard(Fate::Erased),
+            Task::Discard => Job::Discard(Fate::Left),
+            Task::MakeRoom => Job::Discard(Fate::Erased),
             Task::SetAside { log } => Job::Discard(Fate::SetAside(log)),
         };
         // The shard's next task may be for the new state, so that must be in place by then.

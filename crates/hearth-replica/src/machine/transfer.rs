@@ -95,6 +95,10 @@ impl Machine {
         let replaced = self.replace(worker, id, |old| {
             match &fate {
                 Fate::Erased => self.store.discard(old)?,
+                Fate::Left => {
+                    self.listener.before_leave(id)?;
+                    self.store.discard(old)?;
+                }
                 Fate::SetAside(items) => self.store.set_aside(old, items)?,
             }
             Ok(self.store.empty_shard(id))

@@ -35,6 +35,8 @@ pub(super) enum Job {
 /// What becomes of a copy that is given up.
 pub(super) enum Fate {
     Erased,
+    /// It is erased, and no other will take its place.
+    Left,
     /// With these items of the log.
     SetAside(Bytes),
 }
@@ -188,11 +190,19 @@ impl Machine {
         }
         let new = || Merges::new(self.shard(id));
         let merges = worker.merges.entry(id).or_insert_with(new);
-        while merges.are_late() && merges.step(self.budget.chunk_bytes)? {}
+        while (merges.are_late() || self.has_many_layers())
+            && merges.step(self.budget.chunk_bytes)?
+        {}
         if !worker.merging.contains(&id) {
             worker.merging.push_back(id);
         }
         Ok(())
+    }
+
+    fn has_many_layers(&self) -> bool {
+        let replicas = self.all_replicas().into_values();
+        let layers = replicas.map(|replica| replica.lock().shard.layer_count());
+        layers.sum::<usize>() > self.budget.layers
     }
 
     /// Frees a flush's memory, and reports the commands that were held back for it.

@@ -19,6 +19,7 @@ pub(crate) const TIGHT: Budget = Budget {
     cache_bytes: 0,
     frozen_bytes: usize::MAX,
     chunk_bytes: 8 << 10,
+    layers: usize::MAX,
 };
 
 #[derive(Default)]

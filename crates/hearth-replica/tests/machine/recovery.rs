@@ -1,6 +1,8 @@
 //! Crashes at each step of a flush or a merge, and disks that fill.
 
+use hearth_replica::ShardId;
 use hearth_replica::consensus::{Report, Task};
+use hearth_replica::machine::Budget;
 
 use crate::model::Model;
 use crate::node::{Node, SHARD};
@@ -40,6 +42,35 @@ fn crash_in_flush(seed: u64, first: bool, arrange: impl Fn(&Node)) -> (bool, boo
         peer.machine.digests()[&SHARD].last()
     );
     (failed, stored)
+}
+
+#[test]
+fn shards_that_are_never_idle_keep_their_layers_near_the_budget() {
+    const SHARDS: u16 = 16;
+    let (layers, mut model) = (20, Model::new(1));
+    let node = Node::new(Budget {
+        layers,
+        ..Budget::default()
+    });
+    model.grow(1);
+    for round in 0..30 {
+        for shard in (0..SHARDS).map(ShardId) {
+            let (index, command, token) = (2 * round + 1, model.commands[0].0.clone(), None);
+            let apply = Task::Apply {
+                index,
+                command,
+                token,
+            };
+            let (index, term) = (index + 1, 1);
+            for task in [apply, Task::Checkpoint { index, term }] {
+                node.machine.run(shard, task).unwrap();
+            }
+            // It has time for the flush alone.
+            assert!(node.machine.work().unwrap());
+            assert!(node.files("layer").len() <= layers + 3 * usize::from(SHARDS));
+        }
+    }
+    assert!(node.machine.flushed().into_values().eq([60; SHARDS as _]));
 }
 
 #[test]

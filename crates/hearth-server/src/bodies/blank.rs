@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
+use hearth_core::GroupId;
 use hearth_core::page::PAGE_ROWS;
-use hearth_core::{GroupId, PageKey, PostAt};
 use hearth_replica::ShardId;
 use serde::{Deserialize, Serialize};
 
-use super::Bodies;
-use crate::door::{Refusal, Version};
+use super::{Bodies, timeline};
+use crate::door::Refusal;
 use crate::node::Request;
 use crate::read::Line;
 
@@ -79,25 +79,12 @@ impl Bodies {
 
     fn tally(&self, shard: ShardId, group: GroupId) -> Option<Tally> {
         let reader = self.node.machine().group(shard, group).ok()?;
-        let pages = |keys: &[PageKey]| reader.pages(keys).ok().map(|(_, pages)| pages);
-        let channels = pages(&[PageKey::Core])?[0].core()?.channels.len();
-        let keys = Vec::from_iter((0..).take(channels).map(PageKey::Count));
-        let counts = Vec::from_iter(pages(&keys)?.iter().map(|it| it.count().unwrap_or(0)));
+        let counts = timeline::counts(&reader).ok()?;
         let all: u64 = counts.iter().copied().map(u64::from).sum();
         let stride = all.div_ceil(PAGES * u64::from(PAGE_ROWS)).max(1) as usize;
-        let firsts = (0..).zip(counts).flat_map(|(channel, count)| {
-            let indexes = (0..count).step_by(PAGE_ROWS as usize);
-            indexes.map(move |index| PostAt { channel, index })
-        });
         let (shelf, mut versions) = (self.cache.shelf(shard).ok()?, Vec::new());
-        for first in firsts.step_by(stride) {
-            let rows = pages(&[PageKey::timeline(first), PageKey::marks(first)])?;
-            let places = (first.index..).map(|index| PostAt { index, ..first });
-            let wrappers = places.take(PAGE_ROWS as usize).map_while(|at| {
-                let wrapper = rows[0].wrapper(at)?;
-                Some((wrapper.id, Version::current(wrapper, rows[1].mark(at))))
-            });
-            versions.extend(wrappers);
+        for first in timeline::pages(counts).step_by(stride) {
+            versions.extend(timeline::posts(&reader, first).ok()?);
         }
         let (door, seen) = (self.door(shard, group).ok()?, versions.len().max(1) as u64);
         versions.retain(|(_, version)| door.permits(version) != Err(Refusal::Withdrawn));

@@ -166,7 +166,9 @@ impl Bodies {
         loop {
             let (owed, mut has_failed) = (self.owed(), false);
             for &debt in &owed {
-                if self.node.route(debt.shard).answers && self.is_worth_copying(debt).await {
+                let can_copy =
+                    self.node.route(debt.shard).answers && !self.unsifted.has(debt.shard);
+                if can_copy && self.is_worth_copying(debt).await {
                     self.arrears.lock().remove(&debt.shard);
                     has_failed |= self.inherit(debt).await.is_none();
                 }

@@ -47,7 +47,7 @@ impl Bodies {
     /// Those of `wanted` that are cached here, unless that cannot be told now.
     pub(super) fn held(&self, origin: Origin, wanted: &[Shown]) -> Option<Vec<(Shown, Body)>> {
         let size_bytes: usize = wanted.iter().map(|it| it.size as usize).sum();
-        let is_sure = || self.is_in(origin.epoch) && self.is_indexed(origin.shard);
+        let is_sure = || self.is_in(origin.epoch) && self.has_read_files(origin.shard);
         (size_bytes <= REQUEST_BYTES && is_sure()).then_some(())?;
         let [records, files] = self.shelves(origin.shard).ok()?;
         let find = |shown: &Shown| {

@@ -3,7 +3,7 @@
 //! A body comes with its edit, and is sent straight to the shard's replicas, where it waits in
 //! [`transit`] for the entry. It then moves to the cache, until its post is revised, hidden or
 //! retracted. A body that is missing is [`fetch`]ed from other nodes or from its owner. All go when
-//! an [`epoch`] ends, or the node is [`leaving`].
+//! an [`epoch`] ends, or the node is [`leaving`]. After a snapshot, the node must [`sift`] them.
 //!
 //! Safety: the cache changes with the log, in [`Observer::applied`]. Any other way in takes a
 //! ticket, checks the post's state, and is refused if the post was erased meanwhile. The only way
@@ -25,8 +25,11 @@ mod purge;
 mod recipients;
 mod revised;
 mod share;
+mod sift;
 mod stock;
+mod timeline;
 mod transit;
+mod unsifted;
 mod wants;
 
 use std::collections::BTreeMap;
@@ -42,7 +45,6 @@ use hearth_replica::ShardId;
 use hearth_replica::machine::Applied;
 use hearth_store::bodies::{BodyCache, Shelf, Ticket};
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::blank::Blanks;
@@ -58,6 +60,7 @@ use self::lending::IsFilled;
 use self::recipients::Recipients;
 pub(crate) use self::transit::Shipment;
 use self::transit::{Parcels, Transit};
+use self::unsifted::Unsifted;
 use crate::Config;
 use crate::door::{Door, Shown};
 use crate::node::{Node, Observer};
@@ -86,6 +89,7 @@ pub(crate) struct Bodies {
     left_at: AtomicU64,
     doubts: revised::Doubts,
     debts: Debts,
+    unsifted: Unsifted,
     arrears: Mutex<BTreeMap<ShardId, Arrears>>,
     /// The connections that have offered their members' bodies.
     pub(crate) holders: Arc<Holders>,
@@ -102,7 +106,7 @@ pub(crate) struct Origin {
 impl Bodies {
     /// It must be called inside the server's runtime, before the node starts.
     pub(crate) fn start(node: &Arc<Node>, config: &Config, turns: Turns) -> io::Result<Arc<Self>> {
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let descriptors = crate::node::descriptors();
         let bodies = Arc::new(Self {
             node: node.clone(),
             cache: BodyCache::new(
@@ -124,6 +128,7 @@ impl Bodies {
             caught_up: CaughtUp::default(),
             orders_done: AtomicU64::new(0),
             debts: Debts::open(node.data().folder("bodies")?)?,
+            unsifted: Unsifted::open(node.data().folder("bodies")?)?,
             arrears: Mutex::default(),
             doubts: revised::Doubts::open(node.data().folder("bodies")?)?,
             holders: Arc::default(),
@@ -134,6 +139,7 @@ impl Bodies {
         tokio::spawn(bodies.clone().keep_to_the_epoch());
         tokio::spawn(bodies.clone().keep_inheriting());
         tokio::spawn(bodies.clone().keep_erasing_the_hidden());
+        tokio::spawn(bodies.clone().keep_sifting());
         let this = bodies.clone();
         node.peers()
             .on_message(move |_, Parcels::<true>(parcels)| this.transit.receive(parcels));
@@ -246,8 +252,17 @@ impl Bodies {
         Ok([self.cache.shelf(shard)?, self.parts.shelf(shard)?])
     }
 
-    /// Whether a shard's files have all been read since the start. Until then a miss proves nothing.
+    /// Whether a shard's files have all been read and sifted. Until then a miss proves nothing.
     pub(crate) fn is_indexed(&self, shard: ShardId) -> bool {
+        self.has_read_files(shard) && !self.unsifted.has(shard)
+    }
+
+    /// Whether anything of a shard may be cached here.
+    pub(crate) fn has_any(&self, shard: ShardId) -> bool {
+        !(self.shelves(shard)).is_ok_and(|shelves| shelves.iter().all(|it| it.is_empty()))
+    }
+
+    fn has_read_files(&self, shard: ShardId) -> bool {
         (self.shelves(shard)).is_ok_and(|shelves| shelves.iter().all(|it| it.is_indexed()))
     }
 
@@ -313,18 +328,14 @@ impl Observer for Bodies {
 
     fn before_replace(&self, shard: ShardId) -> io::Result<()> {
         self.caught_up.remove(shard);
-        self.debts.incur(shard)?;
-        self.shelves(shard)?
-            .iter()
-            .try_for_each(|shelf| shelf.discard())?;
-        self.doubts.forget(shard)
+        self.put_in_doubt(shard)
+    }
+
+    fn before_leave(&self, shard: ShardId) -> io::Result<()> {
+        self.give_up(shard)
     }
 
     fn replaced(&self, shard: ShardId) {
-        // A refill may have been checked against the old state since the first discard.
-        self.with_shelves(shard, |shelves| {
-            self.debts.incur(shard)?;
-            shelves.into_iter().try_for_each(Shelf::discard)
-        });
+        self.with_shelves(shard, |_| self.put_in_doubt(shard));
     }
 }

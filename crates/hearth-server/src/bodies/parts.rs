@@ -3,7 +3,7 @@
 //! They do not travel with the edit. The first call for one fetches it from its owner, as any
 //! missing body is fetched. They have a cache of their own, so that files never push out texts.
 
-use hearth_core::{Blob, EditId, limits};
+use hearth_core::{Blob, EditId, Record, limits};
 use hearth_store::bodies::Shelf;
 
 use super::{Bodies, Origin, Shown};
@@ -22,10 +22,22 @@ pub(super) fn part_id(post: &EditId, place: u8) -> EditId {
 
 /// Erases all a post's parts from a shelf of them.
 pub(super) fn erase(shelf: &Shelf, post: &EditId) {
-    shelf.erase_as(
-        post,
-        (0..limits::PARTS as u8).map(|place| part_id(post, place)),
-    );
+    shelf.erase_as(post, ids(post));
+}
+
+/// All that a post's parts may be cached as, in their order.
+pub(super) fn ids(post: &EditId) -> impl Iterator<Item = EditId> {
+    (0..limits::PARTS as u8).map(|place| part_id(post, place))
+}
+
+/// Those of [`ids`] that are not known to hold a part that the post's `record` pins there.
+pub(super) fn unpinned(shelf: &Shelf, post: &EditId, record: Option<&[u8]>) -> Vec<EditId> {
+    let pinned = Vec::from_iter(record.into_iter().flat_map(Record::parts_of));
+    let is_pinned = |place: usize, id: &EditId| {
+        (pinned.get(place)).is_some_and(|part| shelf.get(id).is_some_and(|it| part.matches(&it)))
+    };
+    let places = ids(post).enumerate();
+    (places.filter_map(|(place, id)| (!is_pinned(place, &id)).then_some(id))).collect()
 }
 
 impl Bodies {

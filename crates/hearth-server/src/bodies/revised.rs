@@ -14,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use hearth_core::{Content, EditId, Effect, Entry, Record, cbor, limits};
+use hearth_core::{Content, EditId, Effect, Entry, cbor};
 use hearth_replica::ShardId;
 use hearth_store::disk::Disk;
 use parking_lot::Mutex;
@@ -80,7 +80,7 @@ impl Doubts {
         self.disk.sync()
     }
 
-    /// Drops the doubts of a shard whose cache is discarded.
+    /// Drops the doubts of a shard whose cache is discarded, or is to be sifted.
     pub(super) fn forget(&self, shard: ShardId) -> io::Result<()> {
         self.posts.lock().remove(&shard);
         self.store(shard, HashMap::default())
@@ -129,6 +129,7 @@ impl Bodies {
     pub(super) async fn keep_erasing_the_hidden(self: Arc<Self>) {
         loop {
             let mut shards = Vec::from_iter(self.doubts.posts.lock().keys().copied());
+            shards.retain(|shard| !self.unsifted.has(*shard));
             if !shards.is_empty() {
                 let replayed = self.node.with_consensus(|consensus| {
                     shards.retain(|shard| consensus.has_applied_all(*shard));
@@ -177,18 +178,10 @@ impl Bodies {
                 (false, Some(content)) => records.get(&post).filter(|it| content.matches(it)),
                 (false, None) => continue,
             };
-            let Some(record) = record else {
+            if record.is_none() {
                 records.erase(&post);
-                parts::erase(&files, &post);
-                continue;
-            };
-            let pinned = Vec::from_iter(Record::parts_of(&record));
-            let ids = (0..limits::PARTS).map(|place| (place, parts::part_id(&post, place as u8)));
-            let outdated = ids.filter(|(place, id)| {
-                let held = files.get(id).zip(pinned.get(*place));
-                !held.is_some_and(|(bytes, part)| part.matches(&bytes))
-            });
-            files.erase_as(&post, Vec::from_iter(outdated.map(|(_, id)| id)));
+            }
+            files.erase_as(&post, parts::unpinned(&files, &post, record.as_deref()));
         }
     }
 }

@@ -47,6 +47,9 @@ impl Stock for OfShard<'_> {
     }
 
     fn cached(&self, post: &EditId, part: Option<u8>) -> Option<Bytes> {
+        if self.bodies.unsifted.has(self.shard) {
+            return None;
+        }
         match part {
             None => self.records.as_ref()?.get(post),
             Some(place) => {

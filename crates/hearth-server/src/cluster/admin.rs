@@ -46,6 +46,9 @@ pub(super) struct Member {
     pub(super) duty: Duty,
     pub(super) away_s: Option<u32>,
     pub(super) full: bool,
+    /// Whether it takes no shards, since it runs on another folder than the one that a shard rests on.
+    #[serde(default)]
+    pub(super) stands_in: bool,
     /// The shards that it has or is getting.
     pub(super) shards: usize,
     pub(super) leads: usize,
@@ -112,7 +115,9 @@ fn member(census: &Census, node: NodeId) -> Member {
     let votes = |shard| (outlook.shards.get(shard)).is_some_and(|it| it.voters.contains(&node));
     let held = catalog.placements().iter();
     let held = held.filter(|(shard, placement)| {
-        let lends = catalog.lenders(**shard).contains(&node) && !outlook.is_lost(catalog, **shard);
+        let has_bodies = census.stranded.contains(&(node, **shard));
+        let lends = catalog.lenders(**shard).contains(&node)
+            && (has_bodies || !outlook.is_lost(catalog, **shard));
         placement.nodes.contains(&node) || votes(*shard) || lends
     });
     let loads = held.clone().filter_map(|it| outlook.loads.get(it.0));
@@ -125,6 +130,7 @@ fn member(census: &Census, node: NodeId) -> Member {
             Health::Up | Health::Full => None,
         },
         full: outlook.nodes[&node] == Health::Full,
+        stands_in: outlook.stands_in(catalog, node),
         shards: held.count(),
         leads: census.leaders.values().filter(|it| it.1 == node).count(),
         load: loads.sum(),
@@ -174,9 +180,16 @@ async fn change_node(
 async fn drained(State(Admin { steward, .. }): State<Admin>, Json(node): Json<u16>) -> Json<bool> {
     let (census, node) = (steward.census().await, NodeId(node));
     let catalog = &census.catalog;
-    let is_drained = catalog.duty(node) == Some(Duty::Draining)
-        && member(&census, node).shards == 0
-        && census.settled() == census.living();
+    if catalog.duty(node) != Some(Duty::Draining) {
+        return Json(false);
+    }
+    let Member { shards, away_s, .. } = member(&census, node);
+    let is_drained = shards == 0 && census.settled() == census.living();
+    // One that has not answered may be just back, with the only cache of a shard that is given up.
+    let lends = (catalog.given_up().iter()).any(|it| catalog.lenders(*it).contains(&node));
+    if let Some(away_s) = away_s.filter(|_| lends) {
+        return Json(is_drained && away_s > 0);
+    }
     Json(is_drained && steward.bodies.dismiss(node, catalog.revision()).await)
 }
 

@@ -40,6 +40,10 @@ pub(super) struct Answer {
     loads: Vec<(ShardId, u64)>,
     surge: bool,
     last_invited: NodeId,
+    /// The shards with no leader of which it has bodies.
+    stranded: Vec<ShardId>,
+    /// Whether it has run on another data folder, which may return.
+    has_left_a_folder: bool,
 }
 
 /// A shard that the node leads.
@@ -60,6 +64,8 @@ pub(super) struct Census {
     pub(super) leaders: BTreeMap<ShardId, (u64, NodeId)>,
     /// The highest number that a node has had, or that a token is good for.
     pub(super) last_node: NodeId,
+    /// The bodies that each node has of shards with no leader.
+    pub(super) stranded: BTreeSet<(NodeId, ShardId)>,
 }
 
 impl Steward {
@@ -74,6 +80,9 @@ impl Steward {
             settled_at: status.settled.then_some(status.placement_version),
         });
         let (loads, surge) = self.meter.read();
+        let mut stranded = Vec::from_iter(node.catalog().placements().keys().copied());
+        stranded.retain(|it| node.route(*it).leader.is_none() && self.bodies.has_any(*it));
+        let has_left_a_folder = node.with_consensus(|it| it.has_left_a_folder()).await;
         Answer {
             has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
             led: led.collect(),
@@ -84,6 +93,8 @@ impl Steward {
             loads,
             surge,
             last_invited: self.door.last_invited(),
+            stranded,
+            has_left_a_folder: has_left_a_folder.unwrap_or(true),
         }
     }
 
@@ -105,9 +116,14 @@ impl Steward {
             let is_unsure = placement.nodes.iter().any(|it| behind.contains(it));
             unfilled.extend((is_unsure && !catalog.lenders(*shard).is_empty()).then_some(*shard));
         }
+        // Nor may it know of every shard that it has bodies of.
+        let given_up =
+            |node: &NodeId| Vec::from_iter(catalog.given_up().iter().map(|it| (*node, *it)));
+        let stranded = behind.iter().flat_map(given_up).collect();
         let mut census = Census {
             outlook: Outlook::default(),
             leaders: BTreeMap::new(),
+            stranded,
             last_node: catalog.last_node(),
             catalog,
         };
@@ -160,6 +176,8 @@ impl Census {
             let known = self.outlook.loads.entry(shard).or_default();
             *known = load.max(*known);
         }
+        (self.stranded).extend(answer.stranded.iter().map(|shard| (node, *shard)));
+        (self.outlook.on_other_folders).extend(answer.has_left_a_folder.then_some(node));
         self.outlook.surge |= answer.surge;
         self.last_node = self.last_node.max(answer.last_invited);
         match answer.has_room {

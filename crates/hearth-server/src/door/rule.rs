@@ -57,6 +57,11 @@ impl Version {
         }
     }
 
+    /// What names it, unless its post is retracted or hidden.
+    pub(crate) fn standing(&self) -> Option<Shown> {
+        (!self.is_withdrawn).then_some(self.shown)
+    }
+
     /// The version that an entry made. An entry does not say what has become of it since.
     pub(super) fn made_by(entry: &Entry) -> Option<Self> {
         let ((post, content), owner) = (entry.content()?, entry.author);

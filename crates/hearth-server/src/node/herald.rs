@@ -69,6 +69,10 @@ impl Listener for Herald {
         self.tell(|observer| observer.before_replace(shard))
     }
 
+    fn before_leave(&self, shard: ShardId) -> io::Result<()> {
+        self.tell(|observer| observer.before_leave(shard))
+    }
+
     fn checkpointed(&self, shard: ShardId, checkpointed: &Checkpointed) {
         self.announce(|observer| observer.checkpointed(shard, checkpointed));
     }

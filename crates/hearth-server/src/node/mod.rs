@@ -51,6 +51,7 @@ pub(crate) use mesh::{Dialer, Newcomers, join_opening};
 pub use peers::{Message, Peers, Request, Unreachable};
 pub(crate) use pressure::Pressure;
 pub(crate) use revocations::Revoked;
+use rustix::process::{Resource, getrlimit};
 pub(crate) use threads::{Opened, Threads};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -64,6 +65,11 @@ pub type Routes = HashMap<ShardId, Route>;
 /// How many threads to give to one kind of work: one for every two cores, up to eight.
 pub(crate) fn half_the_cores() -> usize {
     std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 2).clamp(1, 8))
+}
+
+/// How many files the process may have open.
+pub(crate) fn descriptors() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// Hears of changes to this node's state. Its methods hold up the thread that calls them.
@@ -81,6 +87,10 @@ pub trait Observer: Send + Sync {
     fn checkpointed(&self, shard: ShardId, checkpointed: &Checkpointed) {}
     /// The shard's state is about to be erased, or replaced by a snapshot.
     fn before_replace(&self, shard: ShardId) -> std::io::Result<()> {
+        Ok(())
+    }
+    /// The same state is about to be erased for good, since the shard has left this node.
+    fn before_leave(&self, shard: ShardId) -> std::io::Result<()> {
         Ok(())
     }
     /// The shard's state was erased or replaced.

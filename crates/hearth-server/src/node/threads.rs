@@ -58,7 +58,11 @@ impl Opened {
 
         let recover = || {
             let state = folder.disk.folder("state")?;
-            let machine = Machine::open(state, Budget::default(), herald.clone())?;
+            let budget = Budget {
+                layers: (super::descriptors() / 16) as usize,
+                ..Budget::default()
+            };
+            let machine = Machine::open(state, budget, herald.clone())?;
             let (budgets, disk) = (config.consensus(), folder.disk.folder("wal")?);
             let (id, flushed) = (credentials.id, machine.flushed());
             let (mut consensus, mut wal) =

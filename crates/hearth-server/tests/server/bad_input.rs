@@ -168,7 +168,7 @@ async fn bad_http_requests_get_xrpc_errors() {
 #[tokio::test]
 async fn noise_on_the_peer_port_changes_nothing() {
     let cluster = Cluster::start(3).await;
-    for opening in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"hearth\x04\x00\x03\x00"] {
+    for opening in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"hearth\x05\x00\x03\x00"] {
         let mut stream = TcpStream::connect(cluster.configs[&1].peer_listen)
             .await
             .unwrap();

@@ -1,7 +1,10 @@
 //! The rest of a host goes on beside shards of which no copy is left.
 
+use std::fs;
+
 use serde_json::{Value, json};
 
+use crate::bodies::TEXT;
 use crate::support::{Cluster, Member, eventually, http};
 
 /// Three nodes with one replica, of which one has just been killed.
@@ -85,6 +88,66 @@ async fn nodes_are_removed_once_dead_shards_are_given_up() {
         .await;
     }
     scene.cluster.until_at_rest(scene.keeper).await;
+}
+
+#[tokio::test]
+async fn a_drain_puts_no_shard_on_a_folder_that_stands_in_for_a_missing_disk() {
+    let mut scene = Scene::new().await;
+    let (keeper, victim) = (scene.keeper, scene.victim);
+    let [data, away] =
+        ["data", "away"].map(|it| scene.cluster.configs[&victim].data.with_file_name(it));
+    fs::rename(&data, &away).unwrap();
+    scene.cluster.start_node(victim);
+    scene.order("/give-up", json!(scene.dead));
+    let member = async |cluster: &Cluster, node: usize| {
+        cluster.admin(keeper, "/cluster").await["nodes"][node - 1].take()
+    };
+    let stands_in =
+        async || (member(&scene.cluster, victim).await["standsIn"] == true).then_some(());
+    eventually("it is known to stand in", stands_in).await;
+    let third = victim % 3 + 1;
+    for node in [keeper, third] {
+        scene.order("/cluster/node", json!({"node": node, "duty": "draining"}));
+    }
+    // With no other node to take them, nothing is due to move.
+    scene.cluster.until_at_rest(keeper).await;
+    assert_eq!(
+        member(&scene.cluster, victim).await["shards"],
+        scene.dead.len()
+    );
+    scene.cluster.stop(victim);
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(away, data).unwrap();
+    scene.cluster.start_node(victim);
+    let has_all = async || (member(&scene.cluster, victim).await["leads"] == 7).then_some(());
+    eventually("the drain ends on its own disk", has_all).await;
+}
+
+#[tokio::test]
+async fn a_drain_does_not_erase_the_only_cache_of_a_shard_that_is_given_up() {
+    let mut scene = Scene::new().await;
+    let victim = scene.victim;
+    scene.order("/give-up", json!(scene.dead));
+    scene.order("/cluster/node", json!({"node": victim, "duty": "draining"}));
+    let admin = scene.cluster.admin_client(scene.keeper);
+    let is_drained = || admin.post::<bool>("/cluster/drained", &victim).unwrap();
+    eventually("it is drained", async || is_drained().then_some(())).await;
+    // Its cache returns before its log does.
+    let data = scene.cluster.configs[&victim].data.clone();
+    for name in ["wal", "state"] {
+        fs::remove_dir_all(data.join(name)).unwrap();
+    }
+    scene.cluster.cache(victim, scene.dead[0], TEXT);
+    scene.cluster.start_node(victim);
+    eventually("it is back", async || {
+        let overview = scene.cluster.admin(scene.keeper, "/cluster").await;
+        let member = &overview["nodes"][victim - 1];
+        (member["awayS"].is_null() && scene.cluster.admin(victim, "/status").await["ready"] == true)
+            .then_some(())
+    })
+    .await;
+    assert!(!is_drained());
+    assert_eq!(scene.cluster.copies_on(victim, TEXT), 1);
 }
 
 #[tokio::test]

@@ -21,7 +21,7 @@ impl Cluster {
         eventually("the cluster is at rest", rests).await;
     }
 
-    fn copies_on(&self, node: usize, text: &[u8]) -> usize {
+    pub(crate) fn copies_on(&self, node: usize, text: &[u8]) -> usize {
         copies(&self.configs[&node].data.join("bodies"), text)
     }
 

@@ -27,6 +27,7 @@ mod reader;
 mod recovery;
 mod relay;
 mod revoked;
+mod sifting;
 mod stalls;
 mod support;
 mod unread;

@@ -167,7 +167,7 @@ impl Oracle {
                 self.imports.insert((node, shard), *index);
                 return;
             }
-            Task::Discard | Task::SetAside { .. } => {
+            Task::Discard | Task::MakeRoom | Task::SetAside { .. } => {
                 self.cursors.remove(&(node, shard));
                 self.outdated.remove(&(node, shard));
                 return;

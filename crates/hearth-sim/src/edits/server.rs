@@ -37,6 +37,7 @@ impl crate::Machine for Server {
             cache_bytes: 32 << 10,
             frozen_bytes: 16 << 10,
             chunk_bytes: 8 << 10,
+            layers: 8,
         };
         let reports = Arc::new(Reports::default());
         let machine = machine::Machine::open(disk.folder("state")?, budget, reports.clone())?;

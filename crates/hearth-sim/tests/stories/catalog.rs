@@ -167,12 +167,11 @@ fn a_removed_node_that_still_has_its_replicas_is_not_heard() {
 }
 
 #[test]
-fn a_lender_that_is_far_behind_takes_no_snapshot_and_gives_no_answer() {
+fn a_lender_that_is_far_behind_catches_up_and_gives_no_answer() {
     let cluster = &mut cluster(3);
     join(cluster);
     write(cluster, A);
     cluster.wait(1_000);
-    let behind = status(cluster, A).flushed_index;
     cluster.kill(A);
     let (version, nodes) = (1, vec![B, C, NodeId(4)]);
     let placement = |version| Placement {
@@ -184,9 +183,10 @@ fn a_lender_that_is_far_behind_takes_no_snapshot_and_gives_no_answer() {
         cluster.wait_until("it has moved", |cluster| answers(cluster, id));
         super::custody::write_past_compaction(cluster, id);
     }
+    let index = write(cluster, B);
     cluster.start(A);
+    cluster.wait_until("it has caught up", |it| it.applied(A, SHARD) >= index);
     cluster.wait(5_000);
-    assert_eq!(status(cluster, A).flushed_index, behind);
     assert!(!answers(cluster, A));
     change(
         cluster,

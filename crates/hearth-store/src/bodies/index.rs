@@ -7,7 +7,7 @@ use foldhash::HashMap;
 
 use super::segment::Place;
 
-const PARTS: usize = 256;
+pub(super) const PARTS: usize = 256;
 /// A part's new rows are sorted in once there are this many, and a sixteenth as many as are sorted.
 const NEW_ROWS: usize = 3500;
 /// How far from its last guess a search expects its key.
@@ -48,6 +48,13 @@ impl Index {
         let part = &self.parts[key as usize % PARTS];
         let sorted = || part.sorted[part.find(key)?].1;
         part.new.get(&key).copied().or_else(sorted)
+    }
+
+    /// The rows of one part. Of two with one key, the later counts.
+    pub(super) fn rows(&self, part: usize) -> impl Iterator<Item = (u64, Place)> {
+        let Part { new, sorted } = &self.parts[part];
+        let sorted = sorted.iter().filter_map(|(key, it)| Some((*key, (*it)?)));
+        sorted.chain(new.iter().map(|(key, place)| (*key, *place)))
     }
 
     /// Sets or removes a key's place, and returns the one that it had.

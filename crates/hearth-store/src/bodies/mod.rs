@@ -7,6 +7,7 @@
 
 mod debts;
 mod index;
+mod inventory;
 mod segment;
 mod shelf;
 mod spent;
@@ -21,6 +22,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::RwLock;
 
+pub use self::inventory::Inventory;
 pub use self::shelf::{Shelf, Ticket};
 use crate::ShardId;
 use crate::disk::Disk;

@@ -16,9 +16,9 @@ use foldhash::HashSet;
 use hearth_core::EditId;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::index::Index;
+use super::index::{self, Index};
 use super::segment::{self, LENGTH_BYTES, Place, SEGMENT_BYTES};
-use super::{debts, spent};
+use super::{Inventory, debts, spent};
 use crate::disk::{Disk, File};
 
 /// Past this many unwritten bytes, new bodies are dropped.
@@ -96,7 +96,7 @@ impl Segment {
 }
 
 /// Part of the hash in a post's id, which also fixes its group and owner.
-fn key(post: &EditId) -> u64 {
+pub(super) fn key(post: &EditId) -> u64 {
     u64::from_le_bytes(*post.0.last_chunk().expect("8 of 28 bytes"))
 }
 
@@ -207,6 +207,35 @@ impl Shelf {
         state.erasures += 1;
     }
 
+    /// Refuses every refill whose ticket was taken before now.
+    pub fn void_tickets(&self) {
+        let mut state = self.state.lock();
+        state.recent.clear();
+        state.erasures += 1;
+    }
+
+    /// Lists every body, once the shelf [is indexed](Self::is_indexed).
+    pub fn inventory(&self) -> Inventory {
+        let mut rows = foldhash::HashMap::default();
+        // Applying waits for the lock, so it is held for one part at a time.
+        for part in 0..index::PARTS {
+            let of_part = Vec::from_iter(self.state.lock().index.rows(part));
+            rows.extend(of_part);
+        }
+        Inventory(rows)
+    }
+
+    /// Erases the listed bodies, but for those that were stored again since.
+    pub fn erase_listed(&self, listed: Inventory) {
+        for (key, place) in listed.0 {
+            let mut state = self.state.lock();
+            if state.index.get(key) == Some(place) {
+                state.index.set(key, None);
+                state.zero(place);
+            }
+        }
+    }
+
     /// Whether a post seems to have a body here. This reads no disk.
     pub fn has(&self, post: &EditId) -> bool {
         self.state.lock().index.get(key(post)).is_some()
@@ -291,8 +320,7 @@ impl Shelf {
         Ok(())
     }
 
-    /// Gives up every body, durably. A shard calls this before it skips part of its log, because
-    /// that part may hold retractions.
+    /// Gives up every body, durably.
     pub fn discard(&self) -> io::Result<()> {
         let mut unsynced = self.files.lock();
         unsynced.clear();

@@ -19,6 +19,13 @@ pub struct Merges {
     flawed_index: u64,
 }
 
+impl Shard {
+    /// How many layers it has, each of which is held open.
+    pub fn layer_count(&self) -> usize {
+        self.space.rows().0.len()
+    }
+}
+
 impl Merges {
     /// None yet.
     pub fn new(shard: Arc<Shard>) -> Self {
@@ -31,7 +38,7 @@ impl Merges {
 
     /// Whether they have fallen far behind the flushes.
     pub fn are_late(&self) -> bool {
-        self.shard.space.rows().0.len() > MANY_LAYERS
+        self.shard.layer_count() > MANY_LAYERS
     }
 
     /// Merges about `limit_bytes` more, and says whether there was anything to do. A merge that

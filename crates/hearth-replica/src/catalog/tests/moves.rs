@@ -230,6 +230,32 @@ fn a_dead_replica_that_is_replaced_lends_unless_another_has_a_cache() {
 }
 
 #[test]
+fn a_dead_lender_holds_up_no_other_move_and_stays_through_it() {
+    let (mut world, shard) = (World::new(&[""; 3], 3), ShardId(0));
+    let (dead, drained) = (NodeId(1), NodeId(2));
+    let carry_on = |world: &mut World| {
+        for _ in 0..100 {
+            for (shard, progress) in &mut world.outlook.shards {
+                progress.filled.clear();
+                progress.uncopied = world.catalog.lenders(*shard).to_vec();
+                progress.uncopied.retain(|it| *it == dead);
+            }
+            world.start_moves();
+            world.finish_moves();
+        }
+    };
+    world.join("");
+    world.outlook.nodes.insert(dead, Health::Away(9999));
+    carry_on(&mut world);
+    world.join("");
+    let drain = Amendment::Assign(drained, Duty::Draining);
+    amend(&mut world.catalog, drain).unwrap();
+    carry_on(&mut world);
+    assert_eq!(world.held(drained), 0);
+    assert_eq!(world.catalog.lenders(shard), [dead]);
+}
+
+#[test]
 fn a_node_lends_a_shard_that_is_given_up_until_it_is_removed() {
     let (mut world, lost) = (World::new(&[""; 3], 1), ShardId(7));
     let node = world.catalog.placements()[&lost].nodes[0];

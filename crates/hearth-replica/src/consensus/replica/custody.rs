@@ -306,7 +306,7 @@ impl Replica {
                 if host.would_have_room(gain_bytes) {
                     tracing::warn!(shard = %self.shard, "erasing an old state to make room for its snapshot");
                     self.stop_serving(host, Custody::Stateless);
-                    host.output.tasks.push((self.shard, Task::Discard));
+                    host.output.tasks.push((self.shard, Task::MakeRoom));
                 }
             }
         }

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use super::{Custody, Replica};
-use crate::consensus::Task;
 use crate::consensus::host::Host;
 use crate::consensus::log::{Position, kind};
+use crate::consensus::{Horizon, Task};
 
 /// What a command counts for in the machine's backlog, beside its bytes.
 const OVERHEAD_BYTES: usize = 128;
@@ -142,6 +142,20 @@ impl Replica {
 
     pub(in crate::consensus) fn has_applied_all(&self) -> bool {
         self.feed.has_applied(self.raft.raft_log.committed)
+    }
+
+    pub(in crate::consensus) fn horizon(&self) -> Option<Horizon> {
+        let (feed, committed) = (&self.feed, self.raft.raft_log.committed);
+        let leader_last = match self.is_leading() {
+            true => self.log().last(),
+            false => self.election.leader_last,
+        };
+        let has_said = self.leader().is_some() && leader_last > 0;
+        (self.custody == Custody::Whole && self.fetch.is_none()).then(|| Horizon {
+            applied: (feed.unapplied.front()).map_or(feed.given_index, |(at, _)| at - 1),
+            committed,
+            leader_last: has_said.then_some(leader_last.max(committed)),
+        })
     }
 
     /// How long the machine has applied nothing of what it was given.

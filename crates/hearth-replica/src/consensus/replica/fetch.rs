@@ -74,7 +74,6 @@ impl Replica {
         if let Some(source) = self.leader()
             && host.ailment(source, self.shard).is_none()
             && host.spare_fetches > 0
-            && !(self.lacks_state() && self.only_lends(host, host.node))
             && !host.is_disk_full()
             && self.kinship(host, source, self.raft.term).is_some()
         {

@@ -111,8 +111,6 @@ impl Replica {
                         term,
                         are_held,
                     } => self.on_compacted(host, index, term, are_held),
-                    // Its log will never tell it that it has lost its vote, and must not answer.
-                    Need::Cache if self.members.votes(id) => self.renew(host, false),
                     _ => {}
                 }
             }

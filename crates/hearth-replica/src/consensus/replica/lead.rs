@@ -193,9 +193,6 @@ impl Replica {
         };
         let (stuck_beats, log) = (follower.stuck_beats, self.raft.store());
         if progress.next_idx <= log.base().index {
-            if self.only_lends(host, peer) {
-                return Need::Cache;
-            }
             let (index, term) = (log.base().index, log.base().term);
             let are_held = self.soundly_held_index(host) >= index;
             return Need::Snapshot {

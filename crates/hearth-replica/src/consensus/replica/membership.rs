@@ -69,12 +69,6 @@ impl Replica {
         listed.is_some_and(|it| it.version >= self.members.placement.version)
     }
 
-    /// Whether `node` has no vote, and stays only for its cached bodies. A snapshot would erase those.
-    pub(super) fn only_lends(&self, host: &Host, node: NodeId) -> bool {
-        host.catalog.lenders(self.shard).contains(&node)
-            && self.members.all_voters().all(|id| id.node() != node)
-    }
-
     /// The nodes whose clocks date the shard's commands: its voters, or those that it is gathering.
     pub(in crate::consensus) fn timekeepers(&self) -> SmallVec<[NodeId; 5]> {
         match self.members.is_formed {

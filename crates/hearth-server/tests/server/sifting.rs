@@ -1,0 +1,202 @@
+//! A replica whose state is replaced keeps its cache, but for what has been withdrawn.
+
+use std::fs;
+use std::sync::Arc;
+
+use hearth_core::wire::call::BodyRef;
+use hearth_core::{Action, Content, EditId};
+use hearth_replica::ShardId;
+use hearth_store::bodies::BodyCache;
+use hearth_store::disk::RealDisk;
+
+use crate::bodies::{FILE, TEXT, attach, body, post, post_with_file, until_copies};
+use crate::loss::copy_folder;
+use crate::support::{Cluster, Group, Member, eventually};
+
+const RETRACTED: &[u8] = b"a text that is retracted";
+const HIDDEN: &[u8] = b"a text that is hidden";
+const OUTDATED: &[u8] = b"a text that is revised";
+const REVISED: &[u8] = b"the newest version of a text";
+const STRAY: &[u8] = b"a text whose post the log does not have";
+
+/// Three nodes with short logs. Node 1 has cached each of the texts above, and a file.
+struct Scene {
+    cluster: Cluster,
+    owner: Member,
+    group: Group,
+    kept: BodyRef,
+    /// The edits that withdraw three of the texts.
+    withdrawals: [Action; 3],
+}
+
+fn revision(post: EditId, text: &[u8]) -> Action {
+    Action::Revise {
+        post,
+        replaces: post,
+        content: Content::of(text),
+    }
+}
+
+impl Cluster {
+    /// Puts a text of no post into the cache of a node that is stopped.
+    pub(crate) fn cache(&self, node: usize, shard: u16, text: &[u8]) {
+        let disk = RealDisk::new(self.configs[&node].data.join("bodies")).unwrap();
+        let cache = BodyCache::new(Arc::new(disk), u64::MAX);
+        let shelf = cache.shelf(ShardId(shard)).unwrap();
+        shelf.put(&EditId([7; _]), text);
+        assert!(shelf.persist().unwrap());
+    }
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let cluster = Cluster::start_with(3, |layout| {
+            layout.shards = 1;
+            (layout.config.log_mib, layout.config.lagging_log_mib) = (1, 1);
+        })
+        .await;
+        let (mut client, owner) = (cluster.connect(1).await, Member::new());
+        let group = client.found(&owner).await;
+        let (kept, run) = post(&owner, group);
+        client.save(&[attach(run, TEXT, false)]).await;
+        let mut posts = Vec::new();
+        for text in [RETRACTED, HIDDEN, OUTDATED, b"a first version"] {
+            posts.push(client.post(&owner, group, text).await.0);
+        }
+        let run = owner.edit(group.id, revision(posts[3], REVISED)).1;
+        client.save(&[attach(run, REVISED, false)]).await;
+        post_with_file(&cluster, &mut client, &owner, group).await;
+        for text in [TEXT, RETRACTED, HIDDEN, OUTDATED, REVISED] {
+            until_copies(&cluster, text, 3).await;
+        }
+        cluster.until_at_rest(1).await;
+        let (post, on) = (posts[1], true);
+        let withdrawals = [
+            Action::Retract { post: posts[0] },
+            Action::Hide { post, on },
+            revision(posts[2], b"no node has this"),
+        ];
+        Self {
+            cluster,
+            owner,
+            group,
+            kept,
+            withdrawals,
+        }
+    }
+
+    /// Saves the withdrawals, and gives the last one's number.
+    async fn withdraw(&self, node: usize) -> u64 {
+        let run = self
+            .owner
+            .run(Some(self.group.id), self.withdrawals.clone());
+        self.cluster.connect(node).await.save(&[run.1]).await[2]
+    }
+
+    /// Stops node 1 with the only cache, since the others keep none from now on.
+    async fn leave_one_cache(&mut self) {
+        (1..=3).for_each(|node| self.cluster.stop(node));
+        self.cluster.cache(1, 0, STRAY);
+        for node in [2, 3] {
+            let config = self.cluster.configs.get_mut(&node).unwrap();
+            (config.body_cache_mib, config.attachment_cache_mib) = (0, 0);
+            fs::remove_dir_all(config.data.join("bodies")).unwrap();
+            self.cluster.start_node(node);
+        }
+    }
+
+    /// Writes until nodes 2 and 3 have compacted all that their logs hold now.
+    async fn outrun(&self) {
+        let index = async |node, field: &str| {
+            let status = self.cluster.admin(node, "/status").await;
+            status["shards"][0]["replica"][field].as_u64().unwrap()
+        };
+        let missed = index(2, "lastIndex").await;
+        let mut client = self.cluster.connect(2).await;
+        for runs in self.owner.backlog(self.group, 100, 200).chunks(10) {
+            client.save(runs).await;
+        }
+        for node in [2, 3] {
+            let is_compacted = async || (index(node, "firstIndex").await > missed).then_some(());
+            eventually("the log is compacted", is_compacted).await;
+        }
+    }
+
+    async fn until_erased(&self, texts: &[&[u8]]) {
+        let is_gone = |text: &&[u8]| self.cluster.copies_on(1, text) == 0;
+        eventually("they are erased", async || {
+            texts.iter().all(is_gone).then_some(())
+        })
+        .await;
+    }
+
+    /// Checks that node 1 comes to hold just what stands, and serves that.
+    async fn assert_sifted(&self, seq: u64) {
+        (self.until_erased(&[RETRACTED, HIDDEN, OUTDATED, STRAY])).await;
+        let copies = [TEXT, REVISED, FILE].map(|it| self.cluster.copies_on(1, it));
+        assert_eq!(copies, [1; 3]);
+        let is_served = async || body(&self.cluster, 1, self.group, seq, self.kept).await;
+        eventually("it is served", is_served).await;
+    }
+}
+
+#[tokio::test]
+async fn a_snapshot_takes_from_the_only_cache_just_what_it_has_withdrawn() {
+    let mut scene = Scene::new().await;
+    scene.leave_one_cache().await;
+    let seq = scene.withdraw(2).await;
+    scene.outrun().await;
+    scene.cluster.start_node(1);
+    scene.assert_sifted(seq).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_has_lost_its_log_keeps_the_only_cache() {
+    let mut scene = Scene::new().await;
+    let seq = scene.withdraw(1).await;
+    scene.cluster.until_checkpoint(1, scene.group, seq).await;
+    scene.leave_one_cache().await;
+    fs::remove_dir_all(scene.cluster.configs[&1].data.join("wal")).unwrap();
+    scene.cluster.start_node(1);
+    scene.assert_sifted(seq).await;
+}
+
+#[tokio::test]
+async fn a_folder_of_format_4_has_no_cache_to_sift_and_is_served_as_it_is() {
+    let Scene {
+        mut cluster,
+        group,
+        kept,
+        ..
+    } = Scene::new().await;
+    (1..=3).for_each(|node| cluster.stop(node));
+    for node in 1..=3 {
+        let [old, new] = ["format-4", "format-5"].map(|it| cluster.configs[&node].data.join(it));
+        fs::rename(&new, &old).unwrap();
+        cluster.start_node(node);
+        assert!(new.exists() && !old.exists());
+    }
+    let is_served = async || body(&cluster, 1, group, 1, kept).await;
+    eventually("it is served", is_served).await;
+}
+
+#[tokio::test]
+async fn sifting_goes_on_after_a_restart_and_erases_without_a_majority() {
+    let mut scene = Scene::new().await;
+    let [bodies, cached] =
+        ["bodies", "../cached"].map(|it| scene.cluster.configs[&1].data.join(it));
+    copy_folder(&bodies, &cached);
+    let seq = scene.withdraw(1).await;
+    scene.cluster.until_checkpoint(1, scene.group, seq).await;
+    (1..=3).for_each(|node| scene.cluster.stop(node));
+    // As if it had stopped just after that state came as a snapshot.
+    fs::remove_dir_all(&bodies).unwrap();
+    fs::rename(cached, &bodies).unwrap();
+    fs::write(bodies.join("unsifted-0"), "").unwrap();
+    scene.cluster.cache(1, 0, STRAY);
+    scene.cluster.start_node(1);
+    scene.until_erased(&[RETRACTED, HIDDEN, OUTDATED]).await;
+    assert_eq!(scene.cluster.copies_on(1, STRAY), 1);
+    scene.cluster.start_node(2);
+    scene.assert_sifted(seq).await;
+}
