@@ -9,10 +9,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hearth_core::limits;
 use hearth_core::wire::Problem;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::stopping;
 use crate::spare::{Chore, Spare};
@@ -25,6 +26,11 @@ const CALLS_UPSTREAM: usize = 16;
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// The same for a client's view. To refuse it and hear it again costs more than to keep it.
 const LONGEST_VIEW_WAIT: Duration = Duration::from_secs(45);
+/// A view is fresh only for a time after it was asked for, and one without frames is then asked for
+/// again. If views that had waited that long were built, none would be of use, and the line would
+/// never get shorter. So after this long a client is told to ask again, and keeps its turn.
+const OUTDATED: Duration = Duration::from_millis(limits::FRESH_MS / 2);
+const ASK_AGAIN: Duration = Duration::from_millis(5);
 
 /// Who a read is for.
 #[derive(Clone, Copy)]
@@ -53,8 +59,19 @@ pub(crate) struct Share {
     /// Its one place in the line. A call upstream may take seconds, so it does not hold that.
     place: Semaphore,
     calls: Semaphore,
-    /// Whether it has had a view. Only one of its views waits for the budget at a time.
-    has_view: tokio::sync::Mutex<bool>,
+    /// Only one of its views waits for the budget at a time.
+    views: tokio::sync::Mutex<Views>,
+}
+
+/// How a client stands in the line for views.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Views {
+    /// It has had none. Its first is built however late, since it may have only the one call.
+    #[default]
+    First,
+    Further,
+    /// Its turn has come, and has not been used.
+    Due,
 }
 
 impl Default for Share {
@@ -62,7 +79,7 @@ impl Default for Share {
         Self {
             place: Semaphore::new(1),
             calls: Semaphore::new(CALLS_UPSTREAM),
-            has_view: Default::default(),
+            views: Default::default(),
         }
     }
 }
@@ -82,15 +99,20 @@ impl<'a> Line<'a> {
         let Self::Client(share) = self else {
             return patiently(wait_for(Chore::RelayedView, LONGEST_WAIT)).await;
         };
+        let asked = Instant::now();
         let wait = async {
-            let mut has_view = share.has_view.lock().await;
-            let chore = if *has_view {
-                Chore::View
-            } else {
-                Chore::FirstView
-            };
-            wait_for(chore, LONGEST_VIEW_WAIT).await?;
-            *has_view = true;
+            let mut views = share.views.lock().await;
+            match *views {
+                Views::First => wait_for(Chore::FirstView, LONGEST_VIEW_WAIT).await?,
+                Views::Further => wait_for(Chore::View, LONGEST_VIEW_WAIT).await?,
+                Views::Due => {}
+            }
+            if *views != Views::First && asked.elapsed() > OUTDATED {
+                hearth_client::count!("views_outdated");
+                *views = Views::Due;
+                return Err(too_much(ASK_AGAIN));
+            }
+            *views = Views::Further;
             Ok(())
         };
         within(LONGEST_VIEW_WAIT, wait).await
@@ -191,8 +213,10 @@ mod tests {
 
     use futures_util::future::join_all;
     use parking_lot::Mutex;
+    use tokio::time::sleep;
 
     use super::*;
+    use crate::spare::Stage;
 
     /// Fills the clients' line with reads that end when the sender is dropped.
     async fn jam(turns: &Turns) -> mpsc::Sender<()> {
@@ -229,6 +253,42 @@ mod tests {
         let (turns, share) = (Turns::new(Handle::current()), Share::default());
         let _under_way = Line::Client(&share).upstream().await.unwrap();
         assert_eq!(turns.run(Line::Client(&share), || 7).await, Ok(7));
+    }
+
+    /// Asks as a client without frames does, until a view comes fresh. Returns how many were built.
+    async fn views_until_fresh(share: &Share, spare: &Spare) -> usize {
+        let mut built = 0;
+        while built < 3 {
+            let asked = Instant::now();
+            match Line::Client(share).await_view(spare).await {
+                Ok(()) if asked.elapsed() < Duration::from_millis(limits::FRESH_MS) => break,
+                Ok(()) => built += 1,
+                Err(busy) => sleep(Duration::from_millis(busy.retry_ms.unwrap().into())).await,
+            }
+        }
+        built + 1
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_line_builds_no_further_view_that_is_stale_when_it_comes() {
+        let spare = Spare::start();
+        // Live work is very late, so there is time for about 33 views a second.
+        let late = spare.clone();
+        tokio::spawn(async move {
+            loop {
+                late.note(Stage::Replicating, Duration::from_secs(5));
+                sleep(Duration::from_millis(10)).await;
+            }
+        });
+        let crowd = (0..500).map(|_| async {
+            let (share, mut further) = (Share::default(), 0);
+            Line::Client(&share).await_view(&spare).await.unwrap();
+            for _ in 0..3 {
+                further += views_until_fresh(&share, &spare).await;
+            }
+            further
+        });
+        assert_eq!(join_all(crowd).await.iter().sum::<usize>(), 500 * 3);
     }
 
     #[tokio::test]
