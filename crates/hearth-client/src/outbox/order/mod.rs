@@ -473,6 +473,7 @@ impl Order {
             order: self,
             rank: mark.rank,
             places: self.needs(self.next, &mark, None).0,
+            doubted: self.doubted_post(&mark),
         }
     }
 
@@ -516,6 +517,8 @@ pub(super) struct Needs<'a> {
     order: &'a Order,
     rank: Rank,
     places: Vec<Place>,
+    /// One that it waits for only until the group's view is fresh.
+    doubted: Option<Place>,
 }
 
 impl Needs<'_> {
@@ -528,9 +531,10 @@ impl Needs<'_> {
         self.rank == Rank::Firm
     }
 
+    /// All that it waits for now.
     pub(super) fn ids(&self) -> HashSet<EditId> {
-        let entries = self.places.iter().map(|it| &self.order.entries[it]);
-        entries.map(|it| it.id).collect()
+        let places = self.places.iter().chain(&self.doubted);
+        places.map(|it| self.order.entries[it].id).collect()
     }
 
     /// The light ones among them.

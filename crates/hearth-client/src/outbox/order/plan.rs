@@ -178,6 +178,13 @@ impl Order {
         (needs, jam)
     }
 
+    /// The last post to a post's channel, which it needs if slow mode has begun since the view was fresh.
+    pub(super) fn doubted_post(&self, mark: &Mark) -> Option<Place> {
+        let channel = mark.channel.filter(|_| self.doubts_channels)?;
+        let last = self.plan.posts.get(&channel).copied();
+        last.filter(|it| self.entries[it].jam.is_none())
+    }
+
     /// Whether the host decides `earlier` before `later`, by the chain of their `after`s.
     pub(super) fn leads_to(&self, earlier: Place, later: Place) -> bool {
         earlier <= later && self.entries[&earlier].strand == self.entries[&later].strand
@@ -271,12 +278,8 @@ impl Order {
         let mut barriers = self.plan.barriers.iter().copied().take_while(|_| guards);
         let is_earlier = |it| !entry.is_misplaced || self.entries[&it].id < entry.id;
         let unmet = unmet.or_else(|| barriers.find(|it| is_earlier(*it)));
-        // If slow mode has begun since the view was fresh, it needs the last post to its channel.
-        let unmet = unmet.or_else(|| {
-            let channel = mark.channel.filter(|_| self.doubts_channels && !is_free)?;
-            let last = self.plan.posts.get(&channel).copied();
-            last.filter(|it| self.entries[it].jam.is_none() && !is_enforced(*it))
-        });
+        let doubted = self.doubted_post(&mark);
+        let unmet = unmet.or(doubted.filter(|it| !is_free && !is_enforced(*it)));
         let (tie, anchor) = match is_free || needs.is_empty() {
             true => (None, None),
             false => self.moorings(place, &mark, &needs, follows),

@@ -349,6 +349,37 @@ fn a_carrier_gets_no_text_until_an_earlier_ban_has_its_verdict() {
     assert!(world.client.may_entrust(group, owner.author, post));
 }
 
+/// In a storm both the view and the backlog's turn may be minutes away.
+#[test]
+fn a_live_post_that_waits_for_a_stale_view_hurries_the_backlog_ahead_of_it() {
+    let mut world = World::following(Host::new(), Following::default());
+    let (group, saved) = (world.host.group, world.view().save());
+    world.health = [Health::Dead; 3];
+    let writing = world.writing("1");
+    let stored = [store(&mut world, &device("ann"), writing)];
+    let mut world = restart(world, "ann", &stored);
+    world.health = [Health::Queueing; 3];
+    world.meddler = Box::new(|message| !matches!(message, wire::ServerMessage::Head(_)));
+    let following = Following {
+        start: Start::Saved(Box::new(View::restore(&saved).unwrap())),
+        ..Following::default()
+    };
+    world.client.follow(group, following);
+    world.run(50);
+    let live = world.post("ann", "2");
+    world.run(50);
+    assert!(!world.status().fresh);
+    let sent = world.submissions().into_iter().map(|it| {
+        let first = Run::open(&it.run).unwrap().edits[0].0;
+        (first, it.backlog)
+    });
+    let old = stored[0].draft.id;
+    assert_eq!(Vec::from_iter(sent), [(old, true), (old, false)]);
+    world.health = [Health::Up; 3];
+    world.drain();
+    assert_saved_in_order(&world, &[old, live]);
+}
+
 #[test]
 fn a_live_post_does_not_pass_the_backlog_of_a_channel_that_became_slow_meanwhile() {
     let mut world = World::following(Host::new(), Following::default());
