@@ -23,7 +23,10 @@ pub(crate) const MESSAGE_BYTES: usize = 64 << 10;
 const RESEND_MS: u64 = 60_000;
 /// The longest pause for an edit that waits for another, whose verdict may come by another way.
 const WAIT_MAX_MS: u64 = 2_000;
-/// The same for one that waits for a seal. A view that sees the seal end cuts that short, but one who is joining has none.
+/// What that grows by with each try of a backlog, and how far. In a storm a carried copy waits for
+/// minutes, and each try costs the host as much as a run.
+const WAIT_BACKLOG_MS: (u64, u64) = (500, 15_000);
+/// The longest pause for an edit that waits for a seal. A view that sees the seal end cuts that short, but one who is joining has none.
 const SEALED_MAX_MS: u64 = 10_000;
 /// A live chain of up to so many edits stays live for so long, which covers a slow failover. Its
 /// member is still waiting, and in a storm the backlog can take a minute.
@@ -475,6 +478,8 @@ impl Outbox {
             queue.sealed |= retry.why == Wait::Sealed;
             let most_ms = if queue.sealed {
                 SEALED_MAX_MS
+            } else if id.1 == Kind::Backlog {
+                (WAIT_BACKLOG_MS.0 * u64::from(queue.waits)).clamp(WAIT_MAX_MS, WAIT_BACKLOG_MS.1)
             } else {
                 WAIT_MAX_MS
             };

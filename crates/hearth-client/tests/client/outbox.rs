@@ -284,6 +284,23 @@ fn a_waiting_edit_is_sent_at_once_when_its_target_gets_a_verdict() {
 }
 
 #[test]
+fn backlog_that_waits_for_minutes_is_sent_ever_more_rarely() {
+    let mut world = World::online();
+    let post = world.writing("late").action;
+    let (late, submission) = world.host.sign("bob", post);
+    let reaction = Writing {
+        backlog: true,
+        ..Writing::new(react(late, true), world.now_ms * 1000)
+    };
+    let reaction = world.send("ann", reaction);
+    world.run(300_000);
+    assert!(world.client.sent() < 40, "{}", world.client.sent());
+    world.host.submit(&submission);
+    assert!(world.drain() <= 15_100);
+    assert_eq!(world.seq_of(reaction), 7);
+}
+
+#[test]
 fn an_edit_that_waits_for_a_lost_one_holds_up_no_later_write_and_can_be_abandoned() {
     let mut world = World::online();
     let edit = world.write("ann", react(EditId([1; 28]), true));
