@@ -25,6 +25,7 @@ mod inbox;
 mod lobby;
 mod pace;
 mod queue;
+mod spread;
 mod submitter;
 mod ticket;
 mod undecided;
@@ -43,6 +44,7 @@ use gate::Gate;
 use hearth_core::wire::Submit;
 use inbox::Inbox;
 use pace::Pacer;
+use spread::Surplus;
 pub use submitter::Submitter;
 pub(crate) use submitter::group_of;
 
@@ -61,6 +63,7 @@ pub struct Admission {
     founders: Founders,
     budget: Arc<Budget>,
     pacer: Arc<Pacer>,
+    surplus: Arc<Surplus>,
     /// One for each gate.
     inboxes: Vec<Inbox>,
     next_sender: AtomicU64,
@@ -75,11 +78,13 @@ impl Admission {
     ) -> Arc<Self> {
         // Checking signatures is at most half of a node's work.
         let gates = half_the_cores();
+        let budget = Arc::new(Budget::default());
         let admission = Arc::new(Self {
             node: node.clone(),
             bodies,
             founders: Founders::new(config),
-            budget: Default::default(),
+            surplus: Surplus::start(node, budget.clone()),
+            budget,
             pacer: Pacer::start(node, move || feeds.audiences()),
             inboxes: (0..gates).map(|_| Inbox::default()).collect(),
             next_sender: 0.into(),

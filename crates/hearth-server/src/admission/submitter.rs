@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use hearth_core::wire::{Answered, Answers, AttachedBody, ClientMessage, Outcome};
+use hearth_core::wire::{Answered, Answers, AttachedBody, Beat, ClientMessage, Outcome};
 use hearth_core::wire::{ServerMessage, Submission, Submit};
 use hearth_core::{Edit, GroupId, Invalid, Run, cbor, limits};
 use serde::Deserialize;
@@ -43,6 +43,15 @@ pub struct Submitter {
     backlog: (usize, Instant),
     /// When it last took runs or sent answers.
     active: Instant,
+    advice: Advice,
+}
+
+/// Whether the sender is told to move to a node with a [smaller crowd](super::spread). It is told once.
+#[derive(PartialEq, Eq)]
+enum Advice {
+    None,
+    Unsent,
+    Sent,
 }
 
 impl Submitter {
@@ -52,6 +61,7 @@ impl Submitter {
             admission,
             backlog: (0, Instant::now()),
             active: Instant::now(),
+            advice: Advice::None,
         }
     }
 
@@ -121,6 +131,17 @@ impl Submitter {
         mailbox.is_note_due |= mailbox.unanswered.iter().any(|size| size.edits > 0)
             && !self.inbox().is_stuck.load(Ordering::Relaxed)
             && !self.admission.node.is_cut_off();
+    }
+
+    /// Only a sender whose backlog waits for a turn is told, since it loses least by moving.
+    fn advise(&mut self) {
+        if self.advice == Advice::None
+            && self.sender.turn_edits.load(Ordering::Relaxed) == 0
+            && self.sender.mailbox.lock().unanswered[Class::Backlog as usize].edits > 0
+            && self.admission.surplus.take_one()
+        {
+            self.advice = Advice::Unsent;
+        }
     }
 
     fn ticket_for(
@@ -200,6 +221,7 @@ impl Submitter {
 
 impl Part for Submitter {
     fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
+        self.advise();
         let ClientMessage::Submit(submit) = message else {
             self.reassure(match message {
                 ClientMessage::Ping(_) => WONDERING,
@@ -212,6 +234,10 @@ impl Part for Submitter {
     }
 
     fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
+        if self.advice == Advice::Unsent {
+            self.advice = Advice::Sent;
+            return Poll::Ready(ServerMessage::Slow(Beat { token: 0 }).encode().into());
+        }
         self.poll_answers(cx).map(|runs| {
             self.active = Instant::now();
             let credit = self.sender.credit();

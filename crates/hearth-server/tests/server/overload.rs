@@ -1,7 +1,9 @@
 //! Who goes first when there is too much. These tests judge by the order of the log and of the
 //! answers, never by time.
 
-use hearth_core::wire::{ClientMessage, Follow, Outcome, ServerMessage, Submission};
+use std::time::Duration;
+
+use hearth_core::wire::{Beat, ClientMessage, Follow, Outcome, ServerMessage, Submission};
 use hearth_core::{Action, Answer, Wait};
 
 use crate::support::*;
@@ -117,6 +119,45 @@ async fn senders_who_keep_to_their_credit_are_never_refused() {
     let load = cluster.admin(1, "/status").await["admission"].take();
     assert_eq!(load["unansweredBytes"], 0);
     assert_eq!(load["credit"], idle_credit);
+}
+
+#[tokio::test]
+async fn a_crowd_of_senders_on_one_node_is_told_to_use_the_others() {
+    let cluster = Cluster::start(3).await;
+    let (mut first, owner) = (cluster.connect(1).await, Member::new());
+    let group = first.found(&owner).await;
+    let backlog = owner.backlog(group, 8, 256);
+    let mut senders = tokio::task::JoinSet::new();
+    for _ in 0..200 {
+        let (mut client, backlog) = (cluster.connect(1).await, backlog.clone());
+        senders.spawn(async move {
+            let mut unanswered = 0;
+            loop {
+                if unanswered == 0 {
+                    client.send_runs(&backlog).await;
+                    unanswered = backlog.len();
+                }
+                client.send(ClientMessage::Ping(Beat { token: 1 })).await;
+                loop {
+                    match client.receive().await.unwrap() {
+                        ServerMessage::Answers(answers) => unanswered -= answers.runs.len(),
+                        ServerMessage::Slow(_) => return,
+                        ServerMessage::Pong(_) => break,
+                        _ => {}
+                    }
+                }
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+    let mut told = 0;
+    let ten_are_told = async || {
+        told += std::iter::from_fn(|| senders.try_join_next())
+            .map(Result::unwrap)
+            .count();
+        (told >= 10).then_some(())
+    };
+    eventually("ten senders are told to move", ten_are_told).await;
 }
 
 #[tokio::test]
