@@ -12,7 +12,8 @@ pub(crate) struct RecoverArgs {
     /// Accepts that saved edits may be gone, and that their numbers will be given again.
     #[arg(long, required = true)]
     accept_loss: bool,
-    /// Goes on though these nodes are away, and gives up whatever only they hold.
+    /// Goes on though these nodes are away, and gives up whatever only they hold. Of a
+    /// shard with two histories, it gives up the one on these nodes.
     #[arg(long, value_name = "NODES", value_delimiter = ',')]
     without: Vec<u16>,
     /// Goes above this epoch, which members have seen though no note or node remembers it.

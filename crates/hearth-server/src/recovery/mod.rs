@@ -34,7 +34,7 @@ pub(crate) struct Terms {
     pub(crate) epoch: Option<u32>,
     /// An epoch that has been used, though no node may remember it.
     pub(crate) above: u32,
-    /// The nodes that are away, and whose copies the operator gives up.
+    /// The nodes whose copies the operator gives up, if they are away or on one side of a fork.
     pub(crate) without: BTreeSet<NodeId>,
     /// The authority's newest signing key.
     pub(crate) key: Option<KeyFile>,
@@ -154,15 +154,30 @@ async fn plan(
 }
 
 fn advice(obstacle: Obstacle) -> String {
+    let list = |nodes: &BTreeSet<NodeId>| Vec::from_iter(nodes.iter().map(NodeId::to_string));
     match obstacle {
         Obstacle::Away(nodes) => {
-            let nodes = Vec::from_iter(nodes.iter().map(NodeId::to_string));
+            let nodes = list(&nodes);
             format!(
                 "a node that is away may hold more than the others. Try again after starting, on \
                  an empty data folder if need be, these nodes: {}. To give up whatever only they \
                  hold, add --without {}",
                 nodes.join(", "),
                 nodes.join(",")
+            )
+        }
+        Obstacle::Forked(fork) => {
+            let [longer, shorter, old] =
+                [fork.longer, fork.shorter, fork.old].map(|it| list(&it).join(","));
+            let old = match old.is_empty() {
+                true => "No disk is known to be old".into(),
+                false => format!("These nodes' disks are old, or are copies: {old}"),
+            };
+            format!(
+                "shard {} has two histories, and each may have saved edits that the other lacks. \
+                 {old}. Leave the nodes running, and add --without {longer} to give up the longer \
+                 history, or --without {shorter} to give up the shorter",
+                fork.shard
             )
         }
         Obstacle::TooFew => "too few nodes are running for a majority; start more of them, on \

@@ -99,6 +99,14 @@ impl Oracle {
         self.open.remove(&token).expect("a token came back twice").1
     }
 
+    /// Takes back what was forgotten, and forgets what has come in its place.
+    pub(super) fn swap_histories(&mut self) {
+        let real = std::mem::take(&mut self.given_up);
+        let first = |shard| real.iter().map(|it| it.0).find(|(of, _)| *of == shard);
+        self.forget_after(|shard| first(shard).map_or(u64::MAX, |(_, index)| index - 1));
+        self.log.extend(real);
+    }
+
     /// Forgets all after each shard's index in `heads`, as the operator has accepted its loss.
     pub(super) fn forget_after(&mut self, heads: impl Fn(ShardId) -> u64) {
         let lost = self

@@ -31,6 +31,11 @@ impl<M: Machine> Cluster<M> {
             .forget_after(|shard| heads.get(&shard).copied().flatten().unwrap_or(u64::MAX));
     }
 
+    /// Says that the log is to go on from what [`Cluster::accept_fork`] gave up, after all.
+    pub fn undo_fork(&mut self) {
+        self.oracle.swap_histories();
+    }
+
     /// Plans a recovery through `id`, and gives the nodes that it reaches. Only what none of those has
     /// applied may then be lost, or what those that are left over from an earlier epoch have.
     pub fn plan_recovery(

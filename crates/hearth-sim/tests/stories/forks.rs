@@ -1,5 +1,9 @@
 //! Two logs in one epoch, which only disks that went back unseen can bring about.
 
+use std::collections::BTreeSet;
+
+use hearth_replica::consensus::Obstacle;
+
 use super::catalog::{join, start_move};
 use super::custody::write_past_compaction;
 use super::forgetting::grow;
@@ -121,5 +125,60 @@ fn a_log_that_went_on_alone_is_not_joined_to_the_real_one_after_a_restart() {
         cluster.heal();
         assert!(write(cluster, B) > index);
         converge(cluster);
+    }
+}
+
+/// Checks that a recovery waits for the operator's choice, and goes on without the `longer` side.
+fn choose_the_real_history(cluster: &mut Cluster, longer: &[NodeId], real: NodeId) {
+    let Err(Obstacle::Forked(fork)) = cluster.recover(real, &BTreeSet::new()) else {
+        panic!("a history was given up unasked");
+    };
+    assert_eq!(Vec::from_iter(fork.longer.clone()), longer);
+    assert_eq!(fork.shorter, [real].into());
+    let index = status(cluster, real).commit_index;
+    let (recovery, _) = cluster.plan_recovery(real, &fork.shorter).unwrap();
+    assert!(longer.contains(&recovery.sources()[&SHARD]));
+    cluster.undo_fork();
+    cluster.recover(real, &fork.longer).unwrap();
+    assert!((index..index + 20).contains(&write(cluster, real)));
+    converge(cluster);
+}
+
+#[test]
+fn a_recovery_goes_on_unasked_from_no_image_that_outgrew_the_real_log_alone() {
+    let cluster = &mut cluster(1);
+    write(cluster, A);
+    cluster.wait(1_000);
+    // Both logs begin their second term at the same index.
+    cluster.kill(A);
+    let image = cluster.disk(A).image();
+    cluster.start(A);
+    write(cluster, A);
+    let index = grow(cluster, 3);
+    cluster.wait(1_000);
+    cluster.ids().into_iter().for_each(|id| cluster.kill(id));
+    cluster.swap_disk(A, image);
+    cluster.lose_trace(A);
+    cluster.start(A);
+    cluster.accept_fork();
+    while write(cluster, A) < index + 50 {}
+    cluster.swap_disk(B, Default::default());
+    cluster.heal();
+    cluster.wait(5_000);
+    choose_the_real_history(cluster, &[A], C);
+}
+
+#[test]
+fn a_recovery_goes_on_unasked_from_no_longer_history_that_rests_on_an_old_disk() {
+    for is_compacted in [false, true] {
+        let cluster = &mut cluster(3);
+        let index = the_others_go_on_without_what_a_has(cluster);
+        while write(cluster, C) < index + 50 {}
+        if is_compacted {
+            write_until_all_have_compacted(cluster, index);
+        }
+        cluster.start(A);
+        assert_halted_and_kept(cluster, index);
+        choose_the_real_history(cluster, &[B, C], A);
     }
 }

@@ -58,6 +58,15 @@ impl Extent {
         (epoch_of(term), self.commit)
     }
 
+    /// Whether both have committed the same, as far as both have come. That is not known of
+    /// state with no log, nor if one has compacted its log past the other's.
+    pub(super) fn agrees_with(&self, other: &Self) -> Option<bool> {
+        let index = self.commit.min(other.commit);
+        let term =
+            |it: &Self| (it.term_at(index)).filter(|term| *term != first_of(epoch_of(*term)));
+        Some(index == 0 || term(self)? == term(other)?)
+    }
+
     /// The term and index of the last item.
     pub(super) fn end(&self) -> (u64, u64) {
         (self.term_at(self.last).unwrap_or(0), self.last)

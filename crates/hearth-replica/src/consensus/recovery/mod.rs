@@ -14,6 +14,7 @@
 //! from whatever it finds.
 
 mod extent;
+mod fork;
 mod plan;
 mod stock;
 

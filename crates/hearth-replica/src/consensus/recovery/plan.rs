@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hearth_store::ShardId;
 use serde::{Deserialize, Serialize};
 
+use super::fork::Fork;
 use super::stock::Stock;
 use super::{Extent, Holding, Inventory};
 use crate::NodeId;
@@ -46,6 +47,8 @@ impl Source {
 pub enum Obstacle {
     /// These nodes are away, and may hold more than those that are running.
     Away(BTreeSet<NodeId>),
+    /// A shard has two histories.
+    Forked(Fork),
     /// Too few nodes are running to make a majority of some shard.
     TooFew,
     /// The nodes' data folders are not all of one cluster.
@@ -56,7 +59,7 @@ pub enum Obstacle {
 
 impl Recovery {
     /// Plans `epoch` from the inventory of every running node. `removed` nodes count as empty, and
-    /// so do those that the operator goes on `without`.
+    /// so do those that the operator goes on `without`, if they are away or on one side of a fork.
     pub fn plan(
         epoch: u32,
         inventories: &BTreeMap<NodeId, Inventory>,
@@ -67,13 +70,14 @@ impl Recovery {
         let listed = catalogs.flat_map(|catalog| catalog.with_duty(Duty::Removed));
         let removed = BTreeSet::from_iter(listed.chain(removed.iter().copied()));
         let running = inventories.iter().filter(|it| !removed.contains(it.0));
-        let stock = Stock(running.map(|(node, it)| (*node, it)).collect());
-        if BTreeSet::from_iter(stock.0.values().filter_map(|it| it.cluster)).len() > 1 {
+        let running = running.map(|(node, it)| (*node, it)).collect();
+        let stock = Stock { running, without };
+        if BTreeSet::from_iter(stock.running.values().filter_map(|it| it.cluster)).len() > 1 {
             return Err(Obstacle::Mixed);
         }
-        let mut away = BTreeSet::from_iter(stock.0.values().flat_map(|it| it.nodes()));
+        let mut away = BTreeSet::from_iter(stock.running.values().flat_map(|it| it.nodes()));
         away.retain(|it| {
-            !(stock.0.contains_key(it) || removed.contains(it) || without.contains(it))
+            !(stock.running.contains_key(it) || removed.contains(it) || without.contains(it))
         });
         let plan = stock.plan(epoch.into(), removed);
         // Shards move, so any node may have the newest copy of one that has lost its majority.
@@ -109,7 +113,10 @@ impl Recovery {
 impl Stock<'_> {
     fn plan(&self, epoch: u64, removed: BTreeSet<NodeId>) -> Result<Recovery, Obstacle> {
         let (catalog, founding) = self.catalog(&removed).ok_or(Obstacle::Empty)?;
-        let unlisted = self.0.keys().filter(|node| catalog.duty(**node).is_none());
+        let unlisted = self
+            .running
+            .keys()
+            .filter(|node| catalog.duty(**node).is_none());
         let mut resumption = Resumption {
             epoch,
             joined: unlisted.map(|node| (*node, self.info(*node))).collect(),
@@ -119,6 +126,9 @@ impl Stock<'_> {
         let (mut sources, mut lost) = (BTreeMap::new(), BTreeSet::new());
         for (&shard, listed) in catalog.placements() {
             let best = self.best(shard);
+            if let Some(fork) = best.and_then(|best| self.fork(shard, best)) {
+                return Err(Obstacle::Forked(fork));
+            }
             let is_sound = best.is_some_and(|(_, copy)| self.is_sound(shard, copy, &catalog))
                 && (shard != ShardId::CATALOG || founding.is_none());
             let own = best.and_then(|(_, copy)| Some(&copy.members.last()?.placement));
@@ -126,7 +136,8 @@ impl Stock<'_> {
             let is_member = |node: &NodeId| {
                 catalog.nodes().contains_key(node) && !resumption.removed.contains(node)
             };
-            let may_stay = |node: &NodeId| self.0.contains_key(node) || is_sound && is_member(node);
+            let may_stay =
+                |node: &NodeId| self.running.contains_key(node) || is_sound && is_member(node);
             let mut placement = self.place(own.unwrap_or(listed), &catalog, may_stay, is_member);
             let has_log = self.copies(shard).any(|(_, it)| !it.extent.is_empty());
             if best.is_none() && (has_log || catalog.has_groups_in(shard)) {
@@ -167,7 +178,12 @@ impl Stock<'_> {
         best: Option<(NodeId, &Holding)>,
         placement: Placement,
     ) -> Result<Source, Obstacle> {
-        let running = Vec::from_iter(placement.nodes.iter().filter(|it| self.0.contains_key(it)));
+        let running = Vec::from_iter(
+            placement
+                .nodes
+                .iter()
+                .filter(|it| self.running.contains_key(it)),
+        );
         if running.len() * 2 <= placement.nodes.len() {
             return Err(Obstacle::TooFew);
         }
@@ -184,17 +200,17 @@ impl Stock<'_> {
     fn catalog(&self, removed: &BTreeSet<NodeId>) -> Option<(Catalog, Option<Plan>)> {
         let kept = self
             .best(ShardId::CATALOG)
-            .map(|(node, _)| &self.0[&node].catalog);
+            .map(|(node, _)| &self.running[&node].catalog);
         if let Some(catalog) = kept.filter(|it| it.is_founded()) {
             return Some((catalog.clone(), None));
         }
-        let copies = self.0.values().flat_map(|it| &it.copies);
+        let copies = self.running.values().flat_map(|it| &it.copies);
         let held =
             copies.filter(|(shard, it)| **shard != ShardId::CATALOG && !it.extent.is_empty());
         let last = held.map(|(shard, _)| shard.0).max()?;
-        let known = self.0.values().flat_map(|it| it.addresses.keys());
+        let known = self.running.values().flat_map(|it| it.addresses.keys());
         let nodes = known
-            .chain(self.0.keys())
+            .chain(self.running.keys())
             .filter(|it| !removed.contains(it));
         let nodes = BTreeMap::from_iter(nodes.map(|node| (*node, self.info(*node))));
         let plan = Plan {
@@ -220,7 +236,7 @@ impl Stock<'_> {
         if gone.is_empty() {
             return old.clone();
         }
-        let mut spare = Vec::from_iter(self.0.keys().copied());
+        let mut spare = Vec::from_iter(self.running.keys().copied());
         spare.sort_by_key(|node| catalog.duty(*node).unwrap_or_default() != Duty::Serving);
         let members = gone.into_iter().chain(catalog.nodes().keys().copied());
         for node in spare.into_iter().chain(members.filter(is_member)) {
@@ -236,10 +252,13 @@ impl Stock<'_> {
 
     /// Where a node is, by any catalog that lists it, or else by the address that it is dialled at.
     fn info(&self, node: NodeId) -> NodeInfo {
-        let listed = self.0.values().find_map(|it| it.catalog.nodes().get(&node));
+        let listed = self
+            .running
+            .values()
+            .find_map(|it| it.catalog.nodes().get(&node));
         listed.cloned().unwrap_or_else(|| NodeInfo {
             address: (self
-                .0
+                .running
                 .values()
                 .find_map(|it| it.addresses.get(&node))
                 .cloned())

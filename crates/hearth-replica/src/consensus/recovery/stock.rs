@@ -1,6 +1,6 @@
 //! Comparing all the copies of a shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_store::ShardId;
 
@@ -10,12 +10,17 @@ use crate::catalog::Catalog;
 use crate::consensus::members::{Members, ReplicaId};
 use crate::consensus::term::epoch_of;
 
-/// The inventories of the running nodes.
-pub(super) struct Stock<'a>(pub(super) BTreeMap<NodeId, &'a Inventory>);
+/// What a recovery has to choose from.
+pub(super) struct Stock<'a> {
+    /// The inventories of the running nodes.
+    pub(super) running: BTreeMap<NodeId, &'a Inventory>,
+    /// The nodes that the operator goes on without. One that runs loses its side of a fork.
+    pub(super) without: &'a BTreeSet<NodeId>,
+}
 
 impl Stock<'_> {
     pub(super) fn copies(&self, shard: ShardId) -> impl Iterator<Item = (NodeId, &Holding)> {
-        let all = self.0.iter();
+        let all = self.running.iter();
         all.filter_map(move |(node, it)| Some((*node, it.copies.get(&shard)?)))
     }
 
@@ -25,7 +30,8 @@ impl Stock<'_> {
         let is_of_use = |it: &Holding| {
             !it.extent.is_empty() && (it.has_state || self.heir(shard, it).is_some())
         };
-        let copies = || self.copies(shard).filter(|(_, it)| is_of_use(it));
+        let copies =
+            || (self.copies(shard)).filter(|it| is_of_use(it.1) && !self.is_given_up(shard, *it));
         let (_, surest) =
             copies().max_by_key(|(_, it)| (it.extent.committed(), it.extent.end()))?;
         let whole = copies().filter(|(_, it)| it.extent.holds(&surest.extent));
@@ -54,8 +60,9 @@ impl Stock<'_> {
     pub(super) fn may_be_forked(&self, shard: ShardId, catalog: &Catalog) -> bool {
         let is_current = |it: &Holding| epoch_of(it.term) >= catalog.recovered_in(shard);
         let is_halted = |it: &Catalog| it.epoch() >= catalog.epoch() && it.is_halted();
-        self.0.values().any(|it| is_halted(&it.catalog))
+        self.running.values().any(|it| is_halted(&it.catalog))
             || (self.copies(shard)).any(|(_, it)| it.is_contradicted && is_current(it))
+            || (self.best(shard)).is_some_and(|it| self.rivals(shard, it).next().is_some())
     }
 
     /// Whether the voters that the best copy names still have a majority, and can go on by
