@@ -38,6 +38,9 @@ pub(super) struct Job {
     pub(super) last: Option<Mirrored>,
     /// Whether they have to be read again.
     pub(super) is_doubted: bool,
+    /// Whether blocks that no node can read are to come as they are. That costs the source a reading
+    /// of their whole files, so it is asked for only after a failure.
+    pub(super) takes_holes: bool,
     /// The copy in the index, whose files must stay too.
     pub(super) indexed: Option<Mirrored>,
     /// Those of the shard's files, which the job renews for what it writes or reads.
@@ -99,13 +102,14 @@ impl Job {
     fn run(&self, folder: &Folder) -> Result<Copied> {
         let name = self.snapshot_name();
         let mut portion = Portion::new(CHUNK_SIZES);
-        let mut fetch = |position| {
+        let mut fetch = |position, takes_holes| {
             let asked = Instant::now();
             let next = Next {
                 name,
                 begin: (position == 0).then_some(self.shard),
                 position: Some(position),
                 size_bytes: Some(portion.size()),
+                takes_holes,
                 ..Next::default()
             };
             let piece: Option<Piece> = self.client.ask("/backup/chunk", &(self.source, next))?;
@@ -115,12 +119,20 @@ impl Job {
             let piece = piece.filter(|piece| piece.index >= self.least_index);
             piece.with_context(|| format!("node {} did not give its copy", self.source))
         };
-        let (disk, list) = (folder.shard(self.shard)?, fetch(0)?.bytes);
+        let (disk, list) = (folder.shard(self.shard)?, fetch(0, false)?.bytes);
         let sound = self.last.as_ref().filter(|_| !self.is_doubted);
         let kept = Vec::from_iter(self.last.iter().chain(&self.indexed).cloned());
         let mut mirror = Mirror::begin(disk, &list, sound, &kept)?;
+        if self.takes_holes {
+            let list = fetch(0, true)?;
+            mirror.take_holes(&list.bytes)?;
+            if list.has_holes {
+                let shard = self.shard;
+                tracing::warn!(%shard, "this shard has blocks that no node can read; copying the rest");
+            }
+        }
         loop {
-            if let Some(copy) = mirror.take(&fetch(mirror.position())?.bytes)? {
+            if let Some(copy) = mirror.take(&fetch(mirror.position(), false)?.bytes)? {
                 let goes_on =
                     (self.last.as_ref()).map_or(Ok(true), |it| mirror.goes_on_from(it))?;
                 return Ok(Copied { copy, goes_on });

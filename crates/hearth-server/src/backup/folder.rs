@@ -168,6 +168,8 @@ impl Folder {
             for ((from, _), (to, _)) in self.files(shard, copy).zip(aside.files(shard, copy)) {
                 duplicate(&from, &to)?;
             }
+            let holes = |folder: &Self| folder.shard_path(shard).join(Mirrored::HOLES);
+            duplicate(&holes(self), &holes(&aside))?;
             disk.sync()?;
         }
         duplicate(
@@ -234,7 +236,8 @@ impl Folder {
             }
         };
         let (serial, shards) = (whole.serial, whole.shards);
-        let mut start = Some(Record::Start {
+        // It goes before all else.
+        let mut due = Some(Record::Start {
             host,
             serial,
             shards,
@@ -242,8 +245,8 @@ impl Folder {
         let orders = Record::Orders(self.all_orders(host)?);
         let (mut end, mut current) = ([orders, Record::End(heritage)].into_iter(), None);
         let next = move || {
-            if let Some(start) = start.take() {
-                return Ok(start);
+            if let Some(due) = due.take() {
+                return Ok(due);
             }
             let Some((shard, mut reading)) = current.take() else {
                 let Some((shard, index, reading)) = readings.pop() else {
@@ -254,6 +257,7 @@ impl Folder {
             };
             let chunk = Reading::chunk(&mut reading, CHUNK_BYTES);
             let (bytes, last) = chunk.with_context(|| format!("{DAMAGED} in shard {shard}"))?;
+            due = (last && reading.has_holes()).then_some(Record::Unreadable(shard));
             current = (!last).then_some((shard, reading));
             let bytes = Blob(bytes);
             Ok(Record::Chunk { bytes, last })

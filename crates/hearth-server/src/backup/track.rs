@@ -123,6 +123,7 @@ impl Track {
             least_index: head.flushed,
             last: self.copy.clone(),
             is_doubted: self.is_doubted,
+            takes_holes: self.failed_at.is_some(),
             indexed: indexed.cloned(),
             stamps: self.stamps.clone(),
         }

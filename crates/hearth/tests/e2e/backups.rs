@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde_json::Value;
 
 use crate::disasters::{restore, start_restored};
-use crate::following::{Backup, log};
+use crate::following::{Backup, folder, until_caught_up};
 use crate::harness::{Dev, NODES, eventually};
 
 fn file(dev: &Dev) -> PathBuf {
@@ -95,18 +95,29 @@ fn lose_a_block(dev: &mut Dev) -> Vec<u8> {
     sound
 }
 
-/// A known issue: `follow` checks each block, and so cannot make its first copy of such a shard.
 #[test]
-#[should_panic = "known issue"]
 fn a_block_that_no_node_has_stops_no_following_backup() {
     let mut dev = Dev::start();
     lose_a_block(&mut dev);
-    let _follower = Backup::of_nodes(&dev, "", &NODES);
-    let has_logged = |words| log(&dev).contains(words);
-    eventually("it has tried", || {
-        has_logged("the backup is whole") || has_logged("a copy will be tried again")
-    });
-    assert!(has_logged("the backup is whole"), "known issue");
+    let follower = Backup::of_nodes(&dev, "", &NODES);
+    until_caught_up(&dev, "node-1");
+
+    // It reads its files again, and goes on past the hole.
+    drop(follower);
+    let inside = |path| fs::read_dir(path).into_iter().flatten().flatten();
+    for file in inside(folder(&dev)).flat_map(|shard| inside(shard.path())) {
+        fs::write(file.path(), fs::read(file.path()).unwrap()).unwrap();
+    }
+    dev.add_home("later").found_with(&[]);
+    let follower = Backup::of_nodes(&dev, "", &["node-2"]);
+    until_caught_up(&dev, "node-1");
+    drop(follower);
+
+    NODES.iter().for_each(|node| dev.kill(node));
+    let said = restore(&dev, &folder(&dev), &dev.dir().join("authority/host.key"));
+    assert!(said.contains("cannot be read"), "{said}");
+    NODES.iter().for_each(|node| start_restored(&mut dev, node));
+    NODES.iter().for_each(|node| dev.until_ready(node));
 }
 
 #[test]

@@ -51,7 +51,7 @@ impl Drop for Backup {
     }
 }
 
-fn folder(dev: &Dev) -> PathBuf {
+pub(crate) fn folder(dev: &Dev) -> PathBuf {
     dev.dir().join("backup")
 }
 

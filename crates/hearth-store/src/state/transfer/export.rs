@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{BLOCKS, Chunk, END, LIST, Listed, MISFIT};
+use super::{BLOCKS, Chunk, END, LIST, Listed, MISFIT, holes};
 use crate::file::{BlockFile, Extent};
 use crate::layers::{Rows, Span};
 use crate::state::{Head, Shard};
@@ -63,11 +63,7 @@ impl Export {
                 .iter()
                 .any(|it| it.layer.map(|(span, _)| span) == span)
             {
-                let mut actual = Extent::default();
-                while actual.size_bytes < whole.size_bytes {
-                    let end = whole.size_bytes.min(actual.size_bytes + PIECE_BYTES);
-                    actual.extend(&file.read_as_it_is(actual.size_bytes..end)?);
-                }
+                let actual = holes::extend(Extent::default(), file, whole.size_bytes)?;
                 holed.insert(span, actual);
             }
         }
@@ -112,23 +108,16 @@ impl Export {
     }
 
     fn read(&self, position: u64, limit_bytes: usize) -> Result<(u8, Vec<u8>), Error> {
-        let mut first = 1;
-        for (Listed { span, whole }, file) in self.files()? {
-            let places = first..first + whole.size_bytes;
-            if places.contains(&position) && self.holed.contains_key(&span) {
-                let end = places.end.min(position + limit_bytes as u64);
-                return Ok((BLOCKS, file.read_as_it_is(position - first..end - first)?));
-            }
-            first = places.end;
-        }
-        read(self.files()?, position, position == self.next, limit_bytes)
+        let (is_holed, is_sure) = (|span| self.holed.contains_key(&span), position == self.next);
+        read(self.files()?, is_holed, position, is_sure, limit_bytes)
     }
 }
 
 /// The kind and the payload of the chunk at `position` of a snapshot of `files`. `is_sure` says
-/// that a block is known to start there.
+/// that a block is known to start there. Files with holes are read unchecked.
 pub(super) fn read<'a>(
     files: impl Iterator<Item = (Listed, &'a BlockFile)>,
+    is_holed: impl Fn(Option<Span>) -> bool,
     position: u64,
     is_sure: bool,
     limit_bytes: usize,
@@ -137,7 +126,11 @@ pub(super) fn read<'a>(
         let listed = files.map(|(listed, _)| listed);
         return Ok((LIST, codec::encode(&Vec::from_iter(listed))));
     };
-    for (Listed { whole, .. }, file) in files {
+    for (Listed { span, whole }, file) in files {
+        if start < whole.size_bytes && is_holed(span) {
+            let end = whole.size_bytes.min(start + limit_bytes as u64);
+            return Ok((BLOCKS, file.read_as_it_is(start..end)?));
+        }
         if start < whole.size_bytes {
             return match file.read_span(start..whole.size_bytes, limit_bytes as u64) {
                 Ok(blocks) => Ok((BLOCKS, blocks)),

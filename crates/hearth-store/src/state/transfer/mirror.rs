@@ -12,10 +12,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::export::read;
+use super::holes::{self, Holes, StandIn};
 use super::import::{Part, wanted};
 use super::{BLOCKS, Chunk, END, LIST, Listed, MISFIT, REFUSED};
 use crate::disk::{Disk, File};
 use crate::file::{BlockFile, Extent};
+use crate::layers::Span;
 use crate::state::folder;
 use crate::{Error, codec};
 
@@ -32,6 +34,9 @@ pub struct Mirrored {
 }
 
 impl Mirrored {
+    /// The name of a file that belongs to it too, if the folder has one.
+    pub const HOLES: &str = holes::NAME;
+
     /// The size of its files.
     pub fn size_bytes(&self) -> u64 {
         self.files.iter().map(|it| it.whole.size_bytes).sum()
@@ -48,10 +53,20 @@ impl Mirrored {
 
     /// Opens its files with `open`. They can then be read even if the mirror goes on without them.
     pub fn open(&self, open: impl Fn(&str) -> io::Result<Box<dyn File>>) -> io::Result<Reading> {
-        let open = |(name, listed): (String, _)| Ok((listed, BlockFile::of(open(&name)?)));
+        let holes = Holes::read(open(holes::NAME))?;
+        let open = |(name, listed): (String, Listed)| Ok((listed, BlockFile::of(open(&name)?)));
+        let mut files = self.named().map(open).collect::<io::Result<Vec<_>>>()?;
+        let mut holed = Vec::new();
+        for (listed, file) in &mut files {
+            if let Some(actual) = holes.actual(file, listed.whole)? {
+                listed.whole = actual;
+                holed.push(listed.span);
+            }
+        }
         Ok(Reading {
             index: self.index,
-            files: self.named().map(open).collect::<io::Result<_>>()?,
+            files,
+            holed,
             position: 0,
         })
     }
@@ -71,15 +86,23 @@ impl Mirrored {
 pub struct Reading {
     index: u64,
     files: Vec<(Listed, BlockFile)>,
+    /// Those of them that have blocks that no node could read.
+    holed: Vec<Option<Span>>,
     position: u64,
 }
 
 impl Reading {
+    /// Whether it carries blocks that cannot be read.
+    pub fn has_holes(&self) -> bool {
+        !self.holed.is_empty()
+    }
+
     /// The next chunk, of about `limit_bytes`, and whether it is the last.
     pub fn chunk(&mut self, limit_bytes: usize) -> Result<(Bytes, bool), Error> {
         let (index, position) = (self.index, self.position);
         let files = self.files.iter().map(|(listed, file)| (*listed, file));
-        let (kind, payload) = read(files, position, true, limit_bytes)?;
+        let is_holed = |span| self.holed.contains(&span);
+        let (kind, payload) = read(files, is_holed, position, true, limit_bytes)?;
         self.position += if kind == LIST { 1 } else { payload.len() } as u64;
         let chunk = Chunk {
             kind,
@@ -98,6 +121,8 @@ pub struct Mirror {
     parts: Vec<Part>,
     /// The start of the log that was taken from the last snapshot without being read.
     trusted: Option<Extent>,
+    /// The sender's files as they are, if it sends blocks that no node can read.
+    holed: Vec<Listed>,
 }
 
 impl Mirror {
@@ -119,6 +144,7 @@ impl Mirror {
             files,
         };
         let known = Vec::from_iter(sound.into_iter().flat_map(Mirrored::named));
+        let holes = Holes::read(disk.open(holes::NAME))?;
         let part = |(name, listed): (String, Listed)| {
             let file = match BlockFile::open(&*disk, &name) {
                 Err(Error::Damaged(_)) => BlockFile::create(&*disk, &name)?,
@@ -128,7 +154,11 @@ impl Mirror {
             let known = known.iter().find(|(other, _)| *other == name);
             let known = known.map_or(Extent::default(), |(_, it)| it.whole);
             let known = Some(known).filter(|it| it.size_bytes <= size_bytes);
-            let mut held = file.sound_start(known.unwrap_or_default(), listed.whole.size_bytes)?;
+            let start = match known.filter(|it| it.size_bytes > 0) {
+                Some(known) => known,
+                None => holes.true_start(&file, listed.whole.size_bytes)?,
+            };
+            let mut held = file.sound_start(start, listed.whole.size_bytes)?;
             // A process that was killed may have written this and not synced it.
             if Some(held) != known && held.size_bytes > 0 {
                 file.sync()?;
@@ -160,7 +190,39 @@ impl Mirror {
             disk,
             target,
             parts,
+            holed: Vec::new(),
         })
+    }
+
+    /// Takes the first chunk of the same snapshot [with its holes](super::Export::with_holes), from
+    /// which the rest is to come. Only what the mirror lacks is fetched, so it keeps its own sound blocks.
+    pub fn take_holes(&mut self, chunk: &[u8]) -> Result<(), Error> {
+        let chunk = Chunk::decode(chunk)?;
+        let holed: Vec<Listed> = codec::decode(chunk.payload)?;
+        let shape = |it: &Listed| (it.span, it.whole.size_bytes);
+        let is_same = (chunk.kind, chunk.index) == (LIST, self.target.index)
+            && (holed.iter().map(shape)).eq(self.target.files.iter().map(shape));
+        self.holed = is_same.then_some(holed).ok_or(REFUSED)?;
+        Ok(())
+    }
+
+    /// Adds blocks to a part, and says whether it may still become the sender's file.
+    fn append(&mut self, place: usize, blocks: &[u8]) -> io::Result<bool> {
+        let part = &mut self.parts[place];
+        if part.append(blocks)? {
+            return Ok(true);
+        }
+        let true_one = part.listed.whole;
+        let Some(actual) = self.holed.get(place).map(|it| it.whole) else {
+            return Ok(false);
+        };
+        let is_the_senders = part.held.size_bytes == actual.size_bytes
+            && holes::extend(Extent::default(), &part.file, actual.size_bytes)? == actual;
+        if is_the_senders {
+            StandIn { actual, true_one }.note(&*self.disk)?;
+            part.held = true_one;
+        }
+        Ok(is_the_senders)
     }
 
     /// The position to ask for next.
@@ -180,7 +242,7 @@ impl Mirror {
                 self.disk.sync()?;
                 Ok(Some(self.target.clone()))
             }
-            (BLOCKS, Some(place)) if self.parts[place].append(chunk.payload)? => Ok(None),
+            (BLOCKS, Some(place)) if self.append(place, chunk.payload)? => Ok(None),
             (BLOCKS | MISFIT, Some(0)) => {
                 let name = format!("{LOG}{}", self.target.generation + 1);
                 self.disk.create(&name)?;
@@ -194,12 +256,15 @@ impl Mirror {
     /// Whether the log that has come whole begins with all of `old`'s, so that it has lost no entry.
     pub fn goes_on_from(&self, old: &Mirrored) -> Result<bool, Error> {
         let (log, old) = (&self.parts[0], old.log());
-        Ok(old.size_bytes <= log.held.size_bytes
-            && (self.trusted == Some(old)
-                || log.file.sound_start(Extent::default(), old.size_bytes)? == old))
+        let read = || {
+            let start =
+                Holes::read(self.disk.open(holes::NAME))?.true_start(&log.file, old.size_bytes)?;
+            log.file.sound_start(start, old.size_bytes)
+        };
+        Ok(old.size_bytes <= log.held.size_bytes && (self.trusted == Some(old) || read()? == old))
     }
 
-    /// Removes the files that none of `kept` names, but for the newest log.
+    /// Removes the files that none of `kept` names, but for the newest log and the note of holes.
     pub fn prune<'a>(
         disk: &dyn Disk,
         kept: impl IntoIterator<Item = &'a Mirrored>,
@@ -207,7 +272,10 @@ impl Mirror {
         let names = disk.list()?;
         let kept = kept.into_iter().flat_map(Mirrored::named);
         let mut kept = Vec::from_iter(kept.map(|(name, _)| name));
-        kept.push(format!("{LOG}{}", newest_generation(&names)));
+        kept.extend([
+            format!("{LOG}{}", newest_generation(&names)),
+            holes::NAME.into(),
+        ]);
         let mut unwanted = names.iter().filter(|name| !kept.contains(name));
         unwanted.try_for_each(|name| folder::remove(disk, name))
     }

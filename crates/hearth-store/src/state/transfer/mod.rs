@@ -7,6 +7,7 @@
 //! checksum, so a start that came from another history is found out and fetched again.
 
 mod export;
+mod holes;
 mod import;
 mod mirror;
 mod sequel;
