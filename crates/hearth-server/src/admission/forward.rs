@@ -14,11 +14,13 @@ use foldhash::{HashMap, HashSet};
 use hearth_client::count;
 use hearth_core::Wait;
 use hearth_core::wire::Outcome;
+use hearth_replica::catalog::Catalog;
 use hearth_replica::{NodeId, ShardId};
 
 use super::announcing::Announcements;
 use super::attest;
 use super::delays::Delays;
+use super::gate::suspension;
 use super::ticket::{Courier, Tempo, Ticket, retry};
 use super::undecided::Undecided;
 use super::window::Window;
@@ -66,6 +68,10 @@ impl Batch {
         if let (Tempo::Backlog, Some(room)) = (self.tempo, rooms.get_mut(&self.shard)) {
             *room = room.saturating_sub(self.edits);
         }
+    }
+
+    fn is_barred(&self, catalog: &Catalog) -> bool {
+        (self.tickets.iter()).any(|ticket| suspension(ticket, catalog).is_some())
     }
 
     /// What its senders are told if it is given up. `no_majority` sends a client to another node,
@@ -317,9 +323,13 @@ impl<'a> Forwarder<'a> {
                 self.by_shard.remove(&(shard, id));
                 given_up.push((id, batch.excuse(is_lost, is_stuck)));
             } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard))
-                && (batch.sent_to == Some(leader) || self.node.knows_revocations(leader))
+                && (batch.sent_to == Some(leader) || self.node.may_propose(leader, age))
             {
-                if batch.sent_to.replace(leader) != Some(leader) {
+                if batch.sent_to != Some(leader) && batch.is_barred(&self.node.catalog()) {
+                    // The node has learnt of the suspension only since it let the batch in.
+                    self.by_shard.remove(&(shard, id));
+                    given_up.push((id, Wait::Busy));
+                } else if batch.sent_to.replace(leader) != Some(leader) {
                     count!("edits_proposed", batch.edits);
                     let runs = batch.tickets.iter();
                     let runs = runs
@@ -348,7 +358,10 @@ impl<'a> Forwarder<'a> {
                 Wait::Busy => BUSY_DELAY_MS,
                 _ => NO_MAJORITY_DELAY_MS,
             };
-            self.answer(id, courier, &[], |_| retry(why, delay_ms));
+            let catalog = self.node.catalog();
+            self.answer(id, courier, &[], |ticket| {
+                suspension(ticket, &catalog).unwrap_or(retry(why, delay_ms))
+            });
         }
         for (leader, proposals) in parcels {
             self.send(leader, proposals);

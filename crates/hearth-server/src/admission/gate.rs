@@ -259,8 +259,8 @@ impl<'a> Gate<'a> {
                 Wait::NoMajority
             };
             retry(why, DOUBTED_RETRY_MS)
-        } else if catalog.orders().suspended.contains(&ticket.group) && !ticket.class.is_urgent() {
-            retry(Wait::Suspended, SUSPENDED_RETRY_MS)
+        } else if let Some(outcome) = suspension(&ticket, catalog) {
+            outcome
         } else if ticket.can_wait() && ticket.sender.is_gone() {
             count!("edits_turned_away.sender_gone", ticket.size.edits);
             busy()
@@ -301,6 +301,12 @@ impl<'a> Gate<'a> {
         self.admission.bodies.ship(shipment);
         self.forwarder.forward(tempo, genuine, &mut self.courier);
     }
+}
+
+/// What the sender of `ticket` is told, if its group's suspension bars it.
+pub(super) fn suspension(ticket: &Ticket, catalog: &Catalog) -> Option<Outcome> {
+    let is_barred = catalog.orders().suspended.contains(&ticket.group) && !ticket.class.is_urgent();
+    is_barred.then(|| retry(Wait::Suspended, SUSPENDED_RETRY_MS))
 }
 
 /// Whether `group`'s shard has room, or is not known to lack it.

@@ -127,6 +127,22 @@ async fn a_node_that_was_down_at_a_revocation_takes_no_edit_of_that_device() {
     }
 }
 
+/// After a power cut, other shards may serve before the revocation's own has replayed it.
+#[tokio::test]
+async fn a_revocation_is_on_a_disk_apart_from_its_log_before_it_is_acknowledged() {
+    let cluster = Cluster::start(1).await;
+    let mut writer = cluster.connect(1).await;
+    let group = writer.found(&Member::new()).await;
+    for _ in 0..8 {
+        let [kept, lost] = two_devices();
+        (writer.act(&kept, group, Action::Join { invitation: None })).await;
+        let key = lost.device.key.public();
+        (writer.act(&kept, group, Action::RevokeKey { key, sig: None })).await;
+        let list = std::fs::read_to_string(cluster.configs[&1].data.join("revoked-devices"));
+        assert!(list.unwrap().contains(&key.to_string()));
+    }
+}
+
 #[tokio::test]
 async fn a_peer_who_asks_is_told_of_a_revocation_in_another_group() {
     let mut paths = Paths::private().await;
