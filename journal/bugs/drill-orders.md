@@ -5,5 +5,20 @@
 - **Cause.** The operator's record had one file for each host key, which a trial shares.
 - **Fix.** Each restored cluster has its own file. `recover` reads none of a later cluster. A backup, an order or a recovery shows that its cluster is still in use, and sets later clusters' files aside.
 - **Test.** `the_orders_of_a_trial_bind_no_cluster_that_has_been_in_use_since`.
-- **Left.** A trial, then no command on the real cluster, then a restore of a backup from before the trial. The operator's machine then holds exactly what it would after a real restore, a stolen node,
-  `replace-key` and a second disaster, where the order must stand. So it stands, and `restore` names the file. `drill-voids-proofs` shows this, unless `RECOVER=1`, and so does `the_orders_of_a_trial_do_not_bind_the_very_next_restore`, which is expected to fail.
+
+## The very next restore
+
+A trial, then no command on the real cluster, then a restore of a backup from before the trial. The trial's orders bound it, so a `replace-key` there voided members' proofs (`drill-voids-proofs`).
+
+- **Cause.** The operator's machine then holds exactly what it would after a real restore, a stolen node, `replace-key` and a second disaster, where the order must stand. `restore` guessed that it was real.
+- **Fix.** It no longer guesses (`orders/trials.rs`). It keeps the orders of the cluster that its backup or its authority is from. If another restored cluster has orders that those lack, it writes nothing until it is given
+  `--was-trial EPOCH` or `--was-real EPOCH`. An operator who keeps the new authority after a real restore, as the manual says, is never asked about that one.
+- **Tests.** `the_orders_of_a_trial_do_not_bind_the_very_next_restore`, and the two after it in `e2e/restoring.rs`. The first replaces the expected failure of that name, and the story. It checks the same outcome, after the refusal and the flag.
+- **Cost.** One more run of `restore`, which has read the whole backup by the time that it asks.
+- **Not chosen.** Dropping such orders, which would undo a real purge. Keeping only the strict ones, since a trial's purge or new key does harm too. A flag that marks a trial when it is made, which is not safe by default.
+
+## A member who has used a trial
+
+Such a member stops the group on the real host until `recover`. This stays, because no safe fix is possible. Take a trial that a member has used, and a real restore after which the old cluster was left running by mistake.
+The old cluster is shown the same frame in both cases, under the same host key. In the second it must stop, or the group has two logs that both save edits. And in the first the member has a higher epoch, and may have edits that only
+the trial saved, so only a new epoch brings them back. The two could differ only if every restored cluster refused members until a further command, and then the released manual's steps would no longer restore a host.

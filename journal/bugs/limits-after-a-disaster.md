@@ -19,4 +19,4 @@ only a synchronous copy off the site would tell them apart. It can wait for whoe
 | A returning clearing is void after 1,000 later reactions. | An entry has a bounded size, and must list what it [spares](returning-wipes-later.md). One edit makes one entry, so the only other choice is to clear later reactions too, which undoes more saved edits. The moderator can clear again. |
 | Two channels or roles can have one name. | A name may be taken only until a renaming returns, so rejecting or renaming the later one would change a saved edit. A new one waits for the seal, so this takes an absent or waived maker. |
 | A returning ban can put out the present owner while the hand-over before it is away. | The host has one saved edit of two, and must either put out an owner or let in someone whom it knows to be banned. It keeps the ban, and all is right once the hand-over returns. A new hand-over waits for the seal. |
-| An order on a trial restore can bind the next real one. | See [drill-orders](drill-orders.md). |
+| A member who has used a trial restore stops that group on the real host. | See [drill-orders](drill-orders.md). |

@@ -16,7 +16,8 @@ use crate::bodies::Blanks;
 use crate::cli::InitArgs;
 use crate::credentials::{HOST_KEY, HostKey};
 use crate::orders::book;
-use crate::orders::operator::{OrderArgs, OwnRecord};
+use crate::orders::operator::OrderArgs;
+use crate::orders::trials::EarlierRestores;
 use crate::recovery::command::RecoverArgs;
 use crate::signing::{KeyFile, Spread};
 use crate::{cluster, credentials, trust};
@@ -94,7 +95,7 @@ pub(crate) struct RestoreArgs {
     #[arg(long, value_name = "FILE")]
     host_key: PathBuf,
     #[command(flatten)]
-    record: OwnRecord,
+    earlier: EarlierRestores,
     #[command(flatten)]
     cluster: InitArgs,
 }
@@ -111,7 +112,7 @@ impl Command {
             Self::Backup { file, record } => back_up(&record, &file),
             Self::Follow(args) => args.run(),
             Self::Restore(args) => args.cluster.write(|layout, folder| {
-                backup::restore(&args.file, &args.host_key, &args.record, layout, folder)
+                backup::restore(&args.file, &args.host_key, &args.earlier, layout, folder)
                     .with_context(|| format!("cannot restore {}", args.file.display()))
             }),
             Self::Recover(args) => args.run(),

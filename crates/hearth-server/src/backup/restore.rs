@@ -25,8 +25,8 @@ use crate::credentials::{FIRST_EPOCH, HostKey, write_all};
 use crate::node::clock::own_ms;
 use crate::node::{Folder, Node};
 use crate::orders::book;
-use crate::orders::operator::OwnRecord;
 use crate::orders::reached::Reached;
+use crate::orders::trials::EarlierRestores;
 use crate::recovery::epoch_after;
 use crate::signing::KeyFile;
 use crate::{Config, files};
@@ -102,7 +102,7 @@ pub(crate) fn refuse_older_data(node: &Arc<Node>) -> Result<()> {
 pub(crate) fn restore(
     backup: &Path,
     host_key: &Path,
-    record: &OwnRecord,
+    earlier: &EarlierRestores,
     mut layout: Layout,
     folder: &Path,
 ) -> Result<Vec<PathBuf>> {
@@ -133,7 +133,8 @@ pub(crate) fn restore(
     let turn = File::open(host_key)?;
     turn.lock()?;
     let old_authority = files::folder_of(host_key)?;
-    let mut orders = record.read(host, u64::MAX, Some(&old_authority))?;
+    let record = &earlier.record;
+    let mut orders = record.read(host, 0, Some(&old_authority))?;
     ensure_empty(folder)?;
     RealDisk::new(folder)?;
     let draft = tempfile::TempDir::with_prefix_in(files::DRAFT, folder)?;
@@ -146,9 +147,6 @@ pub(crate) fn restore(
     let last = KeyFile::load(&old_authority);
     let serial = last.map_or(backed_up, |last| last.warrant.serial.max(backed_up));
     let reached = record.reached(host, Some(&old_authority))?;
-    let serial = serial.max(orders.last_serial()).max(reached.serial);
-    let (authority, mut shared) = (draft.path().join("authority"), key.for_nodes(serial));
-    write_all(&authority, [key.file()].into())?;
 
     let data = Folder::lock(&configs[0].data)?;
     let (store, _) = Store::open(data.disk.folder("state")?)?;
@@ -157,6 +155,10 @@ pub(crate) fn restore(
         // Only a restore makes a key that replaces none, and 0.1.0 gave no order with a new key.
         orders.merge([Given::replacing_keys(backed_up)]);
     }
+    earlier.add_orders(host, &old_authority, restored.heritage.epoch, &mut orders)?;
+    let serial = serial.max(orders.last_serial()).max(reached.serial);
+    let (authority, mut shared) = (draft.path().join("authority"), key.for_nodes(serial));
+    write_all(&authority, [key.file()].into())?;
     // The epoch is chosen here and not at the founding, so that the note below is exact.
     let last = restored.heritage.epoch.max(orders.last_epoch());
     let epoch = epoch_after(last.max(reached.epoch) as u32, own_ms()).into();
@@ -187,13 +189,6 @@ pub(crate) fn restore(
     paths
         .iter_mut()
         .for_each(|path| *path = folder.join(&*path));
-    for path in record.of_restored(host).values() {
-        println!(
-            "The orders in {} were given after an earlier restore, and are kept in force. If that \
-             was only a trial, delete the file and restore again.",
-            path.display()
-        );
-    }
     if let Some(as_of) = as_of.map(humantime::format_rfc3339_seconds) {
         println!("The backup holds every edit that was saved before {as_of}.");
     }

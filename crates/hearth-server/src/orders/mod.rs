@@ -14,6 +14,7 @@ pub(crate) mod book;
 mod halts;
 pub(crate) mod operator;
 pub(crate) mod reached;
+pub(crate) mod trials;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;

@@ -7,6 +7,7 @@
 //! A restore may be only a trial, whose orders must not bind the real cluster. So the user's folder
 //! has a file for each of a host's clusters, named by the epoch that it began in. A cluster never
 //! takes the orders of a later one, and a command that finds it still in use sets those aside.
+//! A restore takes them only on the operator's [word](super::trials).
 //! An authority's folder has the orders of its own cluster, and serves no other.
 
 use std::collections::BTreeMap;
@@ -77,7 +78,7 @@ impl OwnRecord {
     }
 
     /// The files of the host's restored clusters, by the epochs that those began in.
-    pub(crate) fn of_restored(&self, host: PublicKey) -> BTreeMap<u64, PathBuf> {
+    pub(super) fn of_restored(&self, host: PublicKey) -> BTreeMap<u64, PathBuf> {
         let prefix = format!("{host}.");
         let named = |item: fs::DirEntry| {
             let name = item.file_name().into_string().ok()?;
@@ -139,14 +140,13 @@ impl OwnRecord {
             .split_off(&(cluster.first_epoch + 1))
             .values()
         {
-            let aside = path.with_extension(TRIAL);
-            match fs::rename(path, &aside).and_then(|()| files::sync_name(&aside)) {
-                Ok(()) => eprintln!(
+            match set_aside(path, cluster.host) {
+                Ok(aside) => eprintln!(
                     "This cluster is still in use, so a later restore of it was a trial. The orders \
                      given there are set aside in {}.",
                     aside.display()
                 ),
-                Err(error) => eprintln!("warning: cannot set aside {}: {error}", path.display()),
+                Err(error) => eprintln!("warning: {error:#}"),
             }
         }
     }
@@ -179,6 +179,18 @@ impl OwnRecord {
         let raised = self.notes(host, authority).map(raise).reduce(Result::or);
         raised.context("there is no folder for the note")?
     }
+}
+
+/// Moves a trial's orders from `path` to where no other cluster reads them, and gives that place.
+pub(super) fn set_aside(path: &Path, host: PublicKey) -> Result<PathBuf> {
+    let aside = path.with_extension(TRIAL);
+    let set_aside = || {
+        book::add(&aside, host, &book::load(path, host)?)?;
+        fs::remove_file(path)?;
+        anyhow::Ok(files::sync_name(&aside)?)
+    };
+    set_aside().with_context(|| format!("cannot set aside {}", path.display()))?;
+    Ok(aside)
 }
 
 /// Makes the folder of a file of the record.

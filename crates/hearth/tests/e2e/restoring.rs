@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::disasters::{restore, start_restored};
+use crate::disasters::{restore, restoring, start_restored};
 use crate::harness::{Cli, Dev, NODES, eventually};
 
 fn back_up(dev: &Dev) {
@@ -74,10 +74,7 @@ fn rehearse(dev: &mut Dev) -> Value {
 fn assert_unbound(dev: &Dev, real: &Value) {
     let now = status(dev);
     let is_believed = now["leastSerial"].as_u64() <= real["serial"].as_u64();
-    assert!(
-        is_believed,
-        "known issue: the trial has replaced the real key"
-    );
+    assert!(is_believed, "the trial has replaced the real key");
     assert_eq!(now["suspended"], real["suspended"]);
 }
 
@@ -154,13 +151,57 @@ fn a_backups_file_gives_way_only_to_one_that_has_all_its_edits() {
     assert!(again.code == 0 && !again.out.contains("epoch"), "{again:?}");
 }
 
-/// A known issue: with no command on the real cluster since, a trial looks like a real restore.
+/// With no command on the real cluster since, a trial looks like a real restore that was lost too.
+/// Gives the real cluster's status, and the earlier restore's. The next is made on the operator's `word`.
+fn restore_after_another(dev: &mut Dev, word: &str) -> (Value, Value) {
+    let real = rehearse(dev);
+    let earlier = status(dev);
+    NODES.iter().for_each(|node| dev.kill(node));
+    fs::remove_dir_all(dev.dir().join("restored")).unwrap();
+    let [backup, key] = ["backup", "authority/host.key"].map(|it| dev.dir().join(it));
+    let word = format!("{word} {}", earlier["firstEpoch"]);
+    let refusal = restore(dev, &backup, &key);
+    assert!(refusal.contains(&word), "it did not ask: {refusal}");
+    let told = restoring(dev, &backup, &key).args(word.split(' ')).output();
+    assert!(told.as_ref().unwrap().status.success(), "{told:?}");
+    start_all_restored(dev);
+    (real, earlier)
+}
+
+fn assert_bound(dev: &Dev, earlier: &Value) {
+    let now = status(dev);
+    assert_eq!(now["leastSerial"], earlier["serial"]);
+    assert_eq!(now["suspended"], Value::Array(Vec::new()));
+}
+
 #[test]
-#[should_panic = "known issue"]
 fn the_orders_of_a_trial_do_not_bind_the_very_next_restore() {
     let mut dev = Dev::start();
-    let real = rehearse(&mut dev);
+    let (real, _) = restore_after_another(&mut dev, "--was-trial");
+    assert_unbound(&dev, &real);
     restore_anew(&mut dev);
     start_all_restored(&mut dev);
     assert_unbound(&dev, &real);
+}
+
+#[test]
+fn the_orders_of_a_real_restore_bind_the_next_on_the_operators_word() {
+    let mut dev = Dev::start();
+    let (_, earlier) = restore_after_another(&mut dev, "--was-real");
+    assert_bound(&dev, &earlier);
+}
+
+#[test]
+fn the_orders_of_a_restore_bind_the_next_one_from_its_authority_unasked() {
+    let mut dev = Dev::start();
+    rehearse(&mut dev);
+    let earlier = status(&dev);
+    let authority = dev.dir().join("authority");
+    fs::remove_dir_all(&authority).unwrap();
+    fs::rename(dev.dir().join("restored/authority"), &authority).unwrap();
+    // So it is with orders that were given while the authority was offline.
+    fs::remove_file(authority.join("orders.json")).unwrap();
+    restore_anew(&mut dev);
+    start_all_restored(&mut dev);
+    assert_bound(&dev, &earlier);
 }

@@ -1,0 +1,74 @@
+//! Which orders of earlier restores a restore keeps in force.
+//!
+//! A cluster that was restored earlier may have been a trial, whose orders would purge real posts or
+//! void real proofs. Or it was real, and lost in its turn, and then its orders must stand. The operator's
+//! record looks the same in both cases. So a restore never guesses. It keeps the orders of the cluster
+//! that its backup or its authority is from, and writes nothing until it is told about any other.
+
+use std::path::Path;
+
+use anyhow::{Result, bail, ensure};
+use clap::Args;
+use hearth_core::PublicKey;
+use hearth_replica::catalog::OrderBook;
+
+use super::book;
+use super::operator::{OwnRecord, set_aside};
+use crate::credentials::FIRST_EPOCH;
+use crate::files;
+
+/// The operator's record, and their word on the restores in it.
+#[derive(Debug, Args)]
+pub(crate) struct EarlierRestores {
+    #[command(flatten)]
+    pub(crate) record: OwnRecord,
+    /// Says that the earlier restores that began in these epochs were trials, and sets their orders aside.
+    #[arg(long, value_name = "EPOCHS", value_delimiter = ',')]
+    was_trial: Vec<u64>,
+    /// Says that they were real, and keeps their orders in force.
+    #[arg(long, value_name = "EPOCHS", value_delimiter = ',')]
+    was_real: Vec<u64>,
+}
+
+impl EarlierRestores {
+    /// Adds what was ordered on them to `orders`, which are those of the first cluster, of `authority`
+    /// and of a backup from `epoch`.
+    pub(crate) fn add_orders(
+        &self,
+        host: PublicKey,
+        authority: &Path,
+        epoch: u64,
+        orders: &mut OrderBook,
+    ) -> Result<()> {
+        let is_both = self.was_trial.iter().any(|it| self.was_real.contains(it));
+        ensure!(!is_both, "no restore was both a trial and real");
+        let of_authority = files::read_text(&authority.join(FIRST_EPOCH)).ok();
+        let of_authority = of_authority.and_then(|it| it.trim().parse().ok());
+        let (mut trials, mut others) = (Vec::new(), Vec::new());
+        for (first_epoch, path) in self.record.of_restored(host) {
+            let book = book::load(&path, host)?;
+            // No two clusters have had the same epoch.
+            let is_backed_up = (first_epoch..=book.last_epoch().max(first_epoch)).contains(&epoch);
+            if self.was_trial.contains(&first_epoch) {
+                trials.push(path);
+            } else if is_backed_up
+                || of_authority == Some(first_epoch)
+                || self.was_real.contains(&first_epoch)
+            {
+                orders.merge(book.iter());
+            } else {
+                others.push((first_epoch, path, book));
+            }
+        }
+        others.retain(|(.., book)| book.iter().any(|it| orders.lacks(it)));
+        if let Some((first_epoch, path, _)) = others.pop() {
+            bail!(
+                "the orders in {} were given on an earlier restore, which neither this backup nor \
+                 this authority is from. If that was only a trial, add --was-trial {first_epoch}. \
+                 If members used it, add --was-real {first_epoch}",
+                path.display()
+            );
+        }
+        (trials.iter()).try_for_each(|path| set_aside(path, host).map(drop))
+    }
+}
