@@ -12,7 +12,7 @@ use super::{MISSING, alone, entrust, hold};
 use crate::host::{Host, device, key};
 use crate::world::{Health, World, config};
 
-const SEEDS: u64 = 120;
+const SEEDS: u64 = 240;
 const EDITS: usize = 40;
 
 /// Ann's two devices, of which one is in use at a time and holds all the pending edits.
@@ -184,7 +184,7 @@ impl Desk {
         Some(readers)
     }
 
-    /// The profile, the door, and where each of the cast stands.
+    /// The profile, the door, the channels, the roles, and where each of the cast stands.
     fn state(&self) -> impl PartialEq + std::fmt::Debug {
         let pages = &self.world.host.ledger.pages;
         let core = pages[&PageKey::Core].core().unwrap();
@@ -192,9 +192,13 @@ impl Desk {
             let row = pages[&PageKey::member(number)].member(number).unwrap();
             (row.standing, row.roles.clone(), row.timeout.is_some())
         });
+        let channels = (core.channels.iter())
+            .map(|it| (it.name.clone(), it.closed.is_some(), it.read_only.is_some()));
         (
             core.profile.clone(),
             core.door.approval,
+            Vec::from_iter(channels),
+            Vec::from_iter(core.roles.iter().map(|it| it.spec.clone())),
             Vec::from_iter(rows),
         )
     }
@@ -233,7 +237,9 @@ fn check(seed: u64) {
             continue;
         };
         for earlier in (0..later).filter(|it| desk.turn(*it).is_none_or(|it| it > turn)) {
-            let is_void = script.is_retracted(earlier) || script.is_retracted(later);
+            let is_void = script.is_retracted(earlier)
+                || script.is_retracted(later)
+                || script.is_abandoned(later);
             let is_needed = script.needs(later, earlier)
                 && !(script.is_slow(earlier)
                     && lost.contains(&earlier)

@@ -11,6 +11,9 @@ pub(super) const CAST: [&str; 4] = ["bob", "cat", "dan", "eve"];
 /// The channel that is slow.
 pub(super) const SLOW: usize = 1;
 
+/// Scripts from this seed on have the rarer kinds of edit too, in place of some posts.
+const FIRST_WITH_RARER: u64 = 120;
+
 /// A group in which "ann" may do everything but skip slow mode. Gives a role that she may assign, too.
 pub(super) fn stage() -> (Host, EditId) {
     let mut host = Host::new();
@@ -49,6 +52,7 @@ pub(super) struct Script {
     founding: EditId,
     channels: Vec<EditId>,
     others_post: EditId,
+    has_rarer: bool,
 }
 
 impl Script {
@@ -60,6 +64,7 @@ impl Script {
             founding: host.ledger.entries[0].id,
             channels: host.channels.clone(),
             others_post: host.post("owner", 0, "welcome"),
+            has_rarer: seed >= FIRST_WITH_RARER,
         }
     }
 
@@ -148,8 +153,49 @@ impl Script {
                 sig: Some(Device::revocation(&key("ann"), key(&name).public()).into()),
             },
             (48, ..) if self.edits.len() > 30 => Action::Leave {},
+            (kind @ 49..58, ..) if self.has_rarer => {
+                (self.rarer(kind - 49, member, post)).unwrap_or(post_to(channel, None))
+            }
             _ => post_to(channel, None),
         }
+    }
+
+    /// An edit of one of the rarer kinds, if there is anything for it to act on.
+    fn rarer(&self, kind: u32, member: Did, post: EditId) -> Option<Action> {
+        let last = |is_wanted: &dyn Fn(&Action) -> bool| {
+            Some(self.edits.iter().rfind(|it| is_wanted(&it.1))?.0)
+        };
+        let name = format!("number {}", self.edits.len());
+        let spec = RoleSpec {
+            name: name.clone(),
+            rank: 2,
+            permissions: Vec::new(),
+        };
+        Some(match kind {
+            0 => Action::CreateRole { spec },
+            1 => Action::ChangeRole {
+                role: self.role,
+                replaces: last(&|it| matches!(it, Action::ChangeRole { .. })).unwrap_or(self.role),
+                spec,
+            },
+            2 => Action::RenameChannel {
+                channel: self.channels[0],
+                replaces: last(&|it| matches!(it, Action::RenameChannel { .. }))
+                    .unwrap_or(self.channels[0]),
+                name,
+            },
+            3 => Action::MovePin {
+                list: "best".into(),
+                post,
+                below: None,
+            },
+            4 => Action::HandOver { member },
+            5 => JOIN,
+            6 => Action::RequestJoin {},
+            _ => Action::Abandon {
+                edit: last(&|it| it.names().contains(&Some(MISSING)))?,
+            },
+        })
     }
 
     fn action(&self, edit: usize) -> &Action {
@@ -170,12 +216,17 @@ impl Script {
         (self.edits.iter()).any(|it| it.1 == Action::Retract { post })
     }
 
+    pub(super) fn is_abandoned(&self, edit: usize) -> bool {
+        let edit = self.edits[edit].0;
+        (self.edits.iter()).any(|it| it.1 == Action::Abandon { edit })
+    }
+
     pub(super) fn set_the_same(&self, a: usize, b: usize) -> bool {
         let thing = |edit| match *self.action(edit) {
             Action::React { post, .. } | Action::ClearReaction { post, .. } => format!("on {post}"),
             Action::Revise { post, .. } => format!("text {post}"),
             Action::Hide { post, .. } => format!("shown {post}"),
-            Action::Pin { .. } | Action::Unpin { .. } => "pins".into(),
+            Action::Pin { .. } | Action::MovePin { .. } | Action::Unpin { .. } => "pins".into(),
             Action::SetName { .. } => "name".into(),
             Action::SetDoor { .. } => "door".into(),
             Action::LimitChannel { .. } => "limit".into(),
@@ -198,9 +249,19 @@ impl Script {
             Action::BanAndHide { .. } | Action::Remove { .. } | Action::RevokeKey { .. } => true,
             _ => false,
         };
-        let leaves = |edit| *self.action(edit) == Action::Leave {};
+        let leaves = |edit| {
+            matches!(
+                self.action(edit),
+                Action::Leave {} | Action::HandOver { .. }
+            )
+        };
+        let joins = matches!(
+            self.action(earlier),
+            Action::Join { .. } | Action::RequestJoin {}
+        );
         self.action(later).class() != Class::Withdrawal
             && (shuts_out
+                || joins
                 || leaves(earlier)
                 || self.names(later, earlier)
                 || self.set_the_same(later, earlier)
