@@ -6,11 +6,13 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use hearth_client::replay::Request;
+use hearth_core::EditId;
 use serde::de::DeserializeOwned;
 use ureq::SendBody;
 
 use super::{
-    Follow, Follower, GetStatus, LocateLog, MEMBER_HEADER, Method, Write, WriteOnce, Written,
+    EditState, Follow, Follower, GetStatus, LocateLog, MEMBER_HEADER, Method, Resend, Settle,
+    Status, Write, WriteOnce, Written,
 };
 use crate::Error;
 use crate::folder::{Contact, Folder};
@@ -25,6 +27,10 @@ const LOOK_PERIOD: Duration = Duration::from_millis(20);
 const CHECK_PERIOD: Duration = Duration::from_secs(30);
 /// How long it may take to say so.
 const CHECK_PATIENCE: Duration = Duration::from_secs(90);
+
+/// What is said of a write that is known to have come to nothing.
+const UNSTORED: &str = "the personal server stopped before it had stored the edit; start it, and repeat \
+    the command";
 
 type Reply = Box<dyn BufRead + Send>;
 
@@ -93,34 +99,64 @@ impl Client {
     }
 
     /// Makes an edit once, even if the server restarts before it has answered. The client then goes
-    /// on with the new one.
+    /// on with the new one. If none starts, the server's folder tells whether the edit was stored.
     pub fn write(&mut self, Write { group, change }: Write) -> Result<Written, Error> {
-        let once = Some(rand::random::<u128>().to_string());
+        let once = rand::random::<u128>().to_string();
         let request = WriteOnce {
             group,
             change,
-            once,
+            once: Some(once.clone()),
         };
-        loop {
-            let error = match self.call(&request) {
-                Err(error @ Error::Unavailable(_)) => error,
-                answer => return answer,
-            };
-            self.contact = self.successor().ok_or(error)?;
+        self.outlast(|it, _| it.call(&request), |it| it.written_for(&once))
+    }
+
+    /// The same for a rejected edit that is sent again.
+    pub fn resend(&mut self, request: Resend) -> Result<Written, Error> {
+        let ask = |this: &Self, is_repeat| match is_repeat {
+            true if let Some(copy) = this.standing_copy(request.edit)? => Ok(vec![copy].into()),
+            _ => this.call(&request),
+        };
+        self.outlast(ask, |it| it.copy_of(request.edit))
+    }
+
+    /// The last edit that was sent in place of a rejected one, unless that is rejected too.
+    fn standing_copy(&self, edit: EditId) -> Result<Option<EditState>, Error> {
+        let (edits, wait_ms) = (vec![edit], 0);
+        match self.call(&Settle { edits, wait_ms })?.edits.pop() {
+            Some(it) if let Some(again) = it.resent => self.standing_copy(again),
+            last => Ok(last.filter(|it| matches!(it.status, Status::Pending | Status::Saved))),
         }
     }
 
-    /// The server that takes this one's place, if this one has stopped.
-    fn successor(&self) -> Option<Contact> {
-        let started = Instant::now();
-        while started.elapsed() < RESTART_PATIENCE {
+    /// Asks each run of the server in turn, saying whether that is a repeat, and at last its folder.
+    fn outlast(
+        &mut self,
+        ask: impl Fn(&Self, bool) -> Result<Written, Error>,
+        find: impl Fn(&Folder) -> Result<Option<Written>, Error>,
+    ) -> Result<Written, Error> {
+        let mut answer = ask(self, false);
+        let mut since = Instant::now();
+        while let Err(Error::Unavailable(_)) = answer {
             // A process that is ending may close its connections before it lets go of its folder.
             std::thread::sleep(LOOK_PERIOD);
-            if let Some(contact) = self.folder.contact().ok()? {
-                return (contact != self.contact).then_some(contact);
+            match self.folder.contact() {
+                Ok(Some(contact)) if contact != self.contact => {
+                    self.contact = contact;
+                    (answer, since) = (ask(self, true), Instant::now());
+                }
+                Ok(None) if since.elapsed() < RESTART_PATIENCE => {}
+                // A server that is still stopping, or is starting, holds the database.
+                Ok(None) if self.folder.is_claimed() && since.elapsed() < CHECK_PATIENCE => {}
+                Ok(None) => match find(&self.folder) {
+                    Ok(found) => return found.ok_or_else(|| Error::Unavailable(UNSTORED.into())),
+                    Err(Error::Storage(_))
+                        if self.folder.is_claimed() && since.elapsed() < CHECK_PATIENCE => {}
+                    Err(_) => break,
+                },
+                _ => break,
             }
         }
-        None
+        answer
     }
 
     /// One request, which fails after `patience` if that is given.

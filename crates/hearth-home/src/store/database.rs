@@ -47,13 +47,7 @@ pub(crate) struct Database {
 impl Database {
     /// Opens the database at `path`, or makes it.
     pub(crate) fn open(path: &Path) -> Result<Self, Error> {
-        let mut db = Connection::open(path)?;
-        // After a crash the first read plays the journal back, before its mode can be set. Only
-        // under this lock does SQLite then keep the file.
-        db.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
-        // Nothing is changed in a database that cannot be read.
-        let format = schema::format_of(&db)?;
-        db.execute_batch(SETTINGS)?;
+        let (mut db, format) = connect(path)?;
         db.execute_batch("BEGIN EXCLUSIVE; COMMIT")?;
         db.set_prepared_statement_cache_capacity(128);
         schema::upgrade(&mut db, format)?;
@@ -73,6 +67,14 @@ impl Database {
             .name("database".into())
             .spawn(move || writer.serve(queue))?;
         Ok(Self { jobs })
+    }
+
+    /// Reads what a server that has stopped left in the database at `path`, which is not upgraded.
+    pub(crate) fn peek<T>(
+        path: &Path,
+        read: impl FnOnce(&Connection) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        read(&connect(path)?.0)
     }
 
     /// Runs `read` on what is committed, after every write that was queued before it.
@@ -130,6 +132,18 @@ impl Database {
         self.jobs.send(job).await.map_err(|_| stopped())?;
         result.await.map_err(|_| stopped())?
     }
+}
+
+/// Opens the file as it is, and gives its format.
+fn connect(path: &Path) -> Result<(Connection, u32), Error> {
+    let db = Connection::open(path)?;
+    // After a crash the first read plays the journal back, before its mode can be set. Only
+    // under this lock does SQLite then keep the file.
+    db.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
+    // Nothing is changed in a database that cannot be read.
+    let format = schema::format_of(&db)?;
+    db.execute_batch(SETTINGS)?;
+    Ok((db, format))
 }
 
 /// What the database's thread owns.

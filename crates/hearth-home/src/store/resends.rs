@@ -40,6 +40,12 @@ pub(crate) fn made_for(db: &Connection, author: &Did, nonce: Nonce) -> Result<Ve
     Ok([older, with_nonce(db, author, nonce)?].concat())
 }
 
+/// The member who has an edit with this nonce.
+pub(crate) fn author_with(db: &Connection, nonce: Nonce) -> Result<Option<Did>, Error> {
+    let found = edits::select(db, "INDEXED BY edits_by_nonce WHERE nonce = ?", [nonce.0])?;
+    Ok(found.first().map(|it| it.author))
+}
+
 /// The last edit that was sent in place of this one, or else this one.
 pub(crate) fn latest(db: &Connection, mut stored: Stored) -> Result<Stored, Error> {
     while let Some(id) = stored.resent

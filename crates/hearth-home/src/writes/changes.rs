@@ -121,7 +121,9 @@ impl Home {
             }
             Change::Join {} => plain(Action::Join { invitation }),
             Change::CreateInvite { uses, lasts_ms } => {
-                let derived = once.as_deref().map(|once| secret_for(member, once));
+                let derived = once
+                    .as_deref()
+                    .map(|once| secret_for(&member.device.key, once));
                 let seed = secret.insert(derived.unwrap_or_else(Seed::random));
                 let key = seed.key().public();
                 plain(Action::CreateInvite {

@@ -12,6 +12,7 @@ mod outbox;
 mod outlook;
 mod resending;
 mod revising;
+mod stopped;
 mod superseding;
 mod texts;
 mod warming;

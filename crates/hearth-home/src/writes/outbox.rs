@@ -151,10 +151,10 @@ fn unknown(id: EditId) -> Error {
     Error::NotFound(format!("you have no edit {id} here; see `hearth outbox`"))
 }
 
-impl Link {
-    /// Where an edit stands, and why.
-    pub(crate) fn state_of(&mut self, stored: &Stored) -> EditState {
-        let mut state = EditState {
+impl EditState {
+    /// Where an edit stands, but for what only a running server can tell.
+    pub(super) fn on_disk(stored: &Stored) -> Self {
+        let mut state = Self {
             id: stored.id(),
             group: stored.group,
             action: action_name(stored),
@@ -169,13 +169,7 @@ impl Link {
             resent: stored.resent,
         };
         match &stored.fate {
-            Fate::Decided(Verdict::Saved(seq)) => {
-                let is_withheld = stored.edit.action.content().is_some()
-                    && (stored.withheld || self.is_withheld(stored.group, *seq));
-                state.status = Status::Saved;
-                state.why = is_withheld.then(|| "withheld".into());
-                state.message = is_withheld.then(|| WITHHELD.into());
-            }
+            Fate::Decided(Verdict::Saved(_)) => state.status = Status::Saved,
             Fate::Decided(Verdict::Rejected(rejection)) => {
                 state.reason = Some(rejection.reason.code().into());
                 let message = match (&stored.edit.action, rejection.reason) {
@@ -193,11 +187,24 @@ impl Link {
                 state.status = status;
                 (state.reason, state.message) = (Some(reason.into()), Some(message.clone()));
             }
-            Fate::Pending => {
-                let (why, message) = self.why_pending(stored);
-                (state.status, state.why, state.message) =
-                    (Status::Pending, Some(why.into()), Some(message));
-            }
+            Fate::Pending => state.status = Status::Pending,
+        }
+        state
+    }
+}
+
+impl Link {
+    /// Where an edit stands, and why.
+    pub(crate) fn state_of(&mut self, stored: &Stored) -> EditState {
+        let mut state = EditState::on_disk(stored);
+        if let Some(seq) = stored.seq() {
+            let is_withheld = stored.edit.action.content().is_some()
+                && (stored.withheld || self.is_withheld(stored.group, seq));
+            state.why = is_withheld.then(|| "withheld".into());
+            state.message = is_withheld.then(|| WITHHELD.into());
+        } else if stored.fate == Fate::Pending {
+            let (why, message) = self.why_pending(stored);
+            (state.why, state.message) = (Some(why.into()), Some(message));
         }
         state
     }

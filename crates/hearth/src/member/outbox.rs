@@ -60,9 +60,7 @@ impl Command {
                 let (status, limit) = (Some(Status::Pending), None);
                 session.report_all(session.home.call(&ListOutbox { status, limit })?.edits)
             }
-            Self::Resend { edit, channel } => {
-                session.report(session.home.call(&Resend { edit, channel })?)
-            }
+            Self::Resend { edit, channel } => session.resend(Resend { edit, channel }),
             Self::Abandon { edit } => session.write(None, Change::Abandon { edit }),
         }
     }
@@ -105,7 +103,13 @@ impl Session {
             return session.show_outcome(edits.into());
         }
         let (edit, channel) = (edits[0].id, None);
-        session.report(session.home.call(&Resend { edit, channel })?)
+        session.resend(Resend { edit, channel })
+    }
+
+    fn resend(&self, request: Resend) -> Result<ExitCode> {
+        let mut session = self.clone();
+        let written = session.home.resend(request)?;
+        session.report(written)
     }
 
     fn report(&self, written: Written) -> Result<ExitCode> {

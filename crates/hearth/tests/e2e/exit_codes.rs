@@ -1,8 +1,13 @@
 //! What a command says when the trouble is on its own machine.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::Stdio;
 
-use crate::harness::{Cli, Dev, PENDING};
+use serde_json::Value;
+
+use crate::harness::{Cli, Dev, Fields, PENDING, REJECTED};
 
 #[cfg(target_os = "linux")]
 #[test]
@@ -58,4 +63,86 @@ fn a_write_whose_server_restarts_before_it_answers_is_made_once() {
     dev.restart("home-a");
     assert_eq!(posting.wait_with_output().unwrap().status.code(), Some(0));
     assert_eq!(a.texts(group), ["once"]);
+}
+
+/// Runs a command through a relay that lets the server take the request, and kills it as it answers.
+/// `then` runs while the command waits.
+fn unanswered(dev: &mut Dev, args: &[&str], then: fn(&mut Dev)) -> (i32, Value) {
+    let (a, _) = dev.members();
+    let (relay, path) = (
+        TcpListener::bind("127.0.0.1:0").unwrap(),
+        a.home.join("api.json"),
+    );
+    let mut contact: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    let mut far = TcpStream::connect(contact.text("address")).unwrap();
+    contact["address"] = relay.local_addr().unwrap().to_string().into();
+    fs::write(&path, contact.to_string()).unwrap();
+    let command = a.command(args).stdout(Stdio::piped()).spawn().unwrap();
+    let (near, _) = relay.accept().unwrap();
+    let (mut from, mut to) = (
+        BufReader::new(near.try_clone().unwrap()),
+        far.try_clone().unwrap(),
+    );
+    // The server answers only to its own address.
+    let [false_host, host] =
+        [relay.local_addr(), far.peer_addr()].map(|it| it.unwrap().to_string());
+    for line in from.by_ref().lines().map(Result::unwrap) {
+        write!(to, "{}\r\n", line.replace(&false_host, &host)).unwrap();
+        if line.is_empty() {
+            break;
+        }
+    }
+    std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+    far.read_exact(&mut [0]).unwrap();
+    dev.kill("home-a");
+    near.shutdown(Shutdown::Both).unwrap();
+    then(dev);
+    let ran = command.wait_with_output().unwrap();
+    let report = serde_json::from_slice(&ran.stdout).unwrap_or_default();
+    (ran.status.code().unwrap(), report)
+}
+
+#[test]
+fn a_write_whose_server_stops_for_good_before_it_answers_is_pending_if_it_was_stored() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_private_with(&[]);
+    dev.go_offline("home-a");
+    let (code, report) = unanswered(&mut dev, &["invite", "create", group, "--json"], |_| {});
+    assert_eq!((code, &report["status"]), (PENDING, &"pending".into()));
+    dev.restart("home-a");
+    assert_eq!(a.verdict(&report)["status"], "saved");
+    b.ok(&["join", &report.text("code")]);
+}
+
+#[test]
+fn and_has_failed_if_it_was_not() {
+    let mut dev = Dev::start();
+    let group = &dev.members().0.found_with(&[]);
+    let post = ["post", group, "no such channel", "hello", "--json"];
+    let (code, report) = unanswered(&mut dev, &post, |_| {});
+    assert_eq!(code, 1);
+    assert!(report.text("message").contains("before it had stored"));
+}
+
+#[test]
+fn a_resend_whose_server_stops_before_it_answers_reports_its_copy() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let edits = ["one", "two"].map(|it| a.expect(REJECTED, &["channel", "create", group, it]));
+    dev.go_offline("home-a");
+    let resend = |dev: &mut Dev, edit: &Value, then| {
+        let (code, report) = unanswered(dev, &["resend", &edit.text("id"), "--json"], then);
+        assert_eq!(code, PENDING, "{report}");
+        report
+    };
+    let copies = [
+        resend(&mut dev, &edits[1], |it| it.restart_offline("home-a")),
+        resend(&mut dev, &edits[0], |_| {}),
+    ];
+    dev.restart("home-a");
+    for (edit, copy) in edits.iter().rev().zip(copies) {
+        assert_eq!(a.edit(edit)["resent"], copy.text("id"));
+    }
 }
