@@ -12,9 +12,9 @@
 - **A fourth** (unsent-post-shows-twice): one device stopped a post that the other still sent, so `resend` doubled it. `resend` now abandons the first copy. The other device can still get that saved before the abandonment.
 - **Cost.** Those posts must be sent again by hand. One more query for each thousand edits of another device.
 - **Not chosen.** To hold them until the member acts, since the change that is sent again would wait behind them. To have the host reject them, since it keeps no rejected edit, and a post need not have that change as its `after`.
-- **Limits.** A rejected ban or removal stops no post. Where another device reports the rejection, the posts are stopped in the next transaction, and a crash between the two leaves them pending. A text that is handed over later is not stopped if its chain does not lead to the change, or if the device gives it to a carrier before it reaches the host itself.
+- **Limits.** See [the same rule for bans](rejected-ban-frees-posts.md), which closed the gaps for paired devices and crashes.
 
 A model that tested the second fix found posts refused in a group that was always private, when a carrier brought the rejection of a change to its About (`private-group-refuses-posts`).
 With a view that says private, a receipt of a `conflict` now waits until the view has caught up, with or without a host
-(`behind_peers::a_post_to_a_private_group_outlasts_a_carriers_word_that_a_change_of_its_about_was_rejected`). A paired device's word does not wait, so the posts are still refused then.
-Nor do other reasons: a first fix put those off too, and they then waited for the host (`put-off-verdict-blocks-carrier`).
+(`behind_peers::a_post_to_a_private_group_outlasts_a_carriers_word_that_a_change_of_its_about_was_rejected`). A paired device's word now waits too.
+Other reasons do not: a first fix put those off too, and they then waited for the host (`put-off-verdict-blocks-carrier`).

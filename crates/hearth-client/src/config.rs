@@ -17,7 +17,7 @@ pub struct Config {
     pub run_edits: usize,
     /// The most live edits that may be unanswered at once. The server sets the backlog's limit.
     pub live_edits: usize,
-    /// Whether a change to private that is rejected still holds back later posts and revisions. The
+    /// Whether a [closing](crate::Closing) that has failed still holds back later posts and revisions. The
     /// caller can then cancel those, and must [`settle`](crate::Client::settle) every rejected edit.
     pub guards_texts: bool,
 }

@@ -85,6 +85,9 @@ impl Home {
         for (group, author) in db.read(returning::due).await? {
             link.resume_return(group, author);
         }
+        for stored in db.read(edits::failed_deeds_and_stopped).await? {
+            link.note_fate(&stored);
+        }
         let pending = db.read(|db| {
             let with_record = |stored: edits::Stored| Ok((stored.record(db)?, stored));
             let pending = edits::unanswered(db)?.into_iter();

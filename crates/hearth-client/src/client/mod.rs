@@ -211,8 +211,24 @@ impl Client {
         self.session.outbox.may_entrust((group, author), &id)
     }
 
-    /// The pending posts and revisions that were written after this edit, if it is a change to private
-    /// that is not yet settled. See [`Config::guards_texts`].
+    /// Whether two of an author's edits are both pending here, and were written in this order.
+    pub(crate) fn comes_before(
+        &mut self,
+        group: GroupId,
+        author: Did,
+        earlier: EditId,
+        later: EditId,
+    ) -> bool {
+        (self.session.outbox).comes_before((group, author), &earlier, &later)
+    }
+
+    /// Whom an edit shuts out, if it is not yet settled and later texts may rest on it.
+    pub fn closing(&self, group: GroupId, author: Did, id: EditId) -> Option<crate::Closing> {
+        self.session.outbox.closing((group, author), &id)
+    }
+
+    /// The pending posts and revisions that were written after this edit, if it is such a
+    /// [closing](Client::closing). See [`Config::guards_texts`].
     pub fn texts_resting_on(&mut self, group: GroupId, author: Did, id: EditId) -> Vec<EditId> {
         self.session.outbox.texts_resting_on((group, author), &id)
     }

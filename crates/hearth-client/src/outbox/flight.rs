@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::{Answered, Hello, Outcome, Submission, Submit};
-use hearth_core::{Answer, EditId, Grounds, GroupId, Retry, Wait, limits};
+use hearth_core::{Answer, EditId, Grounds, GroupId, Retry, Verdict, Wait, limits};
 
 use super::edit::{State, Topic};
 use super::lane::{Kind, LaneKey};
 use super::order::{Order, Sending};
-use super::{AWAITED_MS, LIVE_MS, Outbox, QueueId};
+use super::{AWAITED_MS, Closing, LIVE_MS, Outbox, QueueId};
 use crate::link::{Link, Owed};
 use crate::silence::Flow;
 use crate::uplink::Urgency;
@@ -397,8 +397,12 @@ impl Outbox {
             for &(id, answer) in &answers {
                 match answer {
                     Answer::Retry(retry) => order.hear(id, retry, flight.sending, has_lost),
-                    Answer::Rejected(_) if guards_texts && order.is_closing(&id) => {
-                        order.strand(id)
+                    Answer::Rejected(why)
+                        if guards_texts
+                            && Closing::failure(Verdict::Rejected(why)).is_some()
+                            && order.closing(&id).is_some() =>
+                    {
+                        order.keep_apart(id)
                     }
                     _ => order.end(id, answer.verdict()),
                 }

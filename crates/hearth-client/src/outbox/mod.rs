@@ -10,6 +10,7 @@
 //! A host refuses a whole run if it cannot read one edit. So edits that need different versions of the
 //! rules never share a run, and a refusal by a host that may not know a run's version is only a retry.
 
+mod closing;
 mod edit;
 mod flight;
 mod lane;
@@ -26,6 +27,7 @@ use hearth_core::{
     PublicKey, Run, cbor, limits,
 };
 
+pub use self::closing::Closing;
 use self::edit::{Pending, State, Topic, subject};
 pub use self::edit::{Queued, Writing};
 use self::flight::Flight;

@@ -3,9 +3,9 @@
 use hearth_core::page::Core;
 use hearth_core::{Did, Edit, EditId, GroupId, PublicKey, Signature, Verdict};
 
-use super::Outbox;
 use super::lane::Kind;
 use super::order::{Gate, Order};
+use super::{Closing, Outbox};
 
 /// A member in a group.
 pub(super) type Pair = (GroupId, Did);
@@ -79,12 +79,21 @@ impl Outbox {
         self.orders.get(&pair).is_some_and(|it| it.may_entrust(id))
     }
 
+    pub(crate) fn comes_before(&mut self, pair: Pair, earlier: &EditId, later: &EditId) -> bool {
+        self.replan(pair);
+        (self.orders.get(&pair)).is_some_and(|it| it.comes_before(earlier, later))
+    }
+
     pub(crate) fn permit(&mut self, pair: Pair, id: EditId, unchaining: Signature) {
         self.with_order(pair, |order| order.permit(id, unchaining));
     }
 
+    pub(crate) fn closing(&self, pair: Pair, id: &EditId) -> Option<Closing> {
+        self.orders.get(&pair)?.closing(id)
+    }
+
     pub(crate) fn texts_resting_on(&mut self, pair: Pair, id: &EditId) -> Vec<EditId> {
-        if !self.orders.get(&pair).is_some_and(|it| it.is_closing(id)) {
+        if self.closing(pair, id).is_none() {
             return Vec::new();
         }
         self.replan(pair);

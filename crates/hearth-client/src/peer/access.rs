@@ -4,6 +4,9 @@
 //! one is given only on the host's word, asked for just before, that the peer is a member now and
 //! their key is not revoked. The one exception is a peer whom the member chose, and whom their last
 //! view lists. It is given that member's own queued edits, and is asked for verdicts by id.
+//!
+//! A view that says "public" may be behind the one that an edit was written on. So an edit that was
+//! written or taken for a private group [says so](super::Item::private) wherever it goes.
 
 use foldhash::HashMap;
 use futures_util::future::join_all;
@@ -39,7 +42,7 @@ pub(super) struct Access<'a, S> {
     pub(super) site: &'a S,
     pub(super) peer: Peer,
     /// Whether the member here chose this peer.
-    chosen: bool,
+    pub(super) chosen: bool,
     /// The groups that this side would name. A listener names only those that it has heard.
     pub(super) named: Vec<GroupId>,
     /// Those that the peer named too.
@@ -155,6 +158,12 @@ impl<S: Site> Access<'_, S> {
             Clearance::Listed => self.chosen,
             Clearance::Outsider => false,
         }
+    }
+
+    /// Whether the peer is the member themselves, or is one by the host's word and not only by a view.
+    pub(super) fn is_confirmed(&self, group: GroupId) -> bool {
+        self.peer.did == self.site.device().author
+            || matches!(self.words.get(&group), Some((Clearance::Reader(_), _)))
     }
 
     pub(super) fn last_known(&self, group: GroupId) -> Clearance {

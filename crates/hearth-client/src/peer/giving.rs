@@ -5,7 +5,8 @@ use foldhash::HashSet;
 use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::{self, Body, BodyRef, GetBodies, GetLog, GetVerdicts, GetView};
 use hearth_core::{
-    Blob, ChannelNo, EditId, Frame, GroupId, Invalid, PageKey, PostAt, Receipt, Record, Seq, Signed,
+    Blob, ChannelNo, EditId, Frame, GroupId, Invalid, PageKey, PostAt, Receipt, Record, Run, Seq,
+    Signed,
 };
 
 use super::access::{Access, Clearance, first_members};
@@ -19,10 +20,25 @@ const QUESTIONS: usize = 256;
 /// The bytes that it may be sent in one turn. It is then told that there is no more.
 const TURN_BYTES: u64 = 64 << 20;
 
+/// The edits that a peer may take. It lasts for many questions, during which an edit may gain its text.
+struct Offer {
+    group: GroupId,
+    clearance: Clearance,
+    index: Index,
+    /// Whether the member has banned or removed the peer, and the view does not show that.
+    is_shut_out: bool,
+}
+
+/// What a taker [says of itself](Question::Items).
+struct Taker {
+    public: bool,
+    marks: bool,
+}
+
 impl<L: Line> Session<L> {
     pub(super) async fn give(&mut self, access: &mut Access<'_, impl Site>) -> Result<(), Failure> {
         let (mut asked, last_byte) = (0, self.tally.bytes + TURN_BYTES);
-        let mut offered: Option<(GroupId, Clearance, Index)> = None;
+        let mut offered = None;
         while let Some(question) = self.question().await? {
             asked += 1;
             let most = QUESTIONS * (access.named.len() + 1);
@@ -46,26 +62,29 @@ impl<L: Line> Session<L> {
             };
             match question {
                 Question::Ranges { ranges, .. } => {
-                    let index = access.offered(&mut offered, group, clearance).await?;
-                    self.send(&Blob::from(index.answer(&ranges)?)).await?;
+                    let offer = access.offered(&mut offered, group, clearance).await?;
+                    self.send(&Blob::from(offer.index.answer(&ranges)?)).await?;
                 }
                 Question::Items {
-                    ids, public, epoch, ..
+                    ids,
+                    public,
+                    marks,
+                    epoch,
+                    ..
                 } => {
                     // After a loss its view may never catch up with this one, so the edits go, bare.
                     let is_ahead = epoch
                         > access
                             .site
                             .with(|client, _| client.known_epoch().or(Some(1)));
-                    let index = access.offered(&mut offered, group, clearance).await?;
-                    let private_us = match public && !is_ahead {
-                        true => access.private_since_us(group).await?,
-                        false => u64::MAX,
-                    };
-                    let mut batch = access.items(group, index, &ids, private_us).await?;
+                    let offer = access.offered(&mut offered, group, clearance).await?;
+                    let mut batch = access.items(offer, &ids).await?;
                     if is_ahead {
                         batch.items.iter_mut().for_each(|item| item.body = None);
                     }
+                    access
+                        .keep_private(group, &mut batch, Taker { public, marks })
+                        .await?;
                     self.send(&batch).await?;
                 }
                 Question::Verdicts { ids, .. } => {
@@ -113,49 +132,83 @@ impl<S: Site> Access<'_, S> {
     /// [`Access::offer`], made anew only if the `last` was for another group or kind of clearance.
     async fn offered<'i>(
         &self,
-        last: &'i mut Option<(GroupId, Clearance, Index)>,
+        last: &'i mut Option<Offer>,
         group: GroupId,
         clearance: Clearance,
-    ) -> Result<&'i Index, Failure> {
+    ) -> Result<&'i Offer, Failure> {
         let kind = std::mem::discriminant;
-        last.take_if(|(of, was, _)| (*of, kind(was)) != (group, kind(&clearance)));
+        last.take_if(|it| (it.group, kind(&it.clearance)) != (group, kind(&clearance)));
         if last.is_none() {
             let mut own = match self.entrusts(clearance) {
                 true => self.site.queued(group).await?,
                 false => Vec::new(),
             };
-            let has_text = |it: &Stamp| it.has(Stamp::BODY);
-            if own.iter().any(has_text) && self.site.shuts_out(group, self.peer.did).await? {
-                own.retain(|it| !has_text(it));
-            }
-            *last = Some((group, clearance, self.offer(group, clearance, &own)));
+            let is_shut_out = !own.is_empty() && self.site.shuts_out(group, self.peer.did).await?;
+            own.retain(|it| !(is_shut_out && it.has(Stamp::BODY)));
+            *last = Some(Offer {
+                group,
+                clearance,
+                index: self.offer(group, clearance, &own),
+                is_shut_out,
+            });
         }
-        Ok(&last.as_ref().expect("just made").2)
+        Ok(last.as_ref().expect("just made"))
     }
 
-    async fn private_since_us(&self, group: GroupId) -> Result<u64, Failure> {
-        match self.is_public(group) {
-            true => Ok(self.site.private_since_us(group).await?.unwrap_or(u64::MAX)),
-            false => Ok(0),
-        }
+    /// For each item, whether it has a text that is private by the view or by a change of the member's.
+    ///
+    /// A change to private is first pending, then decided, and then in the view. It is looked for in that
+    /// order, and after the texts were read, so it cannot slip between two looks.
+    async fn private_texts(&self, group: GroupId, items: &[Item]) -> Result<Vec<bool>, Failure> {
+        let changes = match items.iter().any(|it| it.body.is_some()) {
+            true => self.site.changes_to_private(group).await?,
+            false => Vec::new(),
+        };
+        let (is_public, author) = (self.is_public(group), self.site.device().author);
+        Ok(self.site.with(|client, _| {
+            // A pending change may wait for the texts that come before it.
+            let mut comes_first = |item: &Item, change: EditId| {
+                let text = Run::open(&item.run).ok().and_then(|mut it| it.edits.pop());
+                text.is_some_and(|(id, _)| client.comes_before(group, author, id, change))
+            };
+            let is_private = |item: &Item| {
+                item.body.is_some()
+                    && !(is_public && changes.iter().all(|it| comes_first(item, *it)))
+            };
+            items.iter().map(is_private).collect()
+        }))
     }
 
-    /// Those of the first of `ids` that are on offer, but for texts written from `private_us` on.
-    async fn items(
+    /// Takes out of a batch what is private and may not go to this peer, whatever either's view says now.
+    async fn keep_private(
         &self,
         group: GroupId,
-        offer: &Index,
-        ids: &[EditId],
-        private_us: u64,
-    ) -> Result<Batch, Failure> {
+        batch: &mut Batch,
+        taker: Taker,
+    ) -> Result<(), Failure> {
+        let mut texts = self.private_texts(group, &batch.items).await?.into_iter();
+        let (is_confirmed, author) = (self.is_confirmed(group), self.site.device().author);
+        let is_own = |it: &Item| Run::open(&it.run).is_ok_and(|it| it.run.author == author);
+        batch.items.retain_mut(|item| {
+            let is_private_now = texts.next().expect("one for each item");
+            item.private |= is_private_now;
+            let may_pass_it_on =
+                taker.public && item.body.is_some() && (is_private_now || !taker.marks);
+            !item.private || !may_pass_it_on && (is_confirmed || self.chosen && is_own(item))
+        });
+        Ok(())
+    }
+
+    /// Those of the first of `ids` that are on offer.
+    async fn items(&self, offer: &Offer, ids: &[EditId]) -> Result<Batch, Failure> {
         let (mut carried, mut own, mut bytes) = (Vec::new(), Vec::new(), 0);
         let mut answered = ids.len();
-        let may_go = |it: Stamp| !it.has(Stamp::BODY) || it.id.created_us() < private_us;
+        let group = offer.group;
         self.site.with(|_, cargo| {
             for (place, &id) in ids
                 .iter()
                 .enumerate()
-                .filter(|(_, id)| offer.get(**id).is_some_and(may_go))
+                .filter(|(_, id)| offer.index.get(**id).is_some())
             {
                 if bytes >= BATCH_BYTES {
                     answered = place;
@@ -183,14 +236,17 @@ impl<S: Site> Access<'_, S> {
                          body,
                          uncached,
                          withheld,
+                         private,
                          ..
                      }| Item {
             run,
             body: body.filter(|_| !uncached && !withheld),
+            private,
             ..Item::default()
         };
         let own = batch.items.into_iter().map(plain);
         let items = own
+            .filter(|it| it.body.is_none() || !offer.is_shut_out)
             .chain(carried.into_iter().map(|(_, item)| item))
             .collect();
         Ok(Batch {

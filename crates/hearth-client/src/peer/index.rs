@@ -4,6 +4,8 @@
 //! fingerprints agree. An element is an edit's id with what is known of it, so an edit that has a
 //! verdict on one side only is a difference too.
 
+use std::collections::BTreeSet;
+
 use hearth_core::{EditId, Invalid};
 use negentropy::{Bound, Id, Item, Negentropy, NegentropyStorageBase};
 
@@ -98,6 +100,20 @@ impl Index {
         }
     }
 
+    /// The edits that have no verdict on the side whose stamps differ from these by `theirs`.
+    pub(super) fn undecided_with(&self, theirs: &[Stamp]) -> BTreeSet<EditId> {
+        let open = self
+            .0
+            .iter()
+            .chain(theirs)
+            .filter(|it| !it.has(Stamp::DECIDED));
+        let mut open = BTreeSet::from_iter(open.map(|it| it.id));
+        for stamp in theirs.iter().filter(|it| it.has(Stamp::DECIDED)) {
+            open.remove(&stamp.id);
+        }
+        open
+    }
+
     pub(super) fn get(&self, id: EditId) -> Option<Stamp> {
         self.place(id).ok().map(|place| self.0[place])
     }
@@ -174,8 +190,6 @@ impl NegentropyStorageBase for Index {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use hearth_core::Hash;
     use rand::{Rng, SeedableRng, rngs::SmallRng};
 

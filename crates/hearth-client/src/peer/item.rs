@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// A batch takes no further item once it has this many bytes.
 pub const BATCH_BYTES: usize = 2 << 20;
 
-/// One edit. Fellow members' servers send only `run` and `body`, and believe nothing else.
+/// One edit. Fellow members' servers send only `run`, `body` and `private`, and believe nothing else.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Item {
     /// The edit, signed, in a run of its own.
@@ -24,6 +24,9 @@ pub struct Item {
     /// Whether the owner forbids others to keep that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub uncached: bool,
+    /// Whether it was written or taken for a private group, and so goes to nobody on a view's word alone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub private: bool,
     /// Whether its post is retracted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub erased: bool,

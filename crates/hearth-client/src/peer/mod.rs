@@ -84,10 +84,12 @@ pub trait Site: Sync {
     ) -> impl Future<Output = Result<M::Output, Problem>> + Send;
     /// The member's edits to a group that have no verdict.
     fn queued(&self, group: GroupId) -> impl Future<Output = io::Result<Vec<Stamp>>> + Send;
-    /// From when on texts are private by a change of the member's that their view does not show yet.
-    /// A pending one leaves out earlier texts, since it may wait for them.
-    fn private_since_us(&self, _: GroupId) -> impl Future<Output = io::Result<Option<u64>>> + Send {
-        async { Ok(None) }
+    /// The member's changes to private, pending or saved, that their view does not show yet.
+    fn changes_to_private(
+        &self,
+        _: GroupId,
+    ) -> impl Future<Output = io::Result<Vec<EditId>>> + Send {
+        async { Ok(Vec::new()) }
     }
     /// Whether the member has banned or removed someone, by an edit that their view does not show.
     /// A rejected one counts until the view has its cause, which may be another moderator's.

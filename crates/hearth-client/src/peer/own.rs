@@ -3,10 +3,11 @@
 //! Each can sign anything as the member, so each believes the other's verdicts and tombstones.
 //! Edits and records are checked all the same.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use hearth_core::{Blob, Invalid};
+use hearth_core::{Blob, EditId, Invalid};
 
 use super::session::Question;
 use super::{Failure, Genuine, Index, Line, Session, Site, Stamp};
@@ -22,10 +23,12 @@ pub trait Archive: Site {
     /// Every edit of theirs, with the marks `WITHDRAWS`, `SAVED_LATE`, `DECIDED`, `ERASED` and `LACKING`.
     fn index(&self) -> impl Future<Output = io::Result<Arc<Index>>> + Send;
     /// Stores edits of theirs durably, or adds to what is known of them. Verdicts are of `epoch`.
+    /// The giver had no verdict on the edits that are `open`, so its later texts may rest on them.
     fn keep(
         &self,
         edits: Vec<Genuine>,
         epoch: Option<u32>,
+        open: &BTreeSet<EditId>,
     ) -> impl Future<Output = io::Result<()>> + Send;
 }
 
@@ -52,6 +55,10 @@ impl<L: Line> Session<L> {
         let _alone = archive.intake().await;
         let index = archive.index().await?;
         let theirs = self.compare(None, &index, ROUNDS).await?.theirs;
+        let open = match theirs.is_empty() {
+            true => BTreeSet::new(),
+            false => index.undecided_with(&theirs),
+        };
         // Until it reaches the new epoch, this side could never gain that mark.
         let is_late = archive.with(|client, _| client.known_epoch() > Some(1));
         let ignored = if is_late { 0 } else { Stamp::SAVED_LATE };
@@ -67,7 +74,8 @@ impl<L: Line> Session<L> {
         let mut news: Vec<(Stamp, bool)> = news.collect();
         // The archive changes its index in place only while nobody holds it.
         drop(index);
-        news.sort_by_key(|(stamp, bare)| (stamp.urgency().0, *bare));
+        // Verdicts come before new edits, which the peer may have written knowing of them.
+        news.sort_by_key(|(stamp, bare)| (stamp.urgency().0, !*bare));
         let mut taken = 0;
         // What takes something back comes by itself, so that a full disk can take it.
         let kind = |(stamp, bare): &(Stamp, bool)| (stamp.urgency().0, *bare);
@@ -80,6 +88,7 @@ impl<L: Line> Session<L> {
                     ids,
                     bare,
                     public: false,
+                    marks: true,
                     epoch: None,
                 };
                 let (edits, epoch) = self.fetch(&mut ids, question).await?;
@@ -87,7 +96,7 @@ impl<L: Line> Session<L> {
                     return Err(Invalid::Mismatch("an edit's author").into());
                 }
                 let count = edits.len() as u64;
-                archive.keep(edits, epoch).await?;
+                archive.keep(edits, epoch, &open).await?;
                 *(if bare {
                     &mut self.tally.verdicts
                 } else {

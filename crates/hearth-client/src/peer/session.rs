@@ -65,6 +65,9 @@ pub(super) enum Question {
         /// Whether the asker takes the group for public, and so would pass texts on unconfirmed.
         #[serde(default)]
         public: bool,
+        /// Whether it keeps an item's mark of `private`, and heeds it.
+        #[serde(default)]
+        marks: bool,
         /// The newest epoch that it knows of.
         #[serde(default)]
         epoch: Option<u32>,

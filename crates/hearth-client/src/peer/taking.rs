@@ -149,11 +149,13 @@ impl<L: Line> Session<L> {
             if !site.with(|_, cargo| cargo.has_room(&from, urgent)) {
                 break;
             }
+            let public = access.is_public(group);
             let question = |ids| Question::Items {
                 group: Some(group),
                 ids,
                 bare: false,
-                public: access.is_public(group),
+                public,
+                marks: true,
                 epoch: site.with(|client, _| client.known_epoch()),
             };
             let (mut edits, epoch) = self.fetch(&mut ids, question).await?;
@@ -165,6 +167,7 @@ impl<L: Line> Session<L> {
                 // A giver who has yet to hear of a loss cannot tell which bodies to withhold.
                 let is_behind = Some(epoch.unwrap_or(1)) < client.known_epoch();
                 for edit in &mut edits {
+                    edit.item.private |= !public;
                     if is_behind || edit.uri().is_some_and(|it| client.is_barred(group, &it)) {
                         edit.item.body = None;
                     }

@@ -61,7 +61,7 @@ pub enum Item {
     /// A group that they have had to do with.
     Group { group: GroupId },
     /// A signed edit with what became of it, its record and its attachments' parts. `unchaining` frees a pending one from
-    /// its `after`. `text` is only for people to read.
+    /// its `after`, and `private` says that an unsaved one was written for a private group. `text` is only for people to read.
     Edit {
         run: Blob,
         verdict: Option<Verdict>,
@@ -70,6 +70,8 @@ pub enum Item {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         parts: Vec<Blob>,
         uncached: bool,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        private: bool,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         unchaining: Option<Signature>,
         text: Option<String>,

@@ -122,8 +122,8 @@ impl Home {
         for verdict in found {
             link.answered(group, author, verdict.id, verdict.verdict.into());
         }
-        if let Some((why, texts)) = exposed {
-            link.stop_exposed(group, author, why, texts);
+        if let Some((failure, texts)) = exposed.filter(|it| !link.is_private_anyway(it.0)) {
+            link.stop_exposed(failure, texts);
         }
         for (record, stored) in rest {
             if stored.is_refused() || link.exposed.contains(&stored.id()) {

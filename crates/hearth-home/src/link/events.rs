@@ -94,7 +94,6 @@ impl Home {
             chores.extend(link.attend(duties));
             next = link.client().poll_event();
         }
-        link.take_deferred();
         link.cargo.drive(link.connection.client());
         if link.client().serial() > link.host.serial {
             // An attestation by a key that has been replaced will count for nothing.
@@ -103,7 +102,7 @@ impl Home {
             link.host.serial = link.client().serial();
             link.notes.push(Note::Host(link.host.clone()));
         }
-        if !link.notes.is_empty() || link.cargo.has_changes() {
+        if !link.notes.is_empty() || link.cargo.has_changes() || !link.due_failures().is_empty() {
             self.unsaved.notify_one();
         }
         chores
@@ -255,9 +254,12 @@ impl Link {
     }
 
     pub(crate) fn answered(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
-        if self.defer((group, author, id), answer.verdict()) {
-            return;
+        if !self.defer((group, author, id), answer.verdict(), false) {
+            self.take_answer(group, author, id, answer);
         }
+    }
+
+    pub(super) fn take_answer(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
         self.keep_order(group, author, id, answer);
         let is_its_own = |why| {
             matches!(
@@ -303,8 +305,10 @@ impl Link {
         self.returns.stir(group, Some(&entries));
         for Applied { entry, .. } in &entries {
             let (author, seq) = (entry.author, entry.seq);
-            // After a loss, a carrier's copy may be saved though the edit was once rejected.
-            if epoch > 1 && Some(epoch) == self.host.epoch && self.is_home_of(&author) {
+            // A carrier's copy may be saved though the edit is stopped here, or was rejected before a loss.
+            if Some(epoch) == self.host.epoch
+                && (self.exposed.unstop(&entry.id) || epoch > 1 && self.is_home_of(&author))
+            {
                 self.notes.push(Note::Overruled(entry.id, seq));
             }
             self.files.observe(group, entry);

@@ -1,25 +1,53 @@
-//! Texts that were written for a private group, after a change to private that was then rejected.
+//! Texts that were written behind a [closing](Closing) that was then rejected.
 //!
-//! The host would save them, for anyone to read. So they are not sent, and are listed as rejected.
-//! So are the edits that name them. Their author can send each again.
+//! The host would save them, for readers whom their author meant to shut out. So they are not sent, and
+//! are listed as rejected. So are the edits that name them. Their author can send each again.
+//!
+//! Such a rejection is never taken in as it comes, whoever brings it. The closing stays pending, and holds
+//! back its texts, until one transaction stores its verdict and stops them. So a device that has that verdict
+//! has no such text pending, and one that lacks it may hand some over.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use hearth_client::View;
-use hearth_core::{Action, Class, Did, EditId, GroupId, Reason, Rejection, Verdict};
+use hearth_client::{Closing, View};
+use hearth_core::{Class, Did, EditId, GroupId, Reason, Rejection, Verdict};
 use rusqlite::Connection;
 
 use super::{Link, Note};
 use crate::Error;
-use crate::store::edits::{self, Fate, NOT_SENT, Stored};
+use crate::home::Home;
+use crate::store::edits::{self, Fate, NOT_SENT, NOT_SENT_PAST_BAN, Stored};
 
 #[derive(Default)]
 pub(super) struct Exposed {
-    /// The edits that have been stopped since the start. The disk may not say so yet.
-    stopped: HashSet<EditId>,
-    /// The rejections that are not taken in until the view shows whether their group is private, each
-    /// with its epoch. Those changes stay pending meanwhile, also on disk, and so hold back their texts.
-    deferred: HashMap<(GroupId, Did, EditId), (Rejection, Option<u32>)>,
+    /// The edits that are stopped. The disk may not say so yet.
+    stopped: BTreeSet<EditId>,
+    /// The failures that have yet to be taken in.
+    deferred: BTreeMap<EditId, Deferred>,
+    /// Those that have been.
+    failed: BTreeMap<EditId, Failure>,
+    /// The closings that an export has without a verdict. Its texts may come in a later request.
+    imported: BTreeSet<EditId>,
+}
+
+/// A closing that [has failed](Closing::failure).
+#[derive(Clone, Copy)]
+pub(super) struct Failure {
+    group: GroupId,
+    author: Did,
+    id: EditId,
+    closing: Closing,
+    why: Rejection,
+}
+
+#[derive(Clone, Copy)]
+struct Deferred {
+    failure: Failure,
+    epoch: Option<u32>,
+    /// Whether only another device has told of it.
+    is_hearsay: bool,
+    /// Whether it waits for the view to show how the group stands.
+    awaits_view: bool,
 }
 
 impl Exposed {
@@ -27,26 +55,78 @@ impl Exposed {
     pub(super) fn contains(&self, id: &EditId) -> bool {
         self.stopped.contains(id)
     }
+
+    /// Someone else has sent an edit. Returns whether it was stopped.
+    pub(super) fn unstop(&mut self, id: &EditId) -> bool {
+        self.stopped.remove(id)
+    }
+
+    /// An edit's verdict has been taken in.
+    pub(super) fn decided(&mut self, id: &EditId, verdict: Verdict) {
+        self.deferred.remove(id);
+        if let Verdict::Saved(_) = verdict {
+            self.failed.remove(id);
+        }
+        self.unstop(id);
+    }
 }
 
-/// The rejection, if a change to private with this verdict has failed against its author's will.
-fn failure(verdict: Verdict) -> Option<Rejection> {
-    match verdict {
-        Verdict::Rejected(why) if why.reason != Reason::Abandoned => Some(why),
-        _ => None,
+impl Failure {
+    fn of(stored: &Stored) -> Option<Self> {
+        let Fate::Decided(verdict) = stored.fate else {
+            return None;
+        };
+        Some(Self {
+            why: Closing::failure(verdict)?,
+            closing: Closing::of(&stored.edit.action)?,
+            group: stored.group,
+            author: stored.author,
+            id: stored.id(),
+        })
+    }
+
+    /// The fate of what rested on it.
+    fn refusal(&self) -> Fate {
+        Fate::Refused(match self.closing {
+            Closing::Private => NOT_SENT.into(),
+            Closing::Member => NOT_SENT_PAST_BAN.into(),
+        })
     }
 }
 
 impl Link {
-    /// What rests on an edit, if that is a change to private: pending, or listed as lost.
-    fn resting_on(&mut self, (group, author, id): (GroupId, Did, EditId)) -> Vec<EditId> {
-        let mut texts = self.client().texts_resting_on(group, author, id);
-        texts.extend(self.waits.texts_behind(&id));
+    /// Takes note of an edit that is on disk, if it is stopped or is a closing that has failed.
+    pub(crate) fn note_fate(&mut self, stored: &Stored) {
+        let Exposed {
+            stopped, failed, ..
+        } = &mut self.exposed;
+        stopped.extend(stored.is_stopped().then(|| stored.id()));
+        failed.extend(Failure::of(stored).map(|it| (it.id, it)));
+    }
+
+    /// Takes in part of an export, and returns the closings that it has had no verdict on so far.
+    pub(crate) fn open_in_import<'a>(
+        &mut self,
+        edits: impl Iterator<Item = &'a Stored>,
+    ) -> BTreeSet<EditId> {
+        for closing in edits.filter(|it| Closing::of(&it.edit.action).is_some()) {
+            match closing.fate {
+                Fate::Decided(_) => self.exposed.imported.remove(&closing.id()),
+                _ => self.exposed.imported.insert(closing.id()),
+            };
+        }
+        self.exposed.imported.clone()
+    }
+
+    /// What rests on a closing: pending, or listed as lost.
+    fn resting_on(&mut self, it: Failure) -> Vec<EditId> {
+        let mut texts = self.client().texts_resting_on(it.group, it.author, it.id);
+        texts.extend(self.waits.texts_behind(&it.id));
         texts
     }
 
-    /// Whether the view is new enough to say how a group stood at a rejection.
-    fn has_caught_up(&mut self, group: GroupId, why: Rejection) -> bool {
+    /// Whether the view is new enough to say how a group stood at a failure.
+    fn has_caught_up(&mut self, Failure { group, why, .. }: Failure) -> bool {
         match why.cause.filter(|_| why.reason == Reason::Conflict) {
             Some(cause) => (self.client().view(group)).is_some_and(|it| it.seq() >= cause),
             None => self.client().status(group).is_some_and(|it| it.fresh),
@@ -54,96 +134,175 @@ impl Link {
     }
 
     /// Whether it is not, and is about to be.
-    fn is_catching_up(&mut self, group: GroupId, why: Rejection) -> bool {
+    fn is_catching_up(&mut self, failure: Failure) -> bool {
+        let group = failure.group;
         let is_fed = self.followed(group).is_some_and(|it| it.problem.is_none());
-        is_fed && self.client().view(group).is_some() && !self.has_caught_up(group, why)
+        is_fed && self.client().view(group).is_some() && !self.has_caught_up(failure)
     }
 
-    fn looks_private(&mut self, group: GroupId) -> bool {
+    /// Whether the view says that a group is public, if it says.
+    pub(crate) fn looks_public(&mut self, group: GroupId) -> Option<bool> {
         let core = self.client().view(group).and_then(View::core);
-        core.is_some_and(|it| !it.profile.public)
+        core.map(|it| it.profile.public)
     }
 
-    /// Puts off a verdict that may expose texts, if the view is about to tell, or suggests that it
-    /// exposes none. Returns whether it has.
-    pub(super) fn defer(&mut self, edit: (GroupId, Did, EditId), verdict: Option<Verdict>) -> bool {
-        let (group, epoch) = (edit.0, self.host.epoch);
-        let why = verdict.and_then(failure).filter(|why| {
-            // A peer can bring the cause of a conflict, but cannot make a view fresh.
-            (self.offline.is_none() || why.reason == Reason::Conflict && self.looks_private(group))
-                && !self.resting_on(edit).is_empty()
-                && self.is_catching_up(group, *why)
-        });
-        (self.exposed.deferred).extend(why.map(|why| (edit, (why, epoch))));
-        why.is_some()
+    /// Whether a group is known to be private, though a change to private has failed.
+    pub(super) fn is_private_anyway(&mut self, failure: Failure) -> bool {
+        self.looks_public(failure.group) == Some(false) && self.has_caught_up(failure)
     }
 
-    /// Takes in the verdicts that were put off, and need wait no more.
-    pub(super) fn take_deferred(&mut self) {
-        for (edit @ (group, author, id), (why, epoch)) in std::mem::take(&mut self.exposed.deferred)
-        {
-            if epoch.is_some() && epoch != self.host.epoch {
-                continue;
-            }
-            match self.is_catching_up(group, why) {
-                true => _ = self.exposed.deferred.insert(edit, (why, epoch)),
-                false => self.answered(group, author, id, Verdict::Rejected(why).into()),
-            }
-        }
-    }
-
-    /// Gives up on what rests on an edit with this verdict, if that is a change to private that failed.
-    pub(super) fn heed_failure(
+    /// Puts off a verdict that may expose texts, for [`Home::heed_failures`]. Returns whether it has.
+    pub(crate) fn defer(
         &mut self,
         (group, author, id): (GroupId, Did, EditId),
-        verdict: Verdict,
-    ) {
-        if let Some(why) = failure(verdict) {
-            let texts = self.resting_on((group, author, id));
-            self.stop_exposed(group, author, why, texts);
+        verdict: Option<Verdict>,
+        is_hearsay: bool,
+    ) -> bool {
+        let Some(why) = verdict.and_then(Closing::failure) else {
+            return false;
+        };
+        if is_hearsay && self.exposed.deferred.contains_key(&id) {
+            return true;
+        }
+        let lost = (!self.waits.texts_behind(&id).is_empty()).then_some(Closing::Private);
+        let closing = self.client().closing(group, author, id).or(lost);
+        let Some(closing) = closing.filter(|_| !self.exposed.failed.contains_key(&id)) else {
+            return false;
+        };
+        let failure = Failure {
+            group,
+            author,
+            id,
+            closing,
+            why,
+        };
+        // A peer can bring the cause of a conflict, but cannot make a view fresh.
+        let may_learn = self.offline.is_none()
+            || why.reason == Reason::Conflict && self.looks_public(group) == Some(false);
+        let deferred = Deferred {
+            failure,
+            epoch: self.host.epoch,
+            is_hearsay,
+            awaits_view: may_learn && !self.resting_on(failure).is_empty(),
+        };
+        self.exposed.deferred.insert(id, deferred);
+        true
+    }
+
+    /// The failures that were put off, and need wait no more.
+    pub(super) fn due_failures(&mut self) -> Vec<Failure> {
+        let (epoch, deferred) = (self.host.epoch, &mut self.exposed.deferred);
+        deferred.retain(|_, it| it.epoch.is_none() || it.epoch == epoch);
+        let mut due = Vec::from_iter(deferred.values().copied());
+        due.retain(|it| !(it.awaits_view && self.is_catching_up(it.failure)));
+        due.into_iter().map(|it| it.failure).collect()
+    }
+
+    /// Takes in a failure that was put off, unless a new epoch or another verdict has come meanwhile.
+    fn take_failure(&mut self, id: EditId, is_harmless: bool) {
+        let deferred = self.exposed.deferred.remove(&id);
+        let Some(it) = deferred.filter(|it| it.epoch.is_none() || it.epoch == self.host.epoch)
+        else {
+            return;
+        };
+        if !is_harmless {
+            let texts = self.resting_on(it.failure);
+            self.stop_exposed(it.failure, texts);
+        }
+        self.exposed.failed.insert(id, it.failure);
+        let Failure { group, author, .. } = it.failure;
+        let verdict = Verdict::Rejected(it.failure.why);
+        if it.is_hearsay {
+            self.keep_order(group, author, id, verdict.into());
+            self.stirred.insert(author);
+            self.notes.push(Note::Heard(id, verdict));
+        } else {
+            self.take_answer(group, author, id, verdict.into());
         }
     }
 
-    /// Gives up on such texts, unless the group is known to be private anyway.
-    pub(super) fn stop_exposed(
-        &mut self,
-        group: GroupId,
-        author: Did,
-        why: Rejection,
-        texts: Vec<EditId>,
-    ) {
-        if texts.is_empty() {
-            return;
-        }
-        if self.looks_private(group) && self.has_caught_up(group, why) {
-            return;
-        }
-        let texts = BTreeSet::from_iter(texts);
+    /// Gives up on what rested on a closing.
+    pub(super) fn stop_exposed(&mut self, failure: Failure, texts: Vec<EditId>) {
+        let (Failure { group, author, .. }, texts) = (failure, BTreeSet::from_iter(texts));
         self.client().cancel_each(group, &author, &texts);
         for id in texts {
             self.forget_sending(group, id);
             self.exposed.stopped.insert(id);
-            (self.notes).push(Note::Settled(id, Fate::Refused(NOT_SENT.into())));
+            self.notes.push(Note::Settled(id, failure.refusal()));
         }
     }
 }
 
-/// The texts among a member's `edits` to one group whose chains lead to such a change, and the edits that
-/// name those, with the last such rejection. Another device may hand one over only after this one has heard of it.
+impl Home {
+    /// Takes in the failures that are due, and stops their texts. The caller holds [`Home::saving`].
+    pub(super) async fn heed_failures(&self) {
+        let due = self.link.lock().due_failures();
+        for failure in due {
+            let is_harmless = self.is_harmless(failure).await;
+            self.link.lock().take_failure(failure.id, is_harmless);
+            self.changed.notify_waiters();
+        }
+    }
+
+    /// Whether the texts behind a failure are known to gain no reader by it. A ban keeps nobody from
+    /// reading a group that is public, and that the member is not making private.
+    async fn is_harmless(&self, failure: Failure) -> bool {
+        let Failure { group, author, .. } = failure;
+        let seen = {
+            let mut link = self.link.lock();
+            match failure.closing {
+                Closing::Private => return link.is_private_anyway(failure),
+                Closing::Member if link.looks_public(group) != Some(true) => return false,
+                Closing::Member => link.client().view(group).map_or(0, View::seq),
+            }
+        };
+        let unseen = move |db: &Connection| edits::changes_to_private(db, &author, group, seen);
+        self.db.read(unseen).await.is_ok_and(|it| it.is_empty())
+    }
+
+    /// Which of the edits that another device hands over must not be sent, each with its fate. That device
+    /// has no verdict on those that are `open`. The caller holds [`Home::saving`] until they are taken up.
+    pub(crate) async fn exposed_among(
+        &self,
+        edits: &[&Stored],
+        open: &BTreeSet<EditId>,
+    ) -> BTreeMap<EditId, Fate> {
+        let mut failed = Vec::from_iter(self.link.lock().exposed.failed.values().copied());
+        failed.retain(|it| open.contains(&it.id));
+        let mut found = BTreeMap::new();
+        for failure in failed {
+            if self.is_harmless(failure).await {
+                continue;
+            }
+            let link = self.link.lock();
+            let is_later = |it: &&&Stored| {
+                (it.group, it.author) == (failure.group, failure.author)
+                    && it.id().created_us() >= failure.id.created_us()
+                    && it.edit.action.class() != Class::Withdrawal
+            };
+            for stored in edits.iter().filter(is_later) {
+                let mut named = stored.edit.action.names().into_iter().flatten();
+                if stored.edit.action.content().is_some()
+                    || named.any(|it| found.contains_key(&it) || link.exposed.contains(&it))
+                {
+                    found.insert(stored.id(), failure.refusal());
+                }
+            }
+        }
+        found
+    }
+}
+
+/// The texts among a member's `edits` to one group whose chains lead to a change to private that has failed,
+/// and the edits that name those, with the last such failure. An earlier release may have stored them unchecked.
 pub(super) fn among<'a>(
     db: &Connection,
     (group, author): (GroupId, &Did),
     edits: impl Iterator<Item = &'a Stored>,
-) -> Result<Option<(Rejection, Vec<EditId>)>, Error> {
-    let with_failure = |it: Stored| match (&it.edit.action, &it.fate) {
-        (Action::SetProfile { profile, .. }, &Fate::Decided(verdict)) if !profile.public => {
-            Some((it.id(), failure(verdict)?))
-        }
-        _ => None,
-    };
-    let failed = edits::rejected_shaping(db, author, group)?.into_iter();
-    let failed = BTreeMap::from_iter(failed.filter_map(with_failure));
-    let Some((oldest, &why)) = failed.keys().next().zip(failed.values().next_back()) else {
+) -> Result<Option<(Failure, Vec<EditId>)>, Error> {
+    let failed = edits::rejected_shaping(db, author, group)?;
+    let failed = BTreeMap::from_iter(failed.iter().filter_map(Failure::of).map(|it| (it.id, it)));
+    let Some((oldest, &last)) = failed.keys().next().zip(failed.values().next_back()) else {
         return Ok(None);
     };
     let oldest_us = oldest.created_us();
@@ -171,5 +330,5 @@ pub(super) fn among<'a>(
         leads.extend(passed.into_iter().map(|it| (it, is_exposed)));
         found.extend(is_exposed.then(|| text.id()));
     }
-    Ok(Some((why, found.into_iter().collect())))
+    Ok(Some((last, found.into_iter().collect())))
 }

@@ -314,6 +314,7 @@ impl Link {
     pub(crate) fn heed_hearsay(&mut self, stored: &Stored) {
         if let Fate::Decided(verdict) = stored.fate {
             self.keep_order(stored.group, stored.author, stored.id(), verdict.into());
+            self.note_fate(stored);
         }
     }
 
@@ -322,7 +323,7 @@ impl Link {
     fn keep_order(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
         let is_in = |it: &mut Seat| it.standing == Some(Standing::Active);
         if let Some(verdict) = answer.verdict() {
-            self.heed_failure((group, author, id), verdict);
+            self.exposed.decided(&id, verdict);
             self.client().settle(group, author, id, Some(verdict));
         } else if self.moves.contains_key(&id) && self.seat(group, &author).is_some_and(is_in) {
             self.client().waive(group, author, id);

@@ -6,7 +6,7 @@
 use futures_util::future::join_all;
 use hearth_client::peer::{self, Genuine};
 use hearth_core::wire::call::Body;
-use hearth_core::{Action, Did, FORMAT_VERSION, GroupId, Invalid, PostUri};
+use hearth_core::{Action, Did, EditId, FORMAT_VERSION, GroupId, Invalid, PostUri};
 use rusqlite::Connection;
 
 use super::believing::{is_believed, is_suspect};
@@ -26,7 +26,7 @@ use crate::store::{guesses, members, records, retractions, settings};
 use crate::views::{CONFIRM_PATIENCE, text_of};
 use crate::writes::Prepared;
 use hearth_core::{Attestation, Signed};
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 /// A page of an export ends with the edit that takes it past this size.
 const PAGE_BYTES: usize = 2 << 20;
@@ -98,10 +98,9 @@ impl Home {
         let _turn = member.turn.lock().await;
         self.link.lock().assume_epoch(checked.epoch);
         self.save(false).await?;
-        let (checked, added) = self.db.write(move |db| checked.store(db, &did)).await?;
-
-        let imported = checked.take_up(&mut self.link.lock(), added)?;
-        self.changed.notify_waiters();
+        let edits = checked.edits.iter().map(|it| &it.stored);
+        let open = self.link.lock().open_in_import(edits);
+        let (checked, imported) = self.take_in(did, checked, &open, false).await?;
         // Where the member stands is for the host to say, not the file.
         let groups = checked
             .memberships
@@ -112,6 +111,46 @@ impl Home {
             self.await_sweeps().await;
         }
         Ok(imported)
+    }
+
+    /// Stores what another of a member's servers had, and sends what is pending. That one had no verdict
+    /// on the edits that are `open`. The caller holds the member's turn.
+    pub(crate) async fn take_in(
+        &self,
+        did: Did,
+        mut checked: Checked,
+        open: &BTreeSet<EditId>,
+        is_urgent: bool,
+    ) -> Result<(Checked, Imported), Error> {
+        let is_deferred = checked.defer_failures(&mut self.link.lock());
+        let pending = checked.edits.iter().map(|it| &it.stored);
+        let pending = Vec::from_iter(pending.filter(|it| it.fate == Fate::Pending));
+        // No failure is taken in between the search for its texts and their place in the order.
+        let saving = match is_urgent || pending.is_empty() {
+            true => None,
+            false => Some(self.saving.lock().await),
+        };
+        checked.exposed = self.exposed_among(&pending, open).await;
+        let is_news = !checked.edits.is_empty();
+        let (checked, added) = match is_urgent {
+            true => {
+                (self.db)
+                    .write_urgently(move |db| checked.clone().store(db, &did))
+                    .await?
+            }
+            false => self.db.write(move |db| checked.store(db, &did)).await?,
+        };
+        let imported = {
+            let mut link = self.link.lock();
+            link.stirred.extend(is_news.then_some(did));
+            checked.take_up(&mut link, added)?
+        };
+        drop(saving);
+        self.changed.notify_waiters();
+        if is_deferred {
+            self.save(false).await?;
+        }
+        Ok((checked, imported))
     }
 }
 
@@ -128,6 +167,7 @@ fn exported(item: peer::Item) -> Item {
         verdict: item.verdict,
         refusal: item.refusal,
         uncached: item.uncached,
+        private: item.private,
         unchaining: item.unchaining,
         body: item.body,
         parts: item.parts,
@@ -135,7 +175,7 @@ fn exported(item: peer::Item) -> Item {
 }
 
 /// What came from an export or from another device, where every edit is the member's own, with the record that it pins.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Checked {
     /// The host's epoch, as the sender of the verdicts knew it.
     pub(crate) epoch: Option<u32>,
@@ -151,6 +191,8 @@ pub(crate) struct Checked {
     pub(crate) heard: Vec<Stored>,
     /// The groups in which some of those edits have to be brought back after a loss.
     pub(crate) returning: HashSet<(GroupId, Did)>,
+    /// What becomes of the new edits that rest on a closing which has failed.
+    pub(crate) exposed: BTreeMap<EditId, Fate>,
 }
 
 impl Checked {
@@ -200,6 +242,7 @@ impl Checked {
                     body,
                     parts,
                     uncached,
+                    private,
                     unchaining,
                     ..
                 } => {
@@ -209,6 +252,7 @@ impl Checked {
                         body,
                         parts,
                         uncached,
+                        private,
                         erased,
                         verdict,
                         refusal,
@@ -235,12 +279,21 @@ impl Checked {
         Ok(())
     }
 
+    /// Leaves it to the link to store the verdicts that may expose texts. Returns whether there are any.
+    fn defer_failures(&mut self, link: &mut Link) -> bool {
+        let (count, is_outdated) = (self.edits.len(), self.epoch < link.host().epoch);
+        self.edits
+            .retain(|Prepared { stored: it, .. }| match it.fate {
+                Fate::Decided(verdict) if !is_outdated => {
+                    !link.defer((it.group, it.author, it.id()), Some(verdict), true)
+                }
+                _ => true,
+            });
+        self.edits.len() < count
+    }
+
     /// Returns the rest, and the edits that are new, each with its record unless that is retracted.
-    pub(crate) fn store(
-        mut self,
-        db: &Connection,
-        did: &Did,
-    ) -> Result<(Self, Vec<Prepared>), Error> {
+    fn store(mut self, db: &Connection, did: &Did) -> Result<(Self, Vec<Prepared>), Error> {
         self.devices
             .iter()
             .try_for_each(|device| members::note_device(db, did, device))?;
@@ -269,8 +322,12 @@ impl Checked {
             }
             let (group, is_suspect) = (edit.stored.group, is_suspect(db, &edit.stored)?);
             let is_unsent = edit.stored.fate == Fate::Pending && !is_returning;
-            if is_suspect && is_unsent && !edits::exists(db, id)? {
-                edit.stored.fate = Fate::Refused(DISOWNED.into());
+            let disowned = is_suspect.then(|| Fate::Refused(DISOWNED.into()));
+            if let Some(refusal) = disowned.or(self.exposed.remove(&id))
+                && is_unsent
+                && !edits::exists(db, id)?
+            {
+                edit.stored.fate = refusal;
             }
             let retracted = edit.stored.retracts().map(|uri| (group, uri));
             self.tombstones.extend(retracted);
@@ -318,7 +375,7 @@ impl Checked {
     }
 
     /// Tells the link of what was stored, and sends those of the `added` edits that are pending.
-    pub(crate) fn take_up(&self, link: &mut Link, added: Vec<Prepared>) -> Result<Imported, Error> {
+    fn take_up(&self, link: &mut Link, added: Vec<Prepared>) -> Result<Imported, Error> {
         for membership in &self.memberships {
             link.keep_seat(membership.group, membership.member);
         }
@@ -337,6 +394,7 @@ impl Checked {
             imported.edits += 1;
             let Stored { group, author, .. } = edit.stored;
             link.keep_seat(group, author);
+            link.note_fate(&edit.stored);
             // Its sender may not have heard of a retraction. A pending post waits for its verdict.
             match (&edit.stored.edit.action, edit.stored.seq()) {
                 (Action::Post { .. }, Some(seq)) => link.doubt_records(group, author, seq),

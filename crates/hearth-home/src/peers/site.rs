@@ -1,6 +1,6 @@
 //! This server, as one member's session with a peer sees it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,12 +67,10 @@ impl Site for Resident {
             .await?)
     }
 
-    async fn private_since_us(&self, group: GroupId) -> io::Result<Option<u64>> {
+    async fn changes_to_private(&self, group: GroupId) -> io::Result<Vec<EditId>> {
         let (did, seq) = (self.member.did, self.seen(group));
-        let unseen = (self.home.db).read(move |db| edits::shaping(db, &did, group, seq));
-        let closes = |it: &Stored| matches!(&it.edit.action, Action::SetProfile { profile, .. } if !profile.public);
-        let since_us = |it: Stored| it.seq().map_or(it.id().created_us(), |_| 0);
-        Ok(unseen.await?.into_iter().filter(closes).map(since_us).min())
+        let unseen = move |db: &Connection| edits::changes_to_private(db, &did, group, seq);
+        Ok(self.home.db.read(unseen).await?)
     }
 
     async fn shuts_out(&self, group: GroupId, peer: Did) -> io::Result<bool> {
@@ -201,34 +199,27 @@ impl Archive for Resident {
         Ok(index.await?)
     }
 
-    async fn keep(&self, edits: Vec<Genuine>, epoch: Option<u32>) -> io::Result<()> {
+    async fn keep(
+        &self,
+        edits: Vec<Genuine>,
+        epoch: Option<u32>,
+        open: &BTreeSet<EditId>,
+    ) -> io::Result<()> {
         let (did, _turn) = (self.member.did, self.member.turn.lock().await);
         self.home.link.lock().assume_epoch(epoch);
         let takes_back = |it: &Genuine| it.item.erased || it.action.class() == Class::Withdrawal;
         let is_urgent = edits.iter().all(takes_back);
-        let store = move |db: &Connection| {
-            let mut checked = Checked {
-                epoch,
-                ..Checked::default()
-            };
-            for edit in &edits {
-                let erased = edit.uri().filter(|_| edit.item.erased);
-                checked
-                    .tombstones
-                    .extend(erased.map(|uri| (edit.group, uri)));
-                checked.add(edit.item.clone())?;
-            }
-            checked.store(db, &did)
+        let mut checked = Checked {
+            epoch,
+            ..Checked::default()
         };
-        let (checked, added) = match is_urgent {
-            true => self.home.db.write_urgently(store).await?,
-            false => self.home.db.write(store).await?,
-        };
-        let mut link = self.home.link.lock();
-        checked.take_up(&mut link, added)?;
-        link.stirred.insert(did);
+        for edit in edits {
+            let erased = edit.uri().filter(|_| edit.item.erased);
+            (checked.tombstones).extend(erased.map(|uri| (edit.group, uri)));
+            checked.add(edit.item).map_err(Error::from)?;
+        }
+        self.home.take_in(did, checked, open, is_urgent).await?;
         self.home.settled.notify_waiters();
-        self.home.changed.notify_waiters();
         Ok(())
     }
 }
@@ -267,10 +258,12 @@ pub(crate) fn whole_item(db: &Connection, stored: Stored, bare: bool) -> Result<
     })?;
     let record = (!bare).then(|| stored.record(db)).transpose()?.flatten();
     let parts = stored.parts(db, record.as_ref())?;
+    let private = stored.is_private && stored.seq().is_none();
     let (verdict, refusal) = stored.fate.parts();
     Ok(Item {
         attestations: Vec::new(),
         withheld: false,
+        private,
         unchaining: stored.unchaining,
         parts,
         run: stored.run,

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use hearth_client::Closing;
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{
     Action, Blob, Class, Device, Did, Draft, Edit, EditId, Grounds, GroupId, Invalid, PostUri,
@@ -23,6 +24,10 @@ pub(crate) const LOST: &str = "It needs an edit that the host lost, whose author
 /// The refusal of a text, or of what names one, behind a change to private that was rejected.
 pub(crate) const NOT_SENT: &str = "You wrote this after making the group private, and that change was \
     rejected. So it was not sent, since anyone could have read it.";
+
+/// The same behind a ban or removal.
+pub(crate) const NOT_SENT_PAST_BAN: &str = "You wrote this after banning or removing someone, and \
+    that was rejected. So it was not sent, since they could have read it.";
 
 /// A withdrawal that is rejected for want of membership, or as made already, holds all the same.
 const HOLDING: [Reason; 3] = [
@@ -83,6 +88,8 @@ pub(crate) struct Stored {
     pub(crate) resent: Option<EditId>,
     /// Whether its body may be given to nobody but the author's own devices.
     pub(crate) withheld: bool,
+    /// Whether it was written for a private group.
+    pub(crate) is_private: bool,
     /// What frees it from its `after`, if another device signed it and has given that.
     pub(crate) unchaining: Option<Signature>,
 }
@@ -105,6 +112,7 @@ impl Stored {
             fate,
             resent: None,
             withheld: false,
+            is_private: false,
             unchaining: None,
         })
     }
@@ -198,6 +206,11 @@ impl Stored {
         matches!(&self.fate, Fate::Refused(message) if message == LOST)
     }
 
+    /// Whether this server has given up on it for a closing that failed. Another may still send it.
+    pub(crate) fn is_stopped(&self) -> bool {
+        matches!(&self.fate, Fate::Refused(it) if [NOT_SENT, NOT_SENT_PAST_BAN].contains(&&**it))
+    }
+
     /// Whether it failed for who signed it, so that another device's would not have.
     pub(crate) fn is_disowned(&self) -> bool {
         match &self.fate {
@@ -235,8 +248,8 @@ impl Stored {
 /// as hearsay.
 pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
     let sql = "INSERT OR IGNORE INTO edits
-               (id, author, grp, run, post, shapes, withdraws, nonce, unchaining)
-               VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
+               (id, author, grp, run, post, shapes, withdraws, nonce, unchaining, private)
+               VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
     let withdraws = stored.edit.action.class() == Class::Withdrawal;
     let post = stored.uri().map(|uri| uri.post.0);
     let (id, author, run) = (stored.id(), stored.author.as_str(), &stored.run[..]);
@@ -250,6 +263,7 @@ pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
         withdraws,
         stored.edit.nonce.0,
         stored.unchaining.map(|it| it.0),
+        stored.is_private,
     );
     let added = execute(db, sql, params)? > 0;
     set_fate(db, id, &stored.fate, !added)?;
@@ -260,6 +274,11 @@ pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
 /// a rejection, as does hearsay that an attestation bears out.
 pub(crate) fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<(), Error> {
     set_fate(db, id, fate, false)
+}
+
+/// Records what another device said of an edit that is here.
+pub(crate) fn hear(db: &Connection, id: EditId, fate: &Fate) -> Result<(), Error> {
+    set_fate(db, id, fate, true)
 }
 
 fn set_fate(db: &Connection, id: EditId, fate: &Fate, hearsay: bool) -> Result<(), Error> {
@@ -358,7 +377,7 @@ pub(crate) fn next(
     place: u64,
 ) -> Result<Option<(u64, Stored)>, Error> {
     let sql = format!(
-        "SELECT run, seq, reason, cause, refusal, place, unchaining, {WITHHELD} FROM edits
+        "SELECT run, seq, reason, cause, refusal, place, unchaining, private, {WITHHELD} FROM edits
                WHERE author = ? AND place > ? ORDER BY place LIMIT 1"
     );
     let placed = |row: &Row| Ok((row.get(5)?, stored(row)?));
@@ -384,6 +403,18 @@ pub(crate) fn shaping(
     select(db, sql, (author.as_str(), group.0, seq))
 }
 
+/// Those of them that make the group private, or keep it so.
+pub(crate) fn changes_to_private(
+    db: &Connection,
+    author: &Did,
+    group: GroupId,
+    seq: Seq,
+) -> Result<Vec<EditId>, Error> {
+    let closes = |it: &&Stored| Closing::of(&it.edit.action) == Some(Closing::Private);
+    let unseen = shaping(db, author, group, seq)?;
+    Ok(unseen.iter().filter(closes).map(Stored::id).collect())
+}
+
 /// A member's changes to a group's profile, channels and roles that were rejected.
 pub(crate) fn rejected_shaping(
     db: &Connection,
@@ -393,6 +424,13 @@ pub(crate) fn rejected_shaping(
     let sql =
         "INDEXED BY shaping_edits WHERE shapes AND author = ? AND grp = ? AND reason NOT NULL";
     select(db, sql, (author.as_str(), group.0))
+}
+
+/// Every member's rejected edits other than to posts, and those that are [stopped](Stored::is_stopped).
+pub(crate) fn failed_deeds_and_stopped(db: &Connection) -> Result<Vec<Stored>, Error> {
+    let sql = "INDEXED BY resendable_edits WHERE seq IS NULL AND NOT withdraws
+               AND (post IS NULL AND reason NOT NULL OR refusal IN (?, ?))";
+    select(db, sql, (NOT_SENT, NOT_SENT_PAST_BAN))
 }
 
 /// A member's edits to a group, other than to posts, that a view at `seq` does not show: unsaved ones,
@@ -503,7 +541,7 @@ pub(super) fn select(
     params: impl Params,
 ) -> Result<Vec<Stored>, Error> {
     let sql = format!(
-        "SELECT run, seq, reason, cause, refusal, unchaining, {RESENT}, {WITHHELD} FROM edits {rest}"
+        "SELECT run, seq, reason, cause, refusal, unchaining, private, {RESENT}, {WITHHELD} FROM edits {rest}"
     );
     rows(db, &sql, params, |row| {
         let resent = row.get::<_, Option<_>>("resent")?.map(EditId);
@@ -518,6 +556,7 @@ fn stored(row: &Row) -> Result<Stored, Error> {
     let stored = Stored::open(row.get::<_, Vec<u8>>(0)?.into(), fate(row)?).map_err(damaged)?;
     Ok(Stored {
         withheld: row.get("is_withheld")?,
+        is_private: row.get("private")?,
         unchaining: row.get::<_, Option<_>>("unchaining")?.map(Signature),
         ..stored
     })

@@ -40,6 +40,7 @@ const PENDING_EDITS: usize = 1_000_000;
 const REFRESH_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A signed edit with its record, not yet accepted.
+#[derive(Clone)]
 pub(crate) struct Prepared {
     pub(crate) stored: Stored,
     pub(crate) record: Option<Body>,
@@ -70,7 +71,7 @@ impl Prepared {
     /// An edit that another server had, and whose signatures and record have been checked.
     pub(crate) fn of(item: Item) -> Result<Self, Invalid> {
         let mut stored = Stored::open(item.run, Fate::of(item.verdict, item.refusal))?;
-        stored.unchaining = item.unchaining;
+        (stored.unchaining, stored.is_private) = (item.unchaining, item.private);
         let record = record_of(&stored, item.body, item.uncached);
         Ok(Self {
             stored,
@@ -134,17 +135,20 @@ impl Home {
         group: Option<GroupId>,
         writing: Writing,
     ) -> Result<Prepared, Error> {
-        let queued = {
+        let withdraws = writing.action.class() == Class::Withdrawal;
+        let (queued, is_public) = {
             let mut link = self.link.lock();
-            if link.pending() >= PENDING_EDITS && writing.action.class() != Class::Withdrawal {
+            if link.pending() >= PENDING_EDITS && !withdraws {
                 return Err(Error::Unavailable(format!(
                     "the outbox holds its limit of {PENDING_EDITS} pending edits; let it drain"
                 )));
             }
-            link.client().draft(device, group, writing)?
+            let is_public = group.and_then(|it| link.looks_public(it)) == Some(true);
+            (link.client().draft(device, group, writing)?, is_public)
         };
         let run: Blob = device.seal(group, [&queued.draft].into_iter());
-        let stored = Stored::open(run, Fate::Pending)?;
+        let mut stored = Stored::open(run, Fate::Pending)?;
+        stored.is_private = !(is_public || withdraws);
         let record = record_of(&stored, queued.body, queued.uncached);
         Ok(Prepared {
             stored,

@@ -17,7 +17,7 @@ use crate::Error;
 use crate::api::{Resend, Written};
 use crate::home::Home;
 use crate::members::Member;
-use crate::store::edits::{self, Fate, NOT_SENT, Stored};
+use crate::store::edits::{self, Fate, Stored};
 use crate::store::{resends, web};
 use crate::views::CONFIRM_PATIENCE;
 
@@ -127,7 +127,7 @@ impl Home {
         Ok(Again {
             group,
             composed: (Writing { nonce, ..again }, parts),
-            unsent: (stored.fate == Fate::Refused(NOT_SENT.into())).then(|| stored.id()),
+            unsent: stored.is_stopped().then(|| stored.id()),
             overwrites,
         })
     }

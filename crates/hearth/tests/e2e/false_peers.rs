@@ -53,6 +53,7 @@ fn tells(server: &Cli, device: &Device, group: GroupId, ids: &[EditId]) -> bool 
                 group,
                 ids: ids.into(),
                 bare: false,
+                public: false,
             })
             .items
             .is_empty(),

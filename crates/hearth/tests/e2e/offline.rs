@@ -1,5 +1,6 @@
 //! Personal servers with no network.
 
+mod failed_closings;
 mod order;
 mod thin_uplink;
 

@@ -73,6 +73,7 @@ impl History {
                 refusal: None,
                 body: Some(body),
                 uncached: false,
+                private: false,
                 text: None,
             }
         };

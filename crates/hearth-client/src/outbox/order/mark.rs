@@ -3,6 +3,7 @@
 use hearth_core::rules::seal::outlasts_a_closing;
 use hearth_core::{Action, Class, Did, Edit, EditId, Profile, text};
 
+use crate::outbox::Closing;
 use crate::outbox::edit::subject;
 
 /// What an edit may pass. An action that is not listed passes nothing.
@@ -43,6 +44,8 @@ pub(super) struct Mark {
     pub(super) moves: Option<Move>,
     /// Whether it ends someone's right to read.
     pub(super) is_barrier: bool,
+    /// Whom it shuts out, if it is not a revocation.
+    pub(super) closing: Option<Closing>,
     pub(super) has_body: bool,
     /// Whether it is moderation or may take a right away, so that a seal or a suspension may let it through.
     pub(super) may_pass_seal: bool,
@@ -57,7 +60,7 @@ pub(super) struct Mark {
 impl Mark {
     pub(super) fn of(edit: &Edit, author: Option<Did>) -> Self {
         let action = &edit.action;
-        let rank = rank(action);
+        let (rank, closing) = (rank(action), Closing::of(action));
         // Whatever it passed could be rejected for want of the right that it gives up.
         let resigns = match *action {
             Action::AssignRole { member, on, .. } => !on && Some(member) == author,
@@ -91,14 +94,8 @@ impl Mark {
                 Action::Leave {} | Action::HandOver { .. } => Some(Move::Departs),
                 _ => None,
             },
-            is_barrier: match action {
-                Action::Ban { on, .. } => *on,
-                Action::SetProfile { profile, .. } => !profile.public,
-                Action::BanAndHide { .. } | Action::Remove { .. } | Action::RevokeKey { .. } => {
-                    true
-                }
-                _ => false,
-            },
+            is_barrier: closing.is_some() || matches!(action, Action::RevokeKey { .. }),
+            closing,
             has_body: action.content().is_some(),
             may_pass_seal,
             may_pass_ended_seal: may_pass_seal || !(may_open || resigns),

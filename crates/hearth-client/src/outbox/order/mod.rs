@@ -30,6 +30,7 @@ use hearth_core::{Action, Did, Edit, EditId, PublicKey, Reason, Retry, Signature
 
 use self::mark::{Mark, Move, Rank};
 use self::plan::Plan;
+use super::Closing;
 use super::edit::subject;
 
 /// Rises with each edit.
@@ -322,12 +323,17 @@ impl Order {
 
     /// An edit is still pending, and nothing more is to wait for it. But no text may pass a change to private.
     pub(super) fn strand(&mut self, id: EditId) {
-        match self.places.get(&id).and_then(|it| self.entries.get_mut(it)) {
-            Some(entry) if entry.mark.is_barrier && entry.mark.rank == Rank::Firm => {
-                (entry.is_apart, entry.is_stranded, self.is_stale) = (true, true, true);
-            }
+        match self.get(&id).and_then(|it| it.mark.closing) {
+            Some(Closing::Private) => self.keep_apart(id),
             _ => self.end(id, None),
         }
+    }
+
+    /// A closing that is here goes on holding back texts, and what sets the same thing, until it ends.
+    pub(super) fn keep_apart(&mut self, id: EditId) {
+        let entry = self.entry_mut(self.places[&id]);
+        (entry.is_apart, entry.is_stranded) = (true, true);
+        self.is_stale = true;
     }
 
     /// Takes the host's word that an edit has no verdict for now. `has_lost` is whether the host has
@@ -431,6 +437,11 @@ impl Order {
         self.gate(id).is_some_and(|it| !matches!(it, Gate::Held(_)))
     }
 
+    /// Whether both edits are here, and in this order.
+    pub(super) fn comes_before(&self, earlier: &EditId, later: &EditId) -> bool {
+        (self.places.get(later)).is_some_and(|it| self.before(*it, earlier).is_some())
+    }
+
     /// Whether an edit is here, and is not jammed.
     pub(super) fn is_moving(&self, id: &EditId) -> bool {
         self.get(id).is_some_and(|it| it.jam.is_none())
@@ -443,14 +454,14 @@ impl Order {
         })
     }
 
-    /// Whether an edit is here, is a change to private, and was not saved before a loss.
-    pub(super) fn is_closing(&self, id: &EditId) -> bool {
-        self.places.get(id).is_some_and(|place| {
-            let Entry {
-                mark, is_stranded, ..
-            } = *self.entries[place];
-            (*place >= FIRST_NEW || is_stranded) && mark.is_barrier && mark.rank == Rank::Firm
-        })
+    /// Whom an edit shuts out, if it is here and was not saved before a loss. Nothing has waited for a
+    /// ban or removal that is withdrawn, so nothing rests on that.
+    pub(super) fn closing(&self, id: &EditId) -> Option<Closing> {
+        let place = self.places.get(id)?;
+        let entry = &self.entries[place];
+        let stands = |it: &Closing| *it == Closing::Private || entry.prospect == Prospect::Sound;
+        let closing = entry.mark.closing.filter(stands);
+        closing.filter(|_| *place >= FIRST_NEW || entry.is_stranded)
     }
 
     /// The posts and revisions that were written after an edit that is here, and what names them.

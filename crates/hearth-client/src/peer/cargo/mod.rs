@@ -38,6 +38,9 @@ pub struct Parcel {
     pub verdict: Option<Verdict>,
     receipt: Option<Signed<Receipt>>,
     body: Option<Blob>,
+    /// Whether it was taken for a public group. What an earlier release took may not have been.
+    #[serde(default)]
+    is_public: bool,
     /// The member whose quota it counts against.
     from: Did,
     /// The view has seen every entry after this one while the parcel was here.
@@ -223,10 +226,13 @@ impl Cargo {
     }
 
     pub(super) fn item(&self, group: GroupId, id: EditId) -> Option<Item> {
-        let Parcel { run, body, .. } = self.get(group, id)?.parcel.clone();
+        let Held {
+            parcel, withdraws, ..
+        } = self.get(group, id)?;
         Some(Item {
-            run,
-            body,
+            run: parcel.run.clone(),
+            body: parcel.body.clone(),
+            private: !(parcel.is_public || *withdraws),
             ..Item::default()
         })
     }
@@ -282,6 +288,7 @@ impl Cargo {
                 verdict: None,
                 receipt: None,
                 body,
+                is_public: !edit.item.private && known.is_none_or(|it| it.parcel.is_public),
                 from,
                 since,
                 serial,

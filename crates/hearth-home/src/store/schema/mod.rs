@@ -60,6 +60,13 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("9-nonces.sql"),
         ],
     ),
+    (
+        10,
+        &[
+            // Edits that were written for a private group.
+            include_str!("10-privacy.sql"),
+        ],
+    ),
 ];
 const OLDEST: u32 = FORMATS[0].0;
 const NEWEST: u32 = FORMATS[FORMATS.len() - 1].0;

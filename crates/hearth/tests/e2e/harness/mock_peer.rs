@@ -19,6 +19,7 @@ pub(crate) enum Question {
         group: GroupId,
         ids: Vec<EditId>,
         bare: bool,
+        public: bool,
     },
     Verdicts {
         group: GroupId,

@@ -183,6 +183,12 @@ impl Cli {
         )
     }
 
+    /// What the server signs with for the member.
+    pub(crate) fn device(&self) -> Device {
+        let key = self.secret(&self.ok(&["whoami"]).text("device"));
+        Device::granted(&self.root().key, key)
+    }
+
     /// The secret of one of the server's keys.
     pub(crate) fn secret(&self, key: &str) -> SecretKey {
         let seed = fs::read_to_string(self.home.join(format!("keys/{key}.key"))).unwrap();

@@ -1,0 +1,237 @@
+//! Posts behind a ban, a removal or a change to private that is then rejected.
+
+use serde_json::Value;
+
+use crate::harness::{Cli, Dev, Fields, eventually};
+
+/// Mo, on `home-a`, is a member of a group of Bob's, and may not ban him.
+struct Scene {
+    dev: Dev,
+    mo: Cli,
+    bob: Cli,
+    group: String,
+    him: String,
+}
+
+impl Scene {
+    fn new(found: fn(&Cli, &[&Cli]) -> String) -> Self {
+        let dev = Dev::start();
+        let (mo, bob) = dev.members();
+        let (group, him) = (found(&bob, &[&mo]), bob.did());
+        let role = ["role", "create", &group, "mod", "--permissions"];
+        bob.ok(&[&role[..], &["ban,remove,profile"]].concat());
+        bob.ok(&["role", "give", &group, "mod", &mo.did()]);
+        mo.fresh(&["members", &group]);
+        Self {
+            dev,
+            mo,
+            bob,
+            group,
+            him,
+        }
+    }
+
+    /// Pairs a phone with Mo's server, and stops both.
+    fn add_phone(&mut self) -> Cli {
+        let phone = self.dev.add_paired(&self.mo, "phone");
+        phone.fresh(&["members", &self.group]);
+        self.dev.kill("phone");
+        self.dev.kill("home-a");
+        phone
+    }
+
+    /// Queues an edit on a server that is stopped, and stays so.
+    fn queue_on(&mut self, name: &str, args: &[&str]) -> Value {
+        self.dev.restart_offline(name);
+        let args = [&args[..1], &[&self.group], &args[1..]].concat();
+        let queued = Cli::new(&self.dev.process(name).dir).queue(&args);
+        self.dev.kill(name);
+        queued
+    }
+
+    /// Syncs Mo's two servers, which are stopped and stay so.
+    fn sync(&mut self) {
+        for name in ["home-a", "phone"] {
+            self.dev.restart_offline(name);
+        }
+        eventually("they have synced", || {
+            self.mo.run(&["peer", "sync"]).code == 0
+        });
+        for name in ["home-a", "phone"] {
+            self.dev.kill(name);
+        }
+    }
+}
+
+#[test]
+fn a_post_behind_a_rejected_ban_or_removal_is_not_sent_and_can_be_sent_again() {
+    let Scene {
+        dev,
+        mo,
+        bob,
+        group,
+        him,
+    } = &mut Scene::new(Cli::found_private_with);
+    let mut stopped = Vec::new();
+    for deed in ["ban", "remove"] {
+        dev.go_offline("home-a");
+        let closing = mo.queue(&[deed, group, him]);
+        let post = mo.queue(&["post", group, "general", deed]);
+        let pin = mo.queue(&["pin", &post.text("uri")]);
+        let name = mo.queue(&["name", group, deed]);
+        dev.go_online("home-a");
+        assert_eq!(mo.verdict(&closing)["reason"], "not_permitted");
+        assert_eq!(mo.verdict(&name)["status"], "saved");
+        for edit in [&post, &pin] {
+            assert_eq!(mo.verdict(edit)["reason"], "refused");
+        }
+        stopped.push(post);
+    }
+    mo.post(group, "written knowing that");
+    mo.ok(&["resend", &stopped[0].text("id")]);
+    eventually("he reads only those", || {
+        bob.texts(group) == ["written knowing that", "ban"]
+    });
+}
+
+#[test]
+fn it_is_sent_if_that_member_is_out_anyway() {
+    let Scene {
+        dev,
+        mo,
+        bob,
+        group,
+        ..
+    } = &mut Scene::new(Cli::found_private_with);
+    let eve = &dev.add_home("eve").did();
+    dev.go_offline("home-a");
+    bob.ok(&["ban", group, eve]);
+    let closings = ["ban", "remove"].map(|deed| mo.queue(&[deed, group, eve]));
+    let post = mo.queue(&["post", group, "general", "she is gone"]);
+    dev.go_online("home-a");
+    let reasons = closings.map(|it| mo.verdict(&it).text("reason"));
+    assert_eq!(reasons, ["no_change", "no_such_member"]);
+    assert_eq!(mo.verdict(&post)["status"], "saved");
+}
+
+#[test]
+fn and_in_a_public_group_unless_its_author_is_making_that_private() {
+    let Scene {
+        dev,
+        mo,
+        group,
+        him,
+        ..
+    } = &mut Scene::new(Cli::found_with);
+    for (public, status) in [("true", "saved"), ("false", "rejected")] {
+        dev.go_offline("home-a");
+        let ban = mo.queue(&["ban", group, him]);
+        let profile = mo.queue(&["group", "set", group, "--public", public, "--about", public]);
+        let post = mo.queue(&["post", group, "general", "about Bob"]);
+        dev.go_online("home-a");
+        assert_eq!(mo.verdict(&ban)["reason"], "not_permitted");
+        assert_eq!(mo.verdict(&profile)["status"], "saved");
+        assert_eq!(mo.verdict(&post)["status"], status);
+        mo.fresh(&["members", group]);
+    }
+}
+
+/// The phone has a ban's rejection. Mo's other server has not, and has a post behind that ban.
+fn rejected_on_the_phone() -> (Scene, Cli, Value) {
+    let mut scene = Scene::new(Cli::found_private_with);
+    let (phone, him) = (scene.add_phone(), scene.him.clone());
+    let ban = scene.queue_on("home-a", &["ban", &him]);
+    scene.sync();
+    let post = scene.queue_on("home-a", &["post", "general", "about Bob"]);
+    scene.dev.restart("phone");
+    assert_eq!(phone.verdict(&ban)["reason"], "not_permitted");
+    scene.dev.kill("phone");
+    (scene, phone, post)
+}
+
+#[test]
+fn neither_device_keeps_the_post_pending_once_they_have_synced() {
+    for phone_dials in [false, true] {
+        let (Scene { mut dev, mo, .. }, phone, post) = rejected_on_the_phone();
+        let order = match phone_dials {
+            true => ["home-a", "phone"],
+            false => ["phone", "home-a"],
+        };
+        order.into_iter().for_each(|it| dev.restart_offline(it));
+        eventually("they have synced", || {
+            [&mo, &phone][usize::from(phone_dials)]
+                .run(&["peer", "sync"])
+                .code
+                == 0
+        });
+        for (name, device) in [("home-a", &mo), ("phone", &phone)] {
+            dev.go_offline(name);
+            assert_eq!(device.edit(&post)["reason"], "refused");
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_that_imports_it() {
+    let (Scene { mut dev, mo, .. }, phone, post) = rejected_on_the_phone();
+    let export = dev.dir().join("export").to_str().unwrap().to_owned();
+    dev.restart_offline("home-a");
+    mo.ok(&["export-records", &export]);
+    dev.kill("home-a");
+    dev.restart_offline("phone");
+    phone.ok(&["import-records", &export]);
+    assert_eq!(phone.edit(&post)["reason"], "refused");
+}
+
+#[test]
+fn a_device_sends_a_post_that_the_other_wrote_knowing_of_the_rejection() {
+    let (mut scene, phone, _) = rejected_on_the_phone();
+    scene.sync();
+    let post = scene.queue_on("home-a", &["post", "general", "Bob stays"]);
+    scene.sync();
+    scene.dev.restart("phone");
+    assert_eq!(phone.verdict(&post)["status"], "saved");
+}
+
+#[test]
+fn a_post_to_a_private_group_outlasts_another_devices_word_that_a_change_of_its_about_was_rejected()
+{
+    let mut scene = Scene::new(Cli::found_private_with);
+    let (phone, group) = (scene.add_phone(), scene.group.clone());
+    scene.dev.restart_offline("home-a");
+    let about = (scene.mo).queue(&["group", "set", &group, "--about", "Mondays"]);
+    scene.dev.kill("home-a");
+    scene.sync();
+    let post = scene.queue_on("home-a", &["post", "general", "between us"]);
+    (scene.bob).ok(&["group", "set", &group, "--about", "Fridays"]);
+    scene.dev.restart("phone");
+    assert_eq!(phone.verdict(&about)["reason"], "conflict");
+    phone.fresh(&["members", &group]);
+    scene.dev.kill("phone");
+
+    scene.sync();
+    scene.dev.restart("home-a");
+    assert_eq!(scene.mo.verdict(&post)["status"], "saved");
+    assert_eq!(scene.mo.verdict(&about)["reason"], "conflict");
+}
+
+#[test]
+fn a_stopped_post_that_a_carrier_had_already_is_listed_as_saved_once_it_is() {
+    let mut scene = Scene::new(Cli::found_private_with);
+    let (phone, him) = (scene.add_phone(), scene.him.clone());
+    scene.queue_on("home-a", &["ban", &him]);
+    let post = scene.queue_on("phone", &["post", "general", "written apart"]);
+    scene.dev.go_offline("home-b");
+    scene.dev.restart_offline("phone");
+    assert_eq!(phone.meet_once(&scene.bob)["given"], 1);
+    scene.dev.kill("phone");
+    scene.dev.kill("home-b");
+    scene.sync();
+    scene.dev.restart("phone");
+    assert_eq!(phone.verdict(&post)["reason"], "refused");
+
+    scene.dev.go_online("phone");
+    phone.fresh(&["members", &scene.group]);
+    scene.dev.restart("home-b");
+    eventually("it is saved", || phone.edit(&post)["status"] == "saved");
+}
