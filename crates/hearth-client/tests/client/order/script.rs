@@ -286,6 +286,7 @@ impl Script {
             _ => is_light(earlier),
         };
         self.action(later).class() == Class::Withdrawal
+            || matches!(self.action(earlier), Action::Abandon { .. })
             || may_be_passed && (protects || is_light(later)) && !self.needs(later, earlier)
     }
 }
