@@ -1,7 +1,11 @@
-# Open: a witness keeps a proof by a replaced key
+# A witness kept a proof by a replaced key
 
 - **Found by:** a model testing the fix of witnesses.
 - **How it showed:** After `replace-key`, a restore and the revocation of the device that had retracted, a newcomer read the text.
-- **Cause:** A witness fetches its attestations once, and not again under a new signing key.
-- **Fix:** None yet. It should ask again, as an author does.
-- **Test:** `witness-keeps-void-proof`, among the known issues.
+- **Cause:** A witness fetched its attestations once, and not again under a new signing key.
+- **Fix:** After a start, under a new key and after carrying runs back, it has every run attested that the present key has not. That also covers the runs that it saw on a
+  host too old to attest, once that is upgraded. Each attestation names its key, so nothing new is stored.
+- **Test:** `retracted::a_witness_has_its_retractions_attested_again_under_a_new_signing_key`. The case of an upgraded host has none.
+- **Cost:** A start reads the witnessed runs once. A new key costs each witness one call for 1,000 retractions.
+- **Left:** A witness that is away from the replacement until the loss has no proof, and a replaced key must admit nothing. The retraction is then decided as a new one, which fails only
+  if its device was revoked. The author's other device [signs it again](revoked-ban-returns-without-unban.md) if it had seen it saved.

@@ -3,7 +3,8 @@
 //! The device that retracted a post may be away, while another of its owner's missed the retraction and
 //! gives the host the text again. So some of a group's members are *witnesses*: they keep the signed run of
 //! each retraction that they see, with the host's attestation, and carry it back. The host takes it as it
-//! would from its author, so also if the device has been revoked since.
+//! would from its author, so also if the device has been revoked since. An attestation counts only until its
+//! key is replaced, so a witness has its runs attested again under each new key.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -93,6 +94,16 @@ fn saved_by(attestation: &Signed<Attestation>) -> BTreeSet<EditId> {
     saved.map(|it| it.id).collect()
 }
 
+/// Attestations, each with the edits that it shows as saved.
+type Proofs = Vec<(BTreeSet<EditId>, Signed<Attestation>)>;
+
+/// Those of `proofs` that show any of a run's `edits` as saved.
+fn covering(proofs: &Proofs, edits: &[[EditId; 2]]) -> Vec<Signed<Attestation>> {
+    let covers = |saved: &BTreeSet<_>| edits.iter().any(|[id, _]| saved.contains(id));
+    let found = proofs.iter().filter(|it| covers(&it.0));
+    found.map(|it| it.1.clone()).collect()
+}
+
 /// The grounds on which some of a run's `edits` can return now, and whether any is lost at all.
 ///
 /// One whose post is lost too waits for that, or the post's replies would lose their parent. A copy
@@ -173,10 +184,26 @@ impl Link {
     }
 }
 
+/// The groups whose runs may lack an attestation by the present key.
+#[derive(Default)]
+struct Renewal {
+    /// The epoch, and that key's serial.
+    key: (u32, u32),
+    /// Each with how often it has been tried, and when it is next.
+    groups: BTreeMap<GroupId, (u32, Instant)>,
+}
+
+impl Renewal {
+    fn add(&mut self, group: GroupId) {
+        self.groups.insert(group, (0, Instant::now()));
+    }
+}
+
 impl Home {
     /// Fetches the runs of retractions, and carries back those that the host has lost, for ever.
     pub(crate) async fn keep_witnessing(self: Arc<Self>) {
         let mut rests = HashMap::<(GroupId, u32), (u32, Instant)>::new();
+        let mut renewal = Renewal::default();
         loop {
             sleep(PERIOD).await;
             let (mut groups, epoch) = {
@@ -195,14 +222,72 @@ impl Home {
                 // What is new to fetch does not wait for what rests.
                 let fetched = self.fetch_runs(group, epoch).await;
                 fetched.unwrap_or_else(|error| tracing::debug!("no runs of {group}: {error}"));
+                if self.link.lock().lacks_attestations(group) {
+                    renewal.add(group);
+                }
                 if due > Instant::now() {
                     rests.insert((group, epoch), (tries, due));
-                } else if !matches!(self.carry_back(group, epoch).await, Ok(true)) {
+                } else if self.carry_back(group, epoch, &mut renewal).await != Ok(true) {
                     let due = Instant::now() + Duration::from_millis(PAUSE.ms(tries));
                     rests.insert((group, epoch), (tries + 1, due));
                 }
             }
+            let renewed = self.renew_proofs(&mut renewal, epoch).await;
+            renewed.unwrap_or_else(|error| tracing::error!("{error}"));
         }
+    }
+
+    /// Has the present key attest the runs that it has not: all are looked at after a start, and under a new key.
+    async fn renew_proofs(&self, renewal: &mut Renewal, epoch: u32) -> Result<(), Error> {
+        let key = (epoch, self.link.lock().host.serial);
+        if renewal.key != key {
+            let groups = self.db.read(move |db| witnessed::groups_in(db, epoch));
+            groups.await?.into_iter().for_each(|it| renewal.add(it));
+            renewal.key = key;
+        }
+        for (group, (tries, due)) in renewal.groups.clone() {
+            if due > Instant::now() || self.link.lock().lacks_attestations(group) {
+                continue;
+            }
+            renewal.groups.remove(&group);
+            if let Err(error) = self.attest_again(group, key).await {
+                tracing::debug!("the retractions in {group} are not attested for now: {error}");
+                let due = Instant::now() + Duration::from_millis(PAUSE.ms(tries));
+                renewal.groups.insert(group, (tries + 1, due));
+            }
+        }
+        Ok(())
+    }
+
+    async fn attest_again(&self, group: GroupId, key: (u32, u32)) -> Result<(), Error> {
+        let device = self.link.lock().member_in(group);
+        let device = device.ok_or_else(|| Error::NotFound("nobody here is in it".into()))?;
+        let runs = self.db.read(move |db| witnessed::outdated(db, group, key));
+        let opened = |(run, testimony)| Some((retractions_in(&run)?, testimony));
+        let runs = Vec::from_iter(runs.await?.into_iter().filter_map(opened));
+        let ids = Vec::from_iter(runs.iter().flat_map(|it| &it.0).map(|[id, _]| *id));
+        let (_, proofs) = self
+            .ask_for_proofs(&device, (group, key.0), 0, &ids)
+            .await?;
+        let mut renewed = Vec::new();
+        for (edits, mut testimony) in runs {
+            // A retraction that has returned void is not attested, so its old proof is all that there is.
+            let new = covering(&proofs, &edits);
+            let proven = BTreeSet::from_iter(new.iter().flat_map(saved_by));
+            let is_needed = |old: &Signed<Attestation>| {
+                let saved = saved_by(old);
+                (edits.iter()).any(|[id, _]| saved.contains(id) && !proven.contains(id))
+            };
+            if !new.is_empty() {
+                testimony.attestations.retain(is_needed);
+                testimony.attestations.splice(..0, new);
+                renewed.push((edits[0][0], testimony));
+            }
+        }
+        if renewed.is_empty() {
+            return Ok(());
+        }
+        (self.db.write(move |db| witnessed::retestify(db, &renewed))).await
     }
 
     async fn fetch_runs(&self, group: GroupId, epoch: u32) -> Result<(), Error> {
@@ -253,12 +338,32 @@ impl Home {
         let runs = evidence.into_iter();
         let runs = Vec::from_iter(runs.filter_map(|run| Some((retractions_in(&run)?, run))));
         let ids = Vec::from_iter(runs.iter().flat_map(|it| it.0.as_flattened()).copied());
+        let (verdicts, proofs) = (self.ask_for_proofs(device, (group, epoch), seq, &ids)).await?;
+        let testified = |(edits, run): (Vec<[EditId; 2]>, Blob)| {
+            let posts = edits.iter().map(|[_, post]| *post);
+            let testimony = Testimony {
+                attestations: covering(&proofs, &edits),
+                overtaken: posts.filter(|it| !is_saved(&verdicts, it)).collect(),
+            };
+            (edits[0][0], run, testimony)
+        };
+        Ok(runs.into_iter().map(testified).collect())
+    }
+
+    /// What the host confirms of some edits in `epoch`, under the newest key that is known here.
+    async fn ask_for_proofs(
+        &self,
+        device: &Device,
+        (group, epoch): (GroupId, u32),
+        closings_after: Seq,
+        ids: &[EditId],
+    ) -> Result<(Verdicts, Proofs), Error> {
         let (mut verdicts, mut attestations) = (Verdicts::new(), Vec::new());
         for ids in ids.chunks(limits::CALL_ITEMS) {
             let question = GetAttestations {
                 group,
                 ids: ids.to_vec(),
-                closings_after: seq,
+                closings_after,
             };
             let is_old = self.link.lock().lacks_attestations(group);
             let found = match is_old {
@@ -267,27 +372,24 @@ impl Home {
             };
             let found = found.map_err(|problem| Error::Unavailable(problem.to_string()))?;
             // A stale server's verdicts are true, but it may lack some.
-            if found.stale || found.epoch != epoch {
+            let serial = self.link.lock().host.serial;
+            let is_outdated = found.attestations.iter().any(|it| it.serial() < serial);
+            if found.stale || found.epoch != epoch || is_outdated {
                 return Err(Error::Unavailable("the answer is not confirmed".into()));
             }
             verdicts.extend(found.verdicts.iter().map(|it| (it.id, it.verdict)));
             attestations.extend(found.attestations.into_iter().map(|it| (saved_by(&it), it)));
         }
-        let testified = |(edits, run): (Vec<[EditId; 2]>, Blob)| {
-            let covering = (attestations.iter())
-                .filter(|(saved, _)| edits.iter().any(|[id, _]| saved.contains(id)));
-            let posts = edits.iter().map(|[_, post]| *post);
-            let testimony = Testimony {
-                attestations: covering.map(|it| it.1.clone()).collect(),
-                overtaken: posts.filter(|it| !is_saved(&verdicts, it)).collect(),
-            };
-            (edits[0][0], run, testimony)
-        };
-        Ok(runs.into_iter().map(testified).collect())
+        Ok((verdicts, attestations))
     }
 
     /// Carries the runs from earlier epochs that the host lacks. Says whether none is left.
-    async fn carry_back(&self, group: GroupId, epoch: u32) -> Result<bool, Error> {
+    async fn carry_back(
+        &self,
+        group: GroupId,
+        epoch: u32,
+        renewal: &mut Renewal,
+    ) -> Result<bool, Error> {
         let runs = self.db.read(move |db| witnessed::before(db, group, epoch));
         let opened = |(run, testimony)| Some((retractions_in(&run)?, run, testimony));
         let runs = Vec::from_iter(runs.await?.into_iter().filter_map(opened));
@@ -319,6 +421,7 @@ impl Home {
         }
         let is_over = settled.len() == count;
         if !settled.is_empty() {
+            renewal.add(group);
             (self
                 .db
                 .write(move |db| witnessed::renew(db, &settled, epoch)))

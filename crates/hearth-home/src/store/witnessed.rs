@@ -39,6 +39,29 @@ pub(crate) fn add(
     execute(db, sql, (group.0, KEPT)).map(drop)
 }
 
+/// The groups with runs that have verdicts in `epoch`.
+pub(crate) fn groups_in(db: &Connection, epoch: u32) -> Result<Vec<GroupId>, Error> {
+    let sql = "SELECT DISTINCT grp FROM witnessed INDEXED BY witnessed_by_epoch WHERE epoch = ?";
+    rows(db, sql, [epoch], |row| Ok(GroupId(row.get(0)?)))
+}
+
+/// Those runs of one group that the signing key with this serial has not attested.
+pub(crate) fn outdated(
+    db: &Connection,
+    group: GroupId,
+    (epoch, serial): (u32, u32),
+) -> Result<Vec<(Blob, Testimony)>, Error> {
+    let mut runs = select(db, "epoch = ?", group, epoch)?;
+    runs.retain(|(_, it)| !it.attestations.iter().any(|it| it.serial() >= serial));
+    Ok(runs)
+}
+
+/// Replaces what the host said of some runs.
+pub(crate) fn retestify(db: &Connection, runs: &[(EditId, Testimony)]) -> Result<(), Error> {
+    let sql = "UPDATE witnessed SET testimony = ? WHERE id = ?";
+    (runs.iter()).try_for_each(|(id, it)| execute(db, sql, (cbor::encode(it), id.0)).map(drop))
+}
+
 /// The groups with runs that are not known to have verdicts in `epoch`.
 pub(crate) fn groups_before(db: &Connection, epoch: u32) -> Result<Vec<GroupId>, Error> {
     let sql = "SELECT DISTINCT grp FROM witnessed INDEXED BY witnessed_by_epoch WHERE epoch < ?";
@@ -51,9 +74,19 @@ pub(crate) fn before(
     group: GroupId,
     epoch: u32,
 ) -> Result<Vec<(Blob, Testimony)>, Error> {
-    let sql = "SELECT run, testimony FROM witnessed INDEXED BY witnessed_by_epoch
-               WHERE epoch < ? AND grp = ?";
-    rows(db, sql, (epoch, group.0), |row| {
+    select(db, "epoch < ?", group, epoch)
+}
+
+fn select(
+    db: &Connection,
+    only: &str,
+    group: GroupId,
+    epoch: u32,
+) -> Result<Vec<(Blob, Testimony)>, Error> {
+    let sql = format!(
+        "SELECT run, testimony FROM witnessed INDEXED BY witnessed_by_epoch WHERE {only} AND grp = ?"
+    );
+    rows(db, &sql, (epoch, group.0), |row| {
         let [run, testimony] = [0, 1].map(|it| row.get::<_, Vec<u8>>(it));
         Ok((run?.into(), cbor::decode(&testimony?)?))
     })

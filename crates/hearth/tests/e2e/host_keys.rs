@@ -26,7 +26,7 @@ fn key_of(dev: &Dev, node: &str) -> SigningKey {
     SigningKey::new(file.host, SecretKey::from_seed(&file.seed.0), file.warrant).unwrap()
 }
 
-fn replace_key(dev: &Dev) -> String {
+pub(crate) fn replace_key(dev: &Dev) -> String {
     let authority = format!("--authority={}/authority", dev.dir().display());
     let ran = dev.operate("node-1", &["replace-key", &authority]);
     assert_eq!(ran.code, 0, "{ran:?}");

@@ -2,9 +2,11 @@
 
 use std::io::{BufRead, BufReader};
 
+use hearth_core::{Attestation, Signed, cbor};
 use serde_json::Value;
 
 use crate::harness::{Cli, Dev, Fields, NODES, REJECTED, eventually};
+use crate::host_keys::replace_key;
 use crate::keeping::recovered;
 
 const TEXT: &str = "a text to regret";
@@ -198,6 +200,39 @@ fn a_reader_who_saw_a_retraction_and_cannot_bring_it_back_shows_no_text() {
 
 #[test]
 fn a_witness_brings_back_the_retraction_of_a_device_that_was_revoked_since() {
+    bring_back_a_revoked_devices_retraction(|_, _| {});
+}
+
+#[test]
+fn a_witness_has_its_retractions_attested_again_under_a_new_signing_key() {
+    bring_back_a_revoked_devices_retraction(|dev, witness| {
+        let old = witnessed_serials(dev, witness);
+        replace_key(dev);
+        eventually("it has a new proof", || {
+            witnessed_serials(dev, witness) > old
+        });
+    });
+}
+
+/// The serials of the keys that have attested what `home-b` has witnessed. Its database is locked, so a copy is read.
+fn witnessed_serials(dev: &Dev, witness: &Cli) -> Vec<u32> {
+    #[derive(serde::Deserialize)]
+    struct Testimony {
+        attestations: Vec<Signed<Attestation>>,
+    }
+    let copy = dev.dir().join("witness.db");
+    std::fs::copy(witness.home.join("home.db"), &copy).unwrap();
+    // A kill could still undo what was copied. This read waits for its commit.
+    witness.ok(&["outbox"]);
+    let db = rusqlite::Connection::open(copy).unwrap();
+    let row = db.query_row("SELECT testimony FROM witnessed", [], |it| it.get(0));
+    let found = cbor::decode::<Testimony>(&row.unwrap_or(Vec::new()));
+    let all = found.into_iter().flat_map(|it| it.attestations);
+    all.map(|it| it.serial()).collect()
+}
+
+/// `meanwhile` comes between the witnessing and the loss.
+fn bring_back_a_revoked_devices_retraction(meanwhile: fn(&Dev, &Cli)) {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
     let group = &b.found_with(&[&a]);
@@ -210,6 +245,7 @@ fn a_witness_brings_back_the_retraction_of_a_device_that_was_revoked_since() {
     phone.ok(&["retract", uri]);
     until_witnessed(&b);
     dev.kill("phone");
+    meanwhile(&dev, &b);
     dev.kill("home-b");
     dev.lose_all_since_the_backup();
     dev.restart("home-a");
