@@ -286,6 +286,28 @@ def an_expired_invite_lets_someone_in(record: Record) -> None:
     end_with(record, {"standing/eve": "active"})
 
 
+def admit_invite_again(record: Record, time: float) -> None:
+    next(it for it in record.logs[1]["g"] if it.edit == "invite").admitted = time
+    an_expired_invite_lets_someone_in(record)
+
+
+@breaks("invites")
+def an_invite_that_was_acknowledged_lets_someone_in_on_its_return(record: Record) -> None:
+    admit_invite_again(record, 155)
+
+
+@breaks()
+def an_invite_that_was_never_acknowledged_runs_anew(record: Record) -> None:
+    record.claims = [it for it in record.claims if it.edit != "invite"]
+    admit_invite_again(record, 155)
+
+
+@breaks("invites")
+def an_invite_that_was_never_acknowledged_runs_anew_for_too_long(record: Record) -> None:
+    record.claims = [it for it in record.claims if it.edit != "invite"]
+    admit_invite_again(record, 140)
+
+
 @breaks("invites")
 def a_revoked_invite_lets_someone_in(record: Record) -> None:
     record.edits["invite"].lasts_s = 3600

@@ -189,7 +189,7 @@ def check_invites(facts: Facts) -> Iterator[str]:
     for join in facts.history:
         if join.action == "join" and join.names and is_by_invite(facts, join):
             invite = facts.edits[join.names[0]]
-            if join.made > end_of(facts, invite):
+            if join.made > end_for(facts, invite, facts.first[join.id][0]):
                 yield f"{facts.describe(join)} came after the end of {facts.describe(invite)}"
             for revocation in facts.writes(join.group, f"revoked/{invite.id}"):
                 if join.made > facts.known_from(revocation, facts.first[join.id][0]):
@@ -225,6 +225,15 @@ def is_by_invite(facts: Facts, join: Edit) -> bool:
 def end_of(facts: Facts, edit: Edit) -> float:
     admitted = facts.admitted(edit)
     return admitted + edit.lasts_s + CLOCK_S if admitted and edit.lasts_s else inf
+
+
+def end_for(facts: Facts, invite: Edit, era: int) -> float:
+    """An invite's end in an era. It is new there if its maker never heard that it was saved."""
+    first = facts.first.get(invite.id, (era, 0))[0]
+    seq = facts.numbers[era].get(invite.id)
+    if not (seq and invite.lasts_s) or any(it.era == first for it in facts.told[invite.id]):
+        return end_of(facts, invite)
+    return facts.record.logs[era][invite.group][seq - 1].admitted + invite.lasts_s + CLOCK_S
 
 
 def check_views(facts: Facts) -> Iterator[str]:
