@@ -8,14 +8,13 @@ only a synchronous copy off the site would tell them apart. It can wait for whoe
 | Limit | Why it is left |
 |---|---|
 | Only an absent ordinary member knows of their leaving or revocation. | The past in which they stayed looks the same. Waiting for every member would seal any large group for ever. Any member who saw it in a private group [recalls it](restore-leaks-posts.md). |
-| A stolen device of the owner's keeps its say, and can end a seal, if only a device that never wrote to the group knows of its revocation. | The host has never heard of that device there, so the past in which the thief's is the owner's only one looks the same. A revocation that [any group has](restore-forgets-revoked.md) now binds under a seal. Asking for the root key would stop `unseal`, but not the thief's report, which lets the seal go once the moderators are back. That was not built. |
+| A stolen device of the owner's keeps its say, and can end a seal, if only a device that never wrote to the group knows of its revocation. | No fix is possible. Take a past in which the owner paired a second device after the backup and revoked the first, and one in which neither happened. While the second device is away, the host and everyone who is back hold the same bytes in both, and the first device can send the same. In the second past its report must let the seal go, or no seal would ever end by itself. So it does in the first. Announcing devices at pairing fails since that is lost too, and asking for the root key stops `unseal` but not the report. A revocation that [any group has](restore-forgets-revoked.md) binds under a seal. |
 | The earlier owner can end the seal while a hand-over is away. | Only they and the heir can prove it, and the past without it looks the same. If no owner could end a seal, an absent moderator would leave it to the operator alone. |
 | A moderator whose ban is away can still ban, remove and hide. | The same. Holding all moderation would leave a sealed group open to a member who must be put out. Once anyone proves the ban, [they have no say](seal-heeds-the-shut-out.md). |
-| Whoever could read at the backup can read what survived, and sees who posted when. | They had what survived already. Until someone proves that edit, the past without it looks the same, so only stopping every reader would stop them. Once the seal lists it as missing, the host could refuse them alone, and does not. That part can be fixed and was not tried: feeds, relays and shared personal servers each end a reader only at the entry that puts them out. No text is given meanwhile. |
-| A post whose retraction is away. | See [restore-revives-text](restore-revives-text.md). Witnesses now bring it back. |
-| An edit with no valid proof is decided anew. | The host cannot tell it from one that was never saved, and a [replaced key](replaced-key-attests.md) must admit nothing. [Claims](seal-ends-before-ban.md), also of [a revoked device's closings](revoked-ban-lost.md), and [their order](unproven-undo-overtakes.md) keep that from leaking. |
-| A server with no host saw its verdict only in a peer's log. | It has a proof only if the peer holds a receipt, since the host attests to the author or the carrier. The author asks the peer for one, and the host as soon as it can. If neither has answered before the loss, the only thing that the host signed is the frame. Taking that as a proof is possible and was not tried: the author would have to keep the frame's other entries, which can be another's, and the rules would need a second kind of proof. The edit is still sent again, as a new one. |
-| A seal needs a waiver if a door with no proof shut after a newcomer got a role. | See [seal-ends-before-ban](seal-ends-before-ban.md). Admitting whomever a waiting edit names would let any awaited moderator bring a stranger into a private group. |
+| Whoever could read at the backup can read what survived, and sees who posted when. | They had what survived already. Until someone proves that edit, the past without it looks the same, so only stopping every reader would stop them. Once a private group's seal lists it, [they are refused](listed-ban-still-reads.md). A public group stays public while its change to private is listed. Closing it is possible and was not built: whether a group is public is read from its profile by every feed, relay and personal server, those of earlier releases too, and would have to flip back at a waiver. No lost text is given meanwhile. |
+| A post whose retraction is away. | No fix is possible while the retracting device and [all witnesses](restore-revives-text.md) are away. The host and the author's other device then hold just what they would if the first device had broken before retracting anything, and in that past the text must return. Waiting for all of an author's devices would blank their posts for as long as one is broken, and would miss a device that was paired after the backup. |
+| An edit with no valid proof is decided anew. | The host cannot tell it from one that was never saved, and a [replaced key](replaced-key-attests.md) must admit nothing. [Claims](seal-ends-before-ban.md), also of [a revoked device's closings](revoked-ban-lost.md), and [their order](unproven-undo-overtakes.md) keep that from leaking. A revoked device's retraction or unban is [signed again](revoked-ban-returns-without-unban.md), a [carrier waits for the author](carried-limit-outranks-lifting.md), and a peer's log [settles nothing](saved-with-no-proof.md). |
+| A seal needs a waiver if a door with no proof shut after a newcomer got a role. | See [seal-ends-before-ban](seal-ends-before-ban.md). With no proofs, the host cannot tell the newcomer's lost join from a stranger's new one, so it must let both in or neither. No order of the present edits helps. Without the claim strangers get in, and with the profile first the join, the role and the newcomer's own bans all fail, so those need the waiver. A claim could name the joins that it spares, which gives its maker no new power. That is a new version of the rules and of the claim. It was not built, since the cost now is one waiver, and nothing leaks. |
 | A returning clearing is void after 1,000 later reactions. | An entry has a bounded size, and must list what it [spares](returning-wipes-later.md). One edit makes one entry, so the only other choice is to clear later reactions too, which undoes more saved edits. The moderator can clear again. |
 | Two channels or roles can have one name. | A name may be taken only until a renaming returns, so rejecting or renaming the later one would change a saved edit. A new one waits for the seal, so this takes an absent or waived maker. |
 | A returning ban can put out the present owner while the hand-over before it is away. | The host has one saved edit of two, and must either put out an owner or let in someone whom it knows to be banned. It keeps the ban, and all is right once the hand-over returns. A new hand-over waits for the seal. |

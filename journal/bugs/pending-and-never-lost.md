@@ -20,4 +20,6 @@ The record of seed 32158 was not kept, and it did not fail in eight more runs of
 
 **Cost.** A pin that returns late goes to its place as of then, so the list's order can differ from the lost one. Returning pins still take a round trip each.
 
-**Left.** In seed 33096 a revoked device's retraction was back in the log, and the member's other device still listed it as `refused`. It seems to ask the host about such an edit only once.
+**A revoked device's edit that returned unseen.** In seed 33096 such a retraction was back in the log, and the member's other device still listed it as `refused`. That device asked the host
+only once, and afterwards relied on its view, which can jump or be gone. It now asks about every edit that failed for its key: every 2 seconds on a new connection, and later once a minute.
+The seed's record was not kept. `returning::a_revoked_devices_retraction_that_returns_unseen_is_listed_as_saved` shows the same fault with a rejection.

@@ -167,6 +167,15 @@ impl<S: Site> Access<'_, S> {
     }
 
     pub(super) fn last_known(&self, group: GroupId) -> Clearance {
+        let Peer { did, key } = self.peer;
+        let is_shut_out = self.site.with(|client, _| {
+            let core = client.view(group).and_then(View::core);
+            let seal = core.and_then(|it| it.seal.as_ref().filter(|_| !it.profile.public));
+            seal.is_some_and(|it| it.shuts_out(did, key))
+        });
+        if is_shut_out {
+            return Clearance::Outsider;
+        }
         if let Some((clearance, _)) = self.words.get(&group) {
             return *clearance;
         }

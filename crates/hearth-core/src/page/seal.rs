@@ -165,13 +165,16 @@ impl Seal {
         self.missing.iter().any(|it| is_theirs(it.closes))
     }
 
+    /// Whether a missing closing took reading from this device.
+    pub fn shuts_out(&self, did: Did, key: PublicKey) -> bool {
+        self.misses_parting_of(did) || self.misses_revocation_of(did, key)
+    }
+
     /// Whether a device may have lost its say in what was lost. Its member's other devices could know
     /// of its revocation, until they have reported. Nothing revokes a root key.
     pub fn doubts(&self, did: Did, key: PublicKey) -> bool {
         let is_sibling = |it: &Awaited| it.did == did && it.key.is_some_and(|it| it != key);
-        self.misses_parting_of(did)
-            || self.misses_revocation_of(did, key)
-            || Did::of(&key) != did && self.awaited.iter().any(is_sibling)
+        self.shuts_out(did, key) || Did::of(&key) != did && self.awaited.iter().any(is_sibling)
     }
 
     /// Whether it waits for some device of this member's.
@@ -245,6 +248,19 @@ impl Entry {
             Effect::Abandon { seal, .. } => seal.as_deref(),
             _ => None,
         }
+    }
+
+    /// Whom the seal [shuts out](Seal::shuts_out) from this entry on: members, or only one key of theirs.
+    pub fn lists_as_out(&self) -> impl Iterator<Item = (Did, Option<PublicKey>)> {
+        let missing = match self.seal_step() {
+            Some(SealStep::Waits { missing, .. }) => &missing[..],
+            _ => &[],
+        };
+        missing.iter().filter_map(|it| match it.closes {
+            Closes::Standing { did, .. } => Some((did, None)),
+            Closes::Key { did, key } => Some((did, Some(key))),
+            _ => None,
+        })
     }
 }
 

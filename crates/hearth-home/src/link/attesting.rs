@@ -2,6 +2,9 @@
 //!
 //! An attestation comes with each verdict. The host is asked only for the rest: edits that a carrier
 //! or another device delivered, and all of them once it has a new epoch or a new signing key.
+//!
+//! A revoked device's edit that has failed here may still be saved, by that device or a witness. No sync
+//! tells of that, and a view need not show it, so the host is asked about those edits again and again.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,8 +15,8 @@ use hearth_core::wire::call::{
     Attestations, EditVerdict, GetAttestations, GetVerdicts, Method, Proof,
 };
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{Device, Did, EditId, GroupId, Receipt, Verdict};
-use tokio::time::{Instant, timeout};
+use hearth_core::{Device, Did, EditId, GroupId, Receipt, Verdict, limits};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Link, Note};
 use crate::Error;
@@ -23,6 +26,9 @@ use crate::store::{attestations, closings};
 
 /// How long to leave a group whose call failed, and how often to look for one.
 const PAUSE: Duration = Duration::from_secs(2);
+
+/// The longest pause between two looks for revoked devices' edits. A new connection begins with [`PAUSE`].
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// Each member waits a random time of up to this much for each member of the group, before asking for
 /// the host's word on a closing that they saw. So some soon have it, and a large group does not swamp the host.
@@ -129,7 +135,64 @@ impl Home {
         let ids = self
             .db
             .read(move |db| attestations::unchecked(db, group, &author));
-        let ids = ids.await?;
+        self.attest(group, author, ids.await?).await
+    }
+
+    /// Looks for the revoked devices' edits that were saved after all, and for the groups that take a
+    /// member's pass again, for ever.
+    pub(crate) async fn keep_asking_again(self: Arc<Self>) {
+        let mut connected = Instant::now();
+        loop {
+            let pause = (connected.elapsed() / 8).clamp(PAUSE, LONGEST_PAUSE);
+            let is_offline = |link: &mut Link| link.trouble().map(drop);
+            if (self.until(Instant::now() + pause, is_offline).await).is_some() {
+                sleep(PAUSE).await;
+                connected = Instant::now();
+                continue;
+            }
+            self.link.lock().try_refused_again();
+            self.changed.notify_waiters();
+            if let Err(error) = self.ask_after_disowned().await {
+                tracing::debug!("no word of revoked devices' edits for now: {error}");
+            }
+        }
+    }
+
+    async fn ask_after_disowned(&self) -> Result<(), Error> {
+        let mut pairs = HashMap::<_, Vec<_>>::new();
+        for (pair, id) in self.db.read(attestations::disowned).await? {
+            pairs.entry(pair).or_default().push(id);
+        }
+        for ((group, author), ids) in pairs {
+            let device = self.link.lock().devices.get(&author).cloned();
+            let Some(device) = device.filter(|_| !self.link.lock().lacks_attestations(group))
+            else {
+                continue;
+            };
+            for ids in ids.chunks(limits::CALL_ITEMS) {
+                // This call needs no right to read. Its attestations of rejections are not kept again.
+                let question = GetAttestations {
+                    group,
+                    ids: ids.to_vec(),
+                    closings_after: 0,
+                };
+                let found = self.call(&device, question).await.into_iter();
+                let found = found.flat_map(|it| it.verdicts);
+                let saved = found.filter(|it| matches!(it.verdict, Verdict::Saved(_)));
+                let saved = Vec::from_iter(saved.map(|it| it.id));
+                if !saved.is_empty() {
+                    self.attest(group, author, saved).await?;
+                    self.link.lock().doubt_records(group, author, 0);
+                }
+            }
+            if self.link.lock().host.epoch > Some(1) {
+                self.sign_again(author, ids).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn attest(&self, group: GroupId, author: Did, ids: Vec<EditId>) -> Result<(), Error> {
         self.look_up(group, author, ids.clone(), |link, found| {
             // What was refused here, or rejected before a loss, may have been saved by another way.
             let saved = found

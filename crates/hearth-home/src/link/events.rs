@@ -52,26 +52,15 @@ impl Home {
     }
 
     /// Lends the client and the cargo for a peer's sake, and handles the events that follow. A
-    /// member's edit that a peer's frame shows is saved, since the host signed that.
+    /// member's edit that a peer's frame shows stays pending until its receipt comes: with no proof, a loss
+    /// could turn its `saved` into a rejection.
     pub(crate) fn lend<T>(self: &Arc<Self>, work: impl FnOnce(&mut Client, &mut Cargo) -> T) -> T {
         let link = &mut *self.link.lock();
         let result = work(link.connection.client(), &mut link.cargo);
         let Some(event) = link.client().poll_event() else {
             return result;
         };
-        let mut saved = Vec::new();
-        if let Event::Advanced { group, entries, .. } = &event {
-            let own = entries
-                .iter()
-                .map(|it| &it.entry)
-                .filter(|entry| link.is_home_of(&entry.author));
-            saved.extend(own.map(|entry| (*group, entry.author, entry.id, entry.seq)));
-        }
         let chores = self.handle_all(link, event);
-        for (group, author, id, seq) in saved {
-            let epoch = link.client().view(group).and_then(|view| view.epoch());
-            link.proven(epoch, group, author, id, Verdict::Saved(seq));
-        }
         tokio::spawn(self.clone().finish(chores));
         result
     }
@@ -87,6 +76,9 @@ impl Home {
     fn handle_all(&self, link: &mut Link, first: Event) -> Vec<Chore> {
         let (mut next, mut chores) = (Some(first), Vec::new());
         while let Some(event) = next {
+            if matches!(event, Event::Reply { .. }) {
+                link.cargo.set_returning(link.returns.is_busy());
+            }
             link.cargo.observe(link.connection.client(), &event);
             let duties = Duties::of(link.connection.peek(), &event, |did| link.is_home_of(did));
             link.learn_epoch(duties.epoch);
@@ -313,6 +305,7 @@ impl Link {
             }
             self.files.observe(group, entry);
             self.waits.see(now, group, entry);
+            self.heed_missing(group, entry, epoch);
             match entry.effect {
                 // The entry came on anyone's pass. A ban in advance must not tell a housemate the id.
                 Effect::Standing { did, to, .. }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use hearth_core::wire::Submission;
 use hearth_core::{
-    Action, Class, Did, Edit, EditId, Grounds, GroupId, Nonce, Reason, Seq, Standing, Verdict,
-    Wait, limits,
+    Action, Class, Did, Edit, EditId, Entry, Grounds, GroupId, Nonce, Place, Reason, Seq, Standing,
+    Verdict, Wait, limits,
 };
 use rusqlite::Connection;
 use tokio::time::{Instant, timeout};
@@ -65,6 +65,34 @@ impl Link {
         }
     }
 
+    /// A seal that lists the loss of a member's ban or the like has the host refuse them. They see neither
+    /// that end, nor the seal come to wait for them, so both are asked about.
+    pub(super) fn try_refused_again(&mut self) {
+        if self.host.epoch <= Some(1) {
+            return;
+        }
+        for group in self.group_ids() {
+            for member in self.seated(group) {
+                let seat = self.seat(group, &member);
+                if seat.is_some_and(|it| it.refused && it.standing == Some(Standing::Active)) {
+                    self.ask(group, member);
+                    self.returns.hurry((group, member));
+                }
+            }
+        }
+    }
+
+    /// Ends the admission of the members here whom an entry lists as put out or revoked.
+    pub(super) fn heed_missing(&mut self, group: GroupId, entry: &Entry, epoch: u32) {
+        for (did, key) in entry.lists_as_out() {
+            let device = self.devices.get(&did);
+            if device.is_some_and(|it| key.is_none_or(|key| key == it.key.public())) {
+                let seq = entry.seq;
+                self.shut_out_at(group, did, Place { epoch, seq });
+            }
+        }
+    }
+
     fn is_out(&self, group: GroupId, member: Did) -> bool {
         let seat = self.groups.get(&group).and_then(|it| it.seats.get(&member));
         seat.and_then(|it| it.standing)
@@ -99,7 +127,9 @@ impl Link {
     fn is_put_off(&mut self, (group, author): Pair, mut id: EditId) -> bool {
         loop {
             let why = self.retry(&id).map(|it| it.why);
-            if matches!(why, Some(Wait::Sealed | Wait::Waiting)) {
+            let is_unsent = self.returns.holds_for_seal((group, author), &id)
+                && !self.errands.unanswered.contains(&id);
+            if is_unsent || matches!(why, Some(Wait::Sealed | Wait::Waiting)) {
                 return true;
             }
             match self.client().held_for(group, author, id) {
@@ -122,6 +152,7 @@ impl Link {
             self.retries.remove(&id);
             self.waits.end(Instant::now(), group, id);
             self.carry(stored, None, false, Some(grounds))?;
+            self.errands.unanswered.insert(id);
         }
         Ok(())
     }

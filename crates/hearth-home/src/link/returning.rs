@@ -47,6 +47,8 @@ pub(super) struct Returns {
 struct Return {
     /// The other edits of the pair, for as long as they are held.
     held: Option<BTreeSet<EditId>>,
+    /// Whether they are held for a join that waits for the seal.
+    is_behind_join: bool,
     /// When to make the next round.
     due: Option<Instant>,
     is_at_work: bool,
@@ -77,6 +79,11 @@ impl Returns {
         self.reopening || self.pairs.contains_key(&pair)
     }
 
+    /// Whether some pair is in a round, or has yet to end its first.
+    pub(super) fn is_busy(&self) -> bool {
+        self.reopening || (self.pairs.values()).any(|of| of.is_at_work || of.held.is_some())
+    }
+
     /// Starts on a pair, and holds its other edits until the first round is over.
     pub(super) fn begin(&mut self, pair: Pair) {
         let of = self.pairs.entry(pair).or_default();
@@ -87,6 +94,12 @@ impl Returns {
     /// Whether a pair's first round is still to end.
     pub(super) fn holds(&self, pair: Pair) -> bool {
         self.reopening || self.pairs.get(&pair).is_some_and(|of| of.held.is_some())
+    }
+
+    /// Whether an edit is held for a join that waits for the seal, and so cannot be sent before that goes.
+    pub(super) fn holds_for_seal(&self, pair: Pair, id: &EditId) -> bool {
+        let of = self.pairs.get(&pair).filter(|of| of.is_behind_join);
+        (of.and_then(|of| of.held.as_ref())).is_some_and(|held| held.contains(id))
     }
 
     /// Plans a round for now.
@@ -281,6 +294,9 @@ impl Home {
             unrecalled = self.recall(pair, epoch).await?;
         }
         let joins = self.return_all(pair, epoch, true).await?;
+        if let Some(of) = self.link_in(epoch)?.returns.pairs.get_mut(&pair) {
+            of.is_behind_join = !joins.is_empty();
+        }
         if joins.is_empty() {
             self.send_held(pair, epoch).await?;
         }

@@ -4,6 +4,7 @@
 mod archive;
 mod believing;
 mod devices;
+mod renewing;
 mod retract_all;
 mod revoking;
 mod search;

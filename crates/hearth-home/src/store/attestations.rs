@@ -1,8 +1,9 @@
 //! The host's proofs of the verdicts on members' edits.
 
-use hearth_core::{Attestation, Did, EditId, GroupId, Signed, Verdict, cbor, limits};
+use hearth_core::{Attestation, Did, EditId, GroupId, Reason, Signed, Verdict, cbor, limits};
 use rusqlite::Connection;
 
+use super::edits::DISOWNED;
 use super::{damaged, did, execute, rows, settings};
 use crate::Error;
 
@@ -92,6 +93,17 @@ pub(crate) fn unchecked(
                ORDER BY place DESC LIMIT ?";
     let params = (author.as_str(), group.0, limits::CALL_ITEMS);
     rows(db, sql, params, |row| Ok(EditId(row.get(0)?)))
+}
+
+/// The edits that failed for who signed them, and that their member has not dismissed.
+pub(crate) fn disowned(db: &Connection) -> Result<Vec<((GroupId, Did), EditId)>, Error> {
+    let sql = "SELECT grp, author, id FROM edits INDEXED BY unsaved_edits
+               WHERE seq IS NULL AND NOT dismissed AND (reason = ? OR refusal = ?)
+               AND author IN (SELECT member FROM devices WHERE revoked)";
+    rows(db, sql, (Reason::KeyRevoked as u8, DISOWNED), |row| {
+        let pair = (GroupId(row.get(0)?), did(row, "author")?);
+        Ok((pair, EditId(row.get(2)?)))
+    })
 }
 
 /// The host has been asked about these edits, and has said all that it will.

@@ -184,7 +184,7 @@ fn why_outside(standing: Option<Standing>) -> String {
     match standing {
         Some(Standing::Banned) => "you are banned from it; once that is lifted you can join again".into(),
         Some(Standing::Requested) => "a moderator has yet to answer your request to join".into(),
-        Some(Standing::Active) => "this device is revoked, or the host no longer lists you; use another device, or join again".into(),
+        Some(Standing::Active) => "this device is revoked, the host no longer lists you, or its seal waits for an edit that put you out; use another device, or join again".into(),
         Some(Standing::Removed | Standing::Left) => format!("you are not in it; {JOIN}"),
         None => format!("you are not a member or this device is revoked; {JOIN}"),
     }

@@ -1,5 +1,5 @@
 //! Who may read a group: anyone if it is public, and else its current members, by a key that they
-//! have not revoked.
+//! have not revoked. A seal that lists the loss of someone's ban, leaving or revocation stands in for it.
 
 use std::fmt::Display;
 
@@ -61,6 +61,7 @@ pub(crate) fn is_own(call: &Call, asker: &Asker) -> bool {
 pub(crate) fn check(group: &GroupReader, asker: &Asker, stale: bool) -> Result<(), Problem> {
     let (_, pages) = group.pages(&[PageKey::Core]).map_err(unreadable)?;
     let public = pages[0].core().is_some_and(|core| core.profile.public);
+    let seal = pages[0].core().and_then(|core| core.seal.as_deref());
     match asker {
         _ if public => Ok(()),
         Asker::Operator => Ok(()),
@@ -70,8 +71,12 @@ pub(crate) fn check(group: &GroupReader, asker: &Asker, stale: bool) -> Result<(
             .is_member(&pass.author, pass.key)
             .map_err(unreadable)?
         {
-            (_, true) => Ok(()),
+            (_, true) if !seal.is_some_and(|it| it.shuts_out(pass.author, pass.key)) => Ok(()),
             _ if stale => Err(unconfirmed()),
+            (_, true) => Err(ProblemCode::Forbidden.because(
+                "this group is private, and its seal waits for a lost edit that put this member \
+                 out or revoked this key; try again once that is back or waived",
+            )),
             _ => Err(Problem {
                 asker: outsider(group, pass)?.map(Box::new),
                 ..ProblemCode::Forbidden.because(

@@ -13,7 +13,7 @@ use hearth_core::{Did, Effect, Entry, Seq, Standing};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Exclusion {
     seq: Seq,
-    /// The member who went, or revoked a key. If absent, the group became private.
+    /// The member who went or revoked a key, or whom a seal lists as having done so. If absent, the group became private.
     member: Option<Did>,
 }
 
@@ -75,7 +75,10 @@ impl Exclusions {
                 ..
             } => Some(*did),
             Effect::RevokeKey { .. } => Some(entry.author),
-            _ => return,
+            _ => {
+                let (seq, listed) = (entry.seq, entry.lists_as_out().map(|(did, _)| Some(did)));
+                return (self.list).extend(listed.map(|member| Exclusion { seq, member }));
+            }
         };
         let seq = entry.seq;
         self.list.push_back(Exclusion { seq, member });

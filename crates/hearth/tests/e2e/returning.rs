@@ -13,6 +13,7 @@ use serde_json::Value;
 use crate::disasters::{restore, start_restored};
 use crate::false_peers::Lies;
 use crate::harness::{Cli, Dev, Fields, MockPeer, NODES, Question, eventually};
+use crate::keeping::recovered;
 
 impl Dev {
     pub(crate) fn back_up_host(&self) {
@@ -279,4 +280,102 @@ fn an_edit_that_only_a_carrier_reported_saved_comes_back() {
     let seq = author.fresh(&["audit-log", group])["entries"][0]["seq"].take();
     assert!(seq.is_u64());
     eventually("it has its new number", || author.edit(&ban)["seq"] == seq);
+}
+
+#[test]
+fn a_revoked_devices_retraction_that_returns_unseen_is_listed_as_saved() {
+    let mut dev = Dev::start();
+    let (a, owner) = dev.members();
+    let group = &owner.found_private_with(&[&a]);
+    let uri = &a.post(group, "regretted");
+    let (phone, third) = (
+        dev.add_paired(&a, "phone"),
+        recovered(&mut dev, &a, "third"),
+    );
+    let key = &phone.ok(&["whoami"]).text("device");
+    let phrase = a.ok(&["key", "phrase"]).text("phrase");
+    assert_eq!([phone.texts(group), third.texts(group)], [["regretted"]; 2]);
+    dev.back_up_host();
+    // Nobody witnesses the retraction, and the other device has it with no proof.
+    ["home-b", "third"].iter().for_each(|it| dev.kill(it));
+    ["home-a", "phone"].iter().for_each(|it| dev.go_offline(it));
+    let retraction = phone.queue(&["retract", uri]);
+    phone.meet_once(&a);
+    dev.kill("home-a");
+    dev.go_online("phone");
+    assert_eq!(phone.verdict(&retraction)["status"], "saved");
+    dev.kill("phone");
+    dev.lose_all_since_the_backup();
+    dev.restart("third");
+    third.typing(&phrase).ok(&["device", "revoke", key]);
+    dev.kill("third");
+    dev.restart_offline("home-a");
+    dev.go_online("home-a");
+    until(&a, &retraction, "reason", "key_revoked");
+    a.ok(&["leave", group]);
+
+    dev.restart("phone");
+    until(&a, &retraction, "status", "saved");
+}
+
+#[test]
+fn an_edit_that_a_peers_log_shows_is_pending_until_its_proof_comes() {
+    let mut dev = Dev::start();
+    let (reader, carrier) = dev.members();
+    let author = dev.add_home("author");
+    let group = &reader.found_with(&[&carrier, &author]);
+    for member in [&reader, &carrier, &author] {
+        member.fresh(&["members", group]);
+    }
+    dev.go_offline("author");
+    let post = author.queue(&["post", group, "general", "carried"]);
+    author.meet_once(&carrier);
+    eventually("it is saved", || reader.texts(group) == ["carried"]);
+    dev.go_offline("home-a");
+
+    // The reader has the entry, but no receipt, and no host to ask for one.
+    author.meet_once(&reader);
+    assert_eq!(author.stale_texts(group), ["carried"]);
+    assert_eq!(author.edit(&post)["status"], "pending");
+    eventually("the carrier brings the proof", || {
+        author.meet_once(&carrier);
+        author.edit(&post)["status"] == "saved"
+    });
+}
+
+#[test]
+fn a_carriers_copy_of_a_limit_does_not_outrank_its_lifting() {
+    let mut dev = Dev::start();
+    let (owner, carrier) = dev.members();
+    let group = &owner.found_with(&[&carrier]);
+    let uri = &owner.post(group, "regretted");
+    for member in [&owner, &carrier] {
+        member.fresh(&["members", group]);
+    }
+    dev.back_up_host();
+    ["home-a", "home-b"]
+        .iter()
+        .for_each(|it| dev.go_offline(it));
+    let limit = |on| ["channel", "limit", group, "general", "--read-only", on];
+    owner.queue(&limit("true"));
+    owner.queue(&["retract", uri]);
+    owner.meet_once(&carrier);
+    assert_eq!(carrier.carrying(), 2);
+    dev.kill("home-b");
+    dev.go_online("home-a");
+    owner.ok(&limit("false"));
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+
+    dev.restart_offline("home-b");
+    dev.go_online("home-b");
+    eventually("the carrier has been", || {
+        carrier.texts(group) == ["(retracted)"]
+    });
+    dev.restart("home-a");
+    eventually("all is back", || {
+        dev.seals(group).contains("Nothing is sealed")
+    });
+    eventually("nothing is left to carry", || carrier.carrying() == 0);
+    carrier.post(group, "the channel takes posts");
 }

@@ -1,8 +1,10 @@
 //! Sealed groups, as members, owners and the operator meet them.
 
-use serde_json::Value;
+use hearth_core::{Did, PublicKey};
+use serde_json::{Value, json};
 
 use crate::harness::{Cli, Dev, Fields, REJECTED, Ran, eventually};
+use crate::keeping::recovered;
 use crate::keys::add_device;
 
 impl Dev {
@@ -51,12 +53,17 @@ fn wanted(member: &Cli, group: &str) -> Vec<Value> {
     }
 }
 
+fn is_refused(member: &Cli, group: &str) -> bool {
+    member.run(&["read", group]).err.contains("is private")
+}
+
 #[test]
 fn the_operator_ends_all_seals_and_releases_nothing_until_it_is_waived() {
     let mut dev = Dev::start();
     let (owner, author) = dev.members();
     let banned = dev.add_home("banned");
-    let group = &owner.found_private_with(&[&author, &banned]);
+    let other = dev.add_home("other");
+    let group = &owner.found_private_with(&[&author, &banned, &other]);
     let idle = &owner.found_with(&[]);
     author.post(group, "survives");
     dev.back_up_host();
@@ -86,7 +93,10 @@ fn the_operator_ends_all_seals_and_releases_nothing_until_it_is_waived() {
     assert!(dev.seals(idle).contains("takes writes"));
     let away = "(unavailable)";
     eventually("only what survived is shown", || {
-        banned.run(&["read", group]).code == 0 && banned.texts(group) == ["survives", away, away]
+        other.texts(group) == ["survives", away, away]
+    });
+    eventually("the banned one reads nothing", || {
+        is_refused(&banned, group)
     });
 
     assert_eq!(
@@ -96,7 +106,7 @@ fn the_operator_ends_all_seals_and_releases_nothing_until_it_is_waived() {
     );
     assert_eq!(dev.on_seals(&["unseal", group, "--waive", &ban]).code, 0);
     eventually("the new post is shown", || {
-        banned.texts(group) == ["survives", away, "new"]
+        !is_refused(&banned, group) && banned.texts(group) == ["survives", away, "new"]
     });
     assert_eq!(dev.on_seals(&["unseal", group, "--waive", &owner]).code, 0);
     eventually("all is shown", || {
@@ -160,8 +170,8 @@ fn a_member_who_only_saw_someone_leave_keeps_new_posts_from_them_and_from_their_
     });
     let post = owner.queue(&["post", group, "general", "between us"]);
     eventually("it waits", || owner.edit(&post)["why"] == "sealed");
-    leaver.fresh(&["members", group]);
-    assert_eq!(owner.add_peer(&leaver)["given"], 1);
+    eventually("the leaver reads nothing", || is_refused(&leaver, group));
+    assert_eq!(owner.add_peer(&leaver)["given"], 0);
     assert!(dev.files_holding("home-b", "between us").is_empty());
 
     owner.ok(&["remove", group, &leaver.did()]);
@@ -342,4 +352,116 @@ fn a_ban_with_no_proof_returns_though_the_device_that_made_it_was_revoked() {
     eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
     assert_eq!(tablet.verdict(&ban)["status"], "saved");
     assert_eq!(owner.fresh(&["audit", group])["sound"], true);
+}
+
+#[test]
+fn whoever_is_reading_when_a_seal_lists_their_ban_is_stopped_until_it_is_waived() {
+    let mut dev = Dev::start();
+    let (owner, prover) = dev.members();
+    let (alone, host) = (dev.add_home("alone"), dev.add_home("shared"));
+    host.did();
+    let housemate = host.housemate("housemate");
+    let group = &owner.found_private_with(&[&prover, &alone, &host, &housemate]);
+    host.post(group, "survives");
+    dev.back_up_host();
+    let dids = [alone.did(), housemate.did()];
+    ["alone", "shared"].iter().for_each(|it| dev.kill(it));
+    for banned in &dids {
+        owner.ok(&["ban", group, banned]);
+    }
+    prover.post(group, "lost");
+    ["home-a", "home-b"].iter().for_each(|it| dev.kill(it));
+    dev.lose_all_since_the_backup();
+    ["alone", "shared"].iter().for_each(|it| dev.restart(it));
+    for reader in [&alone, &host, &housemate] {
+        eventually("they read", || reader.texts(group) == ["survives"]);
+    }
+
+    dev.restart("home-b");
+    eventually("the other member of the server sees the post", || {
+        host.texts(group) == ["survives", "(unavailable)"]
+    });
+    for banned in [&alone, &housemate] {
+        eventually("they read nothing", || is_refused(banned, group));
+    }
+
+    dev.until_erased("alone", "survives");
+    dev.waive_seal(group);
+    eventually("their server follows again, unasked", || {
+        !dev.files_holding("alone", "survives").is_empty()
+    });
+    for reader in [&alone, &housemate] {
+        eventually("they read again", || {
+            !is_refused(reader, group) && reader.texts(group) == ["survives", "lost"]
+        });
+    }
+}
+
+#[test]
+fn what_a_revoked_device_took_back_is_signed_again_if_it_has_no_proof() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let group = &owner.found_with(&[&member]);
+    let (uri, banned) = (&owner.post(group, "regretted"), &member.did());
+    let phone = dev.add_paired(&owner, "phone");
+    let key = &phone.ok(&["whoami"]).text("device");
+    phone.texts(group);
+    dev.back_up_host();
+    let edits = [
+        phone.ok(&["ban", group, banned]),
+        phone.ok(&["unban", group, banned]),
+        phone.ok(&["retract", uri]),
+    ];
+    phone.ok(&["peer", "sync"]);
+    for edit in &edits {
+        assert_eq!(owner.verdict(edit)["status"], "saved");
+    }
+    dev.kill("phone");
+    owner.ok(&["device", "revoke", key]);
+    // The revocation is back before the edits are, as it may be by way of any other group.
+    let tablet = recovered(&mut dev, &owner, "tablet");
+    let phrase = owner.ok(&["key", "phrase"]).text("phrase");
+    tablet.texts(group);
+    dev.lose_the_proofs_too(&["home-a", "home-b"]);
+    dev.until_noticed("tablet");
+    tablet.typing(&phrase).ok(&["device", "revoke", key]);
+    dev.restart("home-a");
+    dev.until_noticed("home-a");
+
+    eventually("the unban is saved again", || {
+        let copy = json!({"id": owner.edit(&edits[1])["resent"]});
+        copy["id"].is_string() && owner.edit(&copy)["status"] == "saved"
+    });
+    assert_eq!(owner.edit(&edits[0])["status"], "saved");
+    let newcomer = dev.add_home("newcomer");
+    eventually("the post is retracted", || {
+        newcomer.texts(group) == ["(retracted)"]
+    });
+    dev.restart("home-b");
+    dev.until_noticed("home-b");
+    member.ok(&["join", group]);
+    assert_eq!(owner.fresh(&["audit", group])["sound"], true);
+}
+
+#[test]
+fn a_closing_that_is_held_for_a_join_with_no_proof_does_not_keep_the_seal() {
+    let mut dev = Dev::start();
+    let (owner, moderator) = dev.members();
+    let group = &owner.found_with(&[]);
+    owner.ok(&["role", "create", group, "mod", "--permissions", "ban"]);
+    dev.back_up_host();
+    moderator.ok(&["join", group]);
+    owner.ok(&["role", "give", group, "mod", &moderator.did()]);
+    moderator.fresh(&["members", group]);
+    dev.go_offline("home-b");
+    let ban = moderator.queue(&["ban", group, &Did::of(&PublicKey([7; 32])).to_string()]);
+    let away = moderator.did();
+    dev.lose_the_proofs_too(&["home-a", "home-b"]);
+    dev.restart("home-a");
+    eventually("it awaits them", || dev.seals(group).contains(&away));
+
+    dev.restart_offline("home-b");
+    dev.go_online("home-b");
+    eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
+    moderator.verdict(&ban);
 }

@@ -11,7 +11,7 @@ fn a_housemate_whose_ban_is_lost_gets_no_attachment_of_a_withheld_post() {
     let mut dev = Dev::start();
     let (owner, first) = dev.members();
     let (author, banned) = (first.housemate("author"), first.housemate("banned"));
-    let group = &owner.found_private_with(&[&author, &banned]);
+    let group = &owner.found_private_with(&[&author, &banned, &first]);
     dev.back_up_host();
     owner.ok(&["ban", group, &banned.did()]);
     let path = |name: &str| format!("{}/{name}", dev.dir().display());
@@ -22,14 +22,17 @@ fn a_housemate_whose_ban_is_lost_gets_no_attachment_of_a_withheld_post() {
     dev.lose_all_since_the_backup();
 
     eventually("it is back", || author.edit(&post)["why"] == "withheld");
-    eventually("the housemate is in again", || {
-        banned.run(&["read", group]).code == 0
+    eventually("another housemate reads", || {
+        first.run(&["read", group]).code == 0
     });
-    assert_eq!(banned.texts(group), ["(unavailable)"]);
+    assert_eq!(first.texts(group), ["(unavailable)"]);
+    assert!(banned.fails(&["read", group]).contains("is private"));
     let uri = &post.text("uri");
     author.ok(&["save", uri, &copy, "--group", group]);
     assert_eq!(fs::read(copy).unwrap(), b"the minutes");
-    banned.fails(&["save", uri, &leak, "--group", group]);
+    for housemate in [&banned, &first] {
+        housemate.fails(&["save", uri, &leak, "--group", group]);
+    }
 }
 
 #[test]

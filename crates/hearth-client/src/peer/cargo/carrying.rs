@@ -21,6 +21,8 @@ const WINDOW: usize = 512;
 const WAIT_MS: u64 = 30_000;
 /// How long it is then put off. That doubles each time, up to an hour.
 const REST: Backoff = Backoff::new(15_000, 15_000 << 8);
+/// How long a parcel is [left to its author](super::yielding) at a time.
+const YIELD_MS: u64 = 2_000;
 /// How often a receipt is asked for in vain.
 const RECEIPT_TRIES: u8 = 3;
 
@@ -90,9 +92,9 @@ impl Cargo {
                 .values_mut()
                 .for_each(|hold| hold.trips.announced = false),
             Event::Reply { token, reply } => {
-                for hold in self.holds.values_mut() {
+                for (&group, hold) in &mut self.holds {
                     if let Some((_, ids)) = hold.trips.asking.take_if(|(ours, _)| ours == token) {
-                        hold.looked_up(client, ids, reply);
+                        hold.looked_up(client, (group, self.is_returning), ids, reply);
                     }
                 }
             }
@@ -171,7 +173,13 @@ impl Hold {
     }
 
     /// If the question failed, its parcels are sent anyway.
-    fn looked_up(&mut self, client: &mut Client, ids: Vec<EditId>, reply: &Reply) {
+    fn looked_up(
+        &mut self,
+        client: &mut Client,
+        (group, is_returning): (GroupId, bool),
+        ids: Vec<EditId>,
+        reply: &Reply,
+    ) {
         if let Reply::GetVerdicts(found) = reply {
             for signed in &found.receipts {
                 if let Ok(receipt) = signed.unverified() {
@@ -187,6 +195,9 @@ impl Hold {
                 continue;
             }
             match self.parcels.get(&id) {
+                Some(held) if held.is_open() && self.yields(client, group, held, is_returning) => {
+                    self.trips.plan(id, held, client.now_ms() + YIELD_MS);
+                }
                 Some(held) if held.is_open() => {
                     let attach = |bytes| AttachedBody {
                         edit: 0,

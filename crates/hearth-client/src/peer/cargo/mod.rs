@@ -12,6 +12,7 @@
 mod carrying;
 mod chains;
 mod quota;
+mod yielding;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use self::carrying::Trips;
 use self::chains::Link;
 pub use self::quota::Quota;
+use self::yielding::UnderSeal;
 use super::{Genuine, Item, Stamp};
 use crate::{Client, View};
 
@@ -55,6 +57,7 @@ struct Held {
     author: Did,
     withdraws: bool,
     link: Link,
+    under_seal: UnderSeal,
     /// The post that it retracts, or gives the body with this hash.
     post: Option<(PostUri, Option<Cid>)>,
     /// How often it has been put off.
@@ -70,6 +73,7 @@ impl Held {
             author: edit.author,
             withdraws: edit.action.class() == Class::Withdrawal,
             link: Link::of(edit),
+            under_seal: UnderSeal::of(edit),
             post: edit
                 .uri()
                 .map(|uri| (uri, edit.action.content().map(|it| it.cid))),
@@ -104,6 +108,8 @@ pub struct Cargo {
     quota: Quota,
     holds: BTreeMap<GroupId, Hold>,
     serial: u64,
+    /// Whether the server is bringing back its own edits, so that a seal may be still to begin.
+    is_returning: bool,
 }
 
 impl Cargo {

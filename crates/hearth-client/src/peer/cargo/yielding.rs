@@ -1,0 +1,69 @@
+//! Leaving an edit to its author after a loss.
+//!
+//! A parcel may have been saved before the loss, and only its author has the proof. A carrier's copy is decided
+//! as a new edit, and so would outrank the edit that had lifted it. A seal holds back most such copies. Of those
+//! that it lets pass, a carrier holds back all but closings, for as long as the seal waits for their author anyway.
+
+use hearth_core::{Action, GroupId};
+
+use super::{Cargo, Held, Hold};
+use crate::Client;
+use crate::peer::Genuine;
+
+/// What a parcel is to a seal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum UnderSeal {
+    /// It takes reading from someone, and must be in force before the seal goes.
+    Closes,
+    /// It may pass the seal, and another edit can lift it.
+    Restricts,
+    Other,
+}
+
+impl UnderSeal {
+    pub(super) fn of(Genuine { action, author, .. }: &Genuine) -> Self {
+        match action {
+            _ if action.closes(*author).is_some() => Self::Closes,
+            Action::Hide { on: true, .. }
+            | Action::AssignRole { on: false, .. }
+            | Action::ClearReaction { .. }
+            | Action::Timeout { .. }
+            | Action::SetDoor { .. }
+            | Action::LimitChannel { .. } => Self::Restricts,
+            _ => Self::Other,
+        }
+    }
+}
+
+impl Cargo {
+    /// Says whether this server is bringing back its members' edits after a loss. A group is sealed only once
+    /// some edit has reached it.
+    pub fn set_returning(&mut self, is_returning: bool) {
+        self.is_returning = is_returning;
+    }
+}
+
+impl Hold {
+    /// Whether a parcel is left to its author for now. It is not if a closing may be chained behind it.
+    pub(super) fn yields(
+        &self,
+        client: &Client,
+        group: GroupId,
+        held: &Held,
+        is_returning: bool,
+    ) -> bool {
+        let epoch = client.known_epoch();
+        if held.under_seal != UnderSeal::Restricts || epoch <= Some(1) {
+            return false;
+        }
+        let is_awaited = client.view(group).is_some_and(|view| {
+            let seal = view.core().and_then(|it| it.seal.as_ref());
+            view.epoch() < epoch
+                || seal.is_some_and(|it| it.ended.is_none() && it.awaits(&held.author))
+        });
+        let closes = |it: &Held| {
+            it.is_open() && it.author == held.author && it.under_seal == UnderSeal::Closes
+        };
+        (is_returning || is_awaited) && !self.parcels.values().any(closes)
+    }
+}

@@ -1,0 +1,19 @@
+# A channel was read-only again, though its lifting had been saved
+
+**Found by** the random test of disasters (seed 41091).
+
+**How it showed.** An owner with no host made a channel read-only, and a peer took that edit. She later lifted the limit, and both were saved. After a recovery the peer was back first.
+
+**Cause.** The peer's copy had no proof, so it passed the seal as a new edit. Against a new edit the stricter prevails, and the lifting returned void.
+
+**Fix.** A carrier holds back such a copy while the seal waits for its author, who has the proof. It does so too until it can know whether there is a seal.
+
+**Test.** `returning::a_carriers_copy_of_a_limit_does_not_outrank_its_lifting`.
+
+**Cost.** An absent moderator's carried hiding, timeout, limit or taking of a role waits until the seal is ended.
+
+**Wrong guesses.** Ranking one key's edits by their times would let an old unban lift a new ban after a clock was set back. Having the rules hold an awaited device's edits until
+it reports would let them race what they had answered, [as they once did](unproven-undo-overtakes.md).
+
+**Left.** A carrier sends a closing at once, and whatever that author queued with it, since an absent moderator's ban must be in force before the seal goes. So a carried ban can outrank its unban. So can a limit by
+someone whom the seal does not await. The stricter edit then holds, and a moderator can lift it again.
