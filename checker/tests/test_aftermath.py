@@ -280,6 +280,20 @@ def the_group_is_public_again(record: Record) -> None:
     end_with(record, {"public": True})
 
 
+@breaks("undone")
+def a_member_is_out_by_an_edit_that_nobody_asked_for(record: Record) -> None:
+    del record.edits[add(record, "ann", "remove", {}).id]
+    end_with(record, {"standing/bob": "out"})
+
+
+@breaks()
+def a_member_is_out_by_a_write_that_got_no_reply(record: Record) -> None:
+    record.unanswered.append(
+        Edit("", "g", "ann", "ann", "remove", 159, [], {"standing/bob": "out"})
+    )
+    a_member_is_out_by_an_edit_that_nobody_asked_for(record)
+
+
 @breaks("invites")
 def an_expired_invite_lets_someone_in(record: Record) -> None:
     add(record, "eve", "join", {"standing/eve": "active"}, "invite")

@@ -6,6 +6,7 @@ host must honour those. Of any other edit that it lost, it can know nothing.
 """
 
 from collections import defaultdict
+from dataclasses import replace
 from math import inf
 
 from .record import Claim, Edit, Record
@@ -22,8 +23,7 @@ class Facts:
         self.record, self.edits = record, dict(record.edits)
         for claim in record.claims:
             if claim.edit not in self.edits:
-                about = (claim.group, record.members[claim.device], claim.device, claim.action)
-                self.edits[claim.edit] = Edit(claim.edit, *about, claim.time)
+                self.edits[claim.edit] = self._unrecorded(claim)
         self.numbers = [
             {entry.edit: seq for log in era.values() for seq, entry in enumerate(log, 1)}
             for era in record.logs
@@ -50,6 +50,23 @@ class Facts:
         for edit in self.history:
             for fact in edit.sets:
                 self._writes[edit.group, fact].append(edit)
+
+    def _unrecorded(self, claim: Claim) -> Edit:
+        """An edit that only an outbox tells of. One write alone that got no reply may fit it."""
+        member = self.record.members[claim.device]
+        fitting = [
+            it
+            for it in self.record.unanswered
+            if (it.group, it.member) == (claim.group, member)
+            and it.action.replace("_", "") == claim.action.lower()
+            and it.made < claim.time
+        ]
+        if len(fitting) != 1:
+            return Edit(claim.edit, claim.group, member, claim.device, claim.action, claim.time)
+        edit = replace(fitting[0], id=claim.edit)
+        if edit.action == "revise":
+            edit.sets = {f"version/{edit.names[0]}": edit.id}
+        return edit
 
     def _admit(self, era: int) -> None:
         numbers = self.numbers[era]

@@ -94,24 +94,25 @@ class Play:
         """Makes an edit. Gives it if it is soon saved, or is queued on a server with no host."""
         if not home or not home.at_hand:
             return None
-        made, cut_off = time(), not home.online
+        edit = Edit("", group.id, home.member, home.name, action, time(), names or [], sets or {})
+        edit.text, edit.cut_off = fields.get("text"), not home.online
+        if "lasts_ms" in fields:
+            edit.lasts_s = fields["lasts_ms"] / 1000
         try:
             written = await home.ask("write", group=code or group.id, change={action: fields})
         except UNANSWERED as refusal:
             log.info("%s cannot %s: %r", home.name, action, refusal)
+            if not isinstance(refusal, Refused):
+                self.record.unanswered.append(edit)
             return None
-        id = written["edits"][0]["id"]
-        edit = Edit(id, group.id, home.member, home.name, action, made, names or [], sets or {})
-        edit.text, edit.cut_off = fields.get("text"), cut_off
-        if "lasts_ms" in fields:
-            edit.lasts_s = fields["lasts_ms"] / 1000
+        id = edit.id = written["edits"][0]["id"]
         if action == "revise":
             edit.sets = {f"version/{edit.names[0]}": id}
         if written["code"]:
             group.invites[id] = written["code"]
         self.record.edits[id] = edit
         if not await self._is_saved(home, edit):
-            return edit if cut_off else None
+            return edit if edit.cut_off else None
         self._believe(group, edit)
         return edit
 

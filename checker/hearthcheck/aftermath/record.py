@@ -152,6 +152,8 @@ class Record:
     """When the operator first ended seals."""
     waived: float | None = None
     """When the operator first began to waive what they waited for."""
+    unanswered: list[Edit] = field(default_factory=list)
+    """The writes that got no reply, and so no id. Their servers may have accepted them."""
 
     @property
     def era(self) -> int:
@@ -181,4 +183,5 @@ class Record:
             [Seal(**row) for row in kept["seals"]],
             kept["reopened"],
             kept["waived"],
+            [Edit(**row) for row in kept.get("unanswered", [])],
         )
