@@ -160,8 +160,8 @@ impl Home {
 
     async fn ask_after_disowned(&self) -> Result<(), Error> {
         let mut pairs = HashMap::<_, Vec<_>>::new();
-        for (pair, id) in self.db.read(attestations::disowned).await? {
-            pairs.entry(pair).or_default().push(id);
+        for (group, author, id) in self.db.read(attestations::disowned).await? {
+            pairs.entry((group, author)).or_default().push(id);
         }
         for ((group, author), ids) in pairs {
             let device = self.link.lock().devices.get(&author).cloned();

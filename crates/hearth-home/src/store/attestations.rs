@@ -96,13 +96,13 @@ pub(crate) fn unchecked(
 }
 
 /// The edits that failed for who signed them, and that their member has not dismissed.
-pub(crate) fn disowned(db: &Connection) -> Result<Vec<((GroupId, Did), EditId)>, Error> {
+pub(crate) fn disowned(db: &Connection) -> Result<Vec<(GroupId, Did, EditId)>, Error> {
     let sql = "SELECT grp, author, id FROM edits INDEXED BY unsaved_edits
                WHERE seq IS NULL AND NOT dismissed AND (reason = ? OR refusal = ?)
                AND author IN (SELECT member FROM devices WHERE revoked)";
     rows(db, sql, (Reason::KeyRevoked as u8, DISOWNED), |row| {
-        let pair = (GroupId(row.get(0)?), did(row, "author")?);
-        Ok((pair, EditId(row.get(2)?)))
+        let (group, id) = (GroupId(row.get(0)?), EditId(row.get(2)?));
+        Ok((group, did(row, "author")?, id))
     })
 }
 

@@ -206,7 +206,11 @@ fn a_witness_brings_back_the_retraction_of_a_device_that_was_revoked_since() {
 #[test]
 fn a_witness_has_its_retractions_attested_again_under_a_new_signing_key() {
     bring_back_a_revoked_devices_retraction(|dev, witness| {
-        let old = witnessed_serials(dev, witness);
+        let mut old = Vec::new();
+        eventually("it has a proof", || {
+            old = witnessed_serials(dev, witness);
+            !old.is_empty()
+        });
         replace_key(dev);
         eventually("it has a new proof", || {
             witnessed_serials(dev, witness) > old
@@ -225,8 +229,8 @@ fn witnessed_serials(dev: &Dev, witness: &Cli) -> Vec<u32> {
     // A kill could still undo what was copied. This read waits for its commit.
     witness.ok(&["outbox"]);
     let db = rusqlite::Connection::open(copy).unwrap();
-    let row = db.query_row("SELECT testimony FROM witnessed", [], |it| it.get(0));
-    let found = cbor::decode::<Testimony>(&row.unwrap_or(Vec::new()));
+    let row: Result<Vec<u8>, _> = db.query_row("SELECT testimony FROM witnessed", [], |it| it.get(0));
+    let found = cbor::decode::<Testimony>(&row.unwrap_or_default());
     let all = found.into_iter().flat_map(|it| it.attestations);
     all.map(|it| it.serial()).collect()
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::call::{BodyRef, GetVerdicts};
 use hearth_core::wire::{AttachedBody, Call, Reply, Submission};
-use hearth_core::{Answer, EditId, GroupId, Wait};
+use hearth_core::{Answer, EditId, GroupId, Seq, Wait};
 
 use super::chains::Walks;
 use super::{Cargo, Held, Hold};
@@ -40,6 +40,8 @@ pub(super) struct Trips {
     waiting: BTreeSet<EditId>,
     /// Those that are kept [behind](super::chains) each open one, until its trip ends.
     behind: BTreeMap<EditId, BTreeSet<EditId>>,
+    /// The first head that the host gave once this server's own edits were back. Any seal has begun by then.
+    pub(super) returned_at: Option<Seq>,
     /// Whether the server in use has been told of the saved bodies here, but for `unannounced`.
     pub(super) announced: bool,
     pub(super) unannounced: Vec<BodyRef>,
@@ -181,6 +183,8 @@ impl Hold {
         reply: &Reply,
     ) {
         if let Reply::GetVerdicts(found) = reply {
+            let returned_at = self.trips.returned_at.or(Some(found.seq));
+            self.trips.returned_at = returned_at.filter(|_| !is_returning);
             for signed in &found.receipts {
                 if let Ok(receipt) = signed.unverified() {
                     self.prove(&receipt, signed.clone());

@@ -59,6 +59,7 @@ impl Hold {
         let is_awaited = client.view(group).is_some_and(|view| {
             let seal = view.core().and_then(|it| it.seal.as_ref());
             view.epoch() < epoch
+                || Some(view.seq()) < self.trips.returned_at
                 || seal.is_some_and(|it| it.ended.is_none() && it.awaits(&held.author))
         });
         let closes = |it: &Held| {
