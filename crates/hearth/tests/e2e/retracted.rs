@@ -229,7 +229,8 @@ fn witnessed_serials(dev: &Dev, witness: &Cli) -> Vec<u32> {
     // A kill could still undo what was copied. This read waits for its commit.
     witness.ok(&["outbox"]);
     let db = rusqlite::Connection::open(copy).unwrap();
-    let row: Result<Vec<u8>, _> = db.query_row("SELECT testimony FROM witnessed", [], |it| it.get(0));
+    let row: Result<Vec<u8>, _> =
+        db.query_row("SELECT testimony FROM witnessed", [], |it| it.get(0));
     let found = cbor::decode::<Testimony>(&row.unwrap_or_default());
     let all = found.into_iter().flat_map(|it| it.attestations);
     all.map(|it| it.serial()).collect()
