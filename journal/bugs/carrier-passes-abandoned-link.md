@@ -8,3 +8,5 @@
 - **Cost.** A carrier takes two round trips for every two edits of a chain of moderation.
 - **Not chosen.** To have the host keep an abandoned edit in its turn. For a client of an earlier release, abandoning is the only way out of a chain whose start is missing.
 - **Limit.** A carrier of an earlier release, or one that lacks part of the chain, does not wait.
+- **Seen again** in one of 2,880 further seeds of the client's `order::random` (652), whose carriers take any part of a chain. A hiding passed three earlier edits once the link before it was abandoned. Whether a carrier or the author sent it was not traced.
+  To make a carrier wait for all of an author's earlier edits when it lacks a link would hold edits behind any that is jammed, so that was not done.
