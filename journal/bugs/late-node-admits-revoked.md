@@ -24,4 +24,4 @@ where it asked every 5 s. Where a round trip takes over 1.5 s, edits and frames 
 **What cannot be had.** Nodes that hear only each other cannot tell a split from the death of the rest, and those who acknowledge cannot either. A group whose replicas are all on that side is promised to go on, so it goes on
 without the order until the split ends. Only a lease from a majority of all nodes would stop it, along with every group of a cluster that has lost half of its nodes.
 
-**Left.** A node that is cut off from all others may give a purged text in replies that are marked stale, for the 25 s that also bound a retraction. An entry can be read in its own group's log before it is acknowledged.
+**Left.** The case of the power cut was never repeated, so it stays a known issue. A node that is cut off from all others may give a purged text in replies that are marked stale, for the 25 s that also bound a retraction. An entry can be read in its own group's log before it is acknowledged.

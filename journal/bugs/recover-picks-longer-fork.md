@@ -1,6 +1,6 @@
 # `recover` went on from the longer side of a fork, though its disk was known to be old
 
-- **Found by** a model reading the code, and listed as a known issue with no test. The simulator reproduced it in two forms.
+- **Found by** a model reading the code, and listed as a known issue with no test. The simulator reproduced it in two forms, and a script on real processes the second: 21177ba went on from the false side, where the fix asks and then keeps the real one.
 - **How it showed.** An image from before the cluster grew led alone until its log was longer than the real one. Or a majority that rested on a rolled-back disk outran the one node that had the real log.
   `recover` chose the longer log, set the real one aside, and said nothing of it.
 - **Cause.** The plan compared copies only by their committed index, which orders them only within one history.
