@@ -22,3 +22,13 @@ profile lets them go if the group is private now and the profile that it replace
 **Cost.** A post that is written straight after a ban or the like waits a round trip. Behind a profile that only restates privacy, posts wait the 45 seconds until that is `lost`.
 
 **Wrong guesses.** The first fix let a device send a post that it had synced as `lost`, since returning edits stand ahead of a new change to private. That the group is private now is not enough: an absent moderator's lost edit may have made it public. The blocked posts did not show at first, because the second fault hid them.
+
+## A lost post was held behind a later change to private
+
+**Found by** a model testing peers (earlier-post-held-by-lost-private). A reply stayed `lost` after its parent had returned, for as long as a change to private that was written after it did.
+
+**Cause.** A lost text that is sent again was put behind all of its author's edits, whenever it was written.
+
+**Fix.** It is not if every undecided closing comes after it, both in this server's order and by the clocks. With closings on both sides it still waits for all of them.
+
+**Test.** `stranded::a_lost_change_to_private_holds_back_no_lost_post_that_was_written_before_it`. **Cost.** One or two queries for each lost text that is sent again.

@@ -64,6 +64,8 @@ pub(super) struct Parcel {
     pub(super) stored: Stored,
     pub(super) record: Option<Body>,
     pub(super) grounds: Option<Grounds>,
+    /// Whether it is a lost text that is known to come before its author's undecided closings.
+    pub(super) precedes_closings: bool,
 }
 
 impl Returns {
@@ -219,7 +221,9 @@ impl Parcel {
         // A withdrawal that was rejected only for being needless must be free to take effect.
         let is_needed = stored.fate == Fate::Pending && !attestations::says_saved(db, id)?;
         attested.retain(|_| !is_needed);
+        let is_lost_text = stored.is_stranded() && stored.edit.action.content().is_some();
         Ok(Some(Self {
+            precedes_closings: is_lost_text && returning::precedes_closings(db, &stored)?,
             record: stored.record(db)?,
             grounds: (!attested.is_empty()).then_some(Grounds::Attested(attested)),
             stored,
@@ -407,6 +411,7 @@ impl Home {
                     stored,
                     record,
                     grounds,
+                    precedes_closings,
                 } = parcel;
                 if link.exposed.contains(&stored.id()) {
                     continue;
@@ -422,7 +427,7 @@ impl Home {
                 // order says which of two edits was the last word.
                 let is_pending = !matches!(stored.fate, Fate::Decided(_));
                 let is_text = stored.edit.action.content().is_some();
-                if is_text && stored.is_stranded() && grounds.is_none() {
+                if is_text && stored.is_stranded() && grounds.is_none() && !precedes_closings {
                     // It may never have been saved, so it also follows a new change to private.
                     (link.client()).expect(pair.0, pair.1, stored.key, stored.id(), &stored.edit);
                 } else if is_pending && stored.edit.action.class() != Class::Withdrawal {

@@ -282,6 +282,7 @@ impl Home {
                 stored,
                 record,
                 grounds,
+                precedes_closings,
             } = parcel;
             if !is_wanted {
                 link.waits.end(Instant::now(), stored.group, stored.id());
@@ -289,9 +290,9 @@ impl Home {
             }
             if link.waits.has(&stored.id()) {
                 let unchaining = unchains.then(|| link.unchaining(&stored)).flatten();
-                // A lost text has left the order, and must still not pass a change to private.
+                // A lost text has left the order, and must still not pass an earlier change to private.
                 let is_restricted = link.waits.restricts((stored.group, stored.author));
-                if is_restricted && stored.edit.action.content().is_some() {
+                if is_restricted && !precedes_closings && stored.edit.action.content().is_some() {
                     let Stored {
                         group, author, key, ..
                     } = stored;

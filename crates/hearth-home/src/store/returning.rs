@@ -1,5 +1,6 @@
 //! The edits that the host may have lost, and those that wait for one which it did lose.
 
+use hearth_client::Closing;
 use hearth_core::{Action, Did, EditId, GroupId, limits};
 use rusqlite::Connection;
 
@@ -132,4 +133,25 @@ pub(crate) fn page(
             is_rejected: row.get(2)?,
         })
     })
+}
+
+/// Whether an edit has a change to private after it that has no verdict yet, and no such closing before it.
+/// A closing counts as after it only if both this server's order and their clocks say so.
+pub(crate) fn precedes_closings(db: &Connection, stored: &Stored) -> Result<bool, Error> {
+    let has_closing = |index: &str, which: &str| {
+        let sql = format!(
+            "INDEXED BY {index} WHERE author = ?1 AND grp = ?2 AND (pending OR refusal = ?3) AND {which}"
+        );
+        let params = (stored.author.as_str(), stored.group.0, LOST, stored.id().0);
+        let found = edits::select(db, &sql, params)?;
+        Ok::<_, Error>(
+            found
+                .iter()
+                .any(|it| Closing::of(&it.edit.action).is_some()),
+        )
+    };
+    let earlier = "seq IS NULL AND NOT withdraws AND post IS NULL
+                   AND (id < ?4 OR place < (SELECT place FROM edits WHERE id = ?4))";
+    Ok(has_closing("shaping_edits", "shapes AND id > ?4")?
+        && !has_closing("resendable_edits", earlier)?)
 }

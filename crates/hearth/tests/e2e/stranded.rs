@@ -157,3 +157,45 @@ fn posts_are_not_sent_if_the_lost_change_to_private_before_them_is_rejected() {
         assert_eq!(owner.edit(post)["status"], "rejected");
     }
 }
+
+#[test]
+fn a_lost_change_to_private_holds_back_no_lost_post_that_was_written_before_it() {
+    let mut dev = Dev::start();
+    let (owner, moderator) = dev.members();
+    let absent = ["bob", "cat"].map(|it| dev.add_home(it));
+    let group = &owner.found_with(&[&moderator, &absent[0], &absent[1]]);
+    appoint(&owner, &moderator, group);
+    dev.back_up_host();
+    let parents = absent.each_ref().map(|it| it.post(group, "hello"));
+    moderator.ok(&["group", "set", group, "--about", "Makers"]);
+    owner.fresh(&["read", group]);
+    for name in ["home-b", "bob", "cat"] {
+        dev.kill(name);
+    }
+    dev.go_offline("home-a");
+    let reply = |to: &String| owner.queue(&["post", group, "general", "hi", "--reply-to", to]);
+    let earlier = parents.each_ref().map(reply);
+    let private = owner.queue(&["group", "set", group, "--public", "false"]);
+    let later = reply(&parents[0]);
+    dev.lose_all_since_the_backup();
+    dev.go_online("home-a");
+    dev.waive_seal(group);
+    for edit in earlier.iter().chain([&private, &later]) {
+        until_it_is(&owner, edit, "lost");
+    }
+
+    dev.restart("bob");
+    until_it_is(&owner, &earlier[0], "saved");
+    dev.kill("home-a");
+    dev.restart("cat");
+    eventually("her post is back", || absent[1].texts(group).len() == 3);
+    dev.restart("home-a");
+    until_it_is(&owner, &earlier[1], "saved");
+
+    dev.restart("home-b");
+    let [private, later] = [private, later].map(|edit| {
+        until_it_is(&owner, &edit, "saved");
+        owner.edit(&edit)["seq"].as_u64()
+    });
+    assert!(private < later);
+}
