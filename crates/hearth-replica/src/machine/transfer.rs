@@ -12,10 +12,14 @@ use crate::consensus::Report;
 const IDLE_UPKEEPS: u32 = 600;
 
 impl Machine {
-    /// A snapshot of a shard's newest flush. It waits for the slow work that is under way.
-    pub fn snapshot(&self, id: ShardId) -> Export {
+    /// A snapshot of a shard's newest flush, if this node has one. It waits for the slow work that
+    /// is under way.
+    pub fn snapshot(&self, id: ShardId) -> Option<Export> {
         let _no_flush = self.worker.lock();
-        Export::new(self.shard(id))
+        let replica = self.replicas.read().get(&id).cloned()?;
+        let shard = replica.lock().shard.clone();
+        // Before its first flush a shard has no files, and reading them would count as a flaw.
+        (shard.head().index > 0).then(|| Export::new(shard))
     }
 
     pub(super) fn export(

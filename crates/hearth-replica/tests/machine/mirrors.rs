@@ -27,7 +27,7 @@ fn refresh_keeping(
     last: Option<&Mirrored>,
     kept: &[Mirrored],
 ) -> Result<(Mirrored, u64), Error> {
-    let (mut export, mut sent_bytes) = (from.machine.snapshot(SHARD), 0);
+    let (mut export, mut sent_bytes) = (from.machine.snapshot(SHARD).unwrap(), 0);
     let list = export.chunk(0, TIGHT.chunk_bytes)?.0;
     let mut mirror = Mirror::begin(disk.clone(), &list, last, kept)?;
     loop {
@@ -125,4 +125,37 @@ fn a_shorter_log_of_a_later_epoch_never_grows_over_a_copy_that_is_kept() {
     let node = Node::with(&Model::of_size(2, 1, 2));
     refresh_keeping(&node, &disk, None, &kept).unwrap();
     check(&disk, &kept[0], &mut old);
+}
+
+#[test]
+fn a_log_that_was_set_aside_is_not_written_over_once_its_shard_has_no_copy() {
+    let (mut old, disk) = (history(1, 3), Arc::<MemoryDisk>::default());
+    let (copy, _) = refresh(&Node::with(&old), &disk, None).unwrap();
+    // A file that is open stands for a second name of it.
+    let logs = disk.paths().into_iter().filter(|it| it.starts_with("log-"));
+    let [aside] = &Vec::from_iter(logs.map(|it| disk.open(&it).unwrap()))[..] else {
+        panic!("there is one log");
+    };
+    let read = || {
+        let mut bytes = vec![0; aside.size_bytes().unwrap() as usize];
+        aside.read_at(0, &mut bytes).unwrap();
+        bytes
+    };
+    check(&disk, &copy, &mut old);
+    let before = read();
+    Mirror::prune(&*disk, []).unwrap();
+
+    let mut new = Model::of_size(2, 1, 2);
+    let (copy, _) = refresh(&Node::with(&new), &disk, None).unwrap();
+    assert!(read() == before);
+    check(&disk, &copy, &mut new);
+}
+
+#[test]
+fn asking_for_a_shard_that_has_left_the_node_gives_it_no_flaw() {
+    let node = Node::with(&history(1, 1));
+    assert!(matches!(node.ask(Task::Discard), Ok(Report::Discarded)));
+    let given = node.machine.snapshot(SHARD);
+    let chunk = given.map(|mut it| it.chunk(0, TIGHT.chunk_bytes));
+    assert!(node.machine.begin_mends().is_empty() && chunk.is_none());
 }

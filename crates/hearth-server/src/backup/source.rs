@@ -154,6 +154,8 @@ async fn settle(node: Arc<Node>, shard: ShardId) -> Option<u64> {
         node.confirm(shard).await.ok()?;
         let index = answering(&node).await.get(&shard)?.task_index;
         while node.machine().flushed().get(&shard).unwrap_or(&0) < &index {
+            // A replica that has left will store no more.
+            node.route(shard).answers.then_some(())?;
             sleep(Duration::from_millis(200)).await;
         }
         Some(index)
@@ -166,8 +168,8 @@ fn piece(node: &Node, exports: &Exports, next: Next) -> Option<Piece> {
     let open = exports.lock().remove(&name);
     let (position, mut export) = match next.begin {
         _ if next.is_abandoned => return None,
-        Some(shard) if next.takes_holes => (0, node.machine().snapshot(shard).with_holes().ok()?),
-        Some(shard) => (0, node.machine().snapshot(shard)),
+        Some(shard) if next.takes_holes => (0, node.machine().snapshot(shard)?.with_holes().ok()?),
+        Some(shard) => (0, node.machine().snapshot(shard)?),
         None => {
             let (export, _) = open?;
             (export.position(), export)

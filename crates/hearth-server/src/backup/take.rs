@@ -154,15 +154,16 @@ pub(super) fn data_shards(catalog: &Catalog) -> Vec<ShardId> {
 
 /// A replica that has stored all that `shard` has committed, and the index of that.
 async fn source(node: &Node, shard: ShardId, failed: &[NodeId]) -> Result<(NodeId, u64)> {
-    let mut replicas = node.replicas(shard);
-    replicas.sort_by_key(|replica| (failed.contains(replica), *replica != node.id()));
-    let since = Instant::now();
-    for replica in replicas.into_iter().cycle() {
-        if failed.len() > RESTARTS || since.elapsed() > SOURCE_WAIT {
-            break;
-        }
-        if let Ok(Some(index)) = node.peers().ask(replica, &Settle(shard)).await {
-            return Ok((replica, index));
+    let (since, mut asked) = (Instant::now(), failed.to_vec());
+    while failed.len() <= RESTARTS && since.elapsed() <= SOURCE_WAIT {
+        // The shard may move meanwhile, and until it has, only its leader may have it.
+        let replicas = node.replicas(shard).into_iter();
+        let turn = |it: &NodeId| (asked.iter().rposition(|was| was == it), *it != node.id());
+        if let Some(replica) = replicas.chain(node.route(shard).leader).min_by_key(turn) {
+            if let Ok(Some(index)) = node.peers().ask(replica, &Settle(shard)).await {
+                return Ok((replica, index));
+            }
+            asked.push(replica);
         }
         sleep(PAUSE).await;
     }

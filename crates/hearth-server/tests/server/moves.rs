@@ -1,9 +1,12 @@
-//! Reading while a shard moves.
+//! Reading and backing up while a shard moves.
+
+use std::io::Read;
 
 use hearth_core::wire::call::GetBodies;
 
 use crate::bodies::post_and_hold;
 use crate::feeds::founded;
+use crate::support::{Cluster, Member};
 
 #[tokio::test]
 async fn a_call_is_passed_on_if_its_replica_leaves_the_node_meanwhile() {
@@ -30,4 +33,27 @@ async fn a_call_is_passed_on_if_its_replica_leaves_the_node_meanwhile() {
         cluster.until_drained(leaving).await;
         is_drained.set(true);
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_follows_a_shard_that_moves_while_it_waits_for_a_checkpoint() {
+    let cluster = Cluster::start_with(2, |layout| layout.replicas = 1).await;
+    let (mut client, mut groups) = (cluster.connect(1).await, Vec::new());
+    for _ in 0..4 {
+        groups.push(client.found(&Member::new()).await);
+    }
+
+    let (mut backup, mut bytes) = (
+        cluster.admin_client(1).download("/backup").unwrap(),
+        vec![0],
+    );
+    backup.read_exact(&mut bytes).unwrap();
+    cluster.drain(2);
+    backup.read_to_end(&mut bytes).unwrap();
+    // Only a whole backup ends with the catalog, which lists every group.
+    let end = &bytes[bytes.len().saturating_sub(400)..];
+    for group in groups {
+        let is_listed = end.windows(group.id.0.len()).any(|it| it == group.id.0);
+        assert!(is_listed, "{}", String::from_utf8_lossy(end));
+    }
 }

@@ -178,7 +178,10 @@ impl Mirror {
         let is_longer = |it: &Mirrored| {
             it.generation == target.generation && it.log().size_bytes > log.size_bytes
         };
-        if !parts[0].held.may_grow_into(log) || kept.iter().any(is_longer) {
+        // A log that no copy here names may have another name, in a backup that was set aside.
+        let is_anothers =
+            kept.is_empty() && sound.is_none() && parts[0].file.size_bytes()? > log.size_bytes;
+        if !parts[0].held.may_grow_into(log) || kept.iter().any(is_longer) || is_anothers {
             target.generation += 1;
             parts[0] = part(target.named().next().ok_or(REFUSED)?)?;
         }
