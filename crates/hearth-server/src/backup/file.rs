@@ -182,6 +182,8 @@ pub(crate) fn save(input: impl BufRead, path: &Path, mut older: Older) -> Result
     };
     let draft = draft.into_inner().map_err(|it| it.into_error())?;
     draft.as_file().sync_all()?;
+    // Runs that end at once take turns. A folder that cannot be locked must still get its backup.
+    let _lock = files::lock_folder_of(path).ok();
     let set_aside = older.make_way(path, epoch)?;
     files::keep(draft, path)?;
     Ok(Summary {
@@ -249,5 +251,35 @@ fn what_an_earlier_release_sends_is_saved_as_that_release_would_save_it() {
         let path = folder.path().join("backup");
         save(&sent[..], &path, Older::default()).unwrap();
         assert!(fs::read(&path).unwrap() == sent);
+    }
+}
+
+#[test]
+fn a_backup_that_was_written_meanwhile_is_not_replaced() {
+    let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("../hearth/tests/stored");
+    let slow = fs::read(stored.join("56c5a26/cluster.backup")).unwrap();
+    // The same backup, with one more order.
+    let (mut reader, mut newer) = (Reader::new(&slow[..]).unwrap(), Vec::new());
+    let mut writer = Writer::of_format(reader.format);
+    while let Ok((record, bytes)) = reader.next_with_bytes() {
+        newer.extend(match record {
+            Record::Orders(mut book) => {
+                book.merge([hearth_replica::catalog::Given::replacing_keys(u32::MAX)]);
+                writer.encode(&Record::Orders(book))
+            }
+            _ => writer.frame(&bytes),
+        });
+    }
+    for is_first in [true, false] {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("backup");
+        if !is_first {
+            fs::write(&path, &slow).unwrap();
+        }
+        let older = Older::read(&path).unwrap();
+        save(&newer[..], &path, Older::read(&path).unwrap()).unwrap();
+        let refusal = save(&slow[..], &path, older).err();
+        assert!(fs::read(&path).unwrap() == newer);
+        assert!(refusal.unwrap().to_string().contains("meanwhile"));
     }
 }

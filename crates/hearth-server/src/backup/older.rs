@@ -5,19 +5,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{BufReader, ErrorKind};
+use std::io::{self, BufReader, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use hearth_core::Hash;
 use hearth_replica::ShardId;
 use hearth_store::state::{LogMark, Sequel};
 
 use super::file::{Reader, Record};
 use crate::files;
 
+const UNREADABLE: &str = "what is there cannot be read; name another file";
+
 /// What a backup's file holds, and how much of that a new one has brought.
 #[derive(Default)]
 pub(crate) struct Older {
+    /// The file's [end](end_of) before it was read.
+    end: Option<Vec<u8>>,
     epoch: u64,
     logs: BTreeMap<ShardId, Sequel>,
     /// The shards in which it has blocks that cannot be read, and those in which the new one has.
@@ -30,15 +36,17 @@ pub(crate) struct Older {
 impl Older {
     /// A file that is missing, or that could not be restored, holds nothing.
     pub(crate) fn read(path: &Path) -> Result<Self> {
-        match Self::read_whole(path) {
-            Ok(older) => Ok(older),
-            Err(error) => match error.downcast::<std::io::Error>() {
+        let end = end_of(path).context(UNREADABLE)?;
+        let older = match Self::read_whole(path) {
+            Ok(older) => older,
+            Err(error) => match error.downcast::<io::Error>() {
                 Ok(error) if error.kind() != ErrorKind::NotFound => {
-                    Err(error).context("what is there cannot be read; name another file")
+                    return Err(error).context(UNREADABLE);
                 }
-                _ => Ok(Self::default()),
+                _ => Self::default(),
             },
-        }
+        };
+        Ok(Self { end, ..older })
     }
 
     fn read_whole(path: &Path) -> Result<Self> {
@@ -77,8 +85,15 @@ impl Older {
     }
 
     /// Makes way for a new backup of `epoch`. If that lacks edits, a later epoch has the file at
-    /// `path` kept under another name, which is returned, and any other is refused.
+    /// `path` kept under another name, which is returned, and any other is refused. Nothing takes
+    /// the place of a file that has come since the reading, since that may be the newer.
     pub(super) fn make_way(&self, path: &Path, epoch: u64) -> Result<Option<PathBuf>> {
+        let end = end_of(path).context(UNREADABLE)?;
+        ensure!(
+            end.is_none() || end == self.end,
+            "another backup was written there meanwhile, which may be newer, so that is kept; try \
+             again"
+        );
         let short = self.logs.iter().filter(|(_, log)| !log.goes_on());
         let short = BTreeSet::from_iter(short.map(|(shard, _)| *shard));
         let mut newly_unreadable = self.unreadable_now.difference(&self.unreadable);
@@ -112,6 +127,21 @@ impl Older {
         );
         keep_as(path, aside)
     }
+}
+
+/// The last bytes of the file at `path`, if there is one. A backup ends with a hash of all of it.
+fn end_of(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        Ok(found) if !found.is_file() => return Ok(None),
+        found => found?,
+    };
+    let file = File::open(path)?;
+    let size_bytes = file.metadata()?.len();
+    let start = size_bytes.saturating_sub(size_of::<Hash>() as u64);
+    let mut end = vec![0; (size_bytes - start) as usize];
+    file.read_exact_at(&mut end, start)?;
+    Ok(Some(end))
 }
 
 /// A crash before the new backup has its name leaves the older under this one.
