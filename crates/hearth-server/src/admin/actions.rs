@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::{Query, State};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_replica::catalog::{Change, Duty, Given, Order};
+use hearth_replica::catalog::{Catalog, Change, Duty, Given, Order};
 use hearth_replica::{NodeId, ShardId};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -22,6 +22,9 @@ use crate::{backup, orders};
 
 /// How long an order waits for the catalog.
 pub(super) const CATALOG_WAIT: Duration = Duration::from_secs(6);
+/// How far above the last known number a node can be removed. Later nodes are numbered above it, so
+/// a slip of the hand must not use the numbers up.
+const MISSED_NUMBERS: u16 = 1000;
 
 pub(super) async fn backup(State(Admin { node, .. }): State<Admin>) -> Body {
     backup::take(node)
@@ -125,7 +128,7 @@ async fn carry_out(node: &Node, order: Order) -> Result<Vec<Given>, Problem> {
         return Err(ProblemCode::NotFound.because("this node has no such key"));
     }
     if matches!(order, Order::RemoveNode(cluster, it)
-        if cluster != node.credentials.cluster() || catalog.duty(it) != Some(Duty::Removed))
+        if cluster != node.credentials.cluster() || it == node.id() || !is_gone(&catalog, it))
     {
         return Err(ProblemCode::NotFound.because("the cluster has removed no such node"));
     }
@@ -135,6 +138,13 @@ async fn carry_out(node: &Node, order: Order) -> Result<Vec<Given>, Problem> {
     let taken = catalogs.wait_for(|catalog| catalog.is_founded() && !catalog.lacks(&change));
     taken.await.map_err(|_| no_majority())?;
     Ok(given)
+}
+
+/// Whether the catalog has removed `node`, or may have lost its joining in a recovery.
+fn is_gone(catalog: &Catalog, node: NodeId) -> bool {
+    let may_be_missed = catalog.recovered_in(ShardId::CATALOG) > 0
+        && node.0.saturating_sub(catalog.last_node().0) <= MISSED_NUMBERS;
+    (catalog.duty(node)).map_or(may_be_missed, |duty| duty == Duty::Removed)
 }
 
 pub(super) fn no_majority() -> Problem {

@@ -93,10 +93,11 @@ pub(crate) async fn overview(State(Admin { node, steward, .. }): State<Admin>) -
     let is_up = |node: &&NodeId| matches!(outlook.nodes.get(node), Some(Health::Up | Health::Full));
     let voters_up = (outlook.shards.values()).map(|it| it.voters.iter().filter(is_up).count());
     let nodes = catalog.nodes().keys();
+    let last_node = (node.orders.removed().into_iter()).fold(census.last_node, Ord::max);
     Json(Overview {
         node: node.id(),
         nodes: nodes.map(|node| member(&census, *node)).collect(),
-        next_node: NodeId(census.last_node.0.saturating_add(1)),
+        next_node: NodeId(last_node.0.saturating_add(1)),
         policy,
         groups: catalog.groups().len(),
         shards,

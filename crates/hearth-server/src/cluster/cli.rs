@@ -194,13 +194,17 @@ fn assign(admin: &AdminArgs, node: u16, duty: Duty) -> Result<()> {
 }
 
 impl Removal {
-    /// Run again for a node that is removed already, it only writes the removal down.
+    /// A node that is not listed has no shards to move. It is removed already, or a recovery has
+    /// missed its joining, and the order alone shuts it out.
     fn run(self, out: &mut impl Write) -> Result<()> {
         let (node, admin) = (NodeId(self.emptying.node), self.record.node.client()?);
         let listed = admin.get::<Overview>("/cluster")?.nodes;
         let is_listed = listed.iter().any(|it| it.node == node);
         if is_listed && !self.emptying.run(&self.record.node, Duty::Leaving, out)? {
             return Ok(());
+        }
+        if !is_listed {
+            writeln!(out, "The cluster does not list node {node}.")?;
         }
         let cluster = serde_json::from_value(admin.get::<Value>("/status")?["cluster"].take())?;
         let done = format!("Node {node} is removed. Erase its folder.");

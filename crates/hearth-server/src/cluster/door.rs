@@ -169,6 +169,8 @@ impl Steward {
         let is_meant = |_: &NodeId, it: &mut Invitation| it.secret == secret;
         let taken = (self.door.invitations().extract_if(node..=node, is_meant)).next();
         let (_, invitation) = taken.context("the token is wrong, or is used")?;
+        let is_removed = self.node.orders.removed().contains(&node);
+        ensure!(!is_removed, "node {node} was removed; make another token");
         let welcome = async {
             let mut credentials = credentials::read_shared(&config.credentials)?;
             credentials.extend(invitation.files.clone());

@@ -25,10 +25,10 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::Addresses;
 use super::admin::Overview;
 use super::door::Deposit;
 use super::layout::{CONFIG, ensure_empty};
+use super::{Addresses, numbers};
 use crate::admin::AdminClient;
 use crate::{Config, credentials, files, node};
 
@@ -71,13 +71,21 @@ impl FromStr for Token {
 /// Makes a token, which is good for `valid_s` seconds at the node that `admin` asks. `authority` is
 /// the folder with the key that issues certificates, which no node ever holds.
 pub fn make_token(admin: &AdminClient, authority: &Path, valid_s: u32) -> Result<Token> {
-    let node = admin.get::<Overview>("/cluster")?.next_node;
+    let unused = NodeId(numbers::last(authority)?.0.saturating_add(1));
+    let node = admin.get::<Overview>("/cluster")?.next_node.max(unused);
     let deposit = Deposit {
         node,
         files: credentials::certify(authority, node)?,
         valid_s,
     };
-    admin.post::<String>("/cluster/token", &deposit)?.parse()
+    let token = admin.post::<String>("/cluster/token", &deposit)?;
+    // The authority may be kept where it can only be read.
+    if let Err(error) = numbers::note(authority, node) {
+        eprintln!(
+            "warning: {error:#}; if a recovery misses this join, remove node {node} before you add another"
+        );
+    }
+    token.parse()
 }
 
 #[derive(Serialize, Deserialize)]

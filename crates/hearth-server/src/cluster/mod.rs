@@ -12,6 +12,7 @@ mod guide;
 mod join;
 mod layout;
 mod load;
+mod numbers;
 mod steward;
 
 pub(crate) use guide::Guide;

@@ -4,6 +4,9 @@ use std::fs;
 use std::sync::Arc;
 
 use hearth_core::wire::call::Pages;
+use hearth_replica::NodeId;
+use hearth_replica::catalog::Order;
+use hearth_server::cluster::make_token;
 use hearth_store::disk::RealDisk;
 use hearth_store::wal::{Change, Job, Wal};
 use serde_json::Value;
@@ -137,6 +140,48 @@ async fn a_removal_outlasts_a_recovery_from_a_node_that_had_missed_it() {
     let overview = cluster.admin(1, "/cluster").await;
     assert_eq!(overview["nodes"].as_array().unwrap().len(), 4);
     assert_eq!(overview["nextNode"], 6);
+}
+
+/// A cluster that was recovered from node 1 alone, which had missed the joining of node 4.
+async fn without_a_join() -> Cluster {
+    let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
+    assert!(remove(&cluster, 4).await.is_err());
+    cluster.kill(1);
+    let authority = cluster.folder.path().join("authority");
+    let token = make_token(&cluster.admin_client(2), &authority, 600).unwrap();
+    assert_eq!(cluster.join(&token).await, Ok(4));
+    for node in [2, 3] {
+        cluster.kill(node);
+        fs::remove_dir_all(&cluster.configs[&node].data).unwrap();
+    }
+    (1..=3).for_each(|node| cluster.start_node(node));
+    recover(&cluster, 1).await;
+    cluster
+}
+
+/// Gives the order that `hearth cluster remove` ends with.
+async fn remove(cluster: &Cluster, node: u16) -> anyhow::Result<Value> {
+    let name = serde_json::from_value(cluster.admin(1, "/status").await["cluster"].take())?;
+    (cluster.admin_client(1)).post("/orders", &Order::RemoveNode(name, NodeId(node)))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_number_of_a_node_that_a_recovery_has_missed_is_not_given_again() {
+    let mut cluster = without_a_join().await;
+    assert_eq!(cluster.join(&cluster.token()).await, Ok(5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_a_recovery_has_missed_can_be_removed() {
+    let mut cluster = without_a_join().await;
+    for listed_or_absurd in [2, u16::MAX] {
+        assert!(remove(&cluster, listed_or_absurd).await.is_err());
+    }
+    remove(&cluster, 4).await.unwrap();
+    assert_eq!(cluster.admin(1, "/cluster").await["nextNode"], 5);
+    let token = cluster.token();
+    remove(&cluster, 5).await.unwrap();
+    assert!(cluster.join(&token).await.unwrap_err().contains("removed"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
