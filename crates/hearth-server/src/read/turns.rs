@@ -280,6 +280,9 @@ mod tests {
                 sleep(Duration::from_millis(10)).await;
             }
         });
+        // The budget starts higher on a machine with more cores, and must have fallen first.
+        spare.charge(Chore::Backlog, 1);
+        sleep(Duration::from_secs(30)).await;
         let crowd = (0..500).map(|_| async {
             let (share, mut further) = (Share::default(), 0);
             Line::Client(&share).await_view(&spare).await.unwrap();
