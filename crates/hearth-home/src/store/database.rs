@@ -13,6 +13,7 @@ use std::sync::Arc;
 use rusqlite::Connection;
 use tokio::sync::{mpsc, oneshot};
 
+use super::committing::{commit_counted, roll_back};
 use super::journal::{self, Journal};
 use super::{ballast, schema, slots};
 use crate::Error;
@@ -58,6 +59,7 @@ impl Database {
             db,
             journal: Journal::of(path),
             replies: Vec::new(),
+            changes_before: 0,
             lacks_ballast: false,
         };
         writer.tend_journal();
@@ -152,6 +154,8 @@ struct Writer {
     journal: Journal,
     /// Those who wait for the open transaction.
     replies: Vec<Reply>,
+    /// How many rows the connection had changed when that began.
+    changes_before: u64,
     /// Whether the ballast was released, and has yet to be restored.
     lacks_ballast: bool,
 }
@@ -189,6 +193,9 @@ impl Writer {
     }
 
     fn write(&mut self, write: Write) {
+        if self.replies.is_empty() {
+            self.changes_before = self.db.total_changes();
+        }
         self.replies.push(write(&self.db));
         // A full or failing disk can make SQLite undo the whole transaction.
         if self.db.is_autocommit() {
@@ -214,7 +221,10 @@ impl Writer {
         }
         let outcome = so_far.and_then(|()| {
             self.journal.is_tainted |= journal::take_request(&self.db)?;
-            commit(&self.db)
+            match self.db.total_changes() == self.changes_before {
+                true => commit(&self.db),
+                false => commit_counted(&self.db),
+            }
         });
         match &outcome {
             Err(_) => roll_back(&self.db),
@@ -268,12 +278,4 @@ fn in_savepoint<T>(
 
 fn commit(db: &Connection) -> Result<(), Error> {
     Ok(db.execute_batch("COMMIT").inspect_err(|_| roll_back(db))?)
-}
-
-fn roll_back(db: &Connection) {
-    if !db.is_autocommit()
-        && let Err(error) = db.execute_batch("ROLLBACK")
-    {
-        tracing::error!("could not roll back a failed transaction: {error}");
-    }
 }

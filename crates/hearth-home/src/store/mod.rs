@@ -6,6 +6,7 @@
 pub(crate) mod attestations;
 mod ballast;
 pub(crate) mod closings;
+mod committing;
 mod database;
 pub(crate) mod edits;
 pub(crate) mod groups;

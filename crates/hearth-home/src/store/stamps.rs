@@ -88,6 +88,11 @@ pub(crate) fn changed(db: &Connection, author: &Did) -> Result<Vec<Stamp>, Error
     Ok(stamps)
 }
 
+/// Has the next call of [`changed`] give all of a member's edits again.
+pub(super) fn forget(db: &Connection) -> Result<(), Error> {
+    execute(db, "DELETE FROM watched", []).map(drop)
+}
+
 /// A member's pending edits to a group, as a fellow member sees them. One that is
 /// [returning](super::returning) is left out, since a carrier would send it with no attestation.
 pub(crate) fn queued(db: &Connection, author: &Did, group: GroupId) -> Result<Vec<Stamp>, Error> {

@@ -1,6 +1,6 @@
 //! The outbox loses nothing that it accepted.
 
-use std::thread;
+use std::{fs, thread};
 
 use hearth_home::api::{AddMember, Change, ListOutbox, Origin, Status, Write};
 
@@ -231,4 +231,31 @@ fn one_personal_server_hosts_5000_members() {
         texts.sort();
         texts == expected
     });
+}
+
+#[test]
+fn a_write_whose_sync_fails_is_stored_exactly_if_it_says_so() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let phone = dev.add_paired(&a, "phone");
+    dev.kill("phone");
+    let countdown = dev.dir().join("countdown");
+    let define = format!("-DCOUNTDOWN={countdown:?}");
+    dev.preload("home-a", include_str!("failing_sync.c"), &define);
+    dev.go_offline("home-a");
+    let mut accepted = Vec::new();
+    for nth in 1..=6 {
+        let text = format!("sync {nth}");
+        fs::write(&countdown, vec![0; nth]).unwrap();
+        let ran = a.run(&["post", group, "general", &text, "--wait", "0"]);
+        fs::remove_file(&countdown).unwrap();
+        assert!([1, 4].contains(&ran.code), "{ran:?}");
+        accepted.extend((ran.code == 4).then_some(text));
+        assert_eq!(a.records(group), accepted);
+    }
+    dev.restart_offline("phone");
+    eventually("the phone has them", || phone.records(group) == accepted);
+    dev.go_online("home-a");
+    eventually("they are sent", || b.texts(group) == accepted);
 }

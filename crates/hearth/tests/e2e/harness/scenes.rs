@@ -31,18 +31,23 @@ impl Dev {
 
     /// Sets a personal server's clock off by so many seconds, and restarts it.
     pub(crate) fn shift_clock(&mut self, name: &str, seconds: i64) {
+        self.preload(name, include_str!("clock.c"), &format!("-DSHIFT={seconds}"));
+        self.go_online(name);
+    }
+
+    /// Builds a library from C, with one definition, which a process loads from its next start on.
+    pub(crate) fn preload(&mut self, name: &str, code: &str, define: &str) {
         let (source, library) = (
-            self.dir().join("clock.c"),
-            self.dir().join(format!("{name}-clock.so")),
+            self.dir().join("preload.c"),
+            self.dir().join(format!("{name}-preload.so")),
         );
-        fs::write(&source, include_str!("clock.c")).unwrap();
+        fs::write(&source, code).unwrap();
         let mut build = Command::new("cc");
-        build.args(["-shared", "-fPIC", &format!("-DSHIFT={seconds}"), "-o"]);
+        build.args(["-shared", "-fPIC", define, "-o"]);
         assert!(build.arg(&library).arg(source).status().unwrap().success());
         let preload = ["env".into(), format!("LD_PRELOAD={}", library.display())];
         let process = self.processes.iter_mut().find(|it| it.name == name);
         process.unwrap().command.splice(..0, preload);
-        self.go_online(name);
     }
 
     /// Copies the folder of a personal server that is not running.
