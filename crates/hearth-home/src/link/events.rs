@@ -327,6 +327,11 @@ impl Link {
                         post,
                     };
                     self.notes.push(Note::Retracted(group, uri));
+                    // The device that made it may have retracted rejected copies, which no entry shows.
+                    self.sweeps.due.insert((group, author));
+                }
+                Effect::Revise(revised) if self.is_home_of(&author) => {
+                    self.notes.push(Note::Revised(entry.id, revised.post));
                 }
                 Effect::RevokeKey { key } if self.is_home_of(&author) => {
                     self.notes.push(Note::Revoked(author, key));

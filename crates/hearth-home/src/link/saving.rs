@@ -77,6 +77,8 @@ pub(crate) enum Note {
     LastName(GroupId, Did, String),
     /// A post is no longer hidden, and the host's caches have dropped its bodies.
     Reshown(GroupId, EditId),
+    /// A member's edit has revised this post, and the caches have dropped its files.
+    Revised(EditId, EditId),
     /// No member here may see a group any more.
     ViewLost(GroupId),
     Retracted(GroupId, PostUri),
@@ -319,6 +321,7 @@ impl Batch {
                     groups::put_last_name(db, *group, member, name)?;
                 }
                 Note::Reshown(group, post) => uploads::renew(db, *group, *post)?,
+                Note::Revised(edit, post) => uploads::take_over(db, *edit, *post)?,
                 Note::ViewLost(group) => groups::erase_view(db, *group)?,
                 Note::Retracted(group, uri) => sending.push(retract(db, *group, *uri)?),
                 Note::Swept(group, member, swept) => sweeps::put(db, *group, member, *swept)?,

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::Error;
 use crate::home::Home;
 use crate::link::{Link, Note};
-use crate::store::sweeps;
+use crate::store::{offers, sweeps};
 use crate::views::CONFIRM_PATIENCE;
 
 /// How often the records are swept of a group that has no view to tell of retractions.
@@ -115,10 +115,15 @@ impl Home {
         let Some(oldest) = oldest else {
             return Ok(());
         };
-        let sweep = {
+        let (sweep, has_skipped) = {
             let mut link = self.link.lock();
             let seat = link.seat(group, &owner).copied().unwrap_or_default();
-            Sweep::begin(&seat, link.client().view(group), oldest)
+            let view = link.client().view(group);
+            let has_skipped = seat.swept.zip(view).is_some_and(|(last, view)| {
+                view.epoch() == Some(last.through.epoch)
+                    && !view.is_unbroken_since(Some(last.through))
+            });
+            (Sweep::begin(&seat, view, oldest), has_skipped)
         };
         let Some(mut sweep) = sweep else {
             return Ok(());
@@ -129,7 +134,11 @@ impl Home {
                 None => return Ok(()),
             }
         }
-        if let Some(swept) = sweep.swept() {
+        // What the view skipped may have unhidden or revised a post, so that the caches lack it.
+        let owe = move |db: &_| offers::add_all(db, group, &owner);
+        if let Some(swept) = sweep.swept()
+            && (!has_skipped || self.owe_offers(owe).await.is_ok())
+        {
             (self.link.lock()).note_sweep(group, owner, swept);
         }
         self.save(false).await

@@ -1,7 +1,7 @@
-//! The posts whose bodies the host dropped at a new epoch, and has yet to get again.
+//! The posts whose bodies the host may lack, and has yet to be offered.
 
 use hearth_core::{Did, EditId, GroupId, PostUri};
-use rusqlite::Connection;
+use rusqlite::{Connection, Params};
 
 use super::{did, execute, rows};
 use crate::Error;
@@ -26,13 +26,32 @@ pub(crate) fn begin(db: &Connection, epoch: u32) -> Result<(), Error> {
         return Ok(());
     }
     execute(db, "DELETE FROM offers", [])?;
-    let sql = "INSERT INTO offers (author, grp, place, post)
-               SELECT author, grp, min(place), post FROM edits WHERE post NOT NULL AND EXISTS (
-                   SELECT 1 FROM records AS r
-                   WHERE r.post = edits.post AND owner = author AND r.grp = edits.grp AND NOT uncached)
-               GROUP BY author, grp, post";
-    execute(db, sql, [])?;
+    list(db, "post NOT NULL", [])?;
     execute(db, "REPLACE INTO settings VALUES ('offered', ?)", [epoch]).map(drop)
+}
+
+/// Lists all of a member's posts in a group.
+pub(crate) fn add_all(db: &Connection, group: GroupId, owner: &Did) -> Result<(), Error> {
+    let which = "post NOT NULL AND author = ? AND grp = ?";
+    list(db, which, (owner.as_str(), group.0))
+}
+
+/// Lists the posts that a member's pending edits to a group make or revise.
+pub(crate) fn add_pending(db: &Connection, group: GroupId, owner: &Did) -> Result<(), Error> {
+    let which = "post IN (SELECT post FROM edits INDEXED BY pending_edits
+                 WHERE pending AND author = ? AND grp = ?)";
+    list(db, which, (owner.as_str(), group.0))
+}
+
+fn list(db: &Connection, which: &str, params: impl Params) -> Result<(), Error> {
+    let sql = format!(
+        "INSERT OR IGNORE INTO offers (author, grp, place, post)
+         SELECT author, grp, min(place), post FROM edits WHERE {which} AND EXISTS (
+             SELECT 1 FROM records AS r
+             WHERE r.post = edits.post AND owner = author AND r.grp = edits.grp AND NOT uncached)
+         GROUP BY author, grp, post"
+    );
+    execute(db, &sql, params).map(drop)
 }
 
 /// Lists the post that an edit from another server makes or revises.

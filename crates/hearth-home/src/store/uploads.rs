@@ -21,6 +21,14 @@ pub(crate) fn renew(db: &Connection, group: GroupId, post: EditId) -> Result<(),
     execute(db, sql, (post.0, group.0)).map(drop)
 }
 
+/// Owes a post's files again, unless the revision that took them from the caches is here.
+pub(crate) fn take_over(db: &Connection, revision: EditId, post: EditId) -> Result<(), Error> {
+    let sql = "INSERT OR IGNORE INTO uploads SELECT id FROM edits INDEXED BY edits_by_post
+               WHERE post = ?2 AND NOT withdraws AND coalesce(reason, refusal) IS NULL
+                   AND NOT EXISTS (SELECT 1 FROM edits WHERE id = ?1)";
+    execute(db, sql, (revision.0, post.0)).map(drop)
+}
+
 /// Those that have verdicts, newest first.
 pub(crate) fn due(db: &Connection) -> Result<Vec<EditId>, Error> {
     let sql = "SELECT id FROM uploads CROSS JOIN edits USING (id)

@@ -1,7 +1,8 @@
-//! Offering the members' live bodies again, after the host has dropped them at a new epoch.
+//! Offering the members' live bodies whenever the host may lack them: in a new epoch, after a view
+//! has skipped entries that may have unhidden a post, and once a carrier may deliver an edit bare.
 //!
 //! An offer is an owner's call for their own bodies. The host asks back for those that it lacks and
-//! may show, and gives them to every replica. So nothing is uploaded twice, and nothing leaves but
+//! may keep, and gives them to every replica. So nothing is uploaded twice, and nothing leaves but
 //! by the usual answer to a `#want`.
 //!
 //! The list is on disk, and a post leaves it when the host has shown that it has the post. A round
@@ -100,7 +101,7 @@ impl Home {
     pub(crate) async fn keep_offering(self: Arc<Self>) {
         let (mut rest, mut listed) = (REST, 1);
         loop {
-            let Some(epoch) = self.epoch_to_offer_in().filter(|epoch| *epoch > 1) else {
+            let Some(epoch) = self.epoch_to_offer_in() else {
                 sleep(REST).await;
                 continue;
             };
@@ -124,6 +125,16 @@ impl Home {
                 sleep(REST).await;
             }
         }
+    }
+
+    /// Adds posts to the list.
+    pub(crate) async fn owe_offers(
+        &self,
+        add: impl FnOnce(&Connection) -> Result<(), Error> + Send + 'static,
+    ) -> Result<(), Error> {
+        self.db.write(add).await?;
+        self.link.lock().has_new_offers = true;
+        Ok(())
     }
 
     /// The host's epoch, if there is a connection and the disk has heard of that epoch.
@@ -191,8 +202,11 @@ impl Home {
         }
         let taken = self.offer_records(pair, &asked).await?;
         for (offer, version) in asked {
-            let is_whole = taken.contains(&version.body)
-                && (!version.has_parts || paced(self.warm_edit(version.edit)).await?);
+            // The host takes the files of a post that it keeps, even while it does not show that.
+            let is_whole = match version.has_parts {
+                true => paced(self.warm_edit(version.edit)).await?,
+                false => taken.contains(&version.body),
+            };
             match is_whole {
                 true => done.push(offer),
                 false => missed.push(offer),

@@ -1,19 +1,23 @@
 //! Getting a saved post's attachments into the host's caches, so that its owner can go offline.
 //!
-//! An upload is owed, on disk, until a host that could confirm its answer has taken every part, or
-//! the version is no longer the post's. One that fails is tried ever more rarely, and never given up.
+//! An upload is owed, on disk, until a host that could confirm its answer has taken every part. One
+//! that fails is tried ever more rarely, and never given up. A revision keeps the files, so the debt
+//! passes to it, even if it was made on a device that may never pay it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::wire::call::{Absent, BodyRef, GetBodies, GetParts};
-use hearth_core::{Cid, EditId, Record};
+use hearth_core::{Cid, EditId, GroupId, PostUri, Record};
 use tokio::time::Instant;
 
 use crate::Error;
 use crate::home::Home;
-use crate::store::{edits, uploads};
+use crate::members::Member;
+use crate::store::edits::{self, Stored};
+use crate::store::uploads;
+use crate::views::CONFIRM_PATIENCE;
 
 /// The pause before an upload is tried again: a part of the time for which it has failed.
 const RETRY: Duration = Duration::from_secs(5);
@@ -83,23 +87,69 @@ impl Home {
             uri: record.uri,
             cid: Cid::of(&record.bytes),
         };
-        let cids = Record::parts_of(&record.bytes)
-            .into_iter()
-            .map(|part| part.cid);
+        let (group, parts) = (stored.group, Record::parts_of(&record.bytes));
+        let parts = Vec::from_iter(parts.into_iter().map(|part| part.cid));
+        let has_parts = self.warm_parts(&member, group, post, parts.clone()).await;
+        // An owner's call for their own record has every replica cache that too.
+        let refs = vec![post];
+        let reply = self.call(&member.device, GetBodies { group, refs }).await;
+        let Some(reply) = reply.ok().filter(|it| !it.stale) else {
+            return Ok(false);
+        };
+        let is_replaced = reply.absent.iter().any(|it| it.why == Absent::Replaced);
+        match (is_replaced, parts.is_empty()) {
+            (true, true) => Ok(true),
+            (true, false) => self.warm_successor(&member, stored, post.uri, parts).await,
+            (false, true) => Ok(!reply.bodies.is_empty()),
+            // The host takes parts only with their record, though it may not show that for now.
+            (false, false) => Ok(has_parts),
+        }
+    }
+
+    /// Uploads those of a replaced version's `parts` that the post still has, unless a later version
+    /// here owes them. Returns whether nothing more is to be done.
+    async fn warm_successor(
+        &self,
+        member: &Member,
+        replaced: Stored,
+        uri: PostUri,
+        mut parts: Vec<Cid>,
+    ) -> Result<bool, Error> {
+        let (group, versions) = (
+            replaced.group,
+            self.db.read(move |db| edits::of_post(db, &uri)),
+        );
+        let is_later = |it: &Stored| it.seq() > replaced.seq();
+        let is_forgotten = self.link.lock().seat(group, &member.did).is_none();
+        if is_forgotten || versions.await?.iter().any(is_later) {
+            return Ok(true);
+        }
+        let current = async {
+            let visit = self.visit(member, group, CONFIRM_PATIENCE).await.ok()?;
+            let at = self.place_of(visit, uri.post).await?;
+            self.record_at(visit, at, uri).await.ok()
+        };
+        let Some((version, record)) = current.await else {
+            return Ok(false);
+        };
+        let files = record.filter(|it| !it.uncacheable).map(|it| it.attachments);
+        parts.retain(|cid| files.iter().flatten().any(|it| it.parts.contains(cid)));
+        Ok(self.warm_parts(member, group, version, parts).await)
+    }
+
+    async fn warm_parts(
+        &self,
+        member: &Member,
+        group: GroupId,
+        post: BodyRef,
+        parts: Vec<Cid>,
+    ) -> bool {
         let all = GetParts {
-            group: stored.group,
+            group,
             post,
-            parts: cids.collect(),
+            parts,
             warm: true,
         };
-        let has_parts = self.fetch_parts(&member, all, |_| Ok(())).await.is_ok();
-        // An owner's call for their own record has every replica cache that too.
-        let (group, refs) = (stored.group, vec![post]);
-        let reply = self.call(&member.device, GetBodies { group, refs }).await;
-        Ok(reply.is_ok_and(|reply| {
-            // The server that made a later version owes its files.
-            let is_replaced = reply.absent.iter().any(|it| it.why == Absent::Replaced);
-            !reply.stale && (is_replaced || has_parts && !reply.bodies.is_empty())
-        }))
+        self.fetch_parts(member, all, |_| Ok(())).await.is_ok()
     }
 }

@@ -85,8 +85,12 @@ impl Door<'_> {
                     Some(Absence { body, why })
                 });
                 found.absent = absent.collect();
-                let named = named.into_iter().map(|it| ((), it));
                 let is_offer = access::is_own(call, asker);
+                if is_offer {
+                    let refused = get.refs.iter().zip(&named).filter(|it| it.1.is_err());
+                    search.take(&Vec::from_iter(refused.map(|(body, _)| *body)));
+                }
+                let named = named.into_iter().map(|it| ((), it));
                 for ((), shown, body) in search.find(named, REQUEST_BYTES) {
                     // One that is cached here may have been fetched for a reader, by this replica alone.
                     if is_offer && !body.uncached {
@@ -95,7 +99,9 @@ impl Door<'_> {
                     found.bodies.push(body);
                 }
             }
-            (Call::GetParts(get), Reply::GetParts(found)) => found.parts = search.parts(get),
+            (Call::GetParts(get), Reply::GetParts(found)) => {
+                found.parts = search.parts(get, access::is_own(call, asker));
+            }
             (_, Reply::GetVerdicts(found)) if !call.needs_access() => {
                 access::withhold_head(&self.group, asker, found);
             }
@@ -144,9 +150,22 @@ impl Search<'_> {
         found.into_iter()
     }
 
-    /// Those of the parts that the post's current record pins.
-    fn parts(&mut self, get: &GetParts) -> Vec<Part> {
-        let named = self.door.named(&[get.post]).into_iter().map(|it| ((), it));
+    /// Has the replicas cache the offered records that they may keep but not show.
+    fn take(&mut self, offered: &[BodyRef]) {
+        let taken = self.door.taken(offered).into_iter().map(|it| ((), it));
+        for ((), shown, body) in self.find(taken, REQUEST_BYTES) {
+            self.warmed
+                .extend((!body.uncached).then_some((shown, body.bytes)));
+        }
+    }
+
+    /// Those of the parts that the post's current record pins. The reply to an offer has no bytes.
+    fn parts(&mut self, get: &GetParts, is_offer: bool) -> Vec<Part> {
+        let named = match is_offer && get.warm {
+            true => self.door.taken(&[get.post]),
+            false => self.door.named(&[get.post]),
+        };
+        let named = named.into_iter().map(|it| ((), it));
         let Some(((), version, record)) = self.find(named, REQUEST_BYTES).next() else {
             return Vec::new();
         };

@@ -130,17 +130,32 @@ impl Door<'_> {
         refs.iter().zip(self.versions(&posts)).map(judge).collect()
     }
 
+    /// The same for an owner's offer, which takes what replicas [may keep](Self::kept) too. But a
+    /// text that a seal withholds is not asked for, and a halted host asks for none.
+    pub(super) fn taken(&self, refs: &[BodyRef]) -> Vec<Result<Shown, Refusal>> {
+        let posts = Vec::from_iter(refs.iter().map(|asked| asked.uri.post));
+        let judge = |(asked, now): (&BodyRef, Option<Version>)| {
+            let now = now.filter(|now| now.shown.reference == *asked);
+            let (now, core) = now.zip(self.core.core()).ok_or(Refusal::NotAtHand)?;
+            let is_taken =
+                self.may_keep(&now) && !core.withholds(now.seq) && !self.catalog.is_halted();
+            is_taken.then_some(now.shown).ok_or(Refusal::Withheld)
+        };
+        refs.iter().zip(self.versions(&posts)).map(judge).collect()
+    }
+
+    fn may_keep(&self, version: &Version) -> bool {
+        let post = &version.shown.reference.uri.post;
+        !version.is_withdrawn && !self.catalog.orders().purged.contains_key(post)
+    }
+
     /// Each post's current version, if replicas may keep its body, or `None` if the state cannot be
     /// read. They keep what is only held back for now, by a suspension, a seal or a hiding ban.
     pub(crate) fn kept(&self, posts: &[EditId]) -> Option<Vec<Option<Shown>>> {
-        let purged = &self.catalog.orders().purged;
-        let may_keep = |version: &Version| {
-            !version.is_withdrawn && !purged.contains_key(&version.shown.reference.uri.post)
-        };
         let versions = self.read_versions(posts)?.into_iter();
         Some(
             versions
-                .map(|it| Some(it.filter(may_keep)?.shown))
+                .map(|it| Some(it.filter(|it| self.may_keep(it))?.shown))
                 .collect(),
         )
     }

@@ -1,7 +1,8 @@
-//! What becomes of posts' texts and files in a new epoch.
+//! How posts' texts and files get back into the host's caches.
 
 use std::fs;
 
+use crate::attachments::{file, save, until_cached};
 use crate::harness::{Cli, Dev, Fields, NODES, eventually};
 
 /// What `hearth cluster blank` says of one group.
@@ -82,4 +83,143 @@ fn a_peer_that_missed_a_lost_retraction_gives_no_text_to_a_view_of_the_new_epoch
         reader.ok(&["read", group]).column("posts", "status"),
         ["unavailable"]
     );
+}
+
+#[test]
+fn the_host_takes_what_is_offered_during_a_suspension_or_a_hiding_ban_and_shows_it_only_afterwards()
+{
+    let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let (owner, author) = dev.members();
+    let [suspended, banning] = &[(); 2].map(|()| owner.found_with(&[&author]));
+    let posts = [(suspended, "paused"), (banning, "barred")].map(|(group, word)| {
+        let (path, caption) = (file(&folder, word, 100), format!("{word} caption"));
+        author.post(group, &format!("{word} words"));
+        let post = author.ok(&["post", group, "general", &caption, "--attach", &path]);
+        (group, word, post.text("uri"), path)
+    });
+    owner.ok(&["ban", banning, &author.did(), "--hide-posts"]);
+    dev.order("node-1", &["suspend", suspended]);
+    dev.back_up_host();
+    dev.lose_all_since_the_backup();
+    for (group, word, uri, path) in &posts {
+        for node in NODES.map(|node| format!("restored/{node}")) {
+            for text in ["words", "caption", "0"].map(|rest| format!("{word} {rest}")) {
+                eventually(&format!("{node} has {text}"), || {
+                    !dev.files_holding(&node, &text).is_empty()
+                });
+            }
+        }
+        let reader = dev.add_home(word);
+        assert!(reader.texts(group).iter().all(|it| !it.contains(word)));
+        assert!(save(&reader, group, uri, "1", path).is_err());
+    }
+
+    let did = &author.did();
+    dev.kill("home-b");
+    let config = format!(
+        "--config={}/restored/node-1/config.toml",
+        dev.dir().display()
+    );
+    let resumed = Cli::new(dev.dir()).run(&["cluster", "resume", suspended, &config]);
+    assert_eq!(resumed.code, 0, "{resumed:?}");
+    owner.ok(&["unban", banning, did]);
+    let newcomer = dev.add_home("newcomer");
+    for (group, word, uri, path) in &posts {
+        let texts = ["words", "caption"].map(|rest| format!("{word} {rest}"));
+        eventually("they are shown", || newcomer.texts(group) == texts);
+        eventually("it can be had", || {
+            save(&newcomer, group, uri, "1", path).is_ok()
+        });
+    }
+}
+
+#[test]
+fn a_post_that_was_unhidden_while_its_owner_was_out_of_the_group_is_offered_again() {
+    let (dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let (owner, author) = dev.members();
+    let (group, plans) = (
+        &owner.found_private_with(&[&author]),
+        &file(&folder, "plans", 100),
+    );
+    let post = author.ok(&["post", group, "general", "", "--attach", plans]);
+    until_cached(&dev, "plans 0");
+    author.ok(&["records"]);
+    owner.ok(&["hide", &post.text("uri")]);
+    (NODES.iter()).for_each(|node| dev.until_erased(node, "plans 0"));
+    author.ok(&["leave", group]);
+    eventually("the view is gone", || {
+        author.run(&["read", group]).code != 0
+    });
+    owner.ok(&["unhide", &post.text("uri")]);
+    author.ok(&["join", group]);
+    until_cached(&dev, "plans 0");
+}
+
+#[test]
+fn the_files_of_another_devices_revision_are_copied_though_that_device_is_gone() {
+    let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let (a, b) = dev.members();
+    let (group, plans) = (&b.found_with(&[&a]), &file(&folder, "plans", 100));
+    let post = a.ok(&["post", group, "general", "tpyo", "--attach", plans]);
+    until_cached(&dev, "plans 0");
+    let phone = dev.add_paired(&a, "phone");
+    phone.fresh(&["members", group]);
+    b.fresh(&["members", group]);
+    dev.kill("home-a");
+    // A carrier takes no files, so the revision is saved without them.
+    dev.go_offline("phone");
+    phone.queue(&["revise", &post.text("uri"), "typo"]);
+    phone.add_peer(&b);
+    dev.kill("phone");
+    eventually("it is saved", || b.texts(group) == ["typo"]);
+    (NODES.iter()).for_each(|node| dev.until_erased(node, "plans 0"));
+    dev.restart("home-a");
+    until_cached(&dev, "plans 0");
+}
+
+#[test]
+fn a_text_that_a_carrier_was_not_given_is_offered_once_its_post_is_saved() {
+    let (mut dev, text) = (Dev::start(), "kept from the carrier");
+    let (owner, author) = dev.members();
+    let carrier = dev.add_home("carrier");
+    let group = &owner.found_with(&[&author, &carrier]);
+    author.post(group, "from before");
+    dev.back_up_host();
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+    let holds =
+        |dev: &Dev, node, text| !(dev.files_holding(&format!("restored/{node}"), text)).is_empty();
+    for node in NODES {
+        eventually("the author has made its offers", || {
+            holds(&dev, node, "from before")
+        });
+    }
+    for member in [&author, &carrier] {
+        eventually("the seal is seen", || {
+            !member.fresh(&["group", "show", group])["seal"].is_null()
+        });
+        member.fresh(&["members", group]);
+    }
+
+    // A server that takes the group for sealed gives out no text.
+    dev.go_offline("home-b");
+    let post = author.queue(&["post", group, "general", text]);
+    dev.go_offline("carrier");
+    assert_eq!(author.meet_once(&carrier)["given"], 1);
+    dev.kill("home-b");
+    dev.waive_seal(group);
+    dev.go_online("carrier");
+    eventually("it is delivered", || carrier.carrying() == 0);
+    assert_eq!(carrier.texts(group), ["from before", "(unavailable)"]);
+    // The author's own view would ask for a text among the newest.
+    carrier.queue_posts(group, 200);
+    carrier.ok(&["flush"]);
+    dev.restart_offline("home-b");
+    author.meet_once(&carrier);
+    assert_eq!(author.verdict(&post)["status"], "saved");
+    dev.kill("carrier");
+    dev.go_online("home-b");
+    for node in NODES {
+        eventually("it is cached", || holds(&dev, node, text));
+    }
 }
