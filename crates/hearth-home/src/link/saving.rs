@@ -31,7 +31,7 @@ use crate::store::retractions::{self, Known, Post};
 use crate::store::settings::{self, Host};
 use crate::store::sweeps::{self, Swept};
 use crate::store::{attestations, closings, journal, members, parcels, peers, records, returning};
-use crate::store::{uploads, witnessed};
+use crate::store::{resends, uploads, witnessed};
 
 /// How often changed views are written, and how long to wait after the disk failed.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
@@ -428,9 +428,13 @@ fn settle(
     {
         return Ok(Some(Sending::Return(stored.group, stored.author, lost)));
     }
-    if let Fate::Decided(Verdict::Rejected(rejection)) = fate
+    if !matches!(fate, Fate::Decided(Verdict::Saved(_)))
         && let Some(stored) = edits::get(db, id)?
     {
+        resends::obey_retractions(db, &stored)?;
+        let Fate::Decided(Verdict::Rejected(rejection)) = fate else {
+            return Ok(None);
+        };
         match (rejection.reason, stored.uri()) {
             (Reason::Retracted, Some(uri)) => return retract(db, stored.group, uri).map(Some),
             (Reason::KeyRevoked, uri) => {

@@ -2,7 +2,7 @@
 //! bodies, and the host signs each range of it. Where the member may no longer read the log, the host
 //! searches it for their posts, and signs what it finds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ pub(super) struct Traces {
     /// The device keys that signed for them.
     pub(super) devices: BTreeSet<PublicKey>,
     pub(super) revoked: BTreeSet<PublicKey>,
+    /// Their saved edits, by nonce.
+    nonces: BTreeMap<[u8; 8], EditId>,
     /// The entries that were looked at: those after `began`, up to `reached`.
     pub(super) began: Seq,
     pub(super) reached: Seq,
@@ -89,8 +91,20 @@ impl Home {
         }
     }
 
+    /// A member's edits that are saved after an entry, by nonce.
+    pub(crate) async fn own_nonces(
+        &self,
+        member: &Member,
+        group: GroupId,
+        after: Seq,
+    ) -> Result<BTreeMap<[u8; 8], EditId>, Problem> {
+        let mut traces = Traces::after(after);
+        self.search(member, group, true, &mut traces).await?;
+        Ok(traces.nonces)
+    }
+
     /// Adds what a group's log shows of a member after the entry that `traces` have reached. Devices
-    /// are found only with `evidence`. It fails unless it reaches a confirmed head, but what it
+    /// and nonces are found only with `evidence`. It fails unless it reaches a confirmed head, but what it
     /// found until then, or until it is dropped, is sound.
     pub(super) async fn search(
         &self,
@@ -149,10 +163,11 @@ impl Home {
                 }
                 let entries = frame.entries(&header, None)?;
                 let own = entries.iter().filter(|found| found.entry.author == did);
+                let saved = BTreeSet::from_iter(own.clone().map(|found| found.entry.id));
                 own.for_each(|found| traces.add_entry(&found.entry));
                 log.evidence
                     .iter()
-                    .try_for_each(|run| traces.add_run(&did, run))?;
+                    .try_for_each(|run| traces.add_run(&did, run, &saved))?;
                 traces.reached = header.last;
                 Ok::<_, Problem>(traces)
             });
@@ -179,6 +194,7 @@ impl Traces {
         self.retracted.extend(later.retracted);
         self.devices.extend(later.devices);
         self.revoked.extend(later.revoked);
+        self.nonces.extend(later.nonces);
         self.reached = later.reached;
     }
 
@@ -191,10 +207,23 @@ impl Traces {
         };
     }
 
-    fn add_run(&mut self, member: &Did, bytes: &Blob) -> Result<(), Invalid> {
+    /// A run may also hold edits that were rejected, and so are not among the `saved`.
+    fn add_run(
+        &mut self,
+        member: &Did,
+        bytes: &Blob,
+        saved: &BTreeSet<EditId>,
+    ) -> Result<(), Invalid> {
         let run: Run = cbor::decode(bytes)?;
-        if run.author == *member && run.grant.is_some() && !self.devices.contains(&run.key) {
-            Run::open(bytes)?.verify()?;
+        if run.author != *member {
+            return Ok(());
+        }
+        let open = Run::open(bytes)?;
+        let edits = open.edits.iter().filter(|(id, _)| saved.contains(id));
+        self.nonces
+            .extend(edits.map(|(id, edit)| (edit.nonce.0, *id)));
+        if run.grant.is_some() && !self.devices.contains(&run.key) {
+            open.verify()?;
             self.devices.insert(run.key);
         }
         Ok(())

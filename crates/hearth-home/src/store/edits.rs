@@ -40,10 +40,11 @@ const HOLDING: [Reason; 3] = [
 const WITHHELD: &str = "EXISTS (SELECT 1 FROM closings
     WHERE closings.grp = edits.grp AND unrecalled) AS is_withheld";
 
-/// The edit that was [sent in place](super::resends) of a failed one.
+/// The edit that was [sent in place](super::resends) of a failed one, preferably one that stands.
 const RESENT: &str = "CASE WHEN seq IS NULL AND NOT pending THEN (
-    SELECT min(again.id) FROM edits AS again INDEXED BY edits_by_nonce
-    WHERE again.nonce = substr(edits.id, -8) AND again.author = edits.author) END AS resent";
+    SELECT again.id FROM edits AS again INDEXED BY edits_by_nonce
+    WHERE again.nonce = substr(edits.id, -8) AND again.author = edits.author
+    ORDER BY again.seq IS NULL AND NOT again.pending, again.id LIMIT 1) END AS resent";
 
 const UNSAVED_RETRACTIONS: &str =
     "WHERE author = ? AND withdraws AND post IS NOT NULL AND seq IS NULL ORDER BY place";

@@ -104,14 +104,10 @@ pub(crate) fn retract(db: &Connection, group: GroupId, uri: &PostUri) -> Result<
 }
 
 /// Erases every version of a post, with its attachments, on the word of one of its owner's devices.
-/// So go the copies of it that were rejected before it was sent again.
+/// So go its [copies](resends::copies), if it was sent again.
 pub(crate) fn obey(db: &Connection, group: GroupId, uri: &PostUri) -> Result<(), Error> {
-    let mut next = Some(*uri);
-    while let Some(uri) = next {
-        erase(db, group, &uri)?;
-        next = resends::copied_by(db, &uri)?;
-    }
-    Ok(())
+    erase(db, group, uri)?;
+    (resends::copies(db, uri)?.iter()).try_for_each(|copy| erase(db, group, copy))
 }
 
 fn erase(db: &Connection, group: GroupId, uri: &PostUri) -> Result<(), Error> {

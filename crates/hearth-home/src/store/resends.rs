@@ -2,13 +2,14 @@
 //!
 //! An edit that is sent in place of a rejected one has the end of that one's id as its nonce. The
 //! tie is signed with the edit, so it reaches paired devices and exports with no field of its own.
+//! Devices that are apart may each send one, so the ties make a tree.
 //! A write that may be repeated has a nonce that follows from its caller's key in the same way.
 
-use hearth_core::{Action, Did, EditId, Hash, Nonce, PostUri};
+use hearth_core::{Action, Did, EditId, GroupId, Hash, Nonce, PostUri, Reason, Verdict};
 use rusqlite::Connection;
 
-use super::edits::{self, Stored};
-use super::{execute, records};
+use super::edits::{self, Fate, Stored};
+use super::{attestations, execute, records};
 use crate::Error;
 
 /// The nonce of the edit that is sent in place of this one.
@@ -46,14 +47,35 @@ pub(crate) fn author_with(db: &Connection, nonce: Nonce) -> Result<Option<Did>, 
     Ok(found.first().map(|it| it.author))
 }
 
-/// The last edit that was sent in place of this one, or else this one.
+/// The edit that stands for this one, on whichever device it was sent again, or else the last that
+/// failed.
 pub(crate) fn latest(db: &Connection, mut stored: Stored) -> Result<Stored, Error> {
     while let Some(id) = stored.resent
         && let Some(again) = edits::get(db, id)?
     {
         stored = again;
     }
-    Ok(stored)
+    if stored.stands() {
+        return Ok(stored);
+    }
+    let mut others = sendings(db, stored.clone())?.into_iter().skip(1);
+    Ok(others.find(Stored::stands).unwrap_or(stored))
+}
+
+/// The edit as it was first written, and then all that were sent in its place.
+pub(crate) fn sendings(db: &Connection, stored: Stored) -> Result<Vec<Stored>, Error> {
+    branch(db, earliest(db, stored)?, None)
+}
+
+/// An edit and all that were sent in its place, but for `left` and its own branch.
+fn branch(db: &Connection, first: Stored, left: Option<EditId>) -> Result<Vec<Stored>, Error> {
+    let (mut all, mut next) = (vec![first], 0);
+    while let Some(it) = all.get(next) {
+        let again = with_nonce(db, &it.author, nonce_after(it.id()))?;
+        all.extend(again.into_iter().filter(|it| Some(it.id()) != left));
+        next += 1;
+    }
+    Ok(all)
 }
 
 /// The edit that was rejected, and then sent again as this one.
@@ -71,22 +93,66 @@ pub(crate) fn earliest(db: &Connection, mut stored: Stored) -> Result<Stored, Er
     Ok(stored)
 }
 
-/// The post that was rejected, and then sent again as this one.
-pub(super) fn copied_by(db: &Connection, uri: &PostUri) -> Result<Option<PostUri>, Error> {
-    let found = replaced_by(db, &uri.owner, uri.post)?;
-    Ok(found.filter(is_post).and_then(|it| it.uri()))
-}
-
-/// All the rejected posts that were sent again as this one, and are not retracted yet.
-pub(crate) fn standing_copies(db: &Connection, uri: &PostUri) -> Result<Vec<EditId>, Error> {
-    let (mut copies, mut id) = (Vec::new(), uri.post);
-    while let Some(copy) = replaced_by(db, &uri.owner, id)?.filter(is_post) {
-        id = copy.id();
-        let uri = PostUri { post: id, ..*uri };
-        let is_due = !copy.is_refused() && !records::is_retracted(db, copy.group, &uri)?;
-        copies.extend(is_due.then_some(id));
+/// The posts that go when this one is retracted: those that it was sent in place of, and the other
+/// sendings of those that have failed. A post that has failed itself takes only the former, so that
+/// tidying it away cannot cost the text of the one that the member means to keep.
+pub(super) fn copies(db: &Connection, uri: &PostUri) -> Result<Vec<PostUri>, Error> {
+    let (mut copies, mut first, mut id) = (Vec::new(), None, uri.post);
+    while let Some(earlier) = replaced_by(db, &uri.owner, id)?.filter(is_post) {
+        id = earlier.id();
+        copies.extend(earlier.uri());
+        first = Some(earlier);
+    }
+    let Some(first) = first else {
+        return Ok(copies);
+    };
+    let Some(post) = edits::get(db, uri.post)? else {
+        return Ok(copies);
+    };
+    let is_barred = matches!(post.fate, Fate::Decided(Verdict::Rejected(why)) if why.reason == Reason::Retracted);
+    if is_barred || !has_failed(db, &post)? {
+        for other in branch(db, first, Some(uri.post))? {
+            if is_post(&other) && has_failed(db, &other)? {
+                copies.extend(other.uri().filter(|it| !copies.contains(it)));
+            }
+        }
     }
     Ok(copies)
+}
+
+/// Whether an edit neither stands nor may return after a loss.
+fn has_failed(db: &Connection, stored: &Stored) -> Result<bool, Error> {
+    Ok(!(stored.stands() || stored.is_stranded() || attestations::says_saved(db, stored.id())?))
+}
+
+/// Those of a post's [`copies`] that are not retracted yet. One with no verdict is among them, since
+/// a carrier may still deliver it.
+pub(crate) fn standing_copies(
+    db: &Connection,
+    group: GroupId,
+    uri: &PostUri,
+) -> Result<Vec<EditId>, Error> {
+    let mut standing = Vec::new();
+    for copy in copies(db, uri)? {
+        standing.extend((!records::is_retracted(db, group, &copy)?).then_some(copy.post));
+    }
+    Ok(standing)
+}
+
+/// If a post's edit is not here to show its ties, the posts that may be its copies: those in the group
+/// that are neither saved nor pending, and still have their records.
+pub(crate) fn possible_copies(
+    db: &Connection,
+    group: GroupId,
+    uri: &PostUri,
+) -> Result<Vec<Stored>, Error> {
+    if edits::exists(db, uri.post)? {
+        return Ok(Vec::new());
+    }
+    let sql = "INDEXED BY resendable_edits WHERE seq IS NULL AND NOT withdraws AND NOT pending
+               AND author = ? AND grp = ? AND post = id
+               AND EXISTS (SELECT 1 FROM records WHERE records.post = id)";
+    edits::select(db, sql, (uri.owner.as_str(), group.0))
 }
 
 /// The member's edits to the same group, other than posts and withdrawals, that were written after
@@ -113,13 +179,24 @@ pub(crate) fn tie(db: &Connection, stored: &Stored) -> Result<(), Error> {
     let author = stored.author.as_str();
     let replaces = execute(db, sql, (author, stored.edit.nonce.0))? > 0;
     let nonce = nonce_after(stored.id());
-    let later = with_nonce(db, &stored.author, nonce)?;
-    if !later.is_empty() {
+    let is_replaced = !with_nonce(db, &stored.author, nonce)?.is_empty();
+    if is_replaced {
         execute(db, sql, (author, nonce.0))?;
     }
-    let tied = later.iter().chain(replaces.then_some(stored));
-    for post in tied.filter(|it| is_post(it)) {
-        if let Some(uri) = post.uri()
+    match replaces || is_replaced {
+        true => obey_retractions(db, stored),
+        false => Ok(()),
+    }
+}
+
+/// Erases the [`copies`] of whichever sendings of this post are retracted. It may have come, or
+/// failed, only after the retraction.
+pub(crate) fn obey_retractions(db: &Connection, stored: &Stored) -> Result<(), Error> {
+    if !is_post(stored) {
+        return Ok(());
+    }
+    for post in sendings(db, stored.clone())?.iter().skip(1) {
+        if let Some(uri) = post.uri().filter(|_| is_post(post))
             && records::is_retracted(db, post.group, &uri)?
         {
             records::obey(db, post.group, &uri)?;

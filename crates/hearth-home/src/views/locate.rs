@@ -184,6 +184,30 @@ impl Home {
         }
     }
 
+    /// The hash of the record that a post began with: by the view, or else by asking for a moment.
+    pub(crate) async fn first_cid(
+        &self,
+        member: &Member,
+        group: GroupId,
+        post: EditId,
+    ) -> Option<Cid> {
+        let shown = |view: &View| {
+            let at = place_in(view, post)?;
+            Some(view.page(PageKey::timeline(at))?.wrapper(at)?.cid)
+        };
+        let held = (self.link.lock().view_for(group, &member.did)).and_then(shown);
+        if held.is_some() {
+            return held;
+        }
+        let visit = Visit {
+            member,
+            group,
+            confirmed: false,
+        };
+        let entry = timeout(CHECK_PATIENCE, self.entry_of(visit, post)).await;
+        Some(entry.ok()??.content()?.1.cid)
+    }
+
     /// Asks the host where a post is.
     async fn locate(&self, visit: Visit<'_>, post: EditId) -> Option<PostAt> {
         match self.entry_of(visit, post).await?.effect {

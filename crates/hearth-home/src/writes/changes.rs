@@ -169,8 +169,7 @@ impl Home {
         let mut prepared = vec![Prepared { parts, ..edit }];
         if let Some(uri) = retracted {
             // Only the host can tell a server that imports a rejected copy that this is retracted too.
-            let copies = self.db.read(move |db| resends::standing_copies(db, &uri));
-            for post in copies.await? {
+            for post in self.copies_to_retract(member, group, uri).await? {
                 let retraction = super::writing(Action::Retract { post });
                 prepared.push(self.prepare(&member.device, Some(group), retraction)?);
             }

@@ -18,8 +18,11 @@ use crate::api::{Resend, Written};
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
-use crate::store::{resends, web};
+use crate::store::{members, resends, web};
 use crate::views::CONFIRM_PATIENCE;
+
+/// How many of a group's newest entries are searched for another device's copy.
+const SEARCHED_ENTRIES: u64 = 2048;
 
 /// What would be sent in place of a rejected edit.
 pub(crate) struct Again {
@@ -46,6 +49,7 @@ impl Home {
             }
             _ => None,
         };
+        self.check_log_for_copy(member, &stored).await?;
         let _turn = member.turn.lock().await;
         let again = self.again_with(member, request, fetched).await?;
         if let Action::Found { profile, .. } = again.action() {
@@ -124,12 +128,74 @@ impl Home {
             action => (writing(action), Vec::new()),
         };
         let nonce = Some(resends::nonce_after(stored.id()));
+        // To abandon a lost ban or change to private would free the texts behind it.
+        let may_return = stored.is_stranded() && matches!(again.action, Action::Post { .. });
         Ok(Again {
             group,
             composed: (Writing { nonce, ..again }, parts),
-            unsent: stored.is_stopped().then(|| stored.id()),
+            unsent: (may_return || stored.is_stopped()).then(|| stored.id()),
             overwrites,
         })
+    }
+
+    /// Refuses an edit whose copy, from a device that has not synced, is among the group's newest
+    /// entries. A post is [found by its record](Self::repost) instead.
+    async fn check_log_for_copy(&self, member: &Member, stored: &Stored) -> Result<(), Error> {
+        if stored.stands() || matches!(stored.edit.action, Action::Post { .. }) {
+            return Ok(());
+        }
+        let (did, old) = (member.did, stored.clone());
+        let known = (self.db)
+            .read(move |db| Ok((members::devices(db, &did)?, resends::sendings(db, old)?)));
+        let (devices, sendings) = known.await?;
+        if devices.len() < 2 || sendings.iter().any(Stored::stands) {
+            return Ok(());
+        }
+        let visit = self.visit(member, stored.group, REFRESH_PATIENCE).await;
+        let head = visit
+            .ok()
+            .filter(|it| it.confirmed)
+            .and_then(|it| Some(it.view(&mut self.link.lock()).ok()?.0.seq()));
+        let Some(head) = head else {
+            return Ok(());
+        };
+        let saved = self.own_nonces(member, stored.group, head.saturating_sub(SEARCHED_ENTRIES));
+        let saved = saved.await.map_err(|problem| {
+            Error::Unavailable(format!(
+                "the host cannot say now whether another of your devices sent this again ({}); try \
+                 again later",
+                problem.message
+            ))
+        })?;
+        let copy = |it: &Stored| saved.get(&resends::nonce_after(it.id()).0);
+        match sendings.iter().find_map(copy) {
+            Some(id) => Err(Error::Invalid(format!(
+                "this edit was sent again already, on another of your devices, and is saved as {id}"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// The rejected copies that a post's retraction must take too. If the device that sent it again
+    /// has not synced, only their having the same record shows them.
+    pub(super) async fn copies_to_retract(
+        &self,
+        member: &Member,
+        group: GroupId,
+        uri: PostUri,
+    ) -> Result<Vec<EditId>, Error> {
+        let known = self.db.read(move |db| {
+            let tied = resends::standing_copies(db, group, &uri)?;
+            Ok((tied, resends::possible_copies(db, group, &uri)?))
+        });
+        let (mut copies, possible) = known.await?;
+        if !possible.is_empty()
+            && let Some(cid) = self.first_cid(member, group, uri.post).await
+        {
+            let is_same = |it: &&Stored| it.edit.action.content().is_some_and(|it| it.cid == cid);
+            copies.extend(possible.iter().filter(is_same).map(Stored::id));
+        }
+        Ok(copies)
     }
 
     /// The edit that now stands for one that is named: itself, or the member's copy of it.

@@ -1,6 +1,7 @@
 //! Doing a thing once, however often it is asked for, and changing only the version that was seen.
 
 use hearth_home::api::{Change, Write, WriteOnce};
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::harness::{Cli, Dev, Fields, REJECTED, eventually};
@@ -111,4 +112,122 @@ fn a_change_to_a_version_that_is_gone_is_refused() {
     assert!(refusal.contains("has changed"), "{refusal}");
     assert_eq!(a.ok(&["group", "show", group])["public"], false);
     publish(newest).unwrap();
+}
+
+/// A rejected post of `b`'s, and a paired laptop that has it. `b` is still timed out.
+fn rejected_on_both(dev: &mut Dev, text: &str) -> (String, Value, Cli) {
+    let (a, b) = dev.members();
+    let group = a.found_with(&[&b]);
+    a.ok(&["timeout", &group, &b.did(), "1h"]);
+    let post = b.expect(REJECTED, &["post", &group, "general", text]);
+    let laptop = dev.add_paired(&b, "laptop");
+    laptop.fresh(&["group", "show", &group]);
+    (group, post, laptop)
+}
+
+#[test]
+fn a_retraction_erases_what_another_device_sent_again_in_vain() {
+    let (mut dev, text) = (Dev::start(), "sent twice");
+    let (a, b) = dev.members();
+    let (group, post, laptop) = &rejected_on_both(&mut dev, text);
+    dev.kill("home-b");
+    let early = laptop.expect(REJECTED, &["resend", &post.text("id")]);
+    a.ok(&["timeout", group, &laptop.did(), "0"]);
+    dev.kill("laptop");
+    dev.restart("home-b");
+    let saved = b.ok(&["resend", &post.text("id")]);
+    dev.restart("laptop");
+    eventually("they have synced", || laptop.fates() == b.fates());
+    assert_eq!(laptop.edit(post)["resent"], saved["id"]);
+    let refusal = laptop.fails(&["resend", &early.text("id")]);
+    assert!(refusal.contains(&saved.text("id")), "{refusal}");
+
+    b.ok(&["retract", &saved.text("uri")]);
+    dev.until_erased("home-b", text);
+    dev.until_erased("laptop", text);
+}
+
+#[test]
+fn a_copy_that_is_rejected_only_after_the_retraction_is_erased_then() {
+    let (mut dev, text) = (Dev::start(), "sent late");
+    let (a, b) = dev.members();
+    let (group, post, laptop) = &rejected_on_both(&mut dev, text);
+    dev.kill("home-b");
+    dev.go_offline("laptop");
+    let late = laptop.queue(&["resend", &post.text("id")]);
+    a.ok(&["timeout", group, &laptop.did(), "0"]);
+    dev.kill("laptop");
+    dev.restart("home-b");
+    let saved = b.ok(&["resend", &post.text("id")]);
+    b.ok(&["retract", &saved.text("uri")]);
+    a.ok(&["timeout", group, &b.did(), "1h"]);
+    dev.go_offline("home-b");
+    dev.restart_offline("laptop");
+    eventually("they have synced", || laptop.fates() == b.fates());
+    dev.kill("home-b");
+    dev.go_online("laptop");
+    assert_eq!(laptop.verdict(&late)["status"], "rejected");
+    dev.until_erased("laptop", text);
+}
+
+#[test]
+fn a_device_that_has_not_synced_erases_the_rejected_copy_of_a_post_that_it_retracts() {
+    let (mut dev, text) = (Dev::start(), "never synced");
+    let (a, b) = dev.members();
+    let (group, post, laptop) = &rejected_on_both(&mut dev, text);
+    dev.kill("home-b");
+    a.ok(&["timeout", group, &laptop.did(), "0"]);
+    let saved = laptop.ok(&["resend", &post.text("id")]);
+    dev.kill("laptop");
+    dev.restart("home-b");
+    a.ok(&["timeout", group, &b.did(), "1h"]);
+    b.expect(REJECTED, &["post", group, "general", "another"]);
+    b.ok(&["retract", &saved.text("uri")]);
+    assert_eq!(b.records(group), ["another"]);
+    dev.until_erased("home-b", text);
+}
+
+#[test]
+fn a_device_that_has_not_synced_erases_the_rejected_copy_of_a_post_that_it_sees_retracted() {
+    let (mut dev, text) = (Dev::start(), "retracted elsewhere");
+    let (a, b) = dev.members();
+    let (group, post, laptop) = &rejected_on_both(&mut dev, text);
+    a.ok(&["timeout", group, &b.did(), "0"]);
+    b.post(group, "unrelated");
+    b.ok(&["records"]);
+    dev.signal("home-b", Signal::STOP);
+    let saved = laptop.ok(&["resend", &post.text("id")]);
+    laptop.ok(&["retract", &saved.text("uri")]);
+    eventually("all is decided", || {
+        laptop
+            .fates()
+            .iter()
+            .all(|[_, status, ..]| status != "pending")
+    });
+    dev.kill("laptop");
+    dev.signal("home-b", Signal::CONT);
+    dev.until_erased("home-b", text);
+}
+
+#[test]
+fn a_device_that_has_not_synced_does_not_send_a_revision_again_twice() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let [uri, other] = ["meet at 4", "bring tea"].map(|text| b.post(group, text));
+    a.ok(&["timeout", group, &b.did(), "1h"]);
+    let old = b.expect(REJECTED, &["revise", &uri, "meet at 5"]);
+    let unsent = b.expect(REJECTED, &["revise", &other, "bring cake"]);
+    a.ok(&["timeout", group, &b.did(), "0"]);
+    let laptop = dev.add_paired(&b, "laptop");
+    dev.kill("home-b");
+    let copy = laptop.ok(&["resend", &old.text("id")]);
+    laptop.ok(&["revise", &uri, "meet at 6"]);
+    dev.kill("laptop");
+    dev.restart("home-b");
+    b.fresh(&["group", "show", group]);
+    let refusal = b.fails(&["resend", &old.text("id")]);
+    assert!(refusal.contains(&copy.text("id")), "{refusal}");
+    b.ok(&["resend", &unsent.text("id")]);
+    assert_eq!(a.texts(group), ["meet at 6", "bring cake"]);
 }

@@ -3,6 +3,7 @@
 use std::fs;
 
 use hearth_home::api;
+use serde_json::Value;
 
 use crate::harness::{Dev, Fields, eventually};
 
@@ -182,4 +183,44 @@ fn a_carried_post_does_not_return_ahead_of_a_ban_that_its_author_never_saw() {
     eventually("it has no text", || {
         banned.texts(group) == ["(unavailable)"]
     });
+}
+
+#[test]
+fn a_lost_post_that_is_sent_again_returns_from_no_device_and_is_retracted_with_its_copy() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    dev.back_up_host();
+    let question = &a.post(group, "who?");
+    let [kept, regretted] = ["me", "not me"]
+        .map(|text| b.ok(&["post", group, "general", text, "--reply-to", question]));
+    let phone = dev.add_paired(&b, "phone");
+    ["home-a", "phone"].iter().for_each(|home| dev.kill(home));
+    dev.lose_all_since_the_backup();
+    for reply in [&kept, &regretted] {
+        eventually("it is stranded", || b.edit(reply)["status"] == "lost");
+    }
+
+    dev.go_offline("home-b");
+    let resend = |reply: &Value| b.queue(&["resend", &reply.text("id"), "--channel", "general"]);
+    resend(&kept);
+    b.queue(&["retract", &resend(&regretted).text("uri")]);
+    let pending = b.ok(&["outbox", "--status", "pending"]);
+    assert!(pending.column("edits", "uri").contains(&regretted["uri"]));
+    dev.go_online("home-b");
+    dev.waive_seal(group);
+    eventually("all is decided", || {
+        b.fates().iter().all(|[_, status, ..]| status != "pending")
+    });
+    dev.kill("home-b");
+    ["home-a", "phone"]
+        .iter()
+        .for_each(|home| dev.restart(home));
+    dev.until_noticed("phone");
+    eventually("the phone has its verdict", || {
+        phone.edit(&kept)["reason"] == "abandoned"
+    });
+    let texts = a.texts(group);
+    let count = |text| texts.iter().filter(|it| *it == text).count();
+    assert_eq!([count("me"), count("not me")], [1, 0]);
 }
