@@ -499,6 +499,7 @@ impl Outbox {
             delay_ms =
                 Backoff::new(delay_ms, most_ms).ms(queue.outages.saturating_sub(free).into());
         } else if retry.why == Wait::Busy {
+            queue.found_no_room = true;
             delay_ms = Backoff::new(delay_ms, BUSY_MAX_MS).ms(link.budget.doublings());
         }
         delay_ms = delay_ms.max(link.crowding_ms());

@@ -15,6 +15,9 @@ use crate::uplink::Urgency;
 const RUN_EDIT_BYTES: usize = limits::RUN_BYTES / 2;
 /// The most bytes of bodies that go with one run. Further ones are fetched when they are wanted.
 const RUN_BODY_BYTES: usize = limits::CLIENT_MESSAGE_BYTES / 2;
+/// The bytes of edits in an urgent run that follows `busy`. A node that is flooded still takes one
+/// run of up to 4 KiB from each connection, and counts more than the edits.
+const PLAIN_RUN_BYTES: usize = 2 << 10;
 /// The longest backlog that is hurried.
 const HURRIED_EDITS: usize = 2048;
 
@@ -90,6 +93,8 @@ pub(super) struct Queue {
     pub(super) halted: bool,
     /// Whether an edit here has been told to wait for the group's seal.
     pub(super) sealed: bool,
+    /// Whether the server has had no room for its edits since the last run was sealed.
+    pub(super) found_no_room: bool,
     /// Whether the queue is listed as having something to send.
     pub(super) listed: bool,
     /// How often it has waited for another edit since its last verdict.
@@ -282,6 +287,11 @@ impl Lane {
         max_bytes: usize,
     ) -> (Submission, Range<usize>) {
         let queue = &mut self.queues[kind as usize];
+        let found_no_room = std::mem::take(&mut queue.found_no_room);
+        let max_bytes = match found_no_room && kind.urgency() == Urgency::Urgent {
+            true => max_bytes.min(PLAIN_RUN_BYTES),
+            false => max_bytes,
+        };
         let gate = |edit: &Pending| order.and_then(|it| it.gate(&edit.draft.id));
         let (places, run, grounds) = match &self.sealer {
             Sealer::Carried(run, grounds) => {

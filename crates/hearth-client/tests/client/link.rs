@@ -347,6 +347,20 @@ fn each_side_of_a_split_has_its_turn_every_few_seconds() {
 }
 
 #[test]
+fn each_side_of_a_split_has_its_turn_behind_a_load_balancer() {
+    let mut world = World::balanced();
+    world.health = [Health::Stranded, Health::Stranded, Health::Split];
+    world.client.connect();
+    world.client.follow(world.host.group, Following::default());
+    world.sync();
+    for is_far in [true, false].repeat(30) {
+        // Every other try leads to the side that the client is on already.
+        let waited_ms = world.until(|world| (world.server() == 2) == is_far);
+        assert!(waited_ms < 20_000, "{waited_ms}");
+    }
+}
+
+#[test]
 fn the_two_ends_of_a_broken_link_do_not_keep_a_client_from_the_third_node() {
     let mut world = World::following(Host::new(), Following::default());
     world.health = [Health::Stranded, Health::Split, Health::Up];

@@ -256,6 +256,19 @@ fn a_busy_server_is_left_alone_for_as_long_as_it_asks() {
 }
 
 #[test]
+fn many_retractions_get_into_a_flooded_server_that_takes_only_plain_runs() {
+    let mut world = World::online();
+    let posts = Vec::from_iter((0..200).map(|_| world.post("ann", "regret")));
+    world.drain();
+    world.health = [Health::Flooded; 3];
+    let retract = |post| world.write("ann", Action::Retract { post });
+    let retractions = Vec::from_iter(posts.into_iter().map(retract));
+    world.drain();
+    let is_saved = |id| matches!(world.verdict(id), Some(Verdict::Saved(_)));
+    assert!(retractions.into_iter().all(is_saved));
+}
+
+#[test]
 fn an_edit_whose_answer_is_lost_is_sent_again_and_keeps_its_number() {
     let mut world = World::online();
     world.health[1..].fill(Health::Dead);

@@ -23,6 +23,8 @@ pub(crate) enum Health {
     CutOff,
     /// Refuses edits as overload.
     Busy,
+    /// Has room only for the plain runs that a node takes however many flood it.
+    Flooded,
     /// Takes only withdrawals and moderation.
     Suspended,
     /// Keeps edits unanswered, and says so with each pong.
@@ -77,6 +79,8 @@ pub(crate) struct World {
     /// All that the client has sent. A message in pieces is here once, and whole.
     pub(crate) sent: Vec<ClientMessage>,
     pub(crate) dials: usize,
+    /// Whether the client has one address, which leads to each server in turn.
+    is_balanced: bool,
     lines: BTreeMap<Socket, Line>,
     on_the_way: VecDeque<(u64, Socket, ServerMessage, Option<Feed>)>,
 }
@@ -132,6 +136,7 @@ impl World {
             events: Vec::new(),
             sent: Vec::new(),
             dials: 0,
+            is_balanced: false,
             lines: BTreeMap::new(),
             on_the_way: VecDeque::new(),
         }
@@ -139,6 +144,14 @@ impl World {
 
     pub(crate) fn offline() -> Self {
         Self::with(Host::new(), config())
+    }
+
+    /// The client is offline, and knows only a load balancer.
+    pub(crate) fn balanced() -> Self {
+        let mut world = Self::offline();
+        (world.client, world.is_balanced) = (Client::new(1, config()), true);
+        world.client.set_time(world.now_ms);
+        world
     }
 
     /// The client is connected to server 0.
@@ -228,6 +241,11 @@ impl World {
         *self.lines.keys().next().unwrap()
     }
 
+    /// The server at the other end of that socket.
+    pub(crate) fn server(&self) -> usize {
+        self.lines[&self.socket()].server
+    }
+
     /// The servers that the client has used, in order.
     pub(crate) fn servers(&self) -> Vec<usize> {
         let servers = self.events.iter().filter_map(|event| match event {
@@ -314,6 +332,11 @@ impl World {
         while let Some(output) = self.client.poll_output(true) {
             match output {
                 Output::Dial { socket, server } => {
+                    let server = if self.is_balanced {
+                        self.dials % 3
+                    } else {
+                        server
+                    };
                     let line = Line {
                         server,
                         greeted: false,
@@ -386,7 +409,7 @@ impl World {
                 epoch: None,
                 warrant: None,
                 revoked: Vec::new(),
-                node: None,
+                node: self.is_balanced.then_some(line.server as _),
                 pieces: self.pieces,
             }));
         }
@@ -411,6 +434,7 @@ impl World {
                         outcome: match health {
                             Health::CutOff => retry(Wait::NoMajority),
                             Health::Busy => retry(Wait::Busy),
+                            Health::Flooded if run.run.len() > 3 << 10 => retry(Wait::Busy),
                             Health::Suspended if is_ordinary(run) => retry(Wait::Suspended),
                             _ => (host.refusal(run).map(Outcome::Refused))
                                 .unwrap_or_else(|| Outcome::Answers(host.submit(run))),

@@ -3,7 +3,9 @@
 //! Each class has a budget of memory, and each sender an allowance in each class. The second half
 //! of a budget is kept for senders who have little unanswered, so that a few who flood cannot shut
 //! the others out. In the urgent classes, the last quarter is for those who have only a plain edit
-//! or two. Credit keeps well-behaved senders from ever being refused.
+//! or two. Enough connections can fill any budget, so a plain urgent run from a sender with none
+//! unanswered is let in even then. That takes less memory than its connection does.
+//! Credit keeps well-behaved senders from ever being refused.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -71,9 +73,10 @@ impl Budget {
             (true, true) => limit_bytes / 4 * 3,
             (true, false) => limit_bytes,
         };
+        let has_own_place = class.is_urgent() && !is_bulky && own.edits == 0;
         let fits = own.edits + size.edits <= SENDER_EDITS[class as usize]
             && own.bytes < SENDER_BYTES
-            && used.load(Relaxed) + size.bytes <= open_bytes;
+            && (has_own_place || used.load(Relaxed) + size.bytes <= open_bytes);
         if !fits {
             self.note_refusal();
             return false;
@@ -84,6 +87,11 @@ impl Budget {
         used.fetch_add(size.bytes, Relaxed);
         *own += size;
         true
+    }
+
+    /// Whether a class holds more than its budget.
+    pub(super) fn is_overdrawn(&self, class: Class) -> bool {
+        self.bytes[class as usize].load(Relaxed) > CLASS_BYTES[class as usize]
     }
 
     pub(super) fn note_refusal(&self) {
@@ -157,6 +165,21 @@ mod tests {
                 while take(bytes) {}
             }
             assert!((0..1000).all(|_| take(PLAIN_BYTES)));
+        }
+    }
+
+    #[test]
+    fn however_many_flood_each_sender_has_room_for_one_plain_retraction_and_no_more() {
+        let budget = Budget::default();
+        for class in [Class::Urgent, Class::UrgentBacklog] {
+            let take = |bytes, own: &mut Size| budget.take(class, Size { edits: 1, bytes }, own);
+            for _ in 0..50_000 {
+                take(PLAIN_BYTES, &mut Size::default());
+            }
+            let own = &mut Size::default();
+            assert!(!take(PLAIN_BYTES + 1, own));
+            assert!(take(1000, own) && budget.is_overdrawn(class));
+            assert!(!take(1000, own));
         }
     }
 

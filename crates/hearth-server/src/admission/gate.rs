@@ -172,8 +172,7 @@ impl<'a> Gate<'a> {
     fn expire(&mut self, now: Instant) {
         for tempo in [Tempo::Live, Tempo::Backlog] {
             let is_over = |ticket: &Ticket| {
-                let is_orphan = ticket.sender.is_gone() && !ticket.class.is_urgent();
-                let most = if is_orphan {
+                let most = if ticket.is_orphan() {
                     ORPHAN_WAIT
                 } else {
                     QUEUE_WAITS[tempo as usize]

@@ -93,9 +93,10 @@ impl Submitter {
         }
 
         let mut mailbox = self.sender.mailbox.lock();
-        tickets.retain(|ticket| {
+        tickets.retain_mut(|ticket| {
             let own = &mut mailbox.unanswered[ticket.class as usize];
             let fits = self.sender.budget.take(ticket.class, ticket.size, own);
+            ticket.is_extra = self.sender.budget.is_overdrawn(ticket.class);
             if !fits {
                 refusals.push((ticket.submission.token, busy()));
             }
@@ -174,6 +175,7 @@ impl Submitter {
             arrived,
             paced: false,
             is_aside: false,
+            is_extra: false,
             epoch,
             to_attest: None,
             signer: None,

@@ -159,6 +159,8 @@ pub(super) struct Ticket {
     pub(super) paced: bool,
     /// Whether it counts among its sender's edits that are set aside.
     pub(super) is_aside: bool,
+    /// Whether it was let in beyond its class's budget.
+    pub(super) is_extra: bool,
     /// The newest epoch that its sender has dealt with, if they said.
     pub(super) epoch: Option<u32>,
     /// What its verdicts' proof will need, once its signatures are checked.
@@ -173,6 +175,12 @@ impl Ticket {
     /// Whether it is part of a long backlog, which takes only what others leave.
     pub(super) fn can_wait(&self) -> bool {
         self.class == Class::Backlog && !self.short
+    }
+
+    /// Whether its sender has gone, and it is not worth keeping all the same. An urgent run is, unless
+    /// it is extra: only the number of connections bounds those.
+    pub(super) fn is_orphan(&self) -> bool {
+        self.sender.is_gone() && (self.is_extra || !self.class.is_urgent())
     }
 }
 
@@ -197,6 +205,7 @@ impl Ticket {
             arrived: Instant::now(),
             paced: false,
             is_aside: false,
+            is_extra: false,
             epoch: None,
             to_attest: None,
             signer: None,
@@ -391,6 +400,16 @@ mod tests {
             );
             assert_eq!(sender.turn_edits.load(Ordering::Relaxed), left);
         }
+    }
+
+    #[test]
+    fn a_retraction_outlasts_its_sender_only_within_the_budget() {
+        let sender = Sender::new(1, Arc::default());
+        let [within, mut extra] = [(); 2].map(|()| ticket(&sender, Class::Urgent));
+        extra.is_extra = true;
+        assert!(!extra.is_orphan());
+        sender.gone.store(true, Ordering::Relaxed);
+        assert!(extra.is_orphan() && !within.is_orphan());
     }
 
     #[test]
