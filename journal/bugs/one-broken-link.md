@@ -22,3 +22,7 @@ The stories passed; the outside checker's new `disk` fault found it.
 **What a second tester found in the fix.** Across a split, where each side serves what the other cannot, the growing pause kept a retraction waiting for a minute (`split-moves-served-client`). A return to a server
 that made no excuse for the group now [waits 10 seconds at most](broken-link-ping-pong.md), so such clients move that often while the split lasts. And the tries for a dead group broke every upload that took longer than the pause
 (`dead-group-restarts-upload`). A try now waits for the upload under way. The tests are `each_side_of_a_split_has_its_turn_every_few_seconds` and `a_group_that_no_server_can_serve_does_not_break_a_long_upload`.
+
+**Does a sound node say `#unserved`?** A review found that no test would notice: the tests' client passes over the word, and `a_node_calls_a_group_unserved_only_while_it_is_cut_off` took one good answer as enough.
+With every such word noted, it came in 9 of the server's 213 tests, and each of those stops or cuts off nodes. So no bug was found. That test now asks 50 times about each group, before the cut and after it,
+and fails at the first such word while the node has had a leader throughout. It cannot forbid the word outright, since a crowded machine can cost a node its leader for a second, and the word is then true.

@@ -2,8 +2,9 @@
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use hearth_client::Start;
 use hearth_core::wire::call::{GetGroup, ListGroups, Method};
 use hearth_core::wire::{Beat, ClientMessage, ServerMessage, Submit};
@@ -96,6 +97,37 @@ impl Mesh {
             status["linked"].as_array()?.is_empty().then_some(())
         };
         eventually("the first node is alone", is_alone).await;
+    }
+
+    async fn first_calls_unserved(&self, group: GroupId) -> bool {
+        let mut client = self.cluster.connect(1).await;
+        client.ask([GetGroup { group }.into_call()]).await;
+        // The word may come just behind the first pong.
+        names(&mut client, group).await || names(&mut client, group).await
+    }
+
+    /// Asks the first node many times about each group, and takes no `#unserved` for an answer. A
+    /// crowded machine can really cost it a leader for a second, so only steady times are judged.
+    async fn first_serves_while_it_has_leaders(&self) {
+        // The time without a leader that a node waits out, and by which its word may outlast that.
+        const GRACE: Duration = Duration::from_secs(1);
+        const ECHO: Duration = Duration::from_millis(1500);
+        let watch = async |group| {
+            let (mut looked, mut doubted, mut judged) = (Instant::now(), Instant::now(), 0);
+            eventually("the node has been asked often enough", async || {
+                let says = self.first_calls_unserved(group).await;
+                let before = std::mem::replace(&mut looked, Instant::now());
+                if self.leader(1, group).await.is_none() || before.elapsed() >= GRACE {
+                    doubted = Instant::now();
+                } else if doubted.elapsed() > ECHO {
+                    assert!(!says, "a node that has a leader calls its group unserved");
+                    judged += 1;
+                }
+                (judged == 50).then_some(())
+            })
+            .await;
+        };
+        join_all(self.groups.iter().map(|it| watch(it.id))).await;
     }
 
     /// Posts to every group through the third node, for ever.
@@ -391,20 +423,17 @@ async fn a_node_calls_a_group_unserved_only_while_it_is_cut_off() {
     let until_it_says = async |wanted: bool| {
         for &Group { id: group, .. } in &mesh.groups {
             eventually("the node says whether it serves the group", async || {
-                let mut client = mesh.cluster.connect(1).await;
-                client.ask([GetGroup { group }.into_call()]).await;
-                // The word may come just behind the first pong.
-                let says = names(&mut client, group).await || names(&mut client, group).await;
-                (says == wanted).then_some(())
+                (mesh.first_calls_unserved(group).await == wanted).then_some(())
             })
             .await;
         }
     };
-    until_it_says(false).await;
+    mesh.first_serves_while_it_has_leaders().await;
     mesh.cut_off_first().await;
     until_it_says(true).await;
     (mesh.wires.iter()).for_each(|it| _ = it.carries.send_replace(true));
     until_it_says(false).await;
+    mesh.first_serves_while_it_has_leaders().await;
 }
 
 #[tokio::test]
