@@ -158,6 +158,22 @@ test("what an impostor leaves in the browser sees nothing of the next run", asyn
   assert.deepEqual(stored, []);
 });
 
+// This is expected to fail. The link is opened as the manual says for an SSH tunnel, at an address that cannot change.
+test("what an impostor leaves at a fixed address sees no sign-in", { todo: "known issue" }, async () => {
+  const home = await dev.addHome("loft");
+  const [tab, { address }] = [await signIn(home), home.contact()];
+  await dev.kill("loft");
+  const impostor = await Impostor.at(address);
+  const lurker = await lurk(tab, `http://${address}`);
+  await impostor.stop();
+  await dev.restart("loft");
+
+  const page = await tab.page.context().newPage();
+  await page.goto(`http://${address}/${new URL((await home.run("web")).link).hash}`);
+  await eventually("the worker has seen the visit", async () => (await lurker()).includes(address));
+  assert.doesNotMatch(await lurker(), /key=/);
+});
+
 test("a server shares no port with a program that has it on the other loopback address", async (t) => {
   const home = await dev.addHome("cellar");
   const { address } = home.contact();
