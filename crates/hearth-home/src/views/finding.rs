@@ -1,8 +1,12 @@
 //! Finding the host's public groups.
 
+use std::time::Duration;
+
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::Groups;
+use tokio::time::Instant;
 
+use super::{CONFIRM_PATIENCE, OFFLINE_PATIENCE};
 use crate::Error;
 use crate::api::FindGroups;
 use crate::home::Home;
@@ -20,6 +24,7 @@ impl Home {
         let (mut found, limit) = (Groups::default(), asked.limit.unwrap_or(50));
         for _ in 0..CALLS {
             asked.limit = Some(limit.saturating_sub(found.groups.len() as u32));
+            self.await_connection().await;
             let reply = self.call(&member.device, asked.clone()).await;
             let reply = reply.map_err(|problem| match problem.error {
                 ProblemCode::InvalidRequest => Error::Invalid(problem.message),
@@ -36,5 +41,17 @@ impl Home {
             }
         }
         Ok(found)
+    }
+
+    /// Waits as long as any read does, since the client may only be on its way to another node.
+    async fn await_connection(&self) {
+        let offline_for = {
+            let mut link = self.link.lock();
+            link.hurry();
+            link.trouble().map_or(Duration::ZERO, |(since, _)| since)
+        };
+        let patience = CONFIRM_PATIENCE.saturating_sub(offline_for);
+        let deadline = Instant::now() + patience.max(OFFLINE_PATIENCE);
+        (self.until(deadline, |link| link.trouble().is_none().then_some(()))).await;
     }
 }

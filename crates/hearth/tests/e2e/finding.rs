@@ -1,6 +1,9 @@
 //! Finding groups and commands.
 
-use crate::harness::{Cli, Dev, Fields};
+use std::thread;
+use std::time::Duration;
+
+use crate::harness::{Cli, Dev, Fields, Tap, eventually};
 
 #[test]
 fn only_groups_that_are_public_now_are_found() {
@@ -52,6 +55,26 @@ fn only_groups_that_are_public_now_are_found() {
         b.fails(&["group", "find", &"x".repeat(201)])
             .contains("200")
     );
+}
+
+#[test]
+fn a_search_waits_for_a_personal_server_that_is_between_two_connections() {
+    let mut dev = Dev::start();
+    let tap = Tap::to(dev.process("node-1").address.parse().unwrap());
+    dev.reroute("home-a", tap.address);
+    let (a, _) = dev.members();
+    a.found_with(&[]);
+    // A crowded machine may take longer to connect again than any read waits.
+    eventually("a search outlasts a short cut", || {
+        tap.cut();
+        thread::sleep(Duration::from_millis(200));
+        thread::scope(|scope| {
+            let search = scope.spawn(|| a.run(&["group", "find"]));
+            thread::sleep(Duration::from_millis(500));
+            tap.mend();
+            search.join().unwrap().code == 0
+        })
+    });
 }
 
 #[test]
