@@ -16,7 +16,7 @@ budget that is kept for small senders. And a group with 8 MiB waiting took nothi
 ## Enough connections filled the rest
 
 **How it showed:** that last quarter holds 1,024 runs of 4 KiB. While 6,000 connections sent strangers' well-signed retractions of 3.4 KB to one node of three, 34 of a member's 52 got `busy`
-([the flood](../experiments/retraction-flood.patch)). Two floods from 3,000 connections showed nothing: the gates emptied the queue too fast.
+([the flood](../experiments/admission/retraction-flood.patch)). Two floods from 3,000 connections showed nothing: the gates emptied the queue too fast.
 
 **The fix:** no shared pool can be safe from enough connections, so each has a place of its own. A plain urgent run from a connection with none unanswered is let in beyond the budget.
 Such a run does not outlast its connection, or dialling again and again would take memory without bound. An honest run of over about 35 retractions is not plain, and could have been refused for ever.

@@ -159,7 +159,9 @@ test("what an impostor leaves in the browser sees nothing of the next run", asyn
 });
 
 // This is expected to fail. The link is opened as the manual says for an SSH tunnel, at an address that cannot change.
-test("what an impostor leaves at a fixed address sees no sign-in", { todo: "known issue" }, async () => {
+test("what an impostor leaves at a fixed address sees no sign-in", {
+  todo: "known issue",
+}, async () => {
   const home = await dev.addHome("loft");
   const [tab, { address }] = [await signIn(home), home.contact()];
   await dev.kill("loft");
