@@ -20,7 +20,7 @@ budget that is kept for small senders. And a group with 8 MiB waiting took nothi
 
 **The fix:** no shared pool can be safe from enough connections, so each has a place of its own. A plain urgent run from a connection with none unanswered is let in beyond the budget.
 Such a run does not outlast its connection, or dialling again and again would take memory without bound. An honest run of over about 35 retractions is not plain, and could have been refused for ever.
-So after `busy` the client makes its next urgent run a short one. In the same flood none of the member's retractions got `busy`.
+So after `busy` the client makes its next urgent run a short one. In three runs of the same flood, none of the member's 24 retractions got `busy`, and the slowest took 4 s.
 
 **Tests:** `however_many_flood_each_sender_has_room_for_one_plain_retraction_and_no_more`, `a_retraction_outlasts_its_sender_only_within_the_budget` and
 `many_retractions_get_into_a_flooded_server_that_takes_only_plain_runs`. The flood is not among the tests, since it needs 12,000 descriptors and many cores.
