@@ -162,12 +162,14 @@ later build held 18 of 18. The one failure was real, and needed no loss. A new d
 pending, and then revoked the old device. It marked the retraction `refused` for good, though the host had saved it. The control cannot show
 that the excuses are wide enough when much is lost; only a product that passes can.
 
-**Later batches.** These ran ten at a time, on ten cores that were shared with builds, at a load average of 160 to 290.
+**Later batches.** These shared their cores with builds, at a load average of up to 290.
 
 | Build | Seeds | Failed |
 |---|---|---|
 | `21177ba` | 194 from 41000 | 41091, [a carried limit](bugs/carried-limit-outranks-lifting.md). 41152, [a wrong check](bugs/unheard-invite-runs-anew.md). |
 | With most of the fixes since | 41 from 42000 | 42030: a removal got no reply in 30 seconds and was saved later, so the record did not know what it set. The record now keeps such writes. |
+| With the fix of the report too | 43000 to 43069 | None |
+| `b244734`, twenty at a time | 44000 to 44199 | 44099, [a second wait](bugs/pending-and-never-lost.md). The other 199 held. |
 
 Seed 33118 of an earlier batch left a member's view stale. Its record was not kept, and no seed of these showed that again.
 

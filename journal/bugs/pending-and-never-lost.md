@@ -23,3 +23,6 @@ The record of seed 32158 was not kept, and it did not fail in eight more runs of
 **A revoked device's edit that returned unseen.** In seed 33096 such a retraction was back in the log, and the member's other device still listed it as `refused`. That device asked the host
 only once, and afterwards relied on its view, which can jump or be gone. It now asks about every edit that failed for its key: every 2 seconds on a new connection, and later once a minute.
 The seed's record was not kept. `returning::a_revoked_devices_retraction_that_returns_unseen_is_listed_as_saved` shows the same fault with a rejection.
+
+**A second wait.** In seed 44099 a post was still pending after 85 seconds, behind a lost post and a lost join. The client seems to have held it until those were listed as `lost`, and it then began 45 seconds
+of its own. An edit that waits for one which is parked and lost is now lost at once. `waits::tests::an_edit_that_is_first_sent_behind_a_lost_one_…` shows that wait. That it was this seed's cause is inferred from its record.

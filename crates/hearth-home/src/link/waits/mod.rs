@@ -463,7 +463,11 @@ impl Waits {
         if saved.is_some_and(|saved| saved || !was_rejected) {
             self.wake(now, key);
         } else if self.waiters.get(&id).is_none_or(|it| it.is_stranded) {
-            // What waits for an edit of this server's is lost only once that is.
+            // What waits for an edit of this server's is lost only once that is, and need not wait anew.
+            let ahead = (self.waiters.get(&id)).and_then(|it| self.queues.get(&(group, it.queue?)));
+            if ahead.is_some_and(|it| it.is_lost) {
+                self.queues.entry(key).and_modify(|it| it.is_lost = true);
+            }
             self.is_missing(now, key);
         }
     }

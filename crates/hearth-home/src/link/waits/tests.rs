@@ -356,3 +356,16 @@ fn an_edit_that_was_not_on_the_disk_for_its_review_gets_another() {
     scene.run(MINUTE);
     assert!(scene.stranded.contains(&0));
 }
+
+#[test]
+fn an_edit_that_is_first_sent_behind_a_lost_one_does_not_wait_a_second_time() {
+    let mut scene = Scene::new([Some(FOREIGN), None, None]);
+    scene.begins_with_join = true;
+    // The client holds it back until those before it are listed as lost.
+    scene.client.remove(&2);
+    scene.run(MINUTE);
+    assert_eq!(scene.stranded, [0, 1].into());
+    scene.client.insert(2, false);
+    scene.run(MINUTE / 12);
+    assert_eq!(scene.stranded, [0, 1, 2].into());
+}
