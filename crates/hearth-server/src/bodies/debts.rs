@@ -25,6 +25,8 @@ pub(super) struct Debts {
 #[derive(Clone, Copy, Default)]
 struct Account {
     is_paid: bool,
+    /// Whether all was copied from a filled cache, though some other replica did not lend.
+    is_handed_on: bool,
     /// The version of the last placement whose lenders were asked.
     lent_at: Option<u64>,
     /// How often the cache was discarded since the start.
@@ -62,9 +64,17 @@ impl Debts {
         })
     }
 
-    /// Whether the cache has not been discarded since `debt` was taken up.
-    pub(super) fn is_current(&self, debt: Debt) -> bool {
-        (self.shards.lock().get(&debt.shard)).map_or(0, |it| it.discards) == debt.discards
+    /// Whether it has copied from every other replica, or from one that had filled its own cache.
+    pub(super) fn is_filled(&self, shard: ShardId) -> bool {
+        (self.shards.lock().get(&shard)).is_some_and(|it| it.is_paid || it.is_handed_on)
+    }
+
+    /// Notes whether a filled cache has been copied. That outlasts `debt`: all replicas copy again at
+    /// the same moment, and would otherwise find no filled cache among them.
+    pub(super) fn set_handed_on(&self, debt: Debt, is_handed_on: bool) {
+        let mut shards = self.shards.lock();
+        let account = shards.entry(debt.shard).or_default();
+        account.is_handed_on = is_handed_on && account.discards == debt.discards;
     }
 
     /// Call it before a shard's cache is discarded.
@@ -72,6 +82,7 @@ impl Debts {
         let mut shards = self.shards.lock();
         let account = shards.entry(shard).or_default();
         account.discards += 1;
+        account.is_handed_on = false;
         if account.is_paid {
             match self.disk.remove(&format!("{MARK}{shard}")) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),

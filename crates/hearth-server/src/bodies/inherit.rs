@@ -55,8 +55,6 @@ pub(super) struct Arrears {
     lacks_room: bool,
     /// When some entries could not be read.
     unreadable: Option<Instant>,
-    /// The replicas whose own caches were filled when the copying began.
-    filled: Vec<NodeId>,
 }
 
 /// What one node has of the cache of a shard that has lenders.
@@ -93,17 +91,9 @@ impl Bodies {
     pub(crate) fn filled(&self) -> Vec<ShardId> {
         let catalog = self.node.catalog();
         let shards = catalog.placements().keys().copied();
-        shards.filter(|shard| self.is_filled(*shard)).collect()
-    }
-
-    /// Whether it has copied from every other replica, or from one of which that is true.
-    pub(super) fn is_filled(&self, shard: ShardId) -> bool {
-        let has_copied = |it: &Arrears| {
-            (self.debts.is_current(it.debt) && !it.lacks_room)
-                && it.filled.iter().any(|node| !it.lenders.contains_key(node))
-        };
-        self.debts.of(shard, None).is_none()
-            || self.arrears.lock().get(&shard).is_some_and(has_copied)
+        shards
+            .filter(|shard| self.debts.is_filled(*shard))
+            .collect()
     }
 
     /// How far this node has got with the cache of each shard that is placed here and has lenders.
@@ -221,14 +211,14 @@ impl Bodies {
             lenders,
             lacks_room: false,
             unreadable: None,
-            filled: Vec::new(),
         };
         // Whatever is saved after this comes with its body.
         self.confirm(shard).await?;
         self.node.confirm(ShardId::CATALOG).await.ok()?;
+        let mut filled = Vec::new();
         for peer in self.lenders(shard) {
             if self.ask_lender(peer, &IsFilled(shard)).await == Some(true) {
-                arrears.filled.push(peer);
+                filled.push(peer);
             }
         }
         let catalog = self.node.catalog();
@@ -248,6 +238,9 @@ impl Bodies {
             (is_whole || arrears.lacks_room).then_some(())?;
             if arrears.lacks_room || arrears.unreadable.is_some() {
                 tracing::warn!(%shard, arrears.lacks_room, "not all of a shard's cached bodies could be copied to this node");
+            }
+            if arrears.lacks_room || filled.iter().any(|it| !arrears.lenders.contains_key(it)) {
+                this.debts.set_handed_on(debt, !arrears.lacks_room);
             }
             match arrears.lenders.is_empty() && !arrears.lacks_room && arrears.unreadable.is_none()
             {

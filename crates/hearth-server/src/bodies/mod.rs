@@ -154,7 +154,7 @@ impl Bodies {
             .on_request(move |_, borrow| this.clone().lend(borrow));
         let this = bodies.clone();
         node.peers()
-            .on_request(move |_, IsFilled(shard)| ready(this.is_filled(shard)));
+            .on_request(move |_, IsFilled(shard)| ready(this.debts.is_filled(shard)));
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, ask| this.clone().has_post(ask));
