@@ -4,7 +4,8 @@ use std::fs;
 
 use hearth_core::Frame;
 use hearth_core::{
-    GroupId, Hash, PublicKey, Receipt, SecretKey, Signed, SigningKey, Verdict, Warrant,
+    Attestation, EditId, GroupId, Hash, PublicKey, Receipt, SecretKey, Signed, SigningKey, Verdict,
+    Warrant, cbor,
 };
 use serde::Deserialize;
 use serde_json::Value;
@@ -31,6 +32,17 @@ pub(crate) fn replace_key(dev: &Dev) -> String {
     let ran = dev.operate("node-1", &["replace-key", &authority]);
     assert_eq!(ran.code, 0, "{ran:?}");
     ran.out
+}
+
+/// The serial of the key that last attested an edit. A copy that is torn by a write gives none.
+fn attested_serial(dev: &Dev, member: &Cli, edit: &Value) -> Option<u32> {
+    let (id, copy) = (edit.text("id"), dev.dir().join("copy.db"));
+    let id: EditId = id.parse().unwrap();
+    fs::copy(member.home.join("home.db"), &copy).unwrap();
+    let sql = "SELECT signed FROM attested JOIN attestations ON number = last WHERE id = ?";
+    let db = rusqlite::Connection::open(copy).ok()?;
+    let bytes: Vec<u8> = db.query_row(sql, [id.0], |row| row.get(0)).ok()?;
+    Some(cbor::decode::<Signed<Attestation>>(&bytes).ok()?.serial())
 }
 
 /// A member whose only server is `address`.
@@ -113,24 +125,23 @@ fn idle_servers_have_their_edits_attested_by_a_new_key_before_a_loss() {
     }
 
     replace_key(&dev);
-    let key = key_of(&dev, "node-1").warrant().key;
-    for member in [&b, &c] {
-        eventually("it holds what the new key signed", || {
-            let stored = fs::read(member.home.join("home.db")).unwrap();
-            memchr::memmem::find(&stored, &key.0).is_some()
+    let serial = key_of(&dev, "node-1").warrant().serial;
+    for (member, edit) in [(&b, &handed), (&c, &ban)] {
+        eventually("the new key has attested its edit", || {
+            attested_serial(&dev, member, edit) == Some(serial)
         });
     }
     dev.lose_all_since_the_backup();
-    // Judged as new, each would be rejected, since the first hand-over is gone.
-    for (name, member, edit) in [("home-b", &b, &handed), ("home-c", &c, &ban)] {
-        dev.until_noticed(name);
-        assert_eq!(member.verdict(edit)["status"], "saved");
-    }
     eventually("the last owner is back, and has banned the first", || {
         let members = c.fresh(&["members", group]);
         members.column("members", "owner") == [false, false, true]
             && members.column("members", "standing")[0] == "banned"
     });
+    // Judged as new, each would be rejected, since the first hand-over is gone.
+    for (name, member, edit) in [("home-b", &b, &handed), ("home-c", &c, &ban)] {
+        dev.until_noticed(name);
+        assert_eq!(member.verdict(edit)["status"], "saved");
+    }
 }
 
 #[test]

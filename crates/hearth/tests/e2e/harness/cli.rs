@@ -226,8 +226,13 @@ impl Cli {
     /// The same, once it has a verdict.
     #[track_caller]
     pub(crate) fn verdict(&self, written: &Value) -> Value {
-        eventually("a verdict", || self.edit(written)["status"] != "pending");
-        self.edit(written)
+        // A second look could find it pending again, in a new epoch.
+        let mut edit = Value::Null;
+        eventually("a verdict", || {
+            edit = self.edit(written);
+            edit["status"] != "pending"
+        });
+        edit
     }
 
     /// The local API itself, for work that would take too many commands.
