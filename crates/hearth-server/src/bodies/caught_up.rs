@@ -66,8 +66,6 @@ impl Bodies {
     pub(super) async fn confirm(&self, shard: ShardId) -> Option<()> {
         let asked_ms = now_ms();
         self.node.confirm(shard).await.ok()?;
-        // A purge or a suspension is in no shard's log.
-        self.node.catch_up(asked_ms).await;
         self.note_confirmed(shard, asked_ms);
         Some(())
     }

@@ -71,11 +71,10 @@ impl Confirmations {
         let round = move || {
             let node = this.clone();
             async move {
-                let began_ms = now_ms();
                 let confirmed = while_led(|| is_led(&node, shard), WAIT, node.confirm(shard)).await;
                 // A node that was away may also have missed what is in no shard's log.
-                let is_current = matches!(confirmed, Some(Ok(())))
-                    && timeout(WAIT, node.catch_up(began_ms)).await.is_ok();
+                let confirmed = confirmed.and_then(Result::ok);
+                let is_current = confirmed.is_some() && node.catch_up().await;
                 (is_current.then_some(()), Duration::ZERO)
             }
         };

@@ -281,10 +281,10 @@ impl Passes {
 }
 
 impl super::Reads {
-    /// Waits for as long as this node may have missed a device's revocation.
+    /// Waits a little if this node may have missed a device's revocation.
     pub(crate) async fn learn_revoked_devices(&self) {
         if let Orders::Node(node) = &self.passes.orders {
-            node.catch_up(hearth_client::now_ms()).await;
+            node.catch_up().await;
         }
     }
 

@@ -3,8 +3,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use hearth_core::wire::Outcome;
-use hearth_core::{Seq, Wait};
+use hearth_core::Seq;
 use hearth_replica::catalog::Order;
 use serde_json::Value;
 
@@ -164,32 +163,6 @@ async fn a_node_that_was_down_at_a_purge_confirms_no_reply_with_that_text() {
         let bytes = hearth_core::cbor::encode(&first.await);
         assert!(!bytes.windows(TEXT.len()).any(|it| it == TEXT));
         until_copies(&cluster, TEXT, 0).await;
-        cluster.ready().await;
-    }
-}
-
-#[tokio::test]
-async fn a_node_that_was_down_at_a_suspension_takes_no_post_in_its_first_moment() {
-    let (mut cluster, mut client, owner, _) = setting().await;
-    for _ in 0..3 {
-        let group = client.found(&owner).await;
-        cluster.connect(3).await.post(&owner, group, TEXT).await;
-        cluster.stop(3);
-        let order = Order::Suspend(group.id);
-        eventually("it is ordered", async || give(&cluster, order).ok()).await;
-        // These wait at the node while that finds the others.
-        cluster.start_node(3);
-        let mut writer = cluster.connect(3).await;
-        eventually("it says that the group is suspended", async || {
-            let runs = Vec::from_iter((0..4).flat_map(|_| owner.posts(group, 1)));
-            let why = |outcome| match outcome {
-                Outcome::Retry(retry) => retry.why,
-                other => panic!("a post passed the suspension: {other:?}"),
-            };
-            let whys = Vec::from_iter(writer.submit(&runs).await.into_iter().map(why));
-            whys.contains(&Wait::Suspended).then_some(())
-        })
-        .await;
         cluster.ready().await;
     }
 }

@@ -35,17 +35,12 @@ struct Mesh {
 
 impl Mesh {
     async fn start() -> Self {
-        Self::with_lag(None).await
-    }
-
-    async fn with_lag(lag: Option<Duration>) -> Self {
         let mut cluster = Cluster::write(3, |_| {});
         let first = cluster.configs[&1].peer_listen;
         let wires = [Wire::to(first).await, Wire::to(first).await];
         for (node, wire) in (2..).zip(&wires) {
             let peers = &mut cluster.configs.get_mut(&node).unwrap().peers;
             peers.insert(1, wire.address.to_string());
-            wire.lag.send_replace(lag);
         }
         (1..=3).for_each(|node| cluster.start_node(node));
         cluster.ready().await;
@@ -324,44 +319,6 @@ async fn a_revocation_holds_across_a_broken_link_before_it_is_acknowledged() {
         }
     }
     assert!(tried >= mesh.groups.len());
-}
-
-#[tokio::test]
-async fn a_node_that_hears_the_others_late_admits_no_device_whose_revocation_is_acknowledged() {
-    let mesh = Mesh::with_lag(Some(Duration::ZERO)).await;
-    let (cluster, [kept, lost]) = (&mesh.cluster, two_devices());
-    let (mut writer, mut groups) = (cluster.connect(3).await, Vec::new());
-    for group in &mesh.groups {
-        (writer.act(&kept, *group, Action::Join { invitation: None })).await;
-        groups.push((mesh.leader(3, group.id).await == Some(1), *group));
-    }
-    // What the late node leads itself waits for the end of the lag.
-    groups.sort_by_key(|(is_late, _)| *is_late);
-    let lag_by = |lag| (mesh.wires.iter()).for_each(|it| _ = it.lag.send_replace(Some(lag)));
-    // It grows slowly, so that the links stay up, to more than a revocation waits for any node.
-    for step in 1..=40 {
-        lag_by(step * Duration::from_millis(200));
-        sleep(Duration::from_millis(100)).await;
-    }
-    let steal = async {
-        let key = lost.device.key.public();
-        (writer.act(&kept, groups[0].1, Action::RevokeKey { key, sig: None })).await;
-        let runs = Vec::from_iter(groups[1..].iter().flat_map(|it| lost.posts(it.1, 1)));
-        cluster.connect(1).await.submit(&runs).await;
-        runs
-    };
-    let mut steal = std::pin::pin!(steal);
-    let runs = timeout(Duration::from_secs(15), &mut steal).await;
-    lag_by(Duration::ZERO);
-    let runs = match runs {
-        Ok(runs) => runs,
-        Err(_) => steal.await,
-    };
-    for verdict in cluster.connect(3).await.decide(&runs).await {
-        let is_rejected =
-            matches!(verdict, Verdict::Rejected(it) if it.reason == Reason::KeyRevoked);
-        assert!(is_rejected, "{verdict:?}");
-    }
 }
 
 async fn keep_supplying(holder: &mut Client) {

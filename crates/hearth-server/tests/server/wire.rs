@@ -3,12 +3,10 @@
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::watch;
 
 /// A way to a server that counts the bytes coming back, and can fall silent without closing.
 #[derive(Clone)]
@@ -19,8 +17,6 @@ pub(crate) struct Wire {
     pub(crate) carries: watch::Sender<bool>,
     /// A connection falls silent for good when these bytes are about to come back on it.
     pub(crate) trap: watch::Sender<Option<&'static [u8]>>,
-    /// How late the server gets what is sent to it, on connections that were opened with a lag.
-    pub(crate) lag: watch::Sender<Option<Duration>>,
     pub(crate) down_bytes: Arc<AtomicUsize>,
     /// The bytes that have come back on each connection.
     connections: Arc<Mutex<Vec<Weak<AtomicUsize>>>>,
@@ -34,7 +30,6 @@ impl Wire {
             server: watch::Sender::new(server),
             carries: watch::Sender::new(true),
             trap: watch::Sender::new(None),
-            lag: watch::Sender::new(None),
             down_bytes: Arc::default(),
             connections: Arc::default(),
         };
@@ -65,37 +60,8 @@ impl Wire {
             self.down_bytes.fetch_add(bytes.len(), Relaxed);
             !self.trap.borrow().is_some_and(is_trap)
         };
-        let up = async {
-            let is_lagging = self.lag.borrow().is_some();
-            match is_lagging {
-                true => self.carry_late(from_near, to_far).await,
-                false => self.carry(from_near, to_far, |_| true).await,
-            }
-        };
+        let up = self.carry(from_near, to_far, |_| true);
         tokio::join!(up, self.carry(from_far, to_near, down)).0
-    }
-
-    async fn carry_late(
-        &self,
-        mut from: impl AsyncRead + Unpin,
-        mut to: impl AsyncWrite + Unpin,
-    ) -> Option<()> {
-        let (line, mut on_the_way) = mpsc::unbounded_channel();
-        let take = async move {
-            let mut buffer = vec![0; 64 << 10];
-            while let Ok(count @ 1..) = from.read(&mut buffer).await {
-                let due = Instant::now() + self.lag.borrow().unwrap_or_default();
-                line.send((due, buffer[..count].to_vec())).ok();
-            }
-        };
-        let give = async move {
-            loop {
-                let (due, bytes) = on_the_way.recv().await?;
-                sleep_until(due).await;
-                to.write_all(&bytes).await.ok()?;
-            }
-        };
-        tokio::join!(take, give).1
     }
 
     async fn carry(

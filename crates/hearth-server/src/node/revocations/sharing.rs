@@ -1,16 +1,15 @@
 //! Keeping the nodes' lists alike, and knowing when this one may be behind.
 //!
 //! A node tells the others of all that it adds, however it learnt that, so news goes round a broken link.
-//! The operator's [orders](crate::orders) are in no group's log either, and are compared along with the lists.
+//! A revocation is acknowledged only once it has been [spread](crate::orders::spread_revoked) as an order is.
 //!
-//! A node that is down, frozen, cut off or slow to hear misses such news. So it proposes an edit, sends a frame
-//! or confirms a read only on the *word* of other nodes: their answers to a question that it asked at most
-//! a [lease](Node::LEASE) before the request came. An order or a revocation that some node has not confirmed is
-//! [acknowledged](crate::orders::spread) only a lease after the others had it. By then every word from before it has run out.
+//! A node that was down, frozen or cut off has missed that, and would let a revoked device in. So each
+//! opening of a link and each freeze begins a new *spell*, in which the node must be told by others before
+//! it proposes an edit or vouches for a reader. Those are nodes that it needs for that anyway, so this
+//! costs one round trip and no availability.
 //!
-//! A node asks all the time, so that a request seldom waits. On a network that is slower than the lease, each waits
-//! for the next answer. It needs half of the nodes that it hears, and not a majority of all, since a group
-//! must go on while its own replicas are well.
+//! The operator's [orders](crate::orders) are in no group's log either, and the same answer says whether the
+//! other node's book differs. Readers also wait until that is fetched.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,34 +24,49 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{PART_DEVICES, Place, Revoked};
 use crate::node::{Lane, Message, Node};
 
-/// How often each peer is asked.
-const ASK_PERIOD_MS: u64 = 500;
-/// How often a node looks for a peer to ask, and how soon it asks again while a request waits.
+/// How often a node looks for a peer to ask, and how soon it repeats a question.
 const TICK_MS: u64 = 100;
-/// How often a read that waits looks.
+/// A node that has not run for this long was frozen.
+const FREEZE_MS: u64 = 1000;
+/// How often it asks a peer whose link has stayed up. A full link may have dropped a message.
+const ASK_PERIOD_MS: u64 = 5_000;
+/// How long a read waits to be told, and how often it looks.
+const READ_WAIT: Duration = Duration::from_secs(1);
 const READ_PAUSE: Duration = Duration::from_millis(2);
 
-/// What a node has heard of the others' lists and orders. Its times count sleep, and 0 is never.
+/// What a node has heard of the others' lists.
 #[derive(Default)]
 pub(super) struct Hearing {
-    /// Half of its peers have given their word for requests that came before then.
-    settled_until_ms: AtomicU64,
+    /// When it was last seen to run.
+    ran_ms: AtomicU64,
+    freezes: AtomicU64,
+    /// For each [`Need`], the last spell in which half of its peers had met it.
+    settled: [AtomicU64; 2],
     peers: Mutex<HashMap<NodeId, Heard>>,
+}
+
+/// What a node must have been told.
+#[derive(Clone, Copy)]
+enum Need {
+    Revocations,
+    /// Those, and the orders.
+    All,
 }
 
 #[derive(Default)]
 struct Heard {
     place: Place,
-    /// Its word counts for requests that came before then.
-    word_until_ms: u64,
+    /// For each [`Need`], the last spell in which it met that.
+    told: [u64; 2],
     /// Whether its orders are being fetched.
     is_recalled: bool,
-    asked_ms: u64,
+    /// In which spell it was last asked, and when.
+    asked: (u64, u64),
 }
 
 /// Revocations that the sender has just learnt of.
@@ -64,7 +78,7 @@ impl Message for News {
     const LANE: Lane = Lane::Quick;
 }
 
-/// Asks for what follows a place in the list, at this time by the sender's clock.
+/// Asks for what follows a place in the list, in a spell of the sender's.
 #[derive(Serialize, Deserialize)]
 struct Question(u64, Place);
 
@@ -73,7 +87,7 @@ impl Message for Question {
     const LANE: Lane = Lane::Quick;
 }
 
-/// That time, the next part, the place after it, and the digest of the sender's orders.
+/// That spell, the next part, the place after it, and the digest of the sender's orders.
 #[derive(Serialize, Deserialize)]
 struct Part(u64, Vec<Revoked>, Place, Hash);
 
@@ -83,9 +97,6 @@ impl Message for Part {
 }
 
 impl Node {
-    /// For how long another node's word counts, from when it was asked for.
-    pub(crate) const LEASE: Duration = Duration::from_secs(2);
-
     /// Lists devices whose revocations are saved, and tells the other nodes of those that are new.
     pub(crate) fn learn_revoked(&self, devices: impl IntoIterator<Item = Revoked>) {
         for part in self.revocations.add(devices).chunks(PART_DEVICES) {
@@ -108,20 +119,28 @@ impl Node {
         }
     }
 
-    /// Until when the word of `peer` counts. It is asked again if that is due, or if the word does
-    /// not do for a request that `came_ms`.
-    fn word_of(&self, peer: NodeId, came_ms: u64) -> u64 {
-        let (mut peers, now_ms) = (self.revocations.hearing.peers.lock(), now_ms());
-        let heard = peers.entry(peer).or_default();
-        let pause_ms = match came_ms < heard.word_until_ms {
-            true => ASK_PERIOD_MS,
-            false => TICK_MS,
-        };
-        let is_due = heard.asked_ms + pause_ms <= now_ms;
-        if is_due && (self.peers.send(peer, &Question(now_ms, heard.place))).is_ok() {
-            heard.asked_ms = now_ms;
+    /// The present spell, which is never 0, and the time.
+    fn spell(&self) -> (u64, u64) {
+        let (hearing, now_ms) = (&self.revocations.hearing, now_ms());
+        if now_ms.saturating_sub(hearing.ran_ms.load(Relaxed)) > FREEZE_MS {
+            hearing.freezes.fetch_add(1, Relaxed);
         }
-        heard.word_until_ms
+        hearing.ran_ms.fetch_max(now_ms, Relaxed);
+        let spell = 1 + hearing.freezes.load(Relaxed) + self.peers.openings();
+        (spell, now_ms)
+    }
+
+    /// Whether `peer` has met `need` in this spell. It is asked if not, or if that was long ago.
+    fn is_told_by(&self, peer: NodeId, need: Need, (spell, now_ms): (u64, u64)) -> bool {
+        let mut peers = self.revocations.hearing.peers.lock();
+        let heard = peers.entry(peer).or_default();
+        let is_told = heard.told[need as usize] >= spell;
+        let pause_ms = if is_told { ASK_PERIOD_MS } else { TICK_MS };
+        if heard.asked.0 < spell || heard.asked.1 + pause_ms <= now_ms {
+            heard.asked = (spell, now_ms);
+            self.peers.send(peer, &Question(spell, heard.place)).ok();
+        }
+        is_told
     }
 
     fn heard_peers(&self) -> BTreeSet<NodeId> {
@@ -131,68 +150,78 @@ impl Node {
         peers
     }
 
-    /// Whether half of the nodes that this one hears have given their word for a request that `came_ms`.
-    fn is_told(&self, came_ms: u64) -> bool {
-        let settled_until_ms = &self.revocations.hearing.settled_until_ms;
-        if came_ms < settled_until_ms.load(Relaxed) {
+    /// Whether half of the nodes that this one hears have met `need` in this spell.
+    fn is_told(&self, need: Need) -> bool {
+        let (now, settled) = (
+            self.spell(),
+            &self.revocations.hearing.settled[need as usize],
+        );
+        if settled.load(Relaxed) == now.0 {
             return true;
         }
-        let peers = self.heard_peers().into_iter();
-        let mut words = Vec::from_iter(peers.map(|it| self.word_of(it, came_ms)));
-        words.sort();
-        words.get(words.len() / 2).is_none_or(|&until_ms| {
-            settled_until_ms.fetch_max(until_ms, Relaxed);
-            came_ms < until_ms
-        })
+        let peers = self.heard_peers();
+        let told = (peers.iter())
+            .filter(|it| self.is_told_by(**it, need, now))
+            .count();
+        let is_enough = 2 * told >= peers.len();
+        if is_enough && told > 0 {
+            settled.store(now.0, Relaxed);
+        }
+        is_enough
     }
 
-    /// Whether this node has every order and revocation that was acknowledged before a proposal for
-    /// `leader` that is so old.
-    pub(crate) fn may_propose(&self, leader: NodeId, age: Duration) -> bool {
-        let came_ms = now_ms().saturating_sub(age.as_millis() as u64);
-        (leader == self.id() || came_ms < self.word_of(leader, came_ms)) && self.is_told(came_ms)
-    }
-
-    /// Waits until it has all those that were acknowledged before a request that `came_ms`.
-    pub(crate) async fn catch_up(&self, came_ms: u64) {
-        while !self.is_told(came_ms) {
-            sleep(READ_PAUSE).await;
+    /// Whether this node has missed no revocation that matters to a proposal for `leader`.
+    pub(crate) fn knows_revocations(&self, leader: NodeId) -> bool {
+        match leader == self.id() {
+            true => self.is_told(Need::Revocations),
+            false => self.is_told_by(leader, Need::Revocations, self.spell()),
         }
     }
 
-    fn hear_part(self: &Arc<Self>, from: NodeId, Part(asked_ms, part, next, digest): Part) {
+    /// Waits a little until it has missed no revocation or order, and says whether that is so.
+    pub(crate) async fn catch_up(&self) -> bool {
+        let learn = async {
+            while !self.is_told(Need::All) {
+                sleep(READ_PAUSE).await;
+            }
+        };
+        self.is_told(Need::All) || Box::pin(timeout(READ_WAIT, learn)).await.is_ok()
+    }
+
+    fn hear_part(self: &Arc<Self>, from: NodeId, Part(spell, part, next, digest): Part) {
         let is_last = part.len() < PART_DEVICES;
         self.learn_revoked(part);
+        let has_orders = is_last && digest == self.orders.digest();
         let mut peers = self.revocations.hearing.peers.lock();
         let heard = peers.entry(from).or_default();
         let is_news = std::mem::replace(&mut heard.place, next) != next;
         if !is_last {
-            is_news.then(|| self.peers.send(from, &Question(asked_ms, next)));
-        } else if digest == self.orders.digest() {
-            heard.take_word(asked_ms);
+            is_news.then(|| self.peers.send(from, &Question(spell, next)));
+            return;
+        }
+        heard.meet(Need::Revocations, spell);
+        if has_orders {
+            heard.meet(Need::All, spell);
         } else if !std::mem::replace(&mut heard.is_recalled, true) {
-            tokio::spawn(self.clone().fetch_orders(from, asked_ms));
+            tokio::spawn(self.clone().fetch_orders(from, spell));
         }
     }
 
-    async fn fetch_orders(self: Arc<Self>, from: NodeId, asked_ms: u64) {
+    async fn fetch_orders(self: Arc<Self>, from: NodeId, spell: u64) {
         let is_learnt = crate::orders::learn_from(&self, from).await.is_ok();
         let mut peers = self.revocations.hearing.peers.lock();
         let heard = peers.entry(from).or_default();
         heard.is_recalled = false;
         if is_learnt {
-            heard.take_word(asked_ms);
+            heard.meet(Need::All, spell);
         }
     }
 }
 
 impl Heard {
-    /// A time that is yet to come is from before the machine was started again.
-    fn take_word(&mut self, asked_ms: u64) {
-        if asked_ms <= now_ms() {
-            let until_ms = asked_ms + Node::LEASE.as_millis() as u64;
-            self.word_until_ms = until_ms.max(self.word_until_ms);
-        }
+    fn meet(&mut self, need: Need, spell: u64) {
+        let told = &mut self.told[need as usize];
+        *told = spell.max(*told);
     }
 }
 
@@ -202,34 +231,27 @@ pub(super) fn start(node: &Arc<Node>) {
     (node.peers).on_message(move |_, News(devices)| this.learn_revoked(devices));
     let (list, peers) = (node.revocations.clone(), node.peers.clone());
     let orders = node.orders.clone();
-    node.peers
-        .on_message(move |from, Question(asked_ms, place)| {
-            let (part, next) = list.after(place);
-            peers
-                .send(from, &Part(asked_ms, part, next, orders.digest()))
-                .ok();
-        });
+    node.peers.on_message(move |from, Question(spell, place)| {
+        let (part, next) = list.after(place);
+        peers
+            .send(from, &Part(spell, part, next, orders.digest()))
+            .ok();
+    });
     let (this, runtime) = (node.clone(), Handle::current());
     node.peers.on_message(move |from, part| {
         let _inside = runtime.enter();
         this.hear_part(from, part);
     });
     tokio::spawn(keep_asking(node.clone()));
-    tokio::spawn(keep_storing(node.clone()));
 }
 
 async fn keep_asking(node: Arc<Node>) {
     loop {
         sleep(Duration::from_millis(TICK_MS)).await;
+        let now = node.spell();
         for peer in node.heard_peers() {
-            node.word_of(peer, now_ms());
+            node.is_told_by(peer, Need::All, now);
         }
-    }
-}
-
-async fn keep_storing(node: Arc<Node>) {
-    loop {
-        sleep(Duration::from_millis(TICK_MS)).await;
         node.store_revoked().await;
     }
 }
