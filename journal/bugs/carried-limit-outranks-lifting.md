@@ -12,6 +12,9 @@
 
 **Cost.** An absent moderator's carried hiding, timeout, limit or taking of a role waits until the seal is ended.
 
+**A regression.** At first the carrier held such copies in every group while any of its own edits were returning, so a join that waited for one seal stopped its deliveries everywhere.
+A model testing recovery from outside found it. The hold is now for each group: `sealed::a_carrier_whose_join_waits_for_one_seal_delivers_to_other_groups`.
+
 **Wrong guesses.** Ranking one key's edits by their times would let an old unban lift a new ban after a clock was set back. Having the rules hold an awaited device's edits until
 it reports would let them race what they had answered, [as they once did](unproven-undo-overtakes.md).
 

@@ -77,7 +77,7 @@ impl Home {
         let (mut next, mut chores) = (Some(first), Vec::new());
         while let Some(event) = next {
             if matches!(event, Event::Reply { .. }) {
-                link.cargo.set_returning(link.returns.is_busy());
+                link.cargo.set_returning(link.returns.busy_groups());
             }
             link.cargo.observe(link.connection.client(), &event);
             let duties = Duties::of(link.connection.peek(), &event, |did| link.is_home_of(did));

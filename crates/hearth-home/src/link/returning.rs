@@ -81,9 +81,11 @@ impl Returns {
         self.reopening || self.pairs.contains_key(&pair)
     }
 
-    /// Whether some pair is in a round, or has yet to end its first.
-    pub(super) fn is_busy(&self) -> bool {
-        self.reopening || (self.pairs.values()).any(|of| of.is_at_work || of.held.is_some())
+    /// Tells of a group whether some pair of it is in a round, or has yet to end its first.
+    pub(super) fn busy_groups(&self) -> impl Fn(GroupId) -> bool {
+        let busy = (self.pairs.iter()).filter(|(_, of)| of.is_at_work || of.held.is_some());
+        let groups: HashSet<_> = busy.map(|(pair, _)| pair.0).collect();
+        move |group| self.reopening || groups.contains(&group)
     }
 
     /// Starts on a pair, and holds its other edits until the first round is over.

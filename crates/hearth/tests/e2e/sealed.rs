@@ -1,7 +1,7 @@
 //! Sealed groups, as members, owners and the operator meet them.
 
 use hearth_core::{Did, PublicKey};
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::harness::{Cli, Dev, Fields, REJECTED, Ran, eventually};
 use crate::keeping::recovered;
@@ -398,7 +398,7 @@ fn whoever_is_reading_when_a_seal_lists_their_ban_is_stopped_until_it_is_waived(
 }
 
 #[test]
-fn what_a_revoked_device_took_back_is_signed_again_if_it_has_no_proof() {
+fn a_revoked_devices_retraction_with_no_proof_is_signed_again_and_its_unban_is_not() {
     let mut dev = Dev::start();
     let (owner, member) = dev.members();
     let group = &owner.found_with(&[&member]);
@@ -410,6 +410,7 @@ fn what_a_revoked_device_took_back_is_signed_again_if_it_has_no_proof() {
     let edits = [
         phone.ok(&["ban", group, banned]),
         phone.ok(&["unban", group, banned]),
+        phone.ok(&["ban", group, banned]),
         phone.ok(&["retract", uri]),
     ];
     phone.ok(&["peer", "sync"]);
@@ -428,9 +429,8 @@ fn what_a_revoked_device_took_back_is_signed_again_if_it_has_no_proof() {
     dev.restart("home-a");
     dev.until_noticed("home-a");
 
-    eventually("the unban is saved again", || {
-        let copy = json!({"id": owner.edit(&edits[1])["resent"]});
-        copy["id"].is_string() && owner.edit(&copy)["status"] == "saved"
+    eventually("the unban is rejected", || {
+        owner.edit(&edits[1])["reason"] == "key_revoked"
     });
     assert_eq!(owner.edit(&edits[0])["status"], "saved");
     let newcomer = dev.add_home("newcomer");
@@ -439,8 +439,42 @@ fn what_a_revoked_device_took_back_is_signed_again_if_it_has_no_proof() {
     });
     dev.restart("home-b");
     dev.until_noticed("home-b");
-    member.ok(&["join", group]);
+    // A copy of the unban would lift the ban that followed it.
+    let join = member.queue(&["join", group]);
+    assert_eq!(member.verdict(&join)["reason"], "banned");
+    assert!(owner.edit(&edits[1])["resent"].is_null());
     assert_eq!(owner.fresh(&["audit", group])["sound"], true);
+}
+
+#[test]
+fn a_carrier_whose_join_waits_for_one_seal_delivers_to_other_groups() {
+    let mut dev = Dev::start();
+    let (owner, carrier) = dev.members();
+    let away = dev.add_home("away");
+    let (sealed, group) = (&away.found_with(&[]), &owner.found_with(&[&carrier]));
+    let uri = &carrier.post(group, "spam");
+    dev.back_up_host();
+    let join = carrier.ok(&["join", sealed]);
+    dev.lose_the_proofs_too(&["home-a", "home-b", "away"]);
+    for home in ["home-a", "home-b"] {
+        dev.restart(home);
+        dev.until_noticed(home);
+    }
+    eventually("the join waits", || carrier.edit(&join)["why"] == "sealed");
+    owner.post(group, "all is well");
+    for member in [&owner, &carrier] {
+        eventually("the other group is open", || {
+            member.texts(group) == ["spam", "all is well"]
+                && member.fresh(&["group", "show", group])["seal"].is_null()
+        });
+    }
+
+    dev.go_offline("home-a");
+    owner.queue(&["hide", uri]);
+    owner.meet_once(&carrier);
+    eventually("the hiding is delivered", || {
+        carrier.texts(group) == ["(hidden)", "all is well"]
+    });
 }
 
 #[test]

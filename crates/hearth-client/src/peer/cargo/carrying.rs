@@ -40,6 +40,8 @@ pub(super) struct Trips {
     waiting: BTreeSet<EditId>,
     /// Those that are kept [behind](super::chains) each open one, until its trip ends.
     behind: BTreeMap<EditId, BTreeSet<EditId>>,
+    /// Whether this server is bringing back its own edits to the group, so that a seal may be still to begin.
+    pub(super) is_returning: bool,
     /// The first head that the host gave once this server's own edits were back. Any seal has begun by then.
     pub(super) returned_at: Option<Seq>,
     /// Whether the server in use has been told of the saved bodies here, but for `unannounced`.
@@ -96,7 +98,7 @@ impl Cargo {
             Event::Reply { token, reply } => {
                 for (&group, hold) in &mut self.holds {
                     if let Some((_, ids)) = hold.trips.asking.take_if(|(ours, _)| ours == token) {
-                        hold.looked_up(client, (group, self.is_returning), ids, reply);
+                        hold.looked_up(client, group, ids, reply);
                     }
                 }
             }
@@ -175,16 +177,10 @@ impl Hold {
     }
 
     /// If the question failed, its parcels are sent anyway.
-    fn looked_up(
-        &mut self,
-        client: &mut Client,
-        (group, is_returning): (GroupId, bool),
-        ids: Vec<EditId>,
-        reply: &Reply,
-    ) {
+    fn looked_up(&mut self, client: &mut Client, group: GroupId, ids: Vec<EditId>, reply: &Reply) {
         if let Reply::GetVerdicts(found) = reply {
             let returned_at = self.trips.returned_at.or(Some(found.seq));
-            self.trips.returned_at = returned_at.filter(|_| !is_returning);
+            self.trips.returned_at = returned_at.filter(|_| !self.trips.is_returning);
             for signed in &found.receipts {
                 if let Ok(receipt) = signed.unverified() {
                     self.prove(&receipt, signed.clone());
@@ -199,7 +195,7 @@ impl Hold {
                 continue;
             }
             match self.parcels.get(&id) {
-                Some(held) if held.is_open() && self.yields(client, group, held, is_returning) => {
+                Some(held) if held.is_open() && self.yields(client, group, held) => {
                     self.trips.plan(id, held, client.now_ms() + YIELD_MS);
                 }
                 Some(held) if held.is_open() => {

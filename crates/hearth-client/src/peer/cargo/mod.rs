@@ -108,8 +108,6 @@ pub struct Cargo {
     quota: Quota,
     holds: BTreeMap<GroupId, Hold>,
     serial: u64,
-    /// Whether the server is bringing back its own edits, so that a seal may be still to begin.
-    is_returning: bool,
 }
 
 impl Cargo {

@@ -36,22 +36,18 @@ impl UnderSeal {
 }
 
 impl Cargo {
-    /// Says whether this server is bringing back its members' edits after a loss. A group is sealed only once
-    /// some edit has reached it.
-    pub fn set_returning(&mut self, is_returning: bool) {
-        self.is_returning = is_returning;
+    /// Says to which groups this server is bringing back its members' edits after a loss. A group is sealed only
+    /// once some edit has reached it. Call it before a reply is observed.
+    pub fn set_returning(&mut self, is_returning: impl Fn(GroupId) -> bool) {
+        for (&group, hold) in &mut self.holds {
+            hold.trips.is_returning = is_returning(group);
+        }
     }
 }
 
 impl Hold {
     /// Whether a parcel is left to its author for now. It is not if a closing may be chained behind it.
-    pub(super) fn yields(
-        &self,
-        client: &Client,
-        group: GroupId,
-        held: &Held,
-        is_returning: bool,
-    ) -> bool {
+    pub(super) fn yields(&self, client: &Client, group: GroupId, held: &Held) -> bool {
         let epoch = client.known_epoch();
         if held.under_seal != UnderSeal::Restricts || epoch <= Some(1) {
             return false;
@@ -65,6 +61,6 @@ impl Hold {
         let closes = |it: &Held| {
             it.is_open() && it.author == held.author && it.under_seal == UnderSeal::Closes
         };
-        (is_returning || is_awaited) && !self.parcels.values().any(closes)
+        (self.trips.is_returning || is_awaited) && !self.parcels.values().any(closes)
     }
 }

@@ -1,5 +1,5 @@
 """On her phone Ann bans Bob by mistake and unbans him, and he joins again. She later loses the phone, and revokes it. The host is restored and its key replaced, so no proof counts.
-Everyone comes back. Bob, who was a member at the backup and at the disaster, must be one still, but his join is decided before the unban. CONTROL=1: she does not ban or unban him."""
+Everyone comes back. Bob, who was a member at the backup and at the disaster, must be one still. CONTROL=1: she does not ban or unban him."""
 from rig import *
 with Rig(nodes=1) as rig:
     rig.init()
