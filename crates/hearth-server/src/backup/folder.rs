@@ -7,6 +7,7 @@
 //! | `shard-N/` | A [mirror](hearth_store::state::Mirror) of a shard |
 //! | `orders.json` | The operator's [orders](crate::orders) |
 //! | `epoch-EPOCH/` | A folder like this one, with the backup of an epoch whose end was lost |
+//! | `before-damage/` | Another, with the backup from before a file came with blocks that no node can read |
 //! | `format-N/` | Another, with the backup as an earlier release left it |
 //!
 //! What the index names is synced before it, and is removed only after another has replaced it.

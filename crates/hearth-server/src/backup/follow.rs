@@ -350,6 +350,9 @@ impl Follower {
                  restore it, or delete it once it is not needed"
             );
         }
+        if let Some(old) = old.as_ref().filter(|_| !has_lost) {
+            self.keep_sound_blocks(old, &new)?;
+        }
         self.records.put_whole(new.clone())?;
         for (shard, track) in &self.tracks {
             let before = old.as_ref().and_then(|it| it.copies.get(shard));
@@ -360,6 +363,25 @@ impl Follower {
         if old.is_none_or(|old| old.epoch != new.epoch) {
             let size_bytes: u64 = new.copies.values().map(Mirrored::size_bytes).sum();
             tracing::info!(epoch = new.epoch, size_bytes, "the backup is whole");
+        }
+        Ok(())
+    }
+
+    /// Sets `old` aside if `new` has taken blocks that no node can read, in files that replace its own.
+    fn keep_sound_blocks(&self, old: &Whole, new: &Whole) -> Result<()> {
+        for (shard, before) in &old.copies {
+            if let Some(copy) = new.copies.get(shard).filter(|it| *it != before)
+                && copy.may_lack_blocks_of(before, &*self.folder.shard(*shard)?)?
+            {
+                let folder = self.folder.set_aside(old, "before-damage")?;
+                tracing::warn!(
+                    %shard,
+                    folder = %folder.display(),
+                    "the backup may have had what no node can read now, so that backup is kept \
+                     here; restore it, or delete it once it is not needed"
+                );
+                break;
+            }
         }
         Ok(())
     }

@@ -78,21 +78,26 @@ fn lose_a_block(dev: &mut Dev) -> Vec<u8> {
     }
     let sound = fs::read(file(dev)).unwrap();
     ["home-a", "home-b"].iter().for_each(|name| dev.kill(name));
+    spoil_everywhere(dev, "blocks", 100);
+    sound
+}
+
+/// Flips a bit in each such file of every node, and takes a backup.
+fn spoil_everywhere(dev: &mut Dev, extension: &str, at: usize) {
     NODES.iter().for_each(|node| dev.kill(node));
     for node in NODES {
         let state = fs::read_dir(dev.process(node).dir.join("data/state")).unwrap();
         let paths = state.map(|it| it.unwrap().path());
-        for log in paths.filter(|it| it.extension().is_some_and(|it| it == "blocks")) {
-            let mut bytes = fs::read(&log).unwrap();
-            bytes[100] ^= 1;
-            fs::write(log, bytes).unwrap();
+        for path in paths.filter(|it| it.extension().is_some_and(|it| it == extension)) {
+            let mut bytes = fs::read(&path).unwrap();
+            bytes[at] ^= 1;
+            fs::write(path, bytes).unwrap();
         }
     }
     start_nodes(dev);
     eventually("a backup carries the rest", || {
         back_up(dev).out.contains("no node can read")
     });
-    sound
 }
 
 #[test]
@@ -118,6 +123,33 @@ fn a_block_that_no_node_has_stops_no_following_backup() {
     assert!(said.contains("cannot be read"), "{said}");
     NODES.iter().for_each(|node| start_restored(&mut dev, node));
     NODES.iter().for_each(|node| dev.until_ready(node));
+}
+
+#[test]
+fn a_following_backup_is_set_aside_before_it_takes_a_layer_with_a_hole() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    a.post(group, "in the backup");
+    let follower = Backup::of_nodes(&dev, "", &NODES);
+    until_caught_up(&dev, "node-1");
+    drop(follower);
+    let aside = folder(&dev).join("before-damage");
+    assert!(!aside.exists());
+    let index = fs::read(folder(&dev).join("index")).unwrap();
+
+    a.post(group, "in a layer that the backup lacks");
+    assert_eq!(back_up(&dev).code, 0);
+    ["home-a", "home-b"].iter().for_each(|name| dev.kill(name));
+    spoil_everywhere(&mut dev, "layer", 10);
+    let follower = Backup::of_nodes(&dev, "", &NODES);
+    until_caught_up(&dev, "node-1");
+    drop(follower);
+
+    assert_eq!(fs::read(aside.join("index")).ok(), Some(index));
+    NODES.iter().for_each(|node| dev.kill(node));
+    let key = dev.dir().join("authority/host.key");
+    assert_eq!(restore(&dev, &aside, &key), "");
 }
 
 #[test]

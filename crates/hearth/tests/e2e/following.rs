@@ -414,12 +414,15 @@ fn it_keeps_up_though_the_node_that_it_asks_cannot_reach_some_leaders() {
         .unwrap();
     config["peers"]["1"] = dev.reserve_port().to_string().into();
     fs::write(dev.config("node-2"), config.to_string()).unwrap();
+    // Node 1 may have taken over all that node 2 led, and could not hand it back without a link.
+    dev.kill("node-1");
     dev.restart("node-2");
     eventually("node 2 leads again", || {
         dev.look("node-3", "/status")
             .unwrap()
             .contains(r#""leader":2"#)
     });
+    dev.restart("node-1");
     let _backup = Backup::start(&dev, "");
     until_caught_up(&dev, "node-3");
 }

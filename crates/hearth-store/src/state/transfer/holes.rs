@@ -66,6 +66,11 @@ impl Holes {
         Ok(Self(records.filter_map(StandIn::decode).collect()))
     }
 
+    /// What the files with holes should have been.
+    pub(super) fn true_ones(&self) -> impl Iterator<Item = Extent> {
+        self.0.iter().map(|it| it.true_one)
+    }
+
     /// The newest that `file` begins with, within `limit_bytes`.
     fn start_of(&self, file: &BlockFile, limit_bytes: u64) -> io::Result<Option<StandIn>> {
         for stand_in in self.0.iter().rev() {

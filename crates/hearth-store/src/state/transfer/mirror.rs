@@ -71,6 +71,18 @@ impl Mirrored {
         })
     }
 
+    /// Whether a file that `old` lacks may have come with holes. `old`'s files may then be the last
+    /// that have what those held. It goes by the note in `disk`, so a restart changes nothing.
+    pub fn may_lack_blocks_of(&self, old: &Self, disk: &dyn Disk) -> io::Result<bool> {
+        let holes = Holes::read(disk.open(holes::NAME))?;
+        let has_new_holes = |it: &Listed| match it.span {
+            Some(_) => !old.files.contains(it) && holes.true_ones().any(|whole| whole == it.whole),
+            // A log grows, so the note may be of any start of it.
+            None => self.generation != old.generation && holes.true_ones().next().is_some(),
+        };
+        Ok(self.files.iter().any(has_new_holes))
+    }
+
     fn named(&self) -> impl Iterator<Item = (String, Listed)> {
         self.files.iter().map(|listed| {
             let name = match (listed.span, listed.whole.checksum) {
