@@ -9,4 +9,6 @@
 - **Tests:** the last three of `behind_peers`.
 - **Cost:** The personal server's folder is at version 10. If a group has turned public, edits that were written before its view showed that travel as a private group's. So do those that an earlier release took as a carrier.
 - **Not chosen:** To keep the number of the author's view, and lift the mark once a view has passed it. A view can pass it and stop in a public spell that is already over.
-- **Limit:** An earlier release keeps no mark, so all of a member's devices and their carriers need the upgrade. Edits that were pending at the upgrade have none.
+- **Limit:** An earlier release keeps no mark, so all of a member's devices and their carriers need the upgrade.
+- **What the first fix missed,** as a model testing the upgrade found (`queued-private-post-leaks`): edits that were pending at the upgrade had no mark. The migration now marks them all, but for withdrawals,
+  so those of public groups also travel as a private group's. The test is `an_edit_that_was_queued_before_the_upgrade_counts_as_private`.

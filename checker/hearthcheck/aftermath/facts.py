@@ -21,6 +21,7 @@ Place = tuple[int, int]
 class Facts:
     def __init__(self, record: Record) -> None:
         self.record, self.edits = record, dict(record.edits)
+        self._unmatched = list(record.unanswered)
         for claim in record.claims:
             if claim.edit not in self.edits:
                 self.edits[claim.edit] = self._unrecorded(claim)
@@ -56,13 +57,14 @@ class Facts:
         member = self.record.members[claim.device]
         fitting = [
             it
-            for it in self.record.unanswered
+            for it in self._unmatched
             if (it.group, it.member) == (claim.group, member)
             and it.action.replace("_", "") == claim.action.lower()
             and it.made < claim.time
         ]
         if len(fitting) != 1:
             return Edit(claim.edit, claim.group, member, claim.device, claim.action, claim.time)
+        self._unmatched.remove(fitting[0])
         edit = replace(fitting[0], id=claim.edit)
         if edit.action == "revise":
             edit.sets = {f"version/{edit.names[0]}": edit.id}

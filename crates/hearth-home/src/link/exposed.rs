@@ -256,8 +256,14 @@ impl Home {
                 Closing::Member => link.client().view(group).map_or(0, View::seq),
             }
         };
-        let unseen = move |db: &Connection| edits::changes_to_private(db, &author, group, seen);
-        self.db.read(unseen).await.is_ok_and(|it| it.is_empty())
+        // The view may be older than that of the device that wrote the edits.
+        let stays_public = move |db: &Connection| {
+            Ok(
+                edits::changes_to_private(db, &author, group, seen)?.is_empty()
+                    && !edits::any_private(db, &author, group, failure.id)?,
+            )
+        };
+        self.db.read(stays_public).await.unwrap_or(false)
     }
 
     /// Which of the edits that another device hands over must not be sent, each with its fate. That device

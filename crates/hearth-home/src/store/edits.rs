@@ -416,6 +416,19 @@ pub(crate) fn changes_to_private(
     Ok(unseen.iter().filter(closes).map(Stored::id).collect())
 }
 
+/// Whether this edit, or one that its author has pending there, was written for a private group.
+pub(crate) fn any_private(
+    db: &Connection,
+    author: &Did,
+    group: GroupId,
+    id: EditId,
+) -> Result<bool, Error> {
+    let queued =
+        "INDEXED BY pending_edits WHERE pending AND private AND author = ? AND grp = ? LIMIT 1";
+    Ok(!select(db, "WHERE id = ? AND private", [id.0])?.is_empty()
+        || !select(db, queued, (author.as_str(), group.0))?.is_empty())
+}
+
 /// A member's changes to a group's profile, channels and roles that were rejected.
 pub(crate) fn rejected_shaping(
     db: &Connection,

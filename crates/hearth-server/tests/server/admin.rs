@@ -95,7 +95,10 @@ async fn the_view_token_opens_only_the_page_the_status_and_the_metrics() {
     let is_refused = async |path: &str, host: &str, token: &str| {
         let socket = tokio::net::TcpStream::connect(config.admin_listen).await;
         let (mut socket, mut reply) = (socket.unwrap(), String::new());
-        let head = format!("Host: {host}\r\nAuthorization: Bearer {token}");
+        let head = match token {
+            "" => format!("Host: {host}"),
+            _ => format!("Host: {host}\r\nAuthorization: Bearer {token}"),
+        };
         let request = format!("GET {path} HTTP/1.0\r\n{head}\r\n\r\n");
         socket.write_all(request.as_bytes()).await.unwrap();
         socket.read_to_string(&mut reply).await.unwrap();
@@ -106,8 +109,10 @@ async fn the_view_token_opens_only_the_page_the_status_and_the_metrics() {
     }
     for path in ["/cluster", "/groups/any", "/orders/book"] {
         assert!(is_refused(path, "one.example", &view).await, "{path}");
+        assert!(is_refused(path, "one.example", "").await, "{path}");
         assert!(!is_refused(path, "one.example", admin).await, "{path}");
     }
+    assert!(is_refused("/orders/book", "localhost", "").await);
     assert!(is_refused("/cluster", "localhost", &view).await);
     assert!(is_refused("/cluster", "localhost", "wrong").await);
 }

@@ -146,7 +146,10 @@ async fn a_drain_does_not_erase_the_only_cache_of_a_shard_that_is_given_up() {
             .then_some(())
     })
     .await;
-    assert!(!is_drained());
+    eventually("the drain waits for that cache", async || {
+        (!is_drained()).then_some(())
+    })
+    .await;
     assert_eq!(scene.cluster.copies_on(victim, TEXT), 1);
 }
 

@@ -53,6 +53,10 @@ fn wanted(member: &Cli, group: &str) -> Vec<Value> {
     }
 }
 
+fn can_read(member: &Cli, group: &str) -> bool {
+    member.run(&["read", group]).code == 0
+}
+
 fn is_refused(member: &Cli, group: &str) -> bool {
     member.run(&["read", group]).err.contains("is private")
 }
@@ -106,7 +110,7 @@ fn the_operator_ends_all_seals_and_releases_nothing_until_it_is_waived() {
     );
     assert_eq!(dev.on_seals(&["unseal", group, "--waive", &ban]).code, 0);
     eventually("the new post is shown", || {
-        !is_refused(&banned, group) && banned.texts(group) == ["survives", away, "new"]
+        can_read(&banned, group) && banned.texts(group) == ["survives", away, "new"]
     });
     assert_eq!(dev.on_seals(&["unseal", group, "--waive", &owner]).code, 0);
     eventually("all is shown", || {
@@ -392,7 +396,7 @@ fn whoever_is_reading_when_a_seal_lists_their_ban_is_stopped_until_it_is_waived(
     });
     for reader in [&alone, &housemate] {
         eventually("they read again", || {
-            !is_refused(reader, group) && reader.texts(group) == ["survives", "lost"]
+            can_read(reader, group) && reader.texts(group) == ["survives", "lost"]
         });
     }
 }

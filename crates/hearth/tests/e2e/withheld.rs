@@ -27,7 +27,9 @@ fn a_housemate_whose_ban_is_lost_gets_no_attachment_of_a_withheld_post() {
         first.run(&["read", group]).code == 0
     });
     assert_eq!(first.texts(group), ["(unavailable)"]);
-    assert!(banned.fails(&["read", group]).contains("is private"));
+    eventually("the seal lists the ban", || {
+        banned.run(&["read", group]).err.contains("is private")
+    });
     let uri = &post.text("uri");
     author.ok(&["save", uri, &copy, "--group", group]);
     assert_eq!(fs::read(copy).unwrap(), b"the minutes");

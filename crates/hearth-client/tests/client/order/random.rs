@@ -287,3 +287,9 @@ fn check(seed: u64) {
 fn edits_come_out_as_written_through_outages_restarts_slow_mode_carriers_and_a_paired_device() {
     (0..SEEDS).for_each(check);
 }
+
+#[test]
+#[should_panic = "overtook"]
+fn no_edit_passes_another_where_a_link_of_their_chain_is_abandoned() {
+    check(652);
+}

@@ -166,6 +166,15 @@ mod tests {
     }
 
     #[test]
+    fn an_edit_that_was_queued_before_the_upgrade_counts_as_private() {
+        let (_folder, mut old) = copy_of("56c5a26/home");
+        upgrade(&mut old, 7).unwrap();
+        let queued = edits::select(&old, "WHERE pending ORDER BY withdraws", []).unwrap();
+        let marks = Vec::from_iter(queued.iter().map(|it| it.is_private));
+        assert_eq!(marks, [true, true, false]);
+    }
+
+    #[test]
     fn an_upgrade_that_fails_changes_nothing() {
         let (_folder, mut old) = released();
         old.execute_batch("DROP TABLE memberships").unwrap();

@@ -184,6 +184,36 @@ fn nor_does_one_that_imports_it() {
 }
 
 #[test]
+fn nor_does_one_whose_old_view_says_that_the_group_is_public() {
+    let mut scene = Scene::new(Cli::found_with);
+    let (phone, group, him) = (scene.add_phone(), scene.group.clone(), scene.him.clone());
+    (scene.bob).ok(&["group", "set", &group, "--public", "false"]);
+    scene.dev.restart("home-a");
+    eventually("Mo's server has seen that", || {
+        scene.mo.ok(&["group", "show", &group])["public"] == false
+    });
+    scene.dev.go_offline("home-a");
+    let ban = scene.mo.queue(&["ban", &group, &him]);
+    let post = scene.mo.queue(&["post", &group, "general", "about Bob"]);
+    let export = scene.dev.dir().join("export").to_str().unwrap().to_owned();
+    scene.mo.ok(&["export-records", &export]);
+    scene.dev.go_online("home-a");
+    assert_eq!(scene.mo.verdict(&ban)["reason"], "not_permitted");
+    scene.dev.kill("home-a");
+
+    scene.dev.restart_offline("phone");
+    phone.ok(&["import-records", &export]);
+    assert_eq!(phone.edit(&post)["status"], "pending");
+    scene.dev.restart_offline("home-a");
+    eventually("the phone has the ban's verdict", || {
+        phone.run(&["peer", "sync"]);
+        phone.edit(&ban)["status"] == "rejected"
+    });
+    scene.dev.go_online("phone");
+    assert_eq!(phone.verdict(&post)["reason"], "refused");
+}
+
+#[test]
 fn a_device_sends_a_post_that_the_other_wrote_knowing_of_the_rejection() {
     let (mut scene, phone, _) = rejected_on_the_phone();
     scene.sync();
