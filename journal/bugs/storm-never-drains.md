@@ -17,3 +17,5 @@
   The first test passed without the fix, because the budget starts higher on a machine with more cores.
 - **Left.** A storm still drains more slowly than at `930a6ef`: 27,000 edits a second against 43,000, in one pair of runs on a busy machine. The likely cause is that held edits cut runs short, which keeps their order.
   A connection's first view is built however late. `one-core-day` has little room, and failed on a machine whose disk and cores others were using.
+- **The crowd's test failed once** in CI beside other work, and passed 45 reruns. Its crowd lasted only while the node was slower than the senders, who sent one backlog again and again: with senders that rested 1.5 s it took 29 s, not 3.
+  That is the likely cause, though the failure was not repeated. The senders now send new edits to a paced group, so they wait whatever the node's speed.

@@ -1,6 +1,7 @@
 //! Who goes first when there is too much. These tests judge by the order of the log and of the
 //! answers, never by time.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::wire::{Beat, ClientMessage, Follow, Outcome, ServerMessage, Submission};
@@ -16,6 +17,25 @@ fn is_busy(outcome: &Outcome) -> bool {
         }
         Outcome::Refused(_) => false,
     }
+}
+
+/// Enough readers of a group for its backlog to be paced, as long as they are kept.
+async fn crowd_of_readers(cluster: &Cluster, node: usize, group: Group) -> Vec<Client> {
+    let mut crowd = Vec::new();
+    for _ in 0..200 {
+        let mut reader = cluster.connect(node).await;
+        let follow = Follow {
+            group: group.id,
+            after: 0,
+            channels: Some(Vec::new()),
+            bodies: false,
+            compact: false,
+            pass: None,
+        };
+        reader.send(ClientMessage::Follow(follow)).await;
+        crowd.push(reader);
+    }
+    crowd
 }
 
 #[tokio::test]
@@ -126,14 +146,16 @@ async fn a_crowd_of_senders_on_one_node_is_told_to_use_the_others() {
     let cluster = Cluster::start(3).await;
     let (mut first, owner) = (cluster.connect(1).await, Member::new());
     let group = first.found(&owner).await;
-    let backlog = owner.backlog(group, 8, 256);
-    let mut senders = tokio::task::JoinSet::new();
+    // New edits at a pace keep the senders waiting, however much quicker than they the node is.
+    let _readers = crowd_of_readers(&cluster, 1, group).await;
+    let (owner, mut senders) = (Arc::new(owner), tokio::task::JoinSet::new());
     for _ in 0..200 {
-        let (mut client, backlog) = (cluster.connect(1).await, backlog.clone());
+        let (mut client, owner) = (cluster.connect(1).await, owner.clone());
         senders.spawn(async move {
             let mut unanswered = 0;
             loop {
                 if unanswered == 0 {
+                    let backlog = owner.backlog(group, 8, 256);
                     client.send_runs(&backlog).await;
                     unanswered = backlog.len();
                 }
@@ -217,20 +239,7 @@ async fn a_crowd_on_one_node_slows_its_groups_backlog_on_another() {
     let cluster = Cluster::start(3).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
     let (crowded, quiet) = (client.found(&owner).await, client.found(&owner).await);
-    let mut crowd = Vec::new();
-    for _ in 0..200 {
-        let mut reader = cluster.connect(2).await;
-        let follow = Follow {
-            group: crowded.id,
-            after: 0,
-            channels: Some(Vec::new()),
-            bodies: false,
-            compact: false,
-            pass: None,
-        };
-        reader.send(ClientMessage::Follow(follow)).await;
-        crowd.push(reader);
-    }
+    let _crowd = crowd_of_readers(&cluster, 2, crowded).await;
 
     // Groups take turns, so the longer backlog ends first only if the other is held back.
     let is_overtaken = async || {
