@@ -6,7 +6,7 @@ use std::process::Command;
 use serde_json::Value;
 
 use crate::disasters::{restore, restoring, start_restored};
-use crate::harness::{Cli, Dev, NODES, eventually};
+use crate::harness::{Cli, Dev, Fields, NODES, eventually};
 
 fn back_up(dev: &Dev) {
     let backup = dev.dir().join("backup");
@@ -61,14 +61,17 @@ fn rehearse(dev: &mut Dev) -> Value {
     let real = status(dev);
     restore_anew(dev);
     start_all_restored(dev);
+    order_on_trial(dev, &["resume", group]);
+    order_on_trial(dev, &["replace-key"]);
+    real
+}
+
+fn order_on_trial(dev: &Dev, order: &[&str]) {
     let trial = dev.dir().join("restored");
     let config = format!("--config={}/node-1/config.toml", trial.display());
     let authority = format!("--authority={}/authority", trial.display());
-    for order in [&["resume", group][..], &["replace-key"]] {
-        let ran = Cli::new(dev.dir()).run(&[&["cluster"], order, &[&config, &authority]].concat());
-        assert_eq!(ran.code, 0, "{ran:?}");
-    }
-    real
+    let ran = Cli::new(dev.dir()).run(&[&["cluster"], order, &[&config, &authority]].concat());
+    assert_eq!(ran.code, 0, "{ran:?}");
 }
 
 fn assert_unbound(dev: &Dev, real: &Value) {
@@ -156,6 +159,12 @@ fn a_backups_file_gives_way_only_to_one_that_has_all_its_edits() {
 fn restore_after_another(dev: &mut Dev, word: &str) -> (Value, Value) {
     let real = rehearse(dev);
     let earlier = status(dev);
+    restore_on_word(dev, word, &earlier);
+    (real, earlier)
+}
+
+/// Restores once more, and answers the question about the cluster with the status `earlier`.
+fn restore_on_word(dev: &mut Dev, word: &str, earlier: &Value) {
     NODES.iter().for_each(|node| dev.kill(node));
     fs::remove_dir_all(dev.dir().join("restored")).unwrap();
     let [backup, key] = ["backup", "authority/host.key"].map(|it| dev.dir().join(it));
@@ -165,7 +174,6 @@ fn restore_after_another(dev: &mut Dev, word: &str) -> (Value, Value) {
     let told = restoring(dev, &backup, &key).args(word.split(' ')).output();
     assert!(told.as_ref().unwrap().status.success(), "{told:?}");
     start_all_restored(dev);
-    (real, earlier)
 }
 
 fn assert_bound(dev: &Dev, earlier: &Value) {
@@ -182,6 +190,44 @@ fn the_orders_of_a_trial_do_not_bind_the_very_next_restore() {
     restore_anew(&mut dev);
     start_all_restored(&mut dev);
     assert_unbound(&dev, &real);
+}
+
+#[test]
+fn a_key_that_was_replaced_on_a_trial_voids_no_proof_of_a_lost_post() {
+    const HOMES: [&str; 2] = ["home-a", "home-b"];
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    back_up(&dev);
+    HOMES.iter().for_each(|home| dev.kill(home));
+    restore_anew(&mut dev);
+    start_all_restored(&mut dev);
+    order_on_trial(&dev, &["replace-key"]);
+    let trial = status(&dev);
+    NODES.iter().for_each(|node| dev.kill(node));
+
+    NODES.iter().for_each(|node| dev.restart(node));
+    HOMES.iter().for_each(|home| dev.restart(home));
+    let post = b.ok(&["post", group, "general", "lost"]);
+    // Only its proof now lets the post back into the channel.
+    a.ok(&["channel", "close", group, "general"]);
+    let closed = |member: &Cli| {
+        member
+            .fresh(&["channel", "list", group])
+            .column("channels", "closed")
+    };
+    eventually("its author has the proof", || closed(&b) == [true]);
+    dev.kill("home-b");
+
+    restore_on_word(&mut dev, "--was-trial", &trial);
+    let cold = dev.add_home("cold");
+    eventually("the closing is back", || closed(&cold) == [true]);
+    dev.restart("home-b");
+    eventually("the post is back", || {
+        assert_ne!(b.edit(&post)["status"], "rejected");
+        cold.texts(group) == ["lost"]
+    });
+    assert_eq!(b.verdict(&post)["status"], "saved");
 }
 
 #[test]
