@@ -9,8 +9,9 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
+use hearth_server::Config;
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::disasters::{restore, start_restored};
 use crate::harness::{Cli, Dev, HEARTH, NODES, eventually, thin_link};
@@ -407,24 +408,43 @@ fn damage_is_refused_by_a_restore_and_mended_by_the_follower() {
 #[test]
 fn it_keeps_up_though_the_node_that_it_asks_cannot_reach_some_leaders() {
     let mut dev = Dev::start();
-    dev.kill("node-2");
-    let mut config: toml::Table = fs::read_to_string(dev.config("node-2"))
+    // The catalog prefers node 2, which both of the others go on reaching.
+    let (address, ways) = thin_link(Config::load(&dev.config("node-1")).unwrap().peer_listen);
+    let set_broken = |is_broken| {
+        ways.iter()
+            .for_each(|it| it.is_broken.store(is_broken, Relaxed))
+    };
+    dev.kill("node-3");
+    let mut config: toml::Table = fs::read_to_string(dev.config("node-3"))
         .unwrap()
         .parse()
         .unwrap();
-    config["peers"]["1"] = dev.reserve_port().to_string().into();
-    fs::write(dev.config("node-2"), config.to_string()).unwrap();
-    // Node 1 may have taken over all that node 2 led, and could not hand it back without a link.
-    dev.kill("node-1");
-    dev.restart("node-2");
-    eventually("node 2 leads again", || {
-        dev.look("node-3", "/status")
-            .unwrap()
-            .contains(r#""leader":2"#)
-    });
-    dev.restart("node-1");
-    let _backup = Backup::start(&dev, "");
-    until_caught_up(&dev, "node-3");
+    config["peers"]["1"] = address.to_string().into();
+    fs::write(dev.config("node-3"), config.to_string()).unwrap();
+    dev.restart("node-3");
+    dev.until_ready("node-3");
+    let status = |node| serde_json::from_str::<Value>(&dev.look(node, "/status").unwrap()).unwrap();
+    let led_by_3 = || {
+        let shards = status("node-3")["shards"].as_array().unwrap().clone();
+        let led = shards
+            .into_iter()
+            .filter(|it| it["leader"] == 3 && it["shard"] != "catalog");
+        Vec::from_iter(led.map(|it| (it["shard"].clone(), it["replica"]["term"].clone())))
+    };
+    // A busy machine can move every lead off node 3, and such a round shows nothing.
+    let has_led_throughout = |_| {
+        set_broken(false);
+        eventually("node 3 leads", || !led_by_3().is_empty());
+        set_broken(true);
+        eventually("the link is down", || {
+            status("node-1")["linked"] == json!([2])
+        });
+        let before = led_by_3();
+        let _backup = Backup::of_nodes(&dev, "", &["node-1"]);
+        until_caught_up(&dev, "node-1");
+        led_by_3().iter().any(|it| before.contains(it))
+    };
+    assert!((0..20).any(has_led_throughout));
 }
 
 #[cfg(target_os = "linux")]
