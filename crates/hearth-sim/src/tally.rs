@@ -69,7 +69,7 @@ fn term_of(chunk: &[u8]) -> Option<u64> {
 impl Machine for Tally {
     const MIXES_VOLUMES: bool = true;
 
-    fn open(disk: Arc<dyn Disk>) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)> {
+    fn open(disk: Arc<dyn Disk>, _: u64) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)> {
         disk.sync()?;
         let mut flushed = BTreeMap::new();
         for name in disk.list()? {

@@ -15,8 +15,9 @@ use super::oracle::Oracle;
 pub trait Machine: Sized {
     /// Whether its folder may have some shards' files from one volume, and the rest from another.
     const MIXES_VOLUMES: bool = false;
-    /// Recovers from `disk`, and gives each intact shard's flushed index.
-    fn open(disk: Arc<dyn Disk>) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)>;
+    /// Recovers from `disk`, and gives each intact shard's flushed index. `seed` is drawn for
+    /// this start.
+    fn open(disk: Arc<dyn Disk>, seed: u64) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)>;
     /// The term of each shard's last flush.
     fn terms(&self) -> BTreeMap<ShardId, u64>;
     /// Does a task, or queues it for [`Machine::work`].
@@ -55,7 +56,7 @@ impl<M: Machine> Process<M> {
         oracle: &mut Oracle,
         seed: u64,
     ) -> anyhow::Result<Self> {
-        let (machine, flushed) = M::open(disk.folder("state")?)?;
+        let (machine, flushed) = M::open(disk.folder("state")?, seed)?;
         let (mut consensus, mut wal) =
             Consensus::open(node, config, disk.folder("wal")?, &flushed, seed)?;
         consensus.date_state(machine.terms());

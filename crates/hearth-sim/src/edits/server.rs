@@ -13,6 +13,9 @@ use parking_lot::Mutex;
 const UPKEEP_STEPS: u64 = 100;
 /// Enough steps of upkeep to scrub all that a run stores.
 const SCRUB_STEPS: usize = 1_000;
+/// The budgets of layers that a start draws from. With the first, merges follow every flush at once,
+/// and with the last they keep to the background, as on most servers.
+const LAYERS: [usize; 4] = [0, 8, 32, usize::MAX];
 
 /// A node's machine, and what its commands have done since that was last collected.
 pub struct Server {
@@ -32,12 +35,12 @@ impl Listener for Reports {
 }
 
 impl crate::Machine for Server {
-    fn open(disk: Arc<dyn Disk>) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)> {
+    fn open(disk: Arc<dyn Disk>, seed: u64) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)> {
         let budget = Budget {
             cache_bytes: 32 << 10,
             frozen_bytes: 16 << 10,
             chunk_bytes: 8 << 10,
-            layers: 8,
+            layers: LAYERS[seed as usize % LAYERS.len()],
         };
         let reports = Arc::new(Reports::default());
         let machine = machine::Machine::open(disk.folder("state")?, budget, reports.clone())?;
