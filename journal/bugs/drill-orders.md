@@ -13,7 +13,8 @@ A trial, then no command on the real cluster, then a restore of a backup from be
 - **Cause.** The operator's machine then holds exactly what it would after a real restore, a stolen node, `replace-key` and a second disaster, where the order must stand. `restore` guessed that it was real.
 - **Fix.** It no longer guesses (`orders/trials.rs`). It keeps the orders of the cluster that its backup or its authority is from. If another restored cluster has orders that those lack, it writes nothing until it is given
   `--was-trial EPOCH` or `--was-real EPOCH`. An operator who keeps the new authority after a real restore, as the manual says, is never asked about that one.
-- **Tests.** `the_orders_of_a_trial_do_not_bind_the_very_next_restore`, and the two after it in `e2e/restoring.rs`. The first replaces the expected failure of that name, and the story. It checks the same outcome, after the refusal and the flag.
+- **Tests.** `the_orders_of_a_trial_do_not_bind_the_very_next_restore`, and the two after it in `e2e/restoring.rs`. The first replaces the expected failure of that name, and checks the same outcome after the refusal and the flag.
+  `a_key_that_was_replaced_on_a_trial_voids_no_proof_of_a_lost_post` replaces the story.
 - **Cost.** One more run of `restore`, which has read the whole backup by the time that it asks.
 - **Not chosen.** Dropping such orders, which would undo a real purge. Keeping only the strict ones, since a trial's purge or new key does harm too. A flag that marks a trial when it is made, which is not safe by default.
 

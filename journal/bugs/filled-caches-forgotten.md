@@ -9,4 +9,9 @@
 - **Fix.** The shard's account keeps the fact, until the cache is discarded or a copying lacks room.
 - **Test.** The same one. With 24 copies on one core, 10 hung before the fix and none after. No test forces the race.
 - **Cost.** None.
-- **Left.** The fact is not on disk. If all the new replicas restart after the last filled lender has gone, the dead node stays a lender until it returns or is removed. That was so before, and loses nothing.
+
+## After a restart
+
+The fact was at first kept only in memory, which a model reviewing the fix pointed out. If all the new replicas restarted after the last filled lender had gone, the drain of the dead node again waited for ever.
+It is now a file, `bodies/handed-on-N`, which is made after the bodies are synced and removed before they are discarded. The test is `inheriting::a_dead_node_is_not_waited_for_though_*`, which hung without it.
+The cost is one sync of a folder for each copying that a replica could not be asked for.

@@ -2,7 +2,8 @@
 //!
 //! A shard is owed its bodies unless a file says that it has had them. So a restart, an empty disk
 //! and a lost folder all leave the debt standing. The file is made only once the bodies are synced,
-//! and is removed, durably, before they are discarded.
+//! and is removed, durably, before they are discarded. Another file, kept in the same way, says that
+//! a filled cache was copied though the debt stands.
 //!
 //! A replica that was away lacks the bodies of that time. So each also owes a shard's bodies once for
 //! every placement that has lenders, whose caches are about to go.
@@ -15,7 +16,8 @@ use hearth_replica::ShardId;
 use hearth_store::disk::Disk;
 use parking_lot::Mutex;
 
-const MARK: &str = "filled-";
+const PAID: &str = "filled-";
+const HANDED_ON: &str = "handed-on-";
 
 pub(super) struct Debts {
     disk: Arc<dyn Disk>,
@@ -44,12 +46,14 @@ pub(super) struct Debt {
 impl Debts {
     pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let names = disk.list()?;
-        let marked = (names.iter()).filter_map(|name| name.strip_prefix(MARK)?.parse().ok());
-        let paid = Account {
-            is_paid: true,
-            ..Account::default()
+        let marked = |mark| {
+            let numbers = names.iter().filter_map(move |it| it.strip_prefix(mark));
+            numbers.filter_map(|it| it.parse().ok()).map(ShardId)
         };
-        let shards = Mutex::new(marked.map(|shard| (ShardId(shard), paid)).collect());
+        let mut shards = BTreeMap::<_, Account>::new();
+        marked(PAID).for_each(|it| shards.entry(it).or_default().is_paid = true);
+        marked(HANDED_ON).for_each(|it| shards.entry(it).or_default().is_handed_on = true);
+        let shards = Mutex::new(shards);
         Ok(Self { disk, shards })
     }
 
@@ -70,11 +74,18 @@ impl Debts {
     }
 
     /// Notes whether a filled cache has been copied. That outlasts `debt`: all replicas copy again at
-    /// the same moment, and would otherwise find no filled cache among them.
-    pub(super) fn set_handed_on(&self, debt: Debt, is_handed_on: bool) {
+    /// the same moment, or restart, and would otherwise find no filled cache among them.
+    pub(super) fn set_handed_on(&self, debt: Debt, is_handed_on: bool) -> io::Result<()> {
         let mut shards = self.shards.lock();
         let account = shards.entry(debt.shard).or_default();
-        account.is_handed_on = is_handed_on && account.discards == debt.discards;
+        if !is_handed_on || account.discards != debt.discards {
+            return self.unmark(HANDED_ON, debt.shard, &mut account.is_handed_on);
+        }
+        if !std::mem::replace(&mut account.is_handed_on, true) {
+            self.disk.create(&format!("{HANDED_ON}{}", debt.shard))?;
+            self.disk.sync()?;
+        }
+        Ok(())
     }
 
     /// Call it before a shard's cache is discarded.
@@ -82,13 +93,17 @@ impl Debts {
         let mut shards = self.shards.lock();
         let account = shards.entry(shard).or_default();
         account.discards += 1;
-        account.is_handed_on = false;
-        if account.is_paid {
-            match self.disk.remove(&format!("{MARK}{shard}")) {
+        self.unmark(HANDED_ON, shard, &mut account.is_handed_on)?;
+        self.unmark(PAID, shard, &mut account.is_paid)
+    }
+
+    fn unmark(&self, mark: &str, shard: ShardId, is_marked: &mut bool) -> io::Result<()> {
+        if *is_marked {
+            match self.disk.remove(&format!("{mark}{shard}")) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 _ => self.disk.sync()?,
             }
-            account.is_paid = false;
+            *is_marked = false;
         }
         Ok(())
     }
@@ -99,7 +114,7 @@ impl Debts {
         let account = shards.entry(debt.shard).or_default();
         if account.discards == debt.discards {
             account.lent_at = debt.lent_at;
-            self.disk.create(&format!("{MARK}{}", debt.shard))?;
+            self.disk.create(&format!("{PAID}{}", debt.shard))?;
             account.is_paid = true;
         }
         Ok(())

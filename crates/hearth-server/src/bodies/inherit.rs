@@ -239,14 +239,13 @@ impl Bodies {
             if arrears.lacks_room || arrears.unreadable.is_some() {
                 tracing::warn!(%shard, arrears.lacks_room, "not all of a shard's cached bodies could be copied to this node");
             }
+            if arrears.lenders.is_empty() && !arrears.lacks_room && arrears.unreadable.is_none() {
+                return this.debts.pay(debt).ok();
+            }
             if arrears.lacks_room || filled.iter().any(|it| !arrears.lenders.contains_key(it)) {
-                this.debts.set_handed_on(debt, !arrears.lacks_room);
+                this.debts.set_handed_on(debt, !arrears.lacks_room).ok()?;
             }
-            match arrears.lenders.is_empty() && !arrears.lacks_room && arrears.unreadable.is_none()
-            {
-                true => this.debts.pay(debt).ok()?,
-                false => drop(this.arrears.lock().insert(shard, arrears)),
-            }
+            this.arrears.lock().insert(shard, arrears);
             Some(())
         };
         self.read(Line::Relays, conclude).await.ok()?

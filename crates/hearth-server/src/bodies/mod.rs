@@ -134,7 +134,8 @@ impl Bodies {
             holders: Arc::default(),
         });
         // Only shelves that are open have their files read.
-        bodies.cache.all().and(bodies.parts.all())?;
+        let shards = [bodies.cache.open_all()?, bodies.parts.open_all()?].concat();
+        bodies.doubt_those_with_no_log(shards)?;
         tokio::spawn(bodies.clone().keep_catching_up());
         tokio::spawn(bodies.clone().keep_to_the_epoch());
         tokio::spawn(bodies.clone().keep_inheriting());

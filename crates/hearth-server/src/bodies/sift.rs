@@ -92,6 +92,13 @@ impl Bodies {
         }
     }
 
+    /// Call it at the start. A cache that has outlasted its log is in the same doubt, and if its
+    /// shard has moved away, no replica will ever be here to give it up.
+    pub(super) fn doubt_those_with_no_log(&self, shards: Vec<ShardId>) -> io::Result<()> {
+        let is_in_doubt = |shard: &ShardId| !self.node.had_log(*shard) && self.has_any(*shard);
+        (shards.into_iter().filter(is_in_doubt)).try_for_each(|it| self.put_in_doubt(it))
+    }
+
     /// Gives up a shard's cache, durably.
     pub(super) fn give_up(&self, shard: ShardId) -> io::Result<()> {
         self.debts.incur(shard)?;
@@ -120,7 +127,7 @@ impl Bodies {
         let look = (self.node).with_consensus(move |it| (it.holds(shard), it.horizon(shard)));
         let (this, round) = (self.clone(), watch.round);
         match look.await {
-            // The node may have stopped between losing the shard and giving up its cache.
+            // The node lost its log, or stopped between losing the shard and giving up its cache.
             Some((false, _)) if self.is_placed_elsewhere(shard).await => {
                 let drop_all = move || {
                     let discard = || this.shelves(shard)?.iter().try_for_each(|it| it.discard());

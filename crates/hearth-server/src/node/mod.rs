@@ -143,6 +143,11 @@ impl Node {
         self.machine.flushed().get(&shard) >= self.replay_ends.get(&shard)
     }
 
+    /// Whether the node started with a log of a shard.
+    pub(crate) fn had_log(&self, shard: ShardId) -> bool {
+        self.replay_ends.contains_key(&shard)
+    }
+
     /// The host's key, which founding edits name.
     pub fn host(&self) -> PublicKey {
         self.credentials.keyring.host

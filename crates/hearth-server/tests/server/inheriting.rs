@@ -7,6 +7,8 @@ use std::process::Command;
 use hearth_core::wire::{PostStatus, Submission};
 use hearth_core::{Action, Content, EditId, Seq};
 use hearth_replica::catalog::Order;
+use hearth_server::Config;
+use hearth_server::admin::AdminArgs;
 use serde_json::{Value, json};
 
 use crate::bodies::{FILE, TEXT, attach, copies, post, post_with_file, setting, until_copies};
@@ -271,8 +273,8 @@ async fn a_replayed_hiding_erases_its_text_without_a_majority() {
     eventually("the text is erased", is_erased).await;
 }
 
-#[tokio::test]
-async fn a_dead_node_is_not_waited_for_once_the_others_have_handed_their_caches_on() {
+/// Node 3 is dead, and the two others have been drained to nodes 4 and 5. Node 6 has yet to start.
+async fn handed_on() -> Cluster {
     let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
     let group = client.found(&owner).await;
@@ -292,16 +294,35 @@ async fn a_dead_node_is_not_waited_for_once_the_others_have_handed_their_caches_
         cluster.drain(node);
         cluster.until_drained(node).await;
     }
+    cluster
+}
+
+async fn drain_the_dead_node(mut cluster: Cluster) {
     cluster.start_node(6);
     cluster.drain(3);
     cluster.until_drained(3).await;
     assert_eq!(cluster.copies_on(6, TEXT), 1);
 }
 
+#[tokio::test]
+async fn a_dead_node_is_not_waited_for_once_the_others_have_handed_their_caches_on() {
+    drain_the_dead_node(handed_on().await).await;
+}
+
+#[tokio::test]
+async fn a_dead_node_is_not_waited_for_though_all_that_took_the_caches_have_restarted() {
+    let mut cluster = handed_on().await;
+    [4, 5].into_iter().for_each(|node| cluster.kill(node));
+    [4, 5].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.ready().await;
+    drain_the_dead_node(cluster).await;
+}
+
 const POSTS: usize = 700;
 
 /// A lone node with more cached bodies than a shelf buffers, which is being drained to node 2.
-async fn moving_host() -> Cluster {
+/// Node 3 has joined, and has yet to start.
+async fn moving_host(adjust: fn(&mut Config)) -> (Cluster, Member, Group) {
     let mut cluster = Cluster::start_with(1, |layout| layout.shards = 1).await;
     let alone = json!({"replicas": 1});
     (cluster
@@ -318,22 +339,17 @@ async fn moving_host() -> Cluster {
     let is_cached = async || (copies(&bodies, TEXT) == POSTS).then_some(());
     eventually("all are cached", is_cached).await;
 
-    let new = cluster.join(&cluster.token()).await.unwrap();
-    cluster.start_node(new);
+    for node in [2, 3] {
+        assert_eq!(cluster.join(&cluster.token()).await, Ok(node));
+    }
+    adjust(cluster.configs.get_mut(&2).unwrap());
+    cluster.start_node(2);
     cluster.drain(1);
-    cluster
+    (cluster, owner, group)
 }
 
-#[tokio::test]
-async fn a_lone_replica_stays_until_its_successor_has_more_bodies_than_a_shelf_buffers() {
-    let cluster = moving_host().await;
-    cluster.until_drained(1).await;
-    assert_eq!(cluster.copies_on(2, TEXT), POSTS);
-}
-
-#[tokio::test]
-async fn a_lone_replica_that_is_away_during_the_copying_keeps_its_cache_until_that_is_done() {
-    let mut cluster = moving_host().await;
+/// Kills node 1 as soon as it only lends.
+async fn kill_the_lender(cluster: &mut Cluster) {
     eventually("the new node has the only vote", async || {
         let shards = cluster.admin(2, "/status").await["shards"].take();
         let has_moved = |it: &Value| it["leader"] == 2 && it["replica"]["settled"] == true;
@@ -341,6 +357,19 @@ async fn a_lone_replica_that_is_away_during_the_copying_keeps_its_cache_until_th
     })
     .await;
     cluster.kill(1);
+}
+
+#[tokio::test]
+async fn a_lone_replica_stays_until_its_successor_has_more_bodies_than_a_shelf_buffers() {
+    let (cluster, ..) = moving_host(|_| {}).await;
+    cluster.until_drained(1).await;
+    assert_eq!(cluster.copies_on(2, TEXT), POSTS);
+}
+
+#[tokio::test]
+async fn a_lone_replica_that_is_away_during_the_copying_keeps_its_cache_until_that_is_done() {
+    let (mut cluster, ..) = moving_host(|_| {}).await;
+    kill_the_lender(&mut cluster).await;
     eventually("it has been away for long", async || {
         let away_s = cluster.admin(2, "/cluster").await["nodes"][0]["awayS"].as_u64();
         away_s.filter(|away_s| *away_s >= 15)
@@ -349,6 +378,43 @@ async fn a_lone_replica_that_is_away_during_the_copying_keeps_its_cache_until_th
     cluster.start_node(1);
     cluster.until_drained(1).await;
     assert_eq!(cluster.copies_on(2, TEXT), POSTS);
+}
+
+/// A host whose lender is down with the only cache, and has fallen behind the log.
+async fn outrun_lender() -> Cluster {
+    let short_log = |it: &mut Config| (it.log_mib, it.lagging_log_mib) = (1, 1);
+    let (mut cluster, owner, group) = moving_host(short_log).await;
+    kill_the_lender(&mut cluster).await;
+    cluster.outrun(&[2], &owner, group).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_lender_that_needs_a_snapshot_hands_on_every_text() {
+    let mut cluster = outrun_lender().await;
+    cluster.start_node(1);
+    cluster.until_drained(1).await;
+    assert_eq!(cluster.copies_on(2, TEXT), POSTS);
+}
+
+#[tokio::test]
+async fn a_lender_that_needs_a_snapshot_and_is_made_a_replica_again_loses_no_text() {
+    let mut cluster = outrun_lender().await;
+    let args = AdminArgs {
+        config: Some(cluster.configs[&2].data.with_file_name("config.toml")),
+        ..AdminArgs::default()
+    };
+    let admin = args.client().unwrap();
+    (admin.post::<Value>("/cluster/policy", &json!({"replicas": 3}))).unwrap();
+    (admin.post::<()>("/cluster/node", &json!({"node": 1, "duty": "serving"}))).unwrap();
+    [3, 1].into_iter().for_each(|node| cluster.start_node(node));
+    eventually("it votes again", async || {
+        let status = cluster.admin(1, "/status").await;
+        (status["shards"][0]["replica"]["voters"].as_array()?.len() == 3).then_some(())
+    })
+    .await;
+    cluster.until_at_rest(2).await;
+    assert_eq!([1, 2].map(|it| cluster.copies_on(it, TEXT)), [POSTS; 2]);
 }
 
 /// A lone replica with a log so long that it takes a while to move.

@@ -46,6 +46,23 @@ impl Cluster {
         shelf.put(&EditId([7; _]), text);
         assert!(shelf.persist().unwrap());
     }
+
+    /// Writes until these nodes have compacted all that their short logs of shard 0 hold now.
+    pub(crate) async fn outrun(&self, nodes: &[usize], owner: &Member, group: Group) {
+        let index = async |node, field: &str| {
+            let status = self.admin(node, "/status").await;
+            status["shards"][0]["replica"][field].as_u64().unwrap()
+        };
+        let missed = index(nodes[0], "lastIndex").await;
+        let mut client = self.connect(nodes[0]).await;
+        for runs in owner.backlog(group, 100, 200).chunks(10) {
+            client.save(runs).await;
+        }
+        for &node in nodes {
+            let is_compacted = async || (index(node, "firstIndex").await > missed).then_some(());
+            eventually("the log is compacted", is_compacted).await;
+        }
+    }
 }
 
 impl Scene {
@@ -107,19 +124,7 @@ impl Scene {
 
     /// Writes until nodes 2 and 3 have compacted all that their logs hold now.
     async fn outrun(&self) {
-        let index = async |node, field: &str| {
-            let status = self.cluster.admin(node, "/status").await;
-            status["shards"][0]["replica"][field].as_u64().unwrap()
-        };
-        let missed = index(2, "lastIndex").await;
-        let mut client = self.cluster.connect(2).await;
-        for runs in self.owner.backlog(self.group, 100, 200).chunks(10) {
-            client.save(runs).await;
-        }
-        for node in [2, 3] {
-            let is_compacted = async || (index(node, "firstIndex").await > missed).then_some(());
-            eventually("the log is compacted", is_compacted).await;
-        }
+        self.cluster.outrun(&[2, 3], &self.owner, self.group).await;
     }
 
     async fn until_erased(&self, texts: &[&[u8]]) {
@@ -159,6 +164,61 @@ async fn a_replica_that_has_lost_its_log_keeps_the_only_cache() {
     fs::remove_dir_all(scene.cluster.configs[&1].data.join("wal")).unwrap();
     scene.cluster.start_node(1);
     scene.assert_sifted(seq).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_has_lost_its_log_and_state_keeps_the_only_cache() {
+    let mut scene = Scene::new().await;
+    scene.leave_one_cache().await;
+    let seq = scene.withdraw(2).await;
+    for lost in ["wal", "state"] {
+        fs::remove_dir_all(scene.cluster.configs[&1].data.join(lost)).unwrap();
+    }
+    scene.cluster.start_node(1);
+    scene.assert_sifted(seq).await;
+}
+
+/// Node 3 loses these folders while its shard moves to another node.
+async fn erases_the_cache_of_a_shard_that_has_left(lost: &[&str]) {
+    let Scene {
+        mut cluster,
+        owner,
+        group,
+        ..
+    } = Scene::new().await;
+    let (_, seq) = cluster.connect(1).await.post(&owner, group, STRAY).await;
+    cluster.until_checkpoint(3, group, seq).await;
+    assert_eq!(cluster.join(&cluster.token()).await, Ok(4));
+    cluster.stop(3);
+    cluster.start_node(4);
+    cluster.drain(3);
+    cluster.until_drained(3).await;
+    let data = cluster.configs[&3].data.clone();
+    for folder in lost {
+        fs::remove_dir_all(data.join(folder)).unwrap();
+    }
+    let copies = |cluster: &Cluster, node| [TEXT, FILE].map(|it| cluster.copies_on(node, it));
+    assert_eq!(copies(&cluster, 3), [1, 1]);
+    cluster.start_node(3);
+    let is_erased = async || (copies(&cluster, 3) == [0, 0]).then_some(());
+    eventually("its cache is erased", is_erased).await;
+    assert!(!data.join("bodies/filled-0").exists());
+    assert_eq!(copies(&cluster, 4), [1, 1]);
+}
+
+#[tokio::test]
+async fn a_node_with_no_log_or_state_erases_the_cache_of_a_shard_that_has_left() {
+    erases_the_cache_of_a_shard_that_has_left(&["wal", "state"]).await;
+}
+
+#[tokio::test]
+async fn a_node_with_no_log_erases_the_cache_of_a_shard_that_has_left() {
+    erases_the_cache_of_a_shard_that_has_left(&["wal"]).await;
+}
+
+#[tokio::test]
+async fn a_node_with_no_state_erases_the_cache_of_a_shard_that_has_left() {
+    erases_the_cache_of_a_shard_that_has_left(&["state"]).await;
 }
 
 #[tokio::test]

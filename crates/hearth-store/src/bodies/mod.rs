@@ -105,14 +105,20 @@ impl BodyCache {
         self.all()?.iter().try_for_each(|shelf| shelf.settle())
     }
 
-    /// Every shelf, also those that nobody has asked for since the start.
-    pub fn all(&self) -> io::Result<Vec<Arc<Shelf>>> {
+    /// Opens every shelf that is on the disk, and names all that are open.
+    pub fn open_all(&self) -> io::Result<Vec<ShardId>> {
         let names = self.disk.folders()?;
         let shards = names.iter().filter_map(|name| name.parse().ok());
         for shard in shards {
             self.shelf(ShardId(shard))?;
         }
-        Ok(self.shelves.read().values().cloned().collect())
+        Ok(self.shelves.read().keys().copied().collect())
+    }
+
+    /// Every shelf, also those that nobody has asked for since the start.
+    pub fn all(&self) -> io::Result<Vec<Arc<Shelf>>> {
+        let shards = self.open_all()?.into_iter();
+        shards.map(|shard| self.shelf(shard)).collect()
     }
 
     /// A shard may have left the node just before it stopped, and then nobody asks for its shelf.
