@@ -4,13 +4,16 @@ Ann founds a public group, which Bob and Eve join. The host loses what follows, 
 the same order. Each edit's id is its part in the story.
 """
 
+import asyncio
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
 from hearthcheck.aftermath.checks import LOST_WAIT_S, PROMPT_S, judge
+from hearthcheck.aftermath.devices import Home
 from hearthcheck.aftermath.facts import RESEND_S
 from hearthcheck.aftermath.record import (
     Audit,
@@ -294,6 +297,13 @@ def a_member_is_out_by_a_write_that_got_no_reply(record: Record) -> None:
     a_member_is_out_by_an_edit_that_nobody_asked_for(record)
 
 
+@breaks("undone")
+def one_write_that_got_no_reply_excuses_no_second_edit(record: Record) -> None:
+    a_member_is_out_by_a_write_that_got_no_reply(record)
+    add(record, "bob", "join", {"standing/bob": "active"})
+    a_member_is_out_by_an_edit_that_nobody_asked_for(record)
+
+
 @breaks("invites")
 def an_expired_invite_lets_someone_in(record: Record) -> None:
     add(record, "eve", "join", {"standing/eve": "active"}, "invite")
@@ -440,3 +450,10 @@ def test_the_right_checks_fail(bend: Bend, checks: set[str], tmp_path: Path) -> 
     bend(record)
     record.save(tmp_path / "record.json")
     assert set(judge(Record.load(tmp_path / "record.json"))) == checks
+
+
+@pytest.mark.parametrize(("stale_reads", "is_stale"), [(0, False), (2, False), (3, True)])
+def test_a_view_is_stale_only_if_it_stays_so(stale_reads: int, is_stale: bool) -> None:
+    home = AsyncMock()
+    home.view.side_effect = [{"stale": True}] * stale_reads + [{"stale": False}]
+    assert asyncio.run(Home.last_view(home, "g", {})) == {"stale": is_stale}

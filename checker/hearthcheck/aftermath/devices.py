@@ -26,6 +26,7 @@ class Refused(Exception):
 
 
 UNANSWERED = (Refused, *LOST)
+LOOKS = 3
 
 
 def standing(said: str) -> str:
@@ -157,6 +158,17 @@ class Home:
             state |= post_facts(post)
             if post["text"]:
                 state[f"text/{post['uri'].rpartition('/')[2]}"] = post["text"]
+        return state
+
+    async def last_view(self, group: str, names: dict[str, str]) -> State:
+        """The same, but only a view that stays stale is given as stale.
+
+        A read that the host does not confirm in 3 seconds is rightly stale.
+        """
+        for _ in range(LOOKS):
+            state = await self.view(group, names)
+            if not state.get("stale"):
+                break
         return state
 
     async def _read(self, group: str, channel: str) -> Map:

@@ -390,7 +390,8 @@ class Story:
 
         async def take_views(home: Home) -> None:
             names = self._names()
-            ending.views[home.name] = {it: await home.view(it, names) for it in ending.states}
+            view = home.last_view if overdue else home.view
+            ending.views[home.name] = {it: await view(it, names) for it in ending.states}
 
         await self._take_states()
         await asyncio.gather(*map(take_views, homes))
