@@ -16,5 +16,4 @@
 
 **Left.** A server that is online can hear `saved` of a copy that someone else delivered, and has its proof one call later.
 
-**Still open.** A model testing recovery from outside found that the fix holds only in the first epoch. Later, any entry of a member's own settles the edit, so that a carrier's saved copy
-overrules an old rejection, and that does not tell a peer's frame from the host's. No fix was tried. The story is `peers-log-settles-after-restore`.
+At first this held [only until a restore](peers-log-settles-after-restore.md).

@@ -198,11 +198,18 @@ impl Home {
             let saved = found
                 .iter()
                 .filter(|it| matches!(it.verdict, Verdict::Saved(_)));
-            link.notes
-                .extend(saved.map(|it| Note::Settled(it.id, Fate::Decided(it.verdict))));
+            for it in saved {
+                link.exposed.unstop(&it.id);
+                (link.notes).push(Note::Settled(it.id, Fate::Decided(it.verdict)));
+            }
             link.notes.push(Note::Checked(ids));
         })
         .await?;
+        {
+            // A peer's frame may have overtaken the reply.
+            let link = &mut *self.link.lock();
+            link.notes.extend(link.shown.drain(..).map(Note::Shown));
+        }
         self.save(false).await
     }
 

@@ -29,6 +29,13 @@ enum Chore {
     CheckStandings(GroupId),
 }
 
+/// Whose messages led to an event.
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Host,
+    Peer,
+}
+
 impl Home {
     /// Keeps the connection going, for ever.
     pub(crate) async fn run_link(self: Arc<Self>) {
@@ -60,7 +67,7 @@ impl Home {
         let Some(event) = link.client().poll_event() else {
             return result;
         };
-        let chores = self.handle_all(link, event);
+        let chores = self.handle_all(link, event, Source::Peer);
         tokio::spawn(self.clone().finish(chores));
         result
     }
@@ -68,12 +75,12 @@ impl Home {
     fn poll_link(&self, cx: &mut Context) -> Poll<Vec<Chore>> {
         let mut link = self.link.lock();
         let event = ready!(link.connection.poll_event(cx));
-        Poll::Ready(self.handle_all(&mut link, event))
+        Poll::Ready(self.handle_all(&mut link, event, Source::Host))
     }
 
     /// Handles events. It never stops while the client holds one, so a request sees no view that is
     /// ahead of what was learnt from it, such as a ban.
-    fn handle_all(&self, link: &mut Link, first: Event) -> Vec<Chore> {
+    fn handle_all(&self, link: &mut Link, first: Event, source: Source) -> Vec<Chore> {
         let (mut next, mut chores) = (Some(first), Vec::new());
         while let Some(event) = next {
             if matches!(event, Event::Reply { .. }) {
@@ -82,7 +89,7 @@ impl Home {
             link.cargo.observe(link.connection.client(), &event);
             let duties = Duties::of(link.connection.peek(), &event, |did| link.is_home_of(did));
             link.learn_epoch(duties.epoch);
-            chores.extend(link.handle(event));
+            chores.extend(link.handle(event, source));
             chores.extend(link.attend(duties));
             next = link.client().poll_event();
         }
@@ -134,7 +141,7 @@ impl Link {
         (self.call_for_inquiry(group, only)).then_some(Chore::CheckStandings(group))
     }
 
-    fn handle(&mut self, event: Event) -> Option<Chore> {
+    fn handle(&mut self, event: Event, source: Source) -> Option<Chore> {
         match event {
             Event::Want(want) => return Some(Chore::Supply(want)),
             Event::Connected { server } => self.connected(server),
@@ -185,7 +192,7 @@ impl Link {
                 last,
                 entries,
                 ..
-            } => self.advanced(group, last, entries),
+            } => self.advanced(group, last, entries, source),
             Event::Reset { group, seq, .. } => {
                 self.files.forget(group);
                 self.client().view(group)?;
@@ -287,7 +294,7 @@ impl Link {
         }
     }
 
-    fn advanced(&mut self, group: GroupId, last: Seq, entries: Vec<Applied>) {
+    fn advanced(&mut self, group: GroupId, last: Seq, entries: Vec<Applied>, source: Source) {
         let epoch = self.client().view(group).and_then(|view| view.epoch());
         let (epoch, now) = (epoch.unwrap_or_default(), Instant::now());
         self.note_closings(group, Some(&entries));
@@ -299,9 +306,15 @@ impl Link {
             let (author, seq) = (entry.author, entry.seq);
             // A carrier's copy may be saved though the edit is stopped here, or was rejected before a loss.
             if Some(epoch) == self.host.epoch
-                && (self.exposed.unstop(&entry.id) || epoch > 1 && self.is_home_of(&author))
+                && (self.exposed.contains(&entry.id) || epoch > 1 && self.is_home_of(&author))
             {
-                self.notes.push(Note::Overruled(entry.id, seq));
+                if source == Source::Host {
+                    self.exposed.unstop(&entry.id);
+                    self.notes.push(Note::Overruled(entry.id, seq));
+                } else {
+                    self.shown.push(entry.id);
+                    self.notes.push(Note::Shown(entry.id));
+                }
             }
             self.files.observe(group, entry);
             self.waits.see(now, group, entry);

@@ -78,6 +78,8 @@ pub(crate) struct Link {
     calls: HashMap<u64, oneshot::Sender<Reply>>,
     /// What is yet to be written to disk, in order.
     notes: Vec<Note>,
+    /// The members' edits that peers' frames have shown since the host last attested any.
+    shown: Vec<EditId>,
     errands: Errands,
     exposed: exposed::Exposed,
     returns: Returns,
@@ -122,6 +124,7 @@ impl Link {
             moves: HashMap::new(),
             calls: HashMap::new(),
             notes: Vec::new(),
+            shown: Vec::new(),
             errands: Errands::default(),
             exposed: Default::default(),
             returns: Returns::default(),

@@ -47,8 +47,10 @@ pub(crate) enum Note {
     Settled(EditId, Fate),
     /// Another device has told of a verdict, which the host has yet to repeat.
     Heard(EditId, Verdict),
-    /// An entry shows that an edit is saved, in case it stands as rejected here.
+    /// An entry from the host shows that an edit is saved, in case it stands as rejected here.
     Overruled(EditId, Seq),
+    /// An entry from a peer does. It comes with no proof, so the host is to be asked.
+    Shown(EditId),
     Attested(Signed<Attestation>),
     /// An attestation from a receipt, which says nothing of readers. So the host is still asked.
     Carried(Signed<Attestation>),
@@ -295,6 +297,7 @@ impl Batch {
                         edits::settle(db, id, &Fate::Decided(Verdict::Saved(seq)))?;
                     }
                 }
+                Note::Shown(id) => attestations::doubt_failure(db, *id)?,
                 Note::Attested(signed) => attestations::put(db, signed, true)?,
                 Note::Carried(signed) => attestations::put(db, signed, false)?,
                 Note::Checked(ids) => attestations::check(db, ids)?,

@@ -113,6 +113,12 @@ pub(crate) fn check(db: &Connection, ids: &[EditId]) -> Result<(), Error> {
         .try_for_each(|id| execute(db, sql, [id.0]).map(drop))
 }
 
+/// Has the host asked about an edit again, unless it stands as saved.
+pub(crate) fn doubt_failure(db: &Connection, id: EditId) -> Result<(), Error> {
+    let sql = "UPDATE edits SET checked = 0 WHERE id = ? AND checked AND seq IS NULL";
+    execute(db, sql, [id.0]).map(drop)
+}
+
 /// Has every verdict attested again, for a new epoch or a new signing key, and drops the attestations
 /// that the last such round replaced.
 pub(crate) fn renew(db: &Connection) -> Result<(), Error> {

@@ -320,7 +320,61 @@ fn a_revoked_devices_retraction_that_returns_unseen_is_listed_as_saved() {
 
 #[test]
 fn an_edit_that_a_peers_log_shows_is_pending_until_its_proof_comes() {
+    see_own_edit_in_a_peers_log(Dev::start());
+}
+
+#[test]
+fn a_peers_log_settles_no_edit_after_a_restore_either() {
     let mut dev = Dev::start();
+    dev.back_up_host();
+    dev.lose_all_since_the_backup();
+    see_own_edit_in_a_peers_log(dev);
+}
+
+#[test]
+fn a_rejected_edit_that_a_peers_log_shows_is_saved_once_the_host_says_so() {
+    let mut dev = Dev::start();
+    let (owner, author) = dev.members();
+    let carrier = dev.add_home("carrier");
+    let group = &owner.found_with(&[&author, &carrier]);
+    for member in [&author, &carrier] {
+        member.fresh(&["members", group]);
+    }
+    dev.back_up_host();
+    ["home-b", "carrier"]
+        .iter()
+        .for_each(|it| dev.go_offline(it));
+    let post = author.queue(&["post", group, "general", "carried"]);
+    author.meet_once(&carrier);
+    dev.kill("carrier");
+    let limit = |on| ["channel", "limit", group, "general", "--read-only", on];
+    owner.ok(&limit("true"));
+    dev.go_online("home-b");
+    assert_eq!(author.verdict(&post)["status"], "rejected");
+    owner.ok(&limit("false"));
+    dev.lose_the_proofs_too(&["home-a", "home-b"]);
+    for home in ["home-a", "home-b"] {
+        dev.restart(home);
+        dev.until_noticed(home);
+    }
+    owner.post(group, "all is back");
+    author.post(group, "so it is");
+    assert_eq!(author.texts(group).len(), 2);
+    dev.go_offline("home-b");
+
+    // The rejection had no proof that counts, so the carrier's copy is saved.
+    dev.restart_offline("carrier");
+    dev.go_online("carrier");
+    eventually("it is saved", || owner.texts(group).len() == 3);
+    dev.go_offline("home-a");
+    author.meet_once(&owner);
+    assert_eq!(author.stale_texts(group).len(), 3);
+    assert_eq!(author.edit(&post)["status"], "rejected");
+    dev.go_online("home-b");
+    until(&author, &post, "status", "saved");
+}
+
+fn see_own_edit_in_a_peers_log(mut dev: Dev) {
     let (reader, carrier) = dev.members();
     let author = dev.add_home("author");
     let group = &reader.found_with(&[&carrier, &author]);
