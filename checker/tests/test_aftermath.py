@@ -304,6 +304,33 @@ def one_write_that_got_no_reply_excuses_no_second_edit(record: Record) -> None:
     a_member_is_out_by_an_edit_that_nobody_asked_for(record)
 
 
+def bring_back_a_lifted_limit(record: Record, is_heard: bool, admitted: float) -> None:
+    """Ann limits a channel and lifts that, before the disaster. It ends limited."""
+    for is_on in True, False:
+        edit = add(record, "ann", "limit_channel", {"read-only/c": is_on}, made=50)
+        record.logs[0]["g"].append(Entry(edit.id, 50, 50))
+        record.logs[1]["g"][-1].admitted = admitted
+        if is_heard or not is_on:
+            record.claims.append(replace(record.claims[-1], era=0))
+    record.audits[0].seq += 2
+    end_with(record, {"read-only/c": True})
+
+
+@breaks("undone")
+def a_limit_outranks_its_lifting(record: Record) -> None:
+    bring_back_a_lifted_limit(record, is_heard=True, admitted=RESENT)
+
+
+@breaks()
+def a_limit_that_was_never_acknowledged_is_new(record: Record) -> None:
+    bring_back_a_lifted_limit(record, is_heard=False, admitted=RESENT)
+
+
+@breaks("undone")
+def a_limit_that_was_never_acknowledged_is_not_new_if_it_survived(record: Record) -> None:
+    bring_back_a_lifted_limit(record, is_heard=False, admitted=50)
+
+
 @breaks("invites")
 def an_expired_invite_lets_someone_in(record: Record) -> None:
     add(record, "eve", "join", {"standing/eve": "active"}, "invite")

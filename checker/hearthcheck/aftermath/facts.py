@@ -104,6 +104,15 @@ class Facts:
         log = self.record.logs[era].get(edit.group, [])
         return log[seq - 1].admitted if 0 < seq <= len(log) else None
 
+    def is_admitted_anew(self, edit: Edit) -> bool:
+        """Whether a disaster took it before any device of its author's heard that it was saved."""
+        era, seq = self.first[edit.id][0], self.final.get(edit.id)
+        if not seq or era == self.record.era or any(it.era == era for it in self.told[edit.id]):
+            return False
+        return (
+            self.record.logs[-1][edit.group][seq - 1].admitted > self.record.disasters[era].struck
+        )
+
     def voucher(self, id: str) -> Claim | None:
         return next((claim for claim in self.told[id] if claim.device in self.returned), None)
 
