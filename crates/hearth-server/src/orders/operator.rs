@@ -7,7 +7,7 @@
 //! A restore may be only a trial, whose orders must not bind the real cluster. So the user's folder
 //! has a file for each of a host's clusters, named by the epoch that it began in. A cluster never
 //! takes the orders of a later one, and a command that finds it still in use sets those aside.
-//! A restore takes them only on the operator's [word](super::trials).
+//! A restore or a recovery takes an earlier restore's only on the operator's [word](super::trials).
 //! An authority's folder has the orders of its own cluster, and serves no other.
 
 use std::collections::BTreeMap;
@@ -24,6 +24,7 @@ use serde_json::Value;
 
 use super::book::{self, Addressed};
 use super::reached::Reached;
+use super::trials::Word;
 use crate::admin::{AdminArgs, AdminClient};
 use crate::signing::KeyFile;
 use crate::{credentials, files};
@@ -98,7 +99,7 @@ impl OwnRecord {
             .collect()
     }
 
-    /// All that is written down for the host's clusters that began no later than `first_epoch`.
+    /// All that is written down for the host's first cluster, and for the one that began in `first_epoch`.
     pub(crate) fn read(
         &self,
         host: PublicKey,
@@ -106,13 +107,9 @@ impl OwnRecord {
         authority: Option<&Path>,
     ) -> Result<OrderBook> {
         let (mut all, mut paths) = (OrderBook::default(), self.paths(host, 0, authority));
-        paths.extend(
-            self.of_restored(host)
-                .range(..=first_epoch)
-                .map(|it| it.1.clone()),
-        );
         let own = self.paths(host, first_epoch, None);
         paths.extend(own.iter().map(|it| it.with_extension(TRIAL)));
+        paths.extend(own);
         // A folder that this user cannot enter has none of their orders.
         for path in paths.iter().filter(|it| it.exists()) {
             all.merge(book::load(path, host)?.iter());
@@ -262,17 +259,22 @@ impl OrderArgs {
         self.own.reached(host, authority.as_deref())
     }
 
-    /// Hands the node all that is written down. Returns the authority's newest signing key.
-    pub(crate) fn remind(&self, client: &AdminClient) -> Result<Option<KeyFile>> {
+    /// Hands the node all that is written down for it. Returns the authority's newest signing key.
+    pub(crate) fn remind(&self, client: &AdminClient, word: &Word) -> Result<Option<KeyFile>> {
         let cluster @ Cluster {
             host, first_epoch, ..
         } = client.get("/status")?;
         let (authority, key) = self.own_authority(&cluster)?.unzip();
-        exchange(
-            client,
-            host,
-            &self.own.read(host, first_epoch, authority.as_deref())?,
-        )?;
+        let mut orders = exchange(client, host, &OrderBook::default())?;
+        orders.merge(
+            self.own
+                .read(host, first_epoch, authority.as_deref())?
+                .iter(),
+        );
+        let restored = self.own.of_restored(host).into_iter();
+        let earlier = restored.filter(|(began, _)| *began < first_epoch);
+        word.add_orders(host, earlier, |_, _| false, &mut orders)?;
+        exchange(client, host, &orders)?;
         Ok(key)
     }
 

@@ -6,6 +6,7 @@ use clap::Args;
 use super::{Report, epoch_after};
 use crate::node::clock::own_ms;
 use crate::orders::operator::OrderArgs;
+use crate::orders::trials::Word;
 
 #[derive(Debug, Args)]
 pub(crate) struct RecoverArgs {
@@ -26,12 +27,14 @@ pub(crate) struct RecoverArgs {
     above: u32,
     #[command(flatten)]
     record: OrderArgs,
+    #[command(flatten)]
+    word: Word,
 }
 
 impl RecoverArgs {
     pub(crate) fn run(self) -> Result<()> {
         let (record, client) = (&self.record, self.record.node.client()?);
-        let key = record.remind(&client)?;
+        let key = record.remind(&client, &self.word)?;
         let noted = record.reached(&client)?.epoch as u32;
         let last = client.get::<u32>("/epoch")?.max(noted).max(self.above);
         let epoch = epoch_after(last, own_ms());
