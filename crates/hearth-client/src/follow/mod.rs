@@ -85,7 +85,7 @@ impl Follower {
         let placed = match start {
             Start::Saved(saved) if saved.group == group => {
                 view = *saved;
-                view.core().is_some() && !view.may_lack_seal
+                view.core().is_some() && !view.is_suspect
             }
             Start::After(seq) => {
                 view.seq = seq;

@@ -42,8 +42,8 @@ pub struct View {
     pub(crate) seq: Seq,
     /// Where it last began anew. It has applied every entry after this one.
     began: Seq,
-    /// Whether a release that knew nothing of seals kept it after a loss. It must then be loaded anew.
-    pub(crate) may_lack_seal: bool,
+    /// Whether an earlier release kept it, which passed over what its rules lacked. It must then be loaded anew.
+    pub(crate) is_suspect: bool,
     /// The channels that are followed; all, if `None`.
     pub(crate) channels: Option<Vec<ChannelNo>>,
     /// Absent once a channel has been left out.
@@ -65,7 +65,7 @@ impl View {
             seen: None,
             seq: 0,
             began: 0,
-            may_lack_seal: false,
+            is_suspect: false,
             channels: None,
             history: Some(History::default()),
             pages: Pages::default(),
@@ -225,7 +225,7 @@ impl View {
     pub(crate) fn clear(&mut self) {
         (self.pages, self.bodies) = (Pages::at(self.seq), Bodies::default());
         (self.history, self.recent, self.began) = (None, Recent::default(), self.seq);
-        self.may_lack_seal = false;
+        self.is_suspect = false;
     }
 
     /// Begins anew from these pages.

@@ -35,7 +35,7 @@ impl View {
         let mut outline = Self::new(self.group);
         (outline.host, outline.epoch, outline.seq) = (self.host, self.epoch, self.seq);
         outline.clear();
-        (outline.began, outline.may_lack_seal) = (self.began, self.may_lack_seal);
+        (outline.began, outline.is_suspect) = (self.began, self.is_suspect);
         if let Some(core) = self.page(PageKey::Core) {
             outline.pages.install(PageKey::Core, core.clone(), self.seq);
         }
@@ -56,7 +56,7 @@ impl View {
             seen: self.seen.clone(),
             seq: self.seq,
             began: self.began,
-            knows_seals: !self.may_lack_seal,
+            knows_seals: !self.is_suspect,
             channels: self.channels.clone(),
             log: self.history.as_ref().map(History::tree),
             pages,
@@ -79,7 +79,7 @@ impl View {
             seen: saved.seen,
             seq: saved.seq,
             began: saved.began,
-            may_lack_seal: !saved.knows_seals && saved.epoch > Some(1),
+            is_suspect: !saved.knows_seals,
             channels: saved.channels,
             history: saved.log.map(History::new),
             pages: Pages::at(saved.seq),

@@ -445,9 +445,13 @@ fn only_a_signed_view_of_a_new_epoch_lets_the_number_fall() {
 }
 
 #[test]
-fn a_view_that_an_earlier_release_kept_after_a_loss_reads_offline_and_is_loaded_anew() {
+fn a_view_that_an_earlier_release_kept_reads_offline_and_is_loaded_anew() {
+    [1, 2].into_iter().for_each(is_loaded_anew_in);
+}
+
+fn is_loaded_anew_in(epoch: u32) {
     let mut host = busy_host().0;
-    host.epoch = 2;
+    host.epoch = epoch;
     let mut world = World::following(host, Following::default());
     let (posts, saved) = (world.read(0, None, 50), world.view().save());
     let mut fields = saved[32..].to_vec();
