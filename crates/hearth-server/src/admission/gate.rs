@@ -20,6 +20,7 @@ use super::founding::Foundings;
 use super::inbox::Inbox;
 use super::lobby::Lobby;
 use super::queue::Queue;
+use super::shipping::Shipper;
 use super::ticket::{Courier, Size, Tempo, Ticket, busy, retry};
 use crate::bodies::Shipment;
 use crate::spare::Chore;
@@ -62,6 +63,7 @@ pub(super) struct Gate<'a> {
     foundings: Foundings<'a>,
     checker: Checker,
     forwarder: Forwarder<'a>,
+    shipper: Shipper<'a>,
     courier: Courier,
 }
 
@@ -77,6 +79,7 @@ impl<'a> Gate<'a> {
             foundings: Foundings::new(&admission.node, &admission.founders),
             checker: Checker::new(),
             forwarder: Forwarder::new(&admission.node, number, admission.inboxes.len()),
+            shipper: Shipper::new(admission),
             courier: Courier::new(admission.pacer.clone()),
         }
     }
@@ -87,6 +90,7 @@ impl<'a> Gate<'a> {
         loop {
             let is_waiting = self.is_blocked.contains(&true)
                 || !self.forwarder.is_idle()
+                || !self.shipper.is_idle()
                 || !self.foundings.is_empty();
             let has_work = self.can_send(Tempo::Live) || self.can_send(Tempo::Backlog);
             if !has_work {
@@ -126,6 +130,7 @@ impl<'a> Gate<'a> {
                     self.round(tempo, now);
                 }
             }
+            (self.shipper).make_up(std::mem::take(&mut self.courier.saved), now);
             self.courier.wake();
         }
     }
@@ -286,12 +291,14 @@ impl<'a> Gate<'a> {
         let checks = self.checker.check(runs);
 
         let mut genuine = Vec::with_capacity(opened.len());
-        let mut shipment = Shipment::default();
+        let (mut shipment, now) = (Shipment::default(), Instant::now());
         for ((shard, mut ticket, open), check) in opened.into_iter().zip(checks) {
             let check = check.map_err(|invalid| Outcome::Refused(invalid.into()));
             match check.and_then(|()| attest::prepare(&self.admission.node, &mut ticket, &open)) {
                 Ok(()) => {
-                    shipment.add(shard, &open, std::mem::take(&mut ticket.submission.bodies));
+                    let bodies = &ticket.submission.bodies;
+                    ticket.shipped = (!bodies.is_empty()).then(|| self.shipper.stamp(shard, now));
+                    shipment.add(shard, &open, bodies);
                     genuine.push((shard, ticket));
                 }
                 Err(outcome) => self.courier.answer(ticket, outcome),

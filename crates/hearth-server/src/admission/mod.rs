@@ -25,6 +25,7 @@ mod inbox;
 mod lobby;
 mod pace;
 mod queue;
+mod shipping;
 mod spread;
 mod submitter;
 mod ticket;

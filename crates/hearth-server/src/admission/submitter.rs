@@ -177,6 +177,7 @@ impl Submitter {
             is_aside: false,
             is_extra: false,
             epoch,
+            shipped: None,
             to_attest: None,
             signer: None,
             revokes: Vec::new(),

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use super::attest::ToAttest;
 use super::budget::Budget;
 use super::pace::Pacer;
+use super::shipping::Shipped;
 use crate::node::Revoked;
 
 /// How a run is served under overload. Each class has its own budget and allowance.
@@ -163,6 +164,8 @@ pub(super) struct Ticket {
     pub(super) is_extra: bool,
     /// The newest epoch that its sender has dealt with, if they said.
     pub(super) epoch: Option<u32>,
+    /// When its bodies were sent to the replicas, if it has any.
+    pub(super) shipped: Option<Shipped>,
     /// What its verdicts' proof will need, once its signatures are checked.
     pub(super) to_attest: Option<ToAttest>,
     /// Whose device signed it, once that is checked.
@@ -207,6 +210,7 @@ impl Ticket {
             is_aside: false,
             is_extra: false,
             epoch: None,
+            shipped: None,
             to_attest: None,
             signer: None,
             revokes: Vec::new(),
@@ -218,6 +222,8 @@ impl Ticket {
 pub(super) struct Courier {
     pacer: Arc<Pacer>,
     wakers: Vec<Waker>,
+    /// The runs with bodies of which something has just been saved.
+    pub(super) saved: Vec<(Shipped, Submission)>,
     /// How long backlog has lately waited for its turn, and when that was last seen.
     backlog_wait: (Duration, Instant),
     /// How long the last live run waited for its verdicts.
@@ -229,6 +235,7 @@ impl Courier {
         Self {
             pacer,
             wakers: Vec::new(),
+            saved: Vec::new(),
             backlog_wait: (Duration::ZERO, Instant::now()),
             live_wait: Duration::ZERO,
         }
@@ -290,18 +297,19 @@ impl Courier {
             self.live_wait = ticket.arrived.elapsed();
             crate::metrics::LIVE_WAIT.observe(self.live_wait.as_secs_f64());
         }
-        if ticket.paced {
-            let is_saved = |answer: &&Answer| matches!(answer, Answer::Saved(_));
-            let saved = match &outcome {
-                Outcome::Answers(answers) => answers.iter().filter(is_saved).count(),
-                _ => 0,
-            };
-            if saved < ticket.size.edits {
-                self.pacer
-                    .refund(ticket.group, ticket.size.edits - saved, Instant::now());
-            }
+        let is_saved = |answer: &&Answer| matches!(answer, Answer::Saved(_));
+        let saved = match &outcome {
+            Outcome::Answers(answers) => answers.iter().filter(is_saved).count(),
+            _ => 0,
+        };
+        if ticket.paced && saved < ticket.size.edits {
+            self.pacer
+                .refund(ticket.group, ticket.size.edits - saved, Instant::now());
         }
         let (class, token) = (ticket.class, ticket.submission.token);
+        if let Some(shipped) = ticket.shipped.filter(|_| saved > 0) {
+            self.saved.push((shipped, ticket.submission));
+        }
         let mut mailbox = ticket.sender.mailbox.lock();
         mailbox.aside_edits -= usize::from(ticket.is_aside) * ticket.size.edits;
         let aside_edits = mailbox.aside_edits;

@@ -60,10 +60,10 @@ impl<const LIGHT: bool> Message for Parcels<LIGHT> {
 }
 
 /// The bodies of one round of admission.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Shipment(HashMap<ShardId, Load>);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Load {
     parcels: Vec<u8>,
     count: usize,
@@ -87,9 +87,16 @@ struct Held {
 }
 
 impl Shipment {
+    /// An entry that is decided within this time finds its body at each replica that keeps up.
+    pub(crate) const KEPT: Duration = STAY.saturating_sub(REVIEW_PERIOD);
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Adds the bodies that came with a genuine run. One that its edit does not pin is ignored, so a
     /// carrier's damage costs the edit nothing.
-    pub(crate) fn add(&mut self, shard: ShardId, run: &OpenRun, bodies: Vec<AttachedBody>) {
+    pub(crate) fn add(&mut self, shard: ShardId, run: &OpenRun, bodies: &[AttachedBody]) {
         for attached in bodies {
             let Some((id, edit)) = run.edits.get(usize::from(attached.edit)) else {
                 continue;

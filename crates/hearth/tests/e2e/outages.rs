@@ -273,3 +273,33 @@ fn an_idle_personal_server_watches_its_node_only_if_it_holds_an_uncached_body() 
     dev.go_online("holder");
     assert_watches();
 }
+
+#[test]
+fn a_text_that_is_sent_through_a_node_as_it_wakes_is_cached_by_another() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let node = hearth_server::Config::load(&dev.config("node-3")).unwrap();
+    dev.reroute("home-a", node.listen);
+    let groups: Vec<_> = (0..4).map(|_| a.found_with(&[])).collect();
+
+    dev.signal("node-3", Signal::STOP);
+    let text = |group: &str| format!("sent to {group} as it woke");
+    let post = |group| a.queue(&["post", group, "general", &text(group)]);
+    let posts: Vec<_> = groups.iter().map(String::as_str).map(post).collect();
+    for (node, linked) in [("node-1", r#""linked":[2]"#), ("node-2", r#""linked":[1]"#)] {
+        eventually("its links are given up", || {
+            (dev.look(node, "/status")).is_some_and(|it| it.contains(linked))
+        });
+    }
+    dev.signal("node-3", Signal::CONT);
+    for post in &posts {
+        assert_eq!(a.verdict(post)["status"], "saved");
+    }
+    dev.kill("home-a");
+    for group in &groups {
+        let has_it = |node| !dev.files_holding(node, &text(group)).is_empty();
+        eventually("another node has the text", || {
+            has_it("node-1") || has_it("node-2")
+        });
+    }
+}
