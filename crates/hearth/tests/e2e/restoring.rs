@@ -6,7 +6,7 @@ use std::process::Command;
 use serde_json::Value;
 
 use crate::disasters::{restore, restoring, start_restored};
-use crate::harness::{Cli, Dev, Fields, NODES, eventually};
+use crate::harness::{Cli, Dev, Fields, NODES, Ran, eventually};
 
 fn back_up(dev: &Dev) {
     let backup = dev.dir().join("backup");
@@ -235,6 +235,8 @@ fn the_orders_of_a_real_restore_bind_the_next_on_the_operators_word() {
     let mut dev = Dev::start();
     let (_, earlier) = restore_after_another(&mut dev, "--was-real");
     assert_bound(&dev, &earlier);
+    let unasked = recover_restored(&dev, "");
+    assert_eq!(unasked.code, 0, "{unasked:?}");
 }
 
 #[test]
@@ -250,4 +252,33 @@ fn the_orders_of_a_restore_bind_the_next_one_from_its_authority_unasked() {
     restore_anew(&mut dev);
     start_all_restored(&mut dev);
     assert_bound(&dev, &earlier);
+}
+
+#[test]
+fn a_recovery_asks_about_an_earlier_restore_whose_orders_the_cluster_lacks() {
+    let mut dev = Dev::start();
+    let real = rehearse(&mut dev);
+    let word = format!("--was-trial {}", status(&dev)["firstEpoch"]);
+    // The real restore is made on another machine, which has no record of the trial.
+    let [record, elsewhere] = ["orders", "elsewhere"].map(|it| dev.dir().join(it));
+    fs::rename(&record, &elsewhere).unwrap();
+    restore_anew(&mut dev);
+    fs::remove_dir_all(&record).unwrap();
+    fs::rename(&elsewhere, &record).unwrap();
+    start_all_restored(&mut dev);
+
+    let refused = recover_restored(&dev, "");
+    assert!(refused.err.contains(&word), "it did not ask: {refused:?}");
+    assert_unbound(&dev, &real);
+    let told = recover_restored(&dev, &word);
+    assert_eq!(told.code, 0, "{told:?}");
+    assert_unbound(&dev, &real);
+}
+
+fn recover_restored(dev: &Dev, word: &str) -> Ran {
+    let config = dev.dir().join("restored/node-1/config.toml");
+    let mut args = vec!["cluster", "recover", "--accept-loss", "--config"];
+    args.push(config.to_str().unwrap());
+    args.extend(word.split_whitespace());
+    Cli::new(dev.dir()).run(&args)
 }
