@@ -32,6 +32,7 @@ impl Consensus {
             Input::LinkDown(node) if node != self.host.node => {
                 let peer = self.host.peers.all.entry(node).or_default();
                 (peer.linked, peer.heard_ms, peer.suspect_ms) = (false, None, None);
+                peer.trip = Default::default();
                 self.on_peer_gone(node);
             }
             Input::Packet(from, packet) if from != self.host.node => {
@@ -78,6 +79,7 @@ impl Consensus {
         if matches!(finding, Finding::Known | Finding::Restarted) {
             peer.owed_packet |= peer.heard_ms.is_none();
             peer.hear(host.now_ms);
+            peer.trip.hear(&packet.timing, host.now_ms);
             peer.fitness = packet.fitness;
             peer.ailments.clone_from(&packet.ailments);
             self.clocks.hear(from, packet.wall_ms);

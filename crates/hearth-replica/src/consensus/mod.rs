@@ -28,6 +28,7 @@ mod replica;
 mod start;
 pub(crate) mod term;
 mod trace;
+mod trips;
 mod upkeep;
 mod witness;
 mod writer;
@@ -272,6 +273,7 @@ impl Consensus {
     fn send_packets(&mut self) {
         let host = &mut self.host;
         let may_speak = host.writer.is_synced(self.run_job);
+        let trips = host.peers.trips_if_any_is_slow(host.now_ms);
         for (node, peer) in &mut host.peers.all {
             let batches = peer.take_batches();
             // A silenced node greets its peers as soon as it may.
@@ -285,6 +287,7 @@ impl Consensus {
                 fitness: host.fitness,
                 ailments: self.ailments.clone(),
                 wall_ms: self.clocks.own_ms(),
+                timing: peer.trip.tell(host.now_ms, &trips),
                 messages,
             };
             host.output

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::log::{self, Position, kind};
 use super::members::{Members, ReplicaId};
 use super::replica::Lineage;
+use super::trips::Timing;
 use super::witness::Testimony;
 use crate::catalog;
 
@@ -28,6 +29,7 @@ pub struct Packet {
     pub(super) ailments: BTreeMap<ShardId, Ailment>,
     /// The sender's wall clock, in milliseconds since 1970.
     pub(super) wall_ms: u64,
+    pub(super) timing: Timing,
     pub(super) messages: Vec<Message>,
 }
 

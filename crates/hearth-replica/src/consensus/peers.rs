@@ -6,6 +6,7 @@ use hearth_core::backoff::RetryBudget;
 
 use super::config::{CALM_MS, SILENCE_MS, SUSPICION};
 use super::packet::{Ailment, Fitness, Message};
+use super::trips::Trip;
 use crate::{NodeId, ShardId};
 
 /// The most messages that wait for a stalled disk. Further ones are dropped, as a link might.
@@ -19,6 +20,7 @@ pub(super) struct Peer {
     pub(super) heard_ms: Option<u64>,
     /// When more of a long packet last came from it. All else that it sent stands behind that.
     pub(super) receiving_ms: u64,
+    pub(super) trip: Trip,
     pub(super) fitness: Fitness,
     pub(super) ailments: BTreeMap<ShardId, Ailment>,
     /// Whether it gets a packet at the next poll even if there is no message.
@@ -36,6 +38,7 @@ impl Default for Peer {
         Self {
             linked: false,
             heard_ms: None,
+            trip: Trip::default(),
             fitness: Fitness::default(),
             ailments: BTreeMap::new(),
             owed_packet: false,
@@ -109,6 +112,21 @@ impl Peers {
             Some(peer) if self.is_present(node, now_ms) => peer.fitness,
             _ => Fitness::Unfit,
         }
+    }
+
+    /// The line to `node`, if that is present.
+    pub(super) fn trip(&self, node: NodeId, now_ms: u64) -> Option<&Trip> {
+        let peer = self.all.get(&node)?;
+        self.is_present(node, now_ms).then_some(&peer.trip)
+    }
+
+    /// How long the trip to each present peer takes. Nobody is told while none is slow.
+    pub(super) fn trips_if_any_is_slow(&self, now_ms: u64) -> Vec<(NodeId, u64)> {
+        if !self.all.values().any(|peer| peer.trip.is_slow()) {
+            return Vec::new();
+        }
+        let trip = |node: &NodeId| Some((*node, self.trip(*node, now_ms)?.took_ms));
+        self.all.keys().filter_map(trip).collect()
     }
 
     pub(super) fn linked(&self) -> Vec<NodeId> {

@@ -153,6 +153,11 @@ impl<M: Machine> Cluster<M> {
         }
     }
 
+    /// Makes every packet from one node to another this much later.
+    pub fn set_lag_ms(&mut self, from: NodeId, to: NodeId, lag_ms: u64) {
+        self.network.lags_ms.insert((from, to), lag_ms);
+    }
+
     /// Mends every cut.
     pub fn mend_cuts(&mut self) {
         self.network.cuts.clear();
@@ -166,6 +171,7 @@ impl<M: Machine> Cluster<M> {
     /// Ends every passing fault, and starts every node.
     pub fn heal(&mut self) {
         self.mend_cuts();
+        self.network.lags_ms.clear();
         self.set_weather(Weather::FAIR);
         for id in self.ids() {
             self.set_free_bytes(id, None);

@@ -38,6 +38,8 @@ pub(super) struct Network {
     pub(super) weather: Weather,
     /// Nothing passes from the first of each pair to the second.
     pub(super) cuts: BTreeSet<(NodeId, NodeId)>,
+    /// What passes from the first of each pair to the second takes this much longer.
+    pub(super) lags_ms: BTreeMap<(NodeId, NodeId), u64>,
     /// By receiver, time of arrival and order of sending.
     in_flight: BTreeMap<(NodeId, u64, u64), (NodeId, Arrival)>,
     sent: u64,
@@ -48,6 +50,7 @@ impl Network {
         Self {
             weather: Weather::FAIR,
             cuts: BTreeSet::new(),
+            lags_ms: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             sent: 0,
         }
@@ -65,6 +68,7 @@ impl Network {
         if self.cuts.contains(&(from, to)) || rng.random_bool(weather.loss) {
             return;
         }
+        let lag_ms = self.lags_ms.get(&(from, to)).copied().unwrap_or(0);
         let repeat = rng.random_bool(weather.repeats).then(|| bytes.clone());
         for bytes in repeat.into_iter().chain([bytes]) {
             let is_straggler = rng.random_bool(weather.stragglers);
@@ -75,7 +79,7 @@ impl Network {
                     weather.delay_ms
                 },
             );
-            self.schedule(now_ms + delay_ms, from, to, Arrival::Packet(bytes));
+            self.schedule(now_ms + lag_ms + delay_ms, from, to, Arrival::Packet(bytes));
         }
     }
 

@@ -159,3 +159,100 @@ fn a_far_and_jittery_link_causes_no_election() {
         assert_eq!(status(cluster, B).term, term);
     });
 }
+
+/// Slows each line to what `lag_ms` gives for it, so gently that none falls silent.
+fn slow_down(cluster: &mut Cluster, lag_ms: impl Fn(NodeId, NodeId) -> u64) {
+    for step in 1..=100 {
+        for from in cluster.ids() {
+            for to in cluster.ids() {
+                cluster.set_lag_ms(from, to, lag_ms(from, to) * step / 100);
+            }
+        }
+        cluster.wait(100);
+    }
+}
+
+#[test]
+fn a_leader_behind_a_slow_line_gives_way_once_and_leads_again_when_that_is_mended() {
+    for (out_ms, in_ms) in [(600, 600), (3_000, 3_000), (0, 7_000), (7_000, 0)] {
+        with_3_and_5(|cluster| {
+            cluster.wait(3_000);
+            // Of five, the next in line is as far away.
+            let count = cluster.ids().len();
+            let is_far = |id| id == A || id == B && count == 5;
+            slow_down(cluster, |from, to| match (is_far(from), is_far(to)) {
+                (true, false) => out_ms,
+                (false, true) => in_ms,
+                _ => 0,
+            });
+            cluster.wait(8_000);
+            let term = status(cluster, C).term;
+            for _ in 0..12 {
+                let since_ms = cluster.now_ms();
+                write(cluster, C);
+                assert!(matches!(read(cluster, C), Outcome::At(_)));
+                assert!(cluster.now_ms() - since_ms <= 100);
+                cluster.wait(8_000);
+            }
+            assert_eq!(status(cluster, C).term, term);
+            cluster.heal();
+            cluster.wait_until("it leads again", |it| leader(it, C, SHARD) == Some(A));
+        });
+    }
+}
+
+#[test]
+fn a_slow_leader_stays_if_no_other_would_do_better() {
+    let lags: [fn(NodeId, NodeId) -> u64; 3] = [
+        |_, _| 2_000,
+        |from, to| if from == A || to == A { 1_500 } else { 1_000 },
+        |from, to| if from == C || to == C { 3_000 } else { 0 },
+    ];
+    for lag_ms in lags {
+        with_3_and_5(|cluster| {
+            cluster.wait(3_000);
+            let term = status(cluster, A).term;
+            slow_down(cluster, lag_ms);
+            cluster.wait(60_000);
+            assert_eq!(status(cluster, B).term, term);
+        });
+    }
+}
+
+#[test]
+fn a_slow_leader_stays_while_the_others_are_no_sound_majority() {
+    let mut cluster = cluster(3);
+    cluster.wait(3_000);
+    let term = status(&cluster, A).term;
+    cluster.set_free_bytes(C, Some(1));
+    write(&mut cluster, A);
+    slow_down(&mut cluster, |from, to| {
+        1_000 * u64::from(from == A || to == A)
+    });
+    cluster.wait(60_000);
+    assert_eq!(status(&cluster, B).term, term);
+}
+
+#[test]
+fn a_line_that_is_slow_for_whoever_leads_causes_few_elections() {
+    with_3_and_5(|cluster| {
+        cluster.wait(3_000);
+        let (term, mut lags_ms) = (status(cluster, A).term, [0; 6]);
+        for _ in 0..1_200 {
+            for from in cluster.ids() {
+                // Its queue grows while it leads, and drains afterwards.
+                let lag_ms = &mut lags_ms[usize::from(from.0)];
+                *lag_ms = match leader(cluster, from, SHARD) == Some(from) {
+                    true => u64::min(*lag_ms + 50, 2_000),
+                    false => lag_ms.saturating_sub(100),
+                };
+                for to in cluster.ids() {
+                    cluster.set_lag_ms(from, to, *lag_ms);
+                }
+            }
+            cluster.wait(100);
+        }
+        let elections = status(cluster, B).term - term;
+        assert!((1..=4).contains(&elections), "{elections} in two minutes");
+    });
+}

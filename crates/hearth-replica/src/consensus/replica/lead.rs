@@ -13,6 +13,7 @@ use crate::NodeId;
 use crate::consensus::host::Host;
 use crate::consensus::members::{ReplicaId, wanted_nodes};
 use crate::consensus::packet::{Ailment, Body, Fitness, Need, Notice, Standing};
+use crate::consensus::trips::Trip;
 
 /// A hand-over, during which proposals wait, is called off after this long.
 const HAND_OVER_MS: u64 = 400;
@@ -22,6 +23,11 @@ const HAND_OVER_PAUSE_MS: u64 = 1_000;
 const RESEND_BEATS: u64 = 4;
 /// A leader with no state gives way after this many heartbeats in which it could commit nothing.
 const GIVE_WAY_BEATS: u64 = 50;
+/// A leader behind a slow line gives way after this many heartbeats in which others would do better.
+const OUTDONE_BEATS: u64 = 30;
+/// The same, if a line was slow as it took over. The shard's own traffic may be what fills a leader's
+/// line, and would fill the next one's.
+const OUTDONE_AGAIN_BEATS: u64 = 300;
 
 /// What only a leader keeps. It lasts for one term.
 pub(super) struct Lead {
@@ -35,6 +41,10 @@ pub(super) struct Lead {
     pub(super) commit_at_beat: u64,
     /// For how many heartbeats it has had items to commit, and committed none.
     stuck_beats: u64,
+    /// It rises on each heartbeat at which it is [outdone](Replica::is_outdone), and falls on the others.
+    outdone_beats: u64,
+    /// It gives way once that is so high.
+    patience_beats: u64,
     /// The size of the items logged between the last two heartbeats.
     bytes_per_beat: usize,
     /// When the present hand-over ends, or else when the next may start.
@@ -65,12 +75,18 @@ impl Replica {
         }
         if let Some(term) = term {
             tracing::debug!(shard = %self.shard, term, "leading");
+            let was_slow = |id| Self::trip(host, id).is_some_and(|it| it.was_slow(host.now_ms));
             self.lead = Some(Lead {
                 term,
                 identities: BTreeMap::new(),
                 followers: BTreeMap::new(),
                 last_at_beat: 0,
                 stuck_beats: 0,
+                outdone_beats: 0,
+                patience_beats: match self.members.all_voters().any(was_slow) {
+                    true => OUTDONE_AGAIN_BEATS,
+                    false => OUTDONE_BEATS,
+                },
                 bytes_per_beat: 0,
                 commit_at_beat: self.raft.raft_log.committed,
                 hand_over_ms: 0,
@@ -146,8 +162,9 @@ impl Replica {
         // state and no vote yet. Only a survey can, and that needs a shard with no leader.
         let gives_way = self.lacks_state()
             && (self.lead.as_ref()).is_some_and(|lead| lead.stuck_beats >= GIVE_WAY_BEATS);
+        let is_too_slow = self.judge_line(host);
         let is_there = |id: ReplicaId| host.is_present(id.node()) && !self.is_given_up(id);
-        if gives_way || !self.members.has_majority(is_there) {
+        if gives_way || is_too_slow || !self.members.has_majority(is_there) {
             for peer in host.peers.linked() {
                 host.send(peer, self.shard, Body::Resigned(self.raft.term));
             }
@@ -172,6 +189,56 @@ impl Replica {
             lead.stuck_beats = if is_stuck { lead.stuck_beats + 1 } else { 0 };
             (lead.last_at_beat, lead.commit_at_beat) = (last, commit);
         }
+    }
+
+    fn trip(host: &Host, id: ReplicaId) -> Option<&Trip> {
+        host.peers.trip(id.node(), host.now_ms)
+    }
+
+    /// Counts a heartbeat, and says whether to give way to nodes with quicker lines. A hand-over
+    /// would not do, since that needs a quick answer.
+    fn judge_line(&mut self, host: &Host) -> bool {
+        let is_outdone = self.is_outdone(host);
+        let Some(lead) = &mut self.lead else {
+            return false;
+        };
+        lead.outdone_beats = match is_outdone {
+            true => lead.outdone_beats + 1,
+            false => lead.outdone_beats.saturating_sub(1),
+        };
+        let is_due = lead.outdone_beats >= lead.patience_beats;
+        if is_due {
+            tracing::warn!(shard = %self.shard, "the line to the other replicas is slow; giving up the lead");
+        }
+        is_due
+    }
+
+    /// Whether this leader needs a slow line for a majority, while another voter reaches a sound
+    /// majority without it in half of the time. If all lines are slow, an election would not help.
+    fn is_outdone(&self, host: &Host) -> bool {
+        let members = &self.members;
+        let is_quick = |id| id == self.id() || Self::trip(host, id).is_some_and(|it| !it.is_slow());
+        if members.has_majority(is_quick) {
+            return false;
+        }
+        let trips = members.all_voters().filter_map(|id| Self::trip(host, id));
+        let slow = trips.filter(|it| it.is_slow());
+        let within_ms = slow.map(|it| it.took_ms / 2).min().unwrap_or(0);
+        let is_able = |id: ReplicaId| {
+            host.peers.fitness(id.node(), host.now_ms) > Fitness::Unfit && self.is_sound(host, id)
+        };
+        members.all_voters().any(|rival| {
+            let trip = Self::trip(host, rival).filter(|_| is_able(rival));
+            trip.is_some_and(|trip| {
+                let is_near = |id: ReplicaId| id == rival || trip.reaches(id.node(), within_ms);
+                members.has_majority(|id| is_able(id) && is_near(id))
+            })
+        })
+    }
+
+    /// Whether the line to a member is slow, or lately was.
+    fn is_far(host: &Host, id: ReplicaId) -> bool {
+        Self::trip(host, id).is_some_and(|it| it.is_slow() || it.was_slow(host.now_ms))
     }
 
     /// What `peer` needs, going by its progress since the last heartbeat.
@@ -334,8 +401,8 @@ impl Replica {
             .any(|(_, progress)| progress.matched < index)
     }
 
-    /// The fit voter that is best placed to take over: a sound one that keeps up, early in the
-    /// placement.
+    /// The fit voter that is best placed to take over: a sound one that keeps up, on a quick line,
+    /// early in the placement.
     fn successor(&self, host: &Host) -> Option<ReplicaId> {
         let lead = self.lead.as_ref()?;
         let nodes = &self.members.placement.nodes;
@@ -351,7 +418,13 @@ impl Replica {
             .iter()
             .copied()
             .filter(is_able)
-            .min_by_key(|id| (host.ailment(id.node(), self.shard), turn(id)))
+            .min_by_key(|id| {
+                (
+                    host.ailment(id.node(), self.shard),
+                    Self::is_far(host, *id),
+                    turn(id),
+                )
+            })
     }
 
     pub(in crate::consensus) fn could_hand_over(&self, host: &Host) -> bool {
@@ -385,6 +458,7 @@ impl Replica {
             || its_ailment < ailment
             || !self.members.voters.contains(&ReplicaId(self.raft.id));
         let is_preferred = its_ailment <= ailment
+            && !Self::is_far(host, successor)
             && self.members.placement.nodes.first() == Some(&successor.node());
         let is_rested = host.peers.fitness(successor.node(), host.now_ms) == Fitness::Rested;
         // The founder starts out leading everything.
