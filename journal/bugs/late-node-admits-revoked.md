@@ -1,28 +1,29 @@
-# A node that hears the others late serves without an acknowledged revocation or order
-
-**Open.** A lease was tried and undone. The story is `bursts-pass-the-lease`.
+# A node that heard the others late served without an acknowledged revocation or order
 
 **Found by** models checking their records of clients' requests. These were what [revoked-passes-broken-link](revoked-passes-broken-link.md), [purged-passes-broken-link](purged-passes-broken-link.md) and
-[frozen-node-admits-revoked](frozen-node-admits-revoked.md) had left.
+[frozen-node-admits-revoked](frozen-node-admits-revoked.md) had left. The tests are the server's.
 
-| How it showed | Cause | State |
-|---|---|---|
-| A node that no other reached within 2 s admitted a revoked device, or served a purged text as fresh, after the acknowledgment. | The acknowledgment gives up on such a node, and the node asks again only after a link opens, after a freeze, or every 5 s. | Open. |
-| An edit in a node's first moment passed a suspension. | It was screened on arrival, and then waited only for the revocations. | Narrowed: it is screened again as it is proposed, which has no test of its own. It still does not wait for the orders. |
-| By reading: a node that has just started can give a purged text in a stale reply. | The confirmation that lets a replica give bodies does not wait for the orders. | Open. |
-| By reading: a frame goes out after 1 s, whether or not the node has been told. | The wait's result is dropped. | Open. |
-| Once, after a power cut and an old disk's return, a node gave a revoked device fresh reads for 2 s. | Not proved. A node confirmed a revocation from memory, and stored its list up to 100 ms later. After a power cut no list need have had it until its own shard had a leader and had replayed it, and other shards serve before that. | A node stores the list before it confirms, at the cost of one more sync: `revoked::a_revocation_is_on_a_disk_apart_from_its_log_*`. The case was never repeated, so it stays a known issue. |
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A node that no other reached within 2 s admitted a revoked device, or served a purged text as fresh, after the acknowledgment. With a lag of 7 s, 11 of 11 posts were saved. | The acknowledgment gave up on such a node, and the node noticed nothing. | The lease below. None of the 11 is saved. | `lagging::*_late_admits_no_device_*` |
+| An edit in a node's first moment passed a suspension. | It was screened on arrival, and then waited only for the revocations. | It waits for the orders too, and is screened again as it is proposed. | `lagging::*_down_at_a_suspension_*` |
+| A node that had just started gave a purged text in a stale reply. | The confirmation that lets a replica give bodies did not wait for the orders. | It does. | `lagging::*_down_at_a_purge_*` |
+| A frame went out after 1 s, whether or not the node had been told. | The wait's result was dropped. | A private group's frame waits up to 4 s, and is then dropped and fetched again. A public group's does not wait. | `lagging::*_late_feeds_no_device_*` |
+| Once, after a power cut and an old disk's return, a node gave a revoked device fresh reads for 2 s. | Not proved. A node confirmed a revocation from memory, and stored its list up to 100 ms later. After a power cut no list need have had it until its own shard had a leader and had replayed it, and other shards serve before that. | A node stores the list before it confirms, at the cost of one more sync. The case was never repeated, so it stays a known issue. | `revoked::a_revocation_is_on_a_disk_apart_from_its_log_*` |
 
-**The lease that failed** (f2f91d2). A node proposed, sent a frame or confirmed a read only on the word of half of the nodes that it heard, asked for at most 2 s before the request came.
-If any node had not confirmed an order or a revocation, the acknowledgment waited that out. A model testing it on slow lines found two faults, both from counting the peers that are heard just now.
+**The lease** (`node/revocations/lease.rs`). A node proposes, confirms a read or sends a private frame only on the word of a majority of that shard's own voters, asked for at most 3 s before the request came.
+If any node has not confirmed an order or a revocation, the acknowledgment waits that out. The shard needs that majority anyway, so other nodes' slowness does not stop it: `lagging::a_slow_zone_stops_no_group_*`.
+A replica passes its lease on, so one link is enough: `lagging::a_node_that_reaches_only_a_groups_leader_*`.
 
-- **It stopped sound groups.** With four nodes in three zones, and 4 s each way to the zone with two, a sound node always needed a slow one's word. Each batch was given up after 5 s, and its retry began the wait anew.
-  Nothing was saved in 56 s, though the group's leader and majority were in the sound zones. Without the lease each post took under 0.1 s.
-- **It held only on an even line.** A peer counts as unheard after 350 ms, but a leader stays one for 1 s. Between two bursts a late leader heard nobody, needed no word, and saved 4 of a revoked device's 11 posts. Without the lease all 11 are saved.
+**Cost.** While any node is down or silent, an order or a revocation is acknowledged 3 to 5 s later. Each node asks each other about twice a second, where it asked every 5 s, and the answer extends the unreleased links 5.
+Each batch and each read looks up the lease, which takes no round trip unless one takes over 2.5 s. A private group's feed gets no new frame from 3 s after its majority is lost.
 
-Its two tests went with it: `links::a_node_that_hears_the_others_late_*` and `barring::a_node_that_was_down_at_a_suspension_*`.
-The word of a majority of the shard's own replicas might mend both faults. There was no time to try that on the path of every edit.
+**What failed.**
 
-**What cannot be had.** Nodes that hear only each other cannot tell a split from the death of the rest, and those who acknowledge cannot either. A group whose replicas are all on that side is promised to go on, so it goes on
-without the order until the split ends. Only a lease from a majority of all nodes would stop it, along with every group of a cluster that has lost half of its nodes.
-A node that is cut off from all others may give a purged text in replies that are marked stale, for the 25 s that also bound a retraction.
+- **The first lease** (f2f91d2) took the word of half of the nodes that were heard just now, and was undone. With four nodes in three zones, and 4 s each way to the zone with two, a sound node always needed a slow one's word, and nothing was saved in 56 s.
+  And between two bursts of a congested line, a late leader heard nobody, needed no word, and saved 4 of a revoked device's 11 posts.
+- **Only passed-on leases for a node with no replica.** Those are two round trips old. With 1.1 s each way on every line such a node saved nothing, where it had taken 4.6 s. It now also counts the shard's nodes itself.
+
+**What cannot be had.** Nodes that hear only each other in time cannot tell a split from the death of the rest, and those who acknowledge cannot either. A group whose majority is on that side is promised to go on, so it goes on
+without the order until the news arrives. Only a lease from a majority of all nodes would stop it, along with every group of a cluster that has lost half of its nodes.
+A node that is cut off or late may give a purged text in replies that are marked stale, for the 25 s that also bound a retraction.

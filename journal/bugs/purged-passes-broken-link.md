@@ -13,4 +13,4 @@ The first fix asked only four go-betweens. A model that tested it found that wit
 
 **The cost:** one more round of messages while any node is away, which takes at most 2 s.
 
-**Still so:** a node that none of those can reach learns of the order later. At the end of the link that lacks the catalog's leader, the command fails and must be given to another node.
+**Still so:** a node that none of those can reach is bound by a [lease](late-node-admits-revoked.md). At the end of the link that lacks the catalog's leader, the command fails and must be given to another node.

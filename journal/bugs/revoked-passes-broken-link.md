@@ -17,4 +17,4 @@ passes one more check, which is empty for a run with no revocation.
 **Wrong guesses.** Letting a node's word expire would bound the delay without ending it, and a slow network would then confirm no reads at all. Passing news on without holding the answer leaves a race between
 the news and the thief.
 
-**Left.** A frame or a call may show the revocation's entry a few milliseconds before every node has it. A node that answers neither the request nor a go-between within 2 s, but still serves, has only the passed-on news and the poll.
+**Left.** A frame or a call may show the revocation's entry a few milliseconds before every node has it. A node that answers neither the request nor a go-between is bound by a [lease](late-node-admits-revoked.md).

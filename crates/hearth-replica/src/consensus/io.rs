@@ -145,6 +145,9 @@ pub enum Event {
     Catalog(Arc<Catalog>),
     /// A shard's route changed. Each starts as the default.
     Route(ShardId, Route),
+    /// The nodes that have a shard's voters changed, as this node's replica knows them. There are
+    /// none at first, and none while it has no replica.
+    Voters(ShardId, Vec<NodeId>),
     /// The node must stop.
     Failed(Failure),
 }

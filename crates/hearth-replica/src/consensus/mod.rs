@@ -71,6 +71,8 @@ pub struct Consensus {
     hints: BTreeMap<ShardId, Hint>,
     /// The routes as last announced.
     routes: BTreeMap<ShardId, Route>,
+    /// The same for the nodes that vote.
+    voters: BTreeMap<ShardId, Vec<NodeId>>,
     keeper: keeper::Keeper,
     inbox: Vec<Input>,
     upkeep: upkeep::Upkeep,
@@ -250,6 +252,18 @@ impl Consensus {
         };
         if self.routes.insert(shard, route).unwrap_or_default() != route {
             self.host.output.events.push(Event::Route(shard, route));
+        }
+        let voters = || {
+            self.replicas
+                .get(&shard)
+                .into_iter()
+                .flat_map(Replica::voters)
+        };
+        let announced = self.voters.entry(shard).or_default();
+        if !voters().eq(announced.iter().copied()) {
+            *announced = voters().collect();
+            let event = Event::Voters(shard, announced.clone());
+            self.host.output.events.push(event);
         }
     }
 

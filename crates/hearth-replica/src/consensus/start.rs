@@ -123,6 +123,7 @@ impl Consensus {
             ailments: BTreeMap::new(),
             hints: BTreeMap::new(),
             routes: BTreeMap::new(),
+            voters: BTreeMap::new(),
             keeper,
             inbox: Vec::new(),
             clocks: Default::default(),

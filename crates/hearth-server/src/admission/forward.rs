@@ -323,7 +323,7 @@ impl<'a> Forwarder<'a> {
                 self.by_shard.remove(&(shard, id));
                 given_up.push((id, batch.excuse(is_lost, is_stuck)));
             } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard))
-                && (batch.sent_to == Some(leader) || self.node.knows_revocations(leader))
+                && (batch.sent_to == Some(leader) || self.node.may_propose(shard, leader, age))
             {
                 if batch.sent_to != Some(leader) && batch.is_barred(&self.node.catalog()) {
                     // The node has learnt of the suspension only since it let the batch in.

@@ -66,8 +66,9 @@ impl Bodies {
     pub(super) async fn confirm(&self, shard: ShardId) -> Option<()> {
         let asked_ms = now_ms();
         self.node.confirm(shard).await.ok()?;
-        self.note_confirmed(shard, asked_ms);
-        Some(())
+        // A purge or a suspension is in no shard's log.
+        let has_orders = self.node.catch_up(shard, asked_ms, RENEWAL_WAIT).await;
+        has_orders.then(|| self.note_confirmed(shard, asked_ms))
     }
 
     /// Any call confirms its replica. This covers those that only feeds and other nodes read.

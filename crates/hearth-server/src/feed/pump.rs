@@ -13,7 +13,7 @@ use std::time::Duration;
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::call::{GetGroup, Method};
 use hearth_core::wire::{Problem, ProblemCode, ServerMessage};
-use hearth_core::{Checkpoint, Frame, FrameHeader, GroupId, Seq, Signed};
+use hearth_core::{Checkpoint, Effect, Frame, FrameHeader, GroupId, Seq, Signed};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::buffer::{self, Buffer};
@@ -40,6 +40,8 @@ const PROBE_WAIT: Duration = Duration::from_secs(2);
 const PAUSE: Backoff = Backoff::new(5, 500);
 /// The longest that a frame waits for a body.
 const BODY_WAIT: Duration = Duration::from_millis(30);
+/// The longest that a private group's frame waits for word of revocations. It is then fetched again.
+const REVOCATIONS_WAIT: Duration = Duration::from_secs(4);
 /// A timer cannot wait less than this.
 const TIMER_STEP: Duration = Duration::from_millis(1);
 
@@ -217,11 +219,11 @@ impl Pump<'_> {
                         .await?
                 }
             };
-            if frame.is_some() {
-                self.reads.learn_revoked_devices().await;
-                if self.reads.has_revoked_member(feed.group, &mut revoked) {
-                    feed.doubts.fetch_add(1, Relaxed);
-                }
+            if !self.may_send(frame.as_slice()).await? {
+                return Ok(());
+            }
+            if frame.is_some() && self.reads.has_revoked_member(feed.group, &mut revoked) {
+                feed.doubts.fetch_add(1, Relaxed);
             }
             self.publish(Vec::from_iter(frame), checkpoint)?;
             if self.head < head {
@@ -302,14 +304,35 @@ impl Pump<'_> {
             }
             let newest = frames.last().map(|frame| frame.header.clone());
             let before = self.head;
-            if !frames.is_empty() {
-                self.reads.learn_revoked_devices().await;
+            if !self.may_send(&frames).await? {
+                return Ok(());
             }
             self.publish(frames, checkpoint)?;
             if self.head > before || self.seen.is_none() {
                 (self.seen, unconfirmed) = (newest, None);
             }
         }
+    }
+
+    /// Whether this server knows which devices may not have `frames`. A public group's are for all,
+    /// and so go on without a majority.
+    async fn may_send(&self, frames: &[Cleared<Frame>]) -> Result<bool, Halt> {
+        let learn = |wait| self.reads.learn_revoked_devices(self.feed.group, wait);
+        if frames.is_empty() || learn(Duration::ZERO).await {
+            return Ok(true);
+        }
+        let mut is_public = match &*self.feed.state.read() {
+            State::Open(contents) => contents.buffer.exclusions().is_public(),
+            _ => false,
+        };
+        for frame in frames {
+            for it in frame.entries(&frame.header.unverified()?, None)? {
+                if let Effect::Profile { profile } = it.entry.effect {
+                    is_public &= profile.public;
+                }
+            }
+        }
+        Ok(is_public || learn(REVOCATIONS_WAIT).await)
     }
 
     fn set(&self, state: State) {

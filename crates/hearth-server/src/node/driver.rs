@@ -274,6 +274,7 @@ impl Driver {
                 }
                 Event::Failed(failure) => self.node.fail(failure),
                 Event::Catalog(catalog) => self.node.orders.take_catalog(catalog),
+                Event::Voters(shard, nodes) => self.node.take_voters(shard, nodes),
                 Event::Route(shard, route) => self.node.routes.send_modify(|routes| {
                     routes.insert(shard, route);
                 }),

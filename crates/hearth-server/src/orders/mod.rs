@@ -16,7 +16,7 @@ pub(crate) mod operator;
 pub(crate) mod reached;
 pub(crate) mod trials;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use self::book::PART_ORDERS;
 use self::halts::Halts;
@@ -40,8 +40,10 @@ use crate::node::{Node, Request, Revoked, Unreachable};
 /// How often a node passes on the orders that the replicated catalog lacks.
 const PRESS_PERIOD: Duration = Duration::from_secs(1);
 
-/// How long an order waits for other nodes' disks. The catalog brings it to a slow node anyway.
+/// How long an order waits for other nodes' disks. A slower node's lease is waited out instead.
 const SPREAD_WAIT: Duration = Duration::from_secs(2);
+/// What is added to a lease, for clocks that run at different rates.
+const LEASE_MARGIN: Duration = Duration::from_millis(100);
 
 /// A node's orders, and its copy of the catalog with and without them.
 pub(crate) struct Orders {
@@ -52,6 +54,8 @@ pub(crate) struct Orders {
     /// It is locked while `obeyed` is replaced, so that never goes back. Never lock it while
     /// either catalog is borrowed: the consensus thread holds it while it waits to replace them.
     book: Mutex<OrderBook>,
+    /// That of the book, once all of it is obeyed. Peers ask for it all the time.
+    digest: Mutex<Hash>,
     /// What the file holds. It is locked while that is written.
     saved: Mutex<OrderBook>,
     /// The [halts](halts) that other nodes have told of. It is locked only while `book` is.
@@ -79,6 +83,7 @@ impl Orders {
             host,
             cluster,
             path,
+            digest: book::digest(&book).into(),
             saved: book.clone().into(),
             book: book.into(),
             halts: Mutex::default(),
@@ -95,7 +100,7 @@ impl Orders {
     }
 
     pub(crate) fn digest(&self) -> Hash {
-        book::digest(&self.book())
+        *self.digest.lock()
     }
 
     /// The order that shuts `node` out of this cluster.
@@ -118,13 +123,13 @@ impl Orders {
     /// Takes a new copy of the replicated catalog.
     pub(crate) fn take_catalog(&self, catalog: Arc<Catalog>) {
         let mut book = self.book.lock();
-        book.merge(catalog.given());
-        book.merge(
-            catalog
-                .with_duty(Duty::Removed)
-                .map(|it| self.removal_of(it)),
-        );
+        let removed = catalog.with_duty(Duty::Removed);
+        let removals = removed.map(|it| self.removal_of(it));
+        let has_news = book.merge(catalog.given().chain(removals));
         self.obey(&book, catalog.clone());
+        if has_news {
+            *self.digest.lock() = book::digest(&book);
+        }
         self.replicated.send_replace(catalog);
     }
 
@@ -160,6 +165,7 @@ impl Orders {
             if book.merge(orders) {
                 let catalog = self.replicated.borrow().clone();
                 self.obey(&book, catalog);
+                *self.digest.lock() = book::digest(&book);
             }
             drop(book);
             self.save();
@@ -265,7 +271,7 @@ async fn keep_pressing(node: Arc<Node>) {
         node.orders.clone().take(Vec::new()).await;
         if let Some(part) = node.orders.unreplicated().into_iter().next() {
             node.change_catalog(Change::Orders(part.clone()));
-            spread(&node, part).await;
+            tell_all(&node, Obey::Orders(part)).await;
         }
     }
 }
@@ -280,36 +286,40 @@ pub(crate) async fn until_replicated(node: &Node) {
     }
 }
 
-/// Has every node that can be reached obey and store `orders`, if it does so soon.
+/// Returns once every node obeys `orders`, or must ask for them before it serves again.
 pub(crate) async fn spread(node: &Node, orders: Vec<Given>) {
-    tell_all(node, Obey::Orders(orders)).await;
+    sleep_until(tell_all(node, Obey::Orders(orders)).await).await;
 }
 
 /// The same for devices whose revocations are saved.
 pub(crate) async fn spread_revoked(node: Arc<Node>, devices: Vec<Revoked>) {
-    tell_all(&node, Obey::Revoked(devices)).await;
+    sleep_until(tell_all(&node, Obey::Revoked(devices)).await).await;
 }
 
-/// A node that this one cannot reach may serve all the same, so all the others are asked to try.
-async fn tell_all(node: &Node, obey: Obey) {
+/// Gives the time by which a node that has not answered can no longer serve on an older [lease](Node::LEASE).
+/// One that this node cannot reach may reach others, so they are all asked to try.
+async fn tell_all(node: &Node, obey: Obey) -> Instant {
     let obeying = ask_soon(node, everyone(node), &obey).await;
-    let missed = Vec::from_iter(&node.all_known() - &obeying);
-    if !missed.is_empty() {
-        let others = obeying.into_iter().filter(|it| *it != node.id());
-        let pass_on = PassOn(obey, missed);
-        ask_soon(node, others, &pass_on).await;
+    let mut missed = Vec::from_iter(node.all_known());
+    missed.retain(|it| !obeying.contains_key(it));
+    if missed.is_empty() {
+        return Instant::now();
     }
+    let last = obeying.values().copied().max().unwrap_or_else(Instant::now);
+    let others = obeying.into_keys().filter(|it| *it != node.id());
+    ask_soon(node, others, &PassOn(obey, missed)).await;
+    last + Node::LEASE + LEASE_MARGIN
 }
 
-/// Those of `nodes` that answer soon.
+/// Those of `nodes` that answer soon, and when.
 async fn ask_soon(
     node: &Node,
     nodes: impl Iterator<Item = NodeId>,
     request: &impl Request,
-) -> BTreeSet<NodeId> {
+) -> BTreeMap<NodeId, Instant> {
     let ask = async |peer| {
         let reply = timeout(SPREAD_WAIT, node.peers().ask(peer, request)).await;
-        reply.ok()?.ok().map(|_| peer)
+        reply.ok()?.ok().map(|_| (peer, Instant::now()))
     };
     let answered = join_all(nodes.map(ask)).await;
     answered.into_iter().flatten().collect()

@@ -71,10 +71,11 @@ impl Confirmations {
         let round = move || {
             let node = this.clone();
             async move {
+                let came_ms = now_ms();
                 let confirmed = while_led(|| is_led(&node, shard), WAIT, node.confirm(shard)).await;
                 // A node that was away may also have missed what is in no shard's log.
                 let confirmed = confirmed.and_then(Result::ok);
-                let is_current = confirmed.is_some() && node.catch_up().await;
+                let is_current = confirmed.is_some() && node.catch_up(shard, came_ms, WAIT).await;
                 (is_current.then_some(()), Duration::ZERO)
             }
         };

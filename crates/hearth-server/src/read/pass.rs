@@ -281,10 +281,15 @@ impl Passes {
 }
 
 impl super::Reads {
-    /// Waits a little if this node may have missed a device's revocation.
-    pub(crate) async fn learn_revoked_devices(&self) {
-        if let Orders::Node(node) = &self.passes.orders {
-            node.catch_up().await;
+    /// Waits so long at most if this node may have missed a device's revocation, and says whether
+    /// it can now judge the readers of `group`.
+    pub(crate) async fn learn_revoked_devices(&self, group: GroupId, wait: Duration) -> bool {
+        let Orders::Node(node) = &self.passes.orders else {
+            return true;
+        };
+        match node.shard_of(&group) {
+            Some(shard) => node.catch_up(shard, hearth_client::now_ms(), wait).await,
+            None => false,
         }
     }
 

@@ -270,7 +270,7 @@ impl<M: Machine> Cluster<M> {
                 }
                 Event::CatalogRead(token) => self.oracle.close(token, Outcome::At(0)),
                 Event::Failed(failure) => return Err(failure.into()),
-                Event::Catalog(_) | Event::Route(..) => {}
+                Event::Catalog(_) | Event::Route(..) | Event::Voters(..) => {}
             }
         }
         Ok(())

@@ -418,9 +418,13 @@ impl Replica {
         }
     }
 
+    pub(super) fn voters(&self) -> impl Iterator<Item = NodeId> {
+        self.members.voters.iter().map(|id| id.node())
+    }
+
     pub(super) fn status(&self) -> ReplicaStatus {
         let members = &self.members;
-        let voters: Vec<NodeId> = members.voters.iter().map(|id| id.node()).collect();
+        let voters: Vec<NodeId> = self.voters().collect();
         let placed = &members.placement.nodes;
         ReplicaStatus {
             term: self.raft.term,

@@ -9,6 +9,7 @@
 //! before any checkpoint, so a crash loses none that the write-ahead log would not bring again. State
 //! that came without the list, from a backup or an earlier release, is searched before the node serves.
 
+mod lease;
 mod sharing;
 
 use std::fs::{self, OpenOptions};

@@ -3,13 +3,13 @@
 //! A node tells the others of all that it adds, however it learnt that, so news goes round a broken link.
 //! A revocation is acknowledged only once it has been [spread](crate::orders::spread_revoked) as an order is.
 //!
-//! A node that was down, frozen or cut off has missed that, and would let a revoked device in. So each
-//! opening of a link and each freeze begins a new *spell*, in which the node must be told by others before
-//! it proposes an edit or vouches for a reader. Those are nodes that it needs for that anyway, so this
-//! costs one round trip and no availability.
+//! The operator's [orders](crate::orders) are in no group's log either. The same answer says whether the other
+//! node's book differs, and counts only once that is fetched.
 //!
-//! The operator's [orders](crate::orders) are in no group's log either, and the same answer says whether the
-//! other node's book differs. Readers also wait until that is fetched.
+//! A node asks all its peers all the time, and proposes an edit or vouches for a reader only under a
+//! [lease](super::lease). That does not help if a shard's whole majority was down, frozen or cut off. So each
+//! opening of a link and each freeze also begins a new *spell*, in which the node must first be told by half of
+//! the nodes that it hears.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,13 +19,14 @@ use std::time::Duration;
 use foldhash::HashMap;
 use hearth_client::now_ms;
 use hearth_core::Hash;
-use hearth_replica::NodeId;
-use parking_lot::Mutex;
+use hearth_replica::{NodeId, ShardId};
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use super::lease::{LEASE_MS, Remainders, Words};
 use super::{PART_DEVICES, Place, Revoked};
 use crate::node::{Lane, Message, Node};
 
@@ -33,10 +34,9 @@ use crate::node::{Lane, Message, Node};
 const TICK_MS: u64 = 100;
 /// A node that has not run for this long was frozen.
 const FREEZE_MS: u64 = 1000;
-/// How often it asks a peer whose link has stayed up. A full link may have dropped a message.
-const ASK_PERIOD_MS: u64 = 5_000;
-/// How long a read waits to be told, and how often it looks.
-const READ_WAIT: Duration = Duration::from_secs(1);
+/// How often it asks a peer that has answered in this spell.
+const ASK_PERIOD_MS: u64 = 400;
+/// How often a read that waits to be told looks.
 const READ_PAUSE: Duration = Duration::from_millis(2);
 
 /// What a node has heard of the others' lists.
@@ -45,28 +45,28 @@ pub(super) struct Hearing {
     /// When it was last seen to run.
     ran_ms: AtomicU64,
     freezes: AtomicU64,
-    /// For each [`Need`], the last spell in which half of its peers had met it.
-    settled: [AtomicU64; 2],
+    /// The last spell in which half of its peers had told it.
+    settled: AtomicU64,
     peers: Mutex<HashMap<NodeId, Heard>>,
-}
-
-/// What a node must have been told.
-#[derive(Clone, Copy)]
-enum Need {
-    Revocations,
-    /// Those, and the orders.
-    All,
+    words: RwLock<Words>,
 }
 
 #[derive(Default)]
 struct Heard {
     place: Place,
-    /// For each [`Need`], the last spell in which it met that.
-    told: [u64; 2],
+    /// The last spell in which it told all that it has.
+    told: u64,
     /// Whether its orders are being fetched.
     is_recalled: bool,
-    /// In which spell it was last asked, and when.
-    asked: (u64, u64),
+    /// When it was last asked.
+    asked: Moment,
+}
+
+/// A spell, which is never 0, and a time on the asking node's clock.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Moment {
+    spell: u64,
+    ms: u64,
 }
 
 /// Revocations that the sender has just learnt of.
@@ -78,18 +78,18 @@ impl Message for News {
     const LANE: Lane = Lane::Quick;
 }
 
-/// Asks for what follows a place in the list, in a spell of the sender's.
+/// Asks for what follows a place in the list.
 #[derive(Serialize, Deserialize)]
-struct Question(u64, Place);
+struct Question(Moment, Place);
 
 impl Message for Question {
     const NAME: &str = "list revoked devices";
     const LANE: Lane = Lane::Quick;
 }
 
-/// That spell, the next part, the place after it, and the digest of the sender's orders.
+/// That moment, the next part, the place after it, the digest of the sender's orders, and its own leases.
 #[derive(Serialize, Deserialize)]
-struct Part(u64, Vec<Revoked>, Place, Hash);
+struct Part(Moment, Vec<Revoked>, Place, Hash, Remainders);
 
 impl Message for Part {
     const NAME: &str = "listed revoked devices";
@@ -97,6 +97,9 @@ impl Message for Part {
 }
 
 impl Node {
+    /// For how long a node may serve on the others' [word](super::lease).
+    pub(crate) const LEASE: Duration = Duration::from_millis(LEASE_MS);
+
     /// Lists devices whose revocations are saved, and tells the other nodes of those that are new.
     pub(crate) fn learn_revoked(&self, devices: impl IntoIterator<Item = Revoked>) {
         for part in self.revocations.add(devices).chunks(PART_DEVICES) {
@@ -119,109 +122,138 @@ impl Node {
         }
     }
 
-    /// The present spell, which is never 0, and the time.
-    fn spell(&self) -> (u64, u64) {
+    fn moment(&self) -> Moment {
         let (hearing, now_ms) = (&self.revocations.hearing, now_ms());
         if now_ms.saturating_sub(hearing.ran_ms.load(Relaxed)) > FREEZE_MS {
             hearing.freezes.fetch_add(1, Relaxed);
         }
         hearing.ran_ms.fetch_max(now_ms, Relaxed);
         let spell = 1 + hearing.freezes.load(Relaxed) + self.peers.openings();
-        (spell, now_ms)
+        Moment { spell, ms: now_ms }
     }
 
-    /// Whether `peer` has met `need` in this spell. It is asked if not, or if that was long ago.
-    fn is_told_by(&self, peer: NodeId, need: Need, (spell, now_ms): (u64, u64)) -> bool {
+    /// Whether `peer` has told all in this spell. It is asked again if that is due.
+    fn is_told_by(&self, peer: NodeId, now: Moment) -> bool {
         let mut peers = self.revocations.hearing.peers.lock();
         let heard = peers.entry(peer).or_default();
-        let is_told = heard.told[need as usize] >= spell;
+        let is_told = heard.told >= now.spell;
         let pause_ms = if is_told { ASK_PERIOD_MS } else { TICK_MS };
-        if heard.asked.0 < spell || heard.asked.1 + pause_ms <= now_ms {
-            heard.asked = (spell, now_ms);
-            self.peers.send(peer, &Question(spell, heard.place)).ok();
+        if heard.asked.spell < now.spell || heard.asked.ms + pause_ms <= now.ms {
+            heard.asked = now;
+            self.peers.send(peer, &Question(now, heard.place)).ok();
         }
         is_told
     }
 
-    fn heard_peers(&self) -> BTreeSet<NodeId> {
+    fn known_peers(&self) -> BTreeSet<NodeId> {
         let mut peers = BTreeSet::from_iter(self.peers.linked());
         peers.extend(self.catalog().nodes().keys());
-        peers.retain(|it| self.peers.is_heard(*it));
+        peers.remove(&self.id());
         peers
     }
 
-    /// Whether half of the nodes that this one hears have met `need` in this spell.
-    fn is_told(&self, need: Need) -> bool {
-        let (now, settled) = (
-            self.spell(),
-            &self.revocations.hearing.settled[need as usize],
-        );
-        if settled.load(Relaxed) == now.0 {
+    fn ask_all(&self) {
+        let now = self.moment();
+        for peer in self.known_peers() {
+            self.is_told_by(peer, now);
+        }
+    }
+
+    /// Whether half of the nodes that this one hears have told it in this spell.
+    fn is_told(&self) -> bool {
+        let (now, settled) = (self.moment(), &self.revocations.hearing.settled);
+        if settled.load(Relaxed) == now.spell {
             return true;
         }
-        let peers = self.heard_peers();
-        let told = (peers.iter())
-            .filter(|it| self.is_told_by(**it, need, now))
-            .count();
+        let mut peers = self.known_peers();
+        peers.retain(|it| self.peers.is_heard(*it));
+        let told = peers.iter().filter(|it| self.is_told_by(**it, now)).count();
         let is_enough = 2 * told >= peers.len();
         if is_enough && told > 0 {
-            settled.store(now.0, Relaxed);
+            settled.store(now.spell, Relaxed);
         }
         is_enough
     }
 
-    /// Whether this node has missed no revocation that matters to a proposal for `leader`.
-    pub(crate) fn knows_revocations(&self, leader: NodeId) -> bool {
-        match leader == self.id() {
-            true => self.is_told(Need::Revocations),
-            false => self.is_told_by(leader, Need::Revocations, self.spell()),
+    fn has_lease(&self, shard: ShardId, came_ms: u64) -> bool {
+        let (words, catalog) = (&self.revocations.hearing.words, self.catalog());
+        let placed = catalog
+            .placements()
+            .get(&shard)
+            .map_or(&[][..], |it| &it.nodes);
+        let has_lease = came_ms < words.read().until_ms(self.id(), shard, placed);
+        if !has_lease {
+            // The task that asks may be short of processor time.
+            self.ask_all();
         }
+        has_lease
     }
 
-    /// Waits a little until it has missed no revocation or order, and says whether that is so.
-    pub(crate) async fn catch_up(&self) -> bool {
+    pub(in crate::node) fn take_voters(&self, shard: ShardId, voters: Vec<NodeId>) {
+        (self.revocations.hearing.words.write()).take_voters(shard, voters);
+    }
+
+    /// Whether this node has every order and revocation that was acknowledged before a proposal
+    /// that is so old.
+    pub(crate) fn may_propose(&self, shard: ShardId, leader: NodeId, age: Duration) -> bool {
+        let is_told = match leader == self.id() {
+            true => self.is_told(),
+            false => self.is_told_by(leader, self.moment()),
+        };
+        is_told && self.has_lease(shard, now_ms().saturating_sub(age.as_millis() as u64))
+    }
+
+    /// Waits so long at most until it has all that were acknowledged before a read of `shard` that
+    /// `came_ms`, and says whether it has.
+    pub(crate) async fn catch_up(&self, shard: ShardId, came_ms: u64, wait: Duration) -> bool {
+        let has_all = || self.is_told() && self.has_lease(shard, came_ms);
         let learn = async {
-            while !self.is_told(Need::All) {
+            while !has_all() {
                 sleep(READ_PAUSE).await;
             }
         };
-        self.is_told(Need::All) || Box::pin(timeout(READ_WAIT, learn)).await.is_ok()
+        has_all() || Box::pin(timeout(wait, learn)).await.is_ok()
     }
 
-    fn hear_part(self: &Arc<Self>, from: NodeId, Part(spell, part, next, digest): Part) {
+    /// The leases are read first, so that the list and the digest have all that they stand for.
+    fn answer(&self, from: NodeId, Question(asked, place): Question) {
+        let remainders = (self.revocations.hearing.words.read()).remainders(self.id(), now_ms());
+        let (part, next) = self.revocations.after(place);
+        let answer = Part(asked, part, next, self.orders.digest(), remainders);
+        self.peers.send(from, &answer).ok();
+    }
+
+    fn hear_part(self: &Arc<Self>, from: NodeId, Part(asked, part, next, digest, left): Part) {
         let is_last = part.len() < PART_DEVICES;
         self.learn_revoked(part);
-        let has_orders = is_last && digest == self.orders.digest();
         let mut peers = self.revocations.hearing.peers.lock();
         let heard = peers.entry(from).or_default();
         let is_news = std::mem::replace(&mut heard.place, next) != next;
         if !is_last {
-            is_news.then(|| self.peers.send(from, &Question(spell, next)));
-            return;
-        }
-        heard.meet(Need::Revocations, spell);
-        if has_orders {
-            heard.meet(Need::All, spell);
+            is_news.then(|| self.peers.send(from, &Question(asked, next)));
+        } else if digest == self.orders.digest() {
+            self.take_word(from, heard, asked, &left);
         } else if !std::mem::replace(&mut heard.is_recalled, true) {
-            tokio::spawn(self.clone().fetch_orders(from, spell));
+            tokio::spawn(self.clone().fetch_orders(from, asked, left));
         }
     }
 
-    async fn fetch_orders(self: Arc<Self>, from: NodeId, spell: u64) {
+    async fn fetch_orders(self: Arc<Self>, from: NodeId, asked: Moment, left: Remainders) {
         let is_learnt = crate::orders::learn_from(&self, from).await.is_ok();
         let mut peers = self.revocations.hearing.peers.lock();
         let heard = peers.entry(from).or_default();
         heard.is_recalled = false;
         if is_learnt {
-            heard.meet(Need::All, spell);
+            self.take_word(from, heard, asked, &left);
         }
     }
-}
 
-impl Heard {
-    fn meet(&mut self, need: Need, spell: u64) {
-        let told = &mut self.told[need as usize];
-        *told = spell.max(*told);
+    /// A time that is yet to come is from before the machine was started again.
+    fn take_word(&self, from: NodeId, heard: &mut Heard, asked: Moment, left: &Remainders) {
+        if asked.ms <= now_ms() {
+            heard.told = asked.spell.max(heard.told);
+            (self.revocations.hearing.words.write()).take(from, asked.ms, left);
+        }
     }
 }
 
@@ -229,29 +261,27 @@ impl Heard {
 pub(super) fn start(node: &Arc<Node>) {
     let this = node.clone();
     (node.peers).on_message(move |_, News(devices)| this.learn_revoked(devices));
-    let (list, peers) = (node.revocations.clone(), node.peers.clone());
-    let orders = node.orders.clone();
-    node.peers.on_message(move |from, Question(spell, place)| {
-        let (part, next) = list.after(place);
-        peers
-            .send(from, &Part(spell, part, next, orders.digest()))
-            .ok();
-    });
+    let this = node.clone();
+    (node.peers).on_message(move |from, question| this.answer(from, question));
     let (this, runtime) = (node.clone(), Handle::current());
     node.peers.on_message(move |from, part| {
         let _inside = runtime.enter();
         this.hear_part(from, part);
     });
     tokio::spawn(keep_asking(node.clone()));
+    tokio::spawn(keep_storing(node.clone()));
 }
 
 async fn keep_asking(node: Arc<Node>) {
     loop {
         sleep(Duration::from_millis(TICK_MS)).await;
-        let now = node.spell();
-        for peer in node.heard_peers() {
-            node.is_told_by(peer, Need::All, now);
-        }
+        node.ask_all();
+    }
+}
+
+async fn keep_storing(node: Arc<Node>) {
+    loop {
+        sleep(Duration::from_millis(TICK_MS)).await;
         node.store_revoked().await;
     }
 }

@@ -1,0 +1,207 @@
+//! A node that lacks an acknowledged order or revocation serves nobody, and stops no other.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use hearth_core::wire::Outcome;
+use hearth_core::wire::call::GetGroup;
+use hearth_core::{Action, Reason, Verdict, Wait};
+use hearth_replica::catalog::Order;
+use serde_json::Value;
+use tokio::time::timeout;
+
+use crate::access::two_devices;
+use crate::bodies::{TEXT, attach, body, post, until_copies};
+use crate::lines::{BULK, Lines};
+use crate::reader::{Reader, after};
+use crate::support::{Client, Group, Member, eventually};
+
+/// More than an acknowledgment waits for any node.
+const LATE: Duration = Duration::from_secs(8);
+
+fn replicas(place: &Value) -> Vec<usize> {
+    serde_json::from_value(place["replicas"].clone()).unwrap()
+}
+
+async fn until_fresh(client: &mut Client, group: Group) {
+    eventually("a read is fresh", async || {
+        let reply = client.call(GetGroup { group: group.id }, None).await;
+        reply.ok().filter(|it| !it.stale)
+    })
+    .await;
+}
+
+/// Five nodes, and a group that has a majority where the catalog has none.
+struct Apart {
+    lines: Lines,
+    owner: Member,
+    group: Group,
+    /// Two of the group's nodes that are none of the catalog's.
+    late: usize,
+    near: usize,
+    /// The catalog's nodes that are none of the group's.
+    others: Vec<usize>,
+}
+
+impl Apart {
+    async fn start() -> Self {
+        let (lines, owner) = (Lines::start(5, |_| {}).await, Member::new());
+        let status = lines.cluster.admin(1, "/status").await;
+        let mut others = replicas(status["shards"].as_array().unwrap().last().unwrap());
+        for group in lines.found(&owner).await {
+            let own = replicas(&lines.place(1, group.id).await);
+            let apart = own.iter().copied().filter(|it| !others.contains(it));
+            if let [near, late] = Vec::from_iter(apart)[..] {
+                others.retain(|it| !own.contains(it));
+                return Self {
+                    lines,
+                    owner,
+                    group,
+                    late,
+                    near,
+                    others,
+                };
+            }
+        }
+        panic!("every shard shares a majority with the catalog");
+    }
+
+    /// Has the late node miss `order`, and start again with no way to fetch it. Gives a client of it,
+    /// once it has caught up with the group's log.
+    async fn miss(&mut self, order: Order) -> Client {
+        let (lines, late) = (&mut self.lines, self.late);
+        lines.cluster.stop(late);
+        lines.order(self.near, order).await;
+        self.others.iter().for_each(|it| lines.cluster.kill(*it));
+        (1..=5).for_each(|node| lines.close(node, late, BULK));
+        lines.cluster.start_node(late);
+        eventually("it knows a leader", async || {
+            lines.place(late, self.group.id).await["leader"].as_u64()
+        })
+        .await;
+        lines.cluster.connect(late).await
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_was_down_at_a_suspension_takes_no_post_before_it_has_the_orders() {
+    let mut it = Apart::start().await;
+    let mut writer = it.miss(Order::Suspend(it.group.id)).await;
+    let mut why = async || match &writer.submit(&it.owner.posts(it.group, 1)).await[0] {
+        Outcome::Retry(retry) => retry.why,
+        other => panic!("a post passed the suspension: {other:?}"),
+    };
+    why().await;
+    it.lines.mend();
+    eventually("it says that the group is suspended", async || {
+        (why().await == Wait::Suspended).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_that_was_down_at_a_purge_gives_no_text_before_it_has_the_orders() {
+    let mut it = Apart::start().await;
+    let (group, (reference, run)) = (it.group, post(&it.owner, it.group));
+    let mut writer = it.lines.cluster.connect(it.late).await;
+    let seq = writer.save(&[attach(run, TEXT, false)]).await[0];
+    until_copies(&it.lines.cluster, TEXT, 3).await;
+    it.miss(Order::Purge(group.id, reference.uri.post)).await;
+    let cluster = &it.lines.cluster;
+    assert_eq!(body(cluster, it.late, group, seq, reference).await, None);
+    it.lines.mend();
+    until_fresh(&mut cluster.connect(it.late).await, group).await;
+}
+
+#[tokio::test]
+async fn a_slow_zone_stops_no_group_that_has_a_majority_without_it() {
+    let zone = |layout: &mut hearth_server::cluster::Layout| {
+        let nodes = layout.nodes.iter_mut().zip(["a", "b", "c", "c"]);
+        nodes.for_each(|(node, zone)| node.zone = zone.into());
+    };
+    let (lines, owner) = (Lines::start(4, zone).await, Member::new());
+    let (groups, lag) = (lines.found(&owner).await, Duration::from_secs(4));
+    tokio::join!(
+        lines.slow_down(&[1, 2], &[3, 4], lag),
+        lines.slow_down(&[3, 4], &[1, 2], lag)
+    );
+    let serve = async |node, group| {
+        let mut client = lines.cluster.connect(node).await;
+        client.save(&owner.posts(group, 1)).await;
+        until_fresh(&mut client, group).await;
+    };
+    let serve_all = || join_all(groups.iter().flat_map(|it| [serve(1, *it), serve(2, *it)]));
+    serve_all().await;
+    // That takes so long that no word from before the lag is left.
+    lines.order(1, Order::Resume(groups[0].id)).await;
+    serve_all().await;
+}
+
+#[tokio::test]
+async fn a_node_that_reaches_only_a_groups_leader_serves_the_group() {
+    let (lines, owner) = (Lines::start(5, |_| {}).await, Member::new());
+    let group = lines.found(&owner).await[0];
+    let own = replicas(&lines.place(1, group.id).await);
+    let far = (1..=5).find(|it| !own.contains(it)).unwrap();
+    eventually("a post is saved", async || {
+        lines.mend();
+        lines.cluster.ready().await;
+        let leader = lines.cluster.leader(group.id).await;
+        let others = (1..=5).filter(|it| *it != leader);
+        others.for_each(|node| lines.cut(node, far));
+        // The word that it had from the others runs out.
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        let mut client = lines.cluster.connect(far).await;
+        crate::support::verdicts(&client.submit(&owner.posts(group, 1)).await)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_that_hears_the_others_late_admits_no_device_whose_revocation_is_acknowledged() {
+    let (lines, [kept, lost]) = (Lines::start(3, |_| {}).await, two_devices());
+    let (groups, cluster) = (lines.found(&kept).await, &lines.cluster);
+    lines.slow_down(&[2, 3], &[1], LATE).await;
+    let (mut writer, key) = (cluster.connect(3).await, lost.device.key.public());
+    (writer.act(&kept, groups[0], Action::RevokeKey { key, sig: None })).await;
+    let runs = Vec::from_iter(groups[1..].iter().flat_map(|it| lost.posts(*it, 1)));
+    cluster.connect(1).await.submit(&runs).await;
+    lines.mend();
+    for verdict in writer.decide(&runs).await {
+        let is_rejected =
+            matches!(verdict, Verdict::Rejected(it) if it.reason == Reason::KeyRevoked);
+        assert!(is_rejected, "{verdict:?}");
+    }
+}
+
+/// Its frames come from a replica by another connection, and so can pass the news.
+#[tokio::test]
+async fn a_node_that_hears_the_others_late_feeds_no_device_whose_revocation_is_acknowledged() {
+    let (lines, [kept, lost]) = (Lines::start(4, |_| {}).await, two_devices());
+    let (mut writer, mut groups) = (lines.cluster.connect(1).await, Vec::new());
+    for group in lines.found(&kept).await {
+        groups.push((
+            replicas(&lines.place(1, group.id).await).contains(&4),
+            group,
+        ));
+    }
+    groups.sort_by_key(|(is_on_the_late_node, _)| *is_on_the_late_node);
+    let [(false, private), (_, other), ..] = groups[..] else {
+        panic!("every shard is on the last node");
+    };
+    writer.close(&kept, private).await;
+    let address = lines.cluster.address(4);
+    let mut thief = Reader::as_member(address, after(private, 0), &lost).await;
+    thief.head().await;
+    lines.slow_down(&[1, 2, 3], &[4], LATE).await;
+    let key = lost.device.key.public();
+    (writer.act(&kept, other, Action::RevokeKey { key, sig: None })).await;
+    let (_, secret) = writer.post(&kept, private, TEXT).await;
+    if timeout(LATE, thief.end()).await.is_err() {
+        assert!(thief.cursor < secret);
+        lines.mend();
+        writer.post(&kept, private, TEXT).await;
+        thief.end().await;
+    }
+    assert!(thief.cursor < secret);
+}

@@ -1,0 +1,158 @@
+//! A cluster whose lines between nodes can be slow, or carry only some connections.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use hearth_core::GroupId;
+use hearth_replica::catalog::Order;
+use hearth_server::cluster::Layout;
+use serde_json::Value;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::support::{Cluster, Group, Member, eventually};
+
+/// What a connection between nodes is for, as its opening says.
+const QUICK: u8 = 0;
+pub(crate) const BULK: u8 = 1;
+
+#[derive(Clone, Default)]
+struct State {
+    /// How late the links bring what the first node sends to the second. Reads are never late.
+    lags: BTreeMap<(usize, usize), Duration>,
+    /// Two nodes, the higher first, and a lane that is closed between them.
+    closed: Vec<(usize, usize, u8)>,
+}
+
+pub(crate) struct Lines {
+    pub(crate) cluster: Cluster,
+    state: watch::Sender<State>,
+}
+
+impl Lines {
+    pub(crate) async fn start(nodes: usize, adjust: impl FnOnce(&mut Layout)) -> Self {
+        let (mut cluster, state) = (Cluster::write(nodes, adjust), watch::Sender::default());
+        for (caller, called) in (1..=nodes).flat_map(|high| (1..high).map(move |low| (high, low))) {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let (server, state) = (cluster.configs[&called].peer_listen, state.subscribe());
+            let peers = &mut cluster.configs.get_mut(&caller).unwrap().peers;
+            peers.insert(called as _, listener.local_addr().unwrap().to_string());
+            tokio::spawn(async move {
+                while let Ok((near, _)) = listener.accept().await {
+                    tokio::spawn(connect(near, server, (caller, called), state.clone()));
+                }
+            });
+        }
+        (1..=nodes).for_each(|node| cluster.start_node(node));
+        cluster.ready().await;
+        Self { cluster, state }
+    }
+
+    /// Slows the lines from each of `from` to each of `to`, so gently that the links stay up.
+    pub(crate) async fn slow_down(&self, from: &[usize], to: &[usize], lag: Duration) {
+        let ways = Vec::from_iter(from.iter().flat_map(|a| to.iter().map(|b| (*a, *b))));
+        for step in 1..=40 {
+            let lags = ways.iter().map(|way| (*way, lag * step / 40));
+            self.state.send_modify(|state| state.lags.extend(lags));
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    pub(crate) fn close(&self, a: usize, b: usize, lane: u8) {
+        (self.state).send_modify(|state| state.closed.push((a.max(b), a.min(b), lane)));
+    }
+
+    pub(crate) fn cut(&self, a: usize, b: usize) {
+        self.close(a, b, QUICK);
+        self.close(a, b, BULK);
+    }
+
+    pub(crate) fn mend(&self) {
+        self.state.send_replace(State::default());
+    }
+
+    /// A group in each of the four shards.
+    pub(crate) async fn found(&self, owner: &Member) -> Vec<Group> {
+        let (mut writer, mut by_shard) = (self.cluster.connect(1).await, BTreeMap::new());
+        while by_shard.len() < 4 {
+            let group = writer.found(owner).await;
+            by_shard.insert(self.place(1, group.id).await["shard"].to_string(), group);
+        }
+        by_shard.into_values().collect()
+    }
+
+    /// A group's shard, leader and replicas, as `node` knows them.
+    pub(crate) async fn place(&self, node: usize, group: GroupId) -> Value {
+        self.cluster.admin(node, &format!("/groups/{group}")).await
+    }
+
+    pub(crate) async fn order(&self, node: usize, order: Order) {
+        eventually("it is ordered", async || {
+            let admin = self.cluster.admin_client(node);
+            // The lines run on this thread.
+            let given = spawn_blocking(move || admin.post::<Value>("/orders", &order).ok());
+            given.await.unwrap()
+        })
+        .await;
+    }
+}
+
+async fn connect(
+    mut near: TcpStream,
+    server: SocketAddr,
+    (caller, called): (usize, usize),
+    state: watch::Receiver<State>,
+) -> Option<()> {
+    let mut opening = [0; 8];
+    near.read_exact(&mut opening).await.ok()?;
+    let [.., lane] = opening;
+    let is_closed = |state: &State| state.closed.contains(&(caller, called, lane));
+    (!is_closed(&state.borrow())).then_some(())?;
+    let mut far = TcpStream::connect(server).await.ok()?;
+    near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;
+    far.write_all(&opening).await.ok()?;
+    let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
+    let lag = |way| {
+        state
+            .borrow()
+            .lags
+            .get(&way)
+            .copied()
+            .filter(|_| lane <= BULK)
+    };
+    let mut changes = state.clone();
+    tokio::select! {
+        _ = carry(from_near, to_far, || lag((caller, called))) => None,
+        _ = carry(from_far, to_near, || lag((called, caller))) => None,
+        _ = changes.wait_for(is_closed) => None,
+    }
+}
+
+async fn carry(
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
+    lag: impl Fn() -> Option<Duration>,
+) -> Option<()> {
+    let (line, mut on_the_way) = mpsc::unbounded_channel();
+    let take = async move {
+        let mut buffer = vec![0; 64 << 10];
+        while let Ok(count @ 1..) = from.read(&mut buffer).await {
+            let due = lag().map(|lag| Instant::now() + lag);
+            line.send((due, buffer[..count].to_vec())).ok();
+        }
+    };
+    let give = async move {
+        loop {
+            let (due, bytes) = on_the_way.recv().await?;
+            if let Some(due) = due {
+                sleep_until(due).await;
+            }
+            to.write_all(&bytes).await.ok()?;
+        }
+    };
+    tokio::join!(take, give).1
+}
