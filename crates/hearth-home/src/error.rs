@@ -21,6 +21,10 @@ pub enum Error {
     /// It takes a server that cannot be reached now.
     #[error("{0}")]
     Unavailable(String),
+    /// The personal server gave a client no answer, so it may have done what it was asked, or may yet.
+    #[error("{0}")]
+    #[serde(rename = "unavailable", skip_deserializing)]
+    Unanswered(String),
     /// The disk failed, so nothing was accepted.
     #[error("the personal server cannot use its folder ({0}); free some space or repair the disk")]
     Storage(String),

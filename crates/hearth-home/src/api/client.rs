@@ -136,7 +136,7 @@ impl Client {
     ) -> Result<Written, Error> {
         let mut answer = ask(self, false);
         let mut since = Instant::now();
-        while let Err(Error::Unavailable(_)) = answer {
+        while let Err(Error::Unavailable(_) | Error::Unanswered(_)) = answer {
             // A process that is ending may close its connections before it lets go of its folder.
             std::thread::sleep(LOOK_PERIOD);
             match self.folder.contact() {
@@ -254,7 +254,7 @@ impl Read for StillThere<'_> {
 }
 
 pub(super) fn lost(cause: impl std::fmt::Display) -> Error {
-    Error::Unavailable(format!(
+    Error::Unanswered(format!(
         "the personal server did not answer ({cause}); check that it is running, and look at \
          `hearth outbox` before you repeat a write"
     ))

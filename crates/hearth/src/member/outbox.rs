@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::Subcommand;
 use hearth_core::{EditId, Reason};
+use hearth_home::Error;
 use hearth_home::api::{
-    Change, EditState, ListOutbox, Outbox, PAGE_ITEMS, Resend, Settle, ShowGroup, Status, Write,
-    Written,
+    Change, Client, EditState, ListOutbox, Outbox, PAGE_ITEMS, Resend, Settle, ShowGroup, Status,
+    Write, Written,
 };
 use serde::Serialize;
 
@@ -84,32 +85,47 @@ impl Session {
         group: impl Into<Option<String>>,
         change: Change,
     ) -> Result<ExitCode> {
-        let (session, written) = self.hand_over(group.into(), change)?;
-        session.report(written)
+        let group = group.into();
+        self.hand_over(|home| home.write(Write { group, change }), Self::report)
     }
 
-    /// Gives the server an edit. The session that this returns is with the run of it that answered.
-    fn hand_over(&self, group: Option<String>, change: Change) -> Result<(Self, Written)> {
+    /// Gives the server an edit, and goes on with the run of it that answered. If none did, it may
+    /// still store the edit, so the command has not failed.
+    fn hand_over(
+        &self,
+        give: impl FnOnce(&mut Client) -> Result<Written, Error>,
+        then: impl FnOnce(&Self, Written) -> Result<ExitCode>,
+    ) -> Result<ExitCode> {
         let mut session = self.clone();
-        let written = session.home.write(Write { group, change })?;
-        Ok((session, written))
+        match give(&mut session.home) {
+            Err(error @ Error::Unanswered(_)) => {
+                output::failure(&error.into(), self.json);
+                Ok(exit_code(Status::Pending))
+            }
+            written => then(&session, written?),
+        }
     }
 
     /// Joins a group, or asks to if that turns out to need approval.
     pub(super) fn join(&self, group: String) -> Result<ExitCode> {
-        let (session, written) = self.hand_over(Some(group), Change::Join {})?;
-        let edits = session.settle(written.edits, |_| {});
+        let (group, change) = (Some(group), Change::Join {});
+        self.hand_over(
+            |home| home.write(Write { group, change }),
+            Self::see_join_through,
+        )
+    }
+
+    fn see_join_through(&self, written: Written) -> Result<ExitCode> {
+        let edits = self.settle(written.edits, |_| {});
         if edits[0].reason.as_deref() != Some(Reason::ApprovalRequired.code()) {
-            return session.show_outcome(edits.into());
+            return self.show_outcome(edits.into());
         }
         let (edit, channel) = (edits[0].id, None);
-        session.resend(Resend { edit, channel })
+        self.resend(Resend { edit, channel })
     }
 
     fn resend(&self, request: Resend) -> Result<ExitCode> {
-        let mut session = self.clone();
-        let written = session.home.resend(request)?;
-        session.report(written)
+        self.hand_over(|home| home.resend(request), Self::report)
     }
 
     fn report(&self, written: Written) -> Result<ExitCode> {

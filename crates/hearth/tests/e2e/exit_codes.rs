@@ -65,6 +65,26 @@ fn a_write_whose_server_restarts_before_it_answers_is_made_once() {
     assert_eq!(a.texts(group), ["once"]);
 }
 
+#[test]
+fn a_write_that_a_running_server_leaves_unanswered_is_not_said_to_have_failed() {
+    let dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    let path = a.home.join("api.json");
+    let mut contact: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    contact["address"] = mute.local_addr().unwrap().to_string().into();
+    fs::write(&path, contact.to_string()).unwrap();
+    for (args, code) in [
+        (&["post", group, "general", "hello"][..], PENDING),
+        (&["read", group], 1),
+    ] {
+        let mut command = a.command(args).spawn().unwrap();
+        drop(mute.accept().unwrap());
+        assert_eq!(command.wait().unwrap().code(), Some(code));
+    }
+}
+
 /// Runs a command through a relay that lets the server take the request, and kills it as it answers.
 /// `then` runs while the command waits.
 fn unanswered(dev: &mut Dev, args: &[&str], then: fn(&mut Dev)) -> (i32, Value) {
