@@ -230,9 +230,10 @@ impl Home {
     }
 }
 
+/// A lost or stopped post is not, since another device or a carrier may still deliver it.
 fn is_beyond_retracting(post: &Stored) -> bool {
     match post.fate {
         Fate::Decided(Verdict::Rejected(why)) => why.reason == Reason::Retracted,
-        _ => post.is_refused() && !post.is_stranded(),
+        _ => post.is_refused() && !post.is_stranded() && !post.is_stopped(),
     }
 }

@@ -47,14 +47,14 @@ pub(crate) fn oldest_post(
     Ok(db.query_row(sql, (owner.as_str(), group.0), |row| row.get(0))?)
 }
 
-/// A member's rejected posts that have records here.
+/// A member's posts that have records here, and that the host has rejected or this server has given up on.
 pub(crate) fn rejected_posts(
     db: &Connection,
     group: GroupId,
     owner: &Did,
 ) -> Result<Vec<EditId>, Error> {
     let sql = "SELECT DISTINCT id FROM records JOIN edits ON id = records.post
-               WHERE owner = ? AND records.grp = ? AND reason NOT NULL";
+               WHERE owner = ? AND records.grp = ? AND coalesce(reason, refusal) NOT NULL";
     rows(db, sql, (owner.as_str(), group.0), |row| {
         Ok(EditId(row.get(0)?))
     })
