@@ -6,6 +6,7 @@
 
 use hearth_client::Writing;
 use hearth_core::page::Core;
+use hearth_core::wire::call::GetVerdicts;
 use hearth_core::{
     Action, Content, EditId, Effect, GroupId, PostUri, Profile, Reason, RoleSpec, Verdict,
 };
@@ -14,7 +15,7 @@ use super::revising::Fetched;
 use super::texts::{Composed, Matter};
 use super::{REFRESH_PATIENCE, writing};
 use crate::Error;
-use crate::api::{Resend, Written};
+use crate::api::{Resend, Settle, Written};
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
@@ -23,6 +24,8 @@ use crate::views::CONFIRM_PATIENCE;
 
 /// How many of a group's newest entries are searched for another device's copy.
 const SEARCHED_ENTRIES: u64 = 2048;
+/// How long a post's copy waits for the host to abandon the post.
+const ABANDON_PATIENCE_MS: u32 = 20_000;
 
 /// What would be sent in place of a rejected edit.
 pub(crate) struct Again {
@@ -50,17 +53,71 @@ impl Home {
             _ => None,
         };
         self.check_log_for_copy(member, &stored).await?;
+        let is_post = matches!(stored.edit.action, Action::Post { .. });
+        if is_post {
+            self.rule_out_delivery(member, request.clone()).await?;
+        }
         let _turn = member.turn.lock().await;
         let again = self.again_with(member, request, fetched).await?;
         if let Action::Found { profile, .. } = again.action() {
             return (self.found(member, profile.clone(), again.composed.0.nonce)).await;
         }
-        if let Some(edit) = again.unsent {
+        if let Some(edit) = again.unsent.filter(|_| !is_post) {
             let abandon = (writing(Action::Abandon { edit }), Vec::new());
             self.submit(member, again.group, abandon).await?;
         }
         let edits = self.submit(member, again.group, again.composed).await?;
         Ok(edits.into())
+    }
+
+    /// Has the host abandon a post that someone else may still deliver. If its copy were queued before
+    /// the host has answered, both could be saved.
+    async fn rule_out_delivery(&self, member: &Member, request: Resend) -> Result<(), Error> {
+        let unconfirmed = || {
+            Error::Unavailable(
+                "another device or a carrier may still deliver this post, and only the host can \
+                 rule that out; try again when it is in reach"
+                    .into(),
+            )
+        };
+        let (group, edit, abandonment) = {
+            let _turn = member.turn.lock().await;
+            let Again { group, unsent, .. } = self.again(member, request).await?;
+            let Some(edit) = unsent else {
+                return Ok(());
+            };
+            if self.link.lock().trouble().is_some() {
+                return Err(unconfirmed());
+            }
+            let abandon = (writing(Action::Abandon { edit }), Vec::new());
+            (
+                group,
+                edit,
+                self.submit(member, group, abandon).await?[0].id,
+            )
+        };
+        let (edits, wait_ms) = (vec![abandonment], ABANDON_PATIENCE_MS);
+        self.settle(member, Settle { edits, wait_ms }).await?;
+        match self.own_edit(member, abandonment).await?.fate {
+            Fate::Decided(Verdict::Saved(_)) => return Ok(()),
+            Fate::Decided(_) => {}
+            _ => return Err(unconfirmed()),
+        }
+        // The post has a verdict, or was abandoned before.
+        let question = GetVerdicts {
+            group,
+            ids: vec![edit],
+            runs: Vec::new(),
+            signed: false,
+        };
+        let reply = self.call(&member.device, question).await.ok();
+        let reply = reply.filter(|it| !it.stale).ok_or_else(unconfirmed)?;
+        match reply.verdicts.first().map(|it| it.verdict) {
+            Some(Verdict::Saved(seq)) => Err(Error::Invalid(format!(
+                "this post was delivered after all, and is saved as number {seq}"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// What [`Home::resend`] would send.

@@ -203,10 +203,11 @@ fn a_lost_post_that_is_sent_again_returns_from_no_device_and_is_retracted_with_i
         eventually("it is stranded", || b.edit(reply)["status"] == "lost");
     }
 
-    dev.go_offline("home-b");
     let resend = |reply: &Value| b.queue(&["resend", &reply.text("id"), "--channel", "general"]);
     resend(&kept);
-    b.queue(&["retract", &resend(&regretted).text("uri")]);
+    let copy = resend(&regretted);
+    dev.go_offline("home-b");
+    b.queue(&["retract", &copy.text("uri")]);
     let pending = b.ok(&["outbox", "--status", "pending"]);
     assert!(pending.column("edits", "uri").contains(&regretted["uri"]));
     dev.go_online("home-b");
