@@ -1,7 +1,9 @@
-# Posts are refused behind a rejected ban of someone who is banned already
+# Posts were refused behind a rejected ban of someone who was banned already
 
 - **Found by:** a model testing the fix of `rejected-ban-frees-posts`, which brought it.
-- **How it shows:** A ban is rejected as `not_permitted`, and its target was banned already. The posts behind it are refused, though they would have gained no reader. They can be sent again.
-- **Cause:** Only the host's reason is looked at, and the host checks the right first.
-- **Not changed.** It fails closed, and the manual now says that the host's reason decides. The message, that the person could have read the post, is wrong in this case.
-- **Test:** the story of the same name, an expected failure.
+- **How it showed:** A ban was rejected as `not_permitted`, and its target was banned already. The posts behind it were refused, though they would have gained no reader.
+- **Cause:** Only the host's reason was looked at, and the host checks the right first.
+- **Fix:** Before it takes in such a rejection, the server asks the host where that person stands. The posts go if a reply that is not stale says banned, or for a removal, no member.
+- **Test:** `failed_closings::even_if_the_host_gives_another_reason`.
+- **Cost:** One call for each rejected ban or removal that has texts behind it, one after another.
+- **Limit:** If the host is out of reach or cannot confirm its answer, the posts are stopped, since nothing shows that they are safe.

@@ -12,5 +12,4 @@
 - **Tests:** e2e `offline::failed_closings`. No test crashes between the two writes, since there is now only one.
 - **Cost.** Those posts must be sent again by hand, also if someone else had shut that member out meanwhile. A closing's rejection is shown one read of the database later. Plain posts pay three look-ups in empty maps.
 - **Limits.** A post that another device wrote apart, and sent or gave to a carrier before it had the ban, cannot be called back. If the view then jumps over it, it stays listed as `refused`.
-  With no host in reach, a rejection of a private group's About for any reason but a conflict still stops the posts. Nothing can then show that the group is still private. Freeing them could publish them,
-  and putting the verdict off kept every later post from carriers ([tried before](rejected-private-posts-public.md)).
+  With no host in reach, a [rejected change of About](rejected-about-stops-posts.md) still stops the posts.

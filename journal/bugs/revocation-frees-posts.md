@@ -1,7 +1,9 @@
-# Revoking the device that queued a ban frees the posts behind it
+# Revoking the device that queued a ban freed the posts behind it
 
 - **Found by:** a model testing the fix of `rejected-ban-frees-posts`.
-- **How it shows:** Offline, an owner bans someone on a laptop, posts on a phone, and revokes the laptop. The ban is rejected as `key_revoked`, and that member reads the post.
-- **Cause:** `Order::closing` counts a ban only while it can still be saved, since no edit may wait for a revoked device's.
-- **Not fixed, and not tried.** The posts could be refused at the revocation, without waiting. A thief's ban would then cost the owner a `resend`.
-- **Test:** the story of the same name, an expected failure.
+- **How it showed:** Offline, an owner banned someone on a laptop, posted on a phone, and revoked the laptop. The ban was rejected as `key_revoked`, and that member read the post.
+- **Cause:** The order treated an edit whose key is being revoked like one that is abandoned. Nothing waited for it, so nothing rested on it.
+- **Fix:** Texts wait for the verdict on a ban, removal or change to private unless it is abandoned itself. `key_revoked` then stops them like any other failure. The host gives that verdict before it looks at the chain, so a thief's edit cannot hold them for long.
+- **Tests:** `failed_closings::a_post_is_not_sent_behind_a_ban_whose_device_is_revoked`, and the one after it.
+- **Cost:** If a thief's ban has reached the owner's device as pending, the posts behind it must be sent again. They wait one more round trip, and no carrier is given them meanwhile.
+- **Not chosen:** To refuse the posts at the revocation. The lost device may have got its ban saved.

@@ -233,6 +233,12 @@ impl Client {
         self.session.outbox.texts_resting_on((group, author), &id)
     }
 
+    /// A member's pending edits that name this one, directly or through each other. Withdrawals are
+    /// left out, and so are edits from before a loss.
+    pub fn built_on(&mut self, group: GroupId, author: Did, id: EditId) -> Vec<EditId> {
+        self.session.outbox.built_on((group, author), id)
+    }
+
     /// Drafts and pushes, for a caller that stores nothing.
     pub fn write(
         &mut self,

@@ -100,6 +100,11 @@ impl Outbox {
         self.orders[&pair].texts_after(id)
     }
 
+    pub(crate) fn built_on(&mut self, pair: Pair, id: EditId) -> Vec<EditId> {
+        self.replan(pair);
+        (self.orders.get(&pair)).map_or(Vec::new(), |it| it.built_on(id))
+    }
+
     /// Says what a group's view has of its channels, and whether that is stale.
     pub(crate) fn review(&mut self, group: GroupId, core: Option<&Core>, is_stale: bool) {
         let is_stale = is_stale && core.is_some();

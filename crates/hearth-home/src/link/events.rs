@@ -256,6 +256,7 @@ impl Link {
         if !self.defer((group, author, id), answer.verdict(), false) {
             self.take_answer(group, author, id, answer);
         }
+        self.stop_built_on(group, author, answer);
     }
 
     pub(super) fn take_answer(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {

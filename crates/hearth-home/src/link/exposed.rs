@@ -8,15 +8,26 @@
 //! has no such text pending, and one that lacks it may hand some over.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
 
 use hearth_client::{Closing, View};
-use hearth_core::{Class, Did, EditId, GroupId, Reason, Rejection, Verdict};
+use hearth_core::wire::ProblemCode;
+use hearth_core::wire::call::GetMembers;
+use hearth_core::{
+    Action, Answer, Class, Did, EditId, GroupId, Reason, Rejection, Standing, Verdict, Wait,
+};
 use rusqlite::Connection;
+use tokio::time::{Instant, sleep};
 
 use super::{Link, Note};
 use crate::Error;
 use crate::home::Home;
-use crate::store::edits::{self, Fate, NOT_SENT, NOT_SENT_PAST_BAN, Stored};
+use crate::store::edits::{self, Fate, NOT_SENT, NOT_SENT_PAST_BAN, NOT_SENT_WITH_POST, Stored};
+
+/// For how long, and how often, a host that cannot confirm its answer is asked where someone stands.
+const STANDING_PATIENCE: Duration = Duration::from_secs(15);
+const STANDING_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Exposed {
@@ -48,6 +59,8 @@ struct Deferred {
     is_hearsay: bool,
     /// Whether it waits for the view to show how the group stands.
     awaits_view: bool,
+    /// Whether the member whom it names is out anyway. It waits until the host has been asked.
+    is_needless: Option<bool>,
 }
 
 impl Exposed {
@@ -179,11 +192,14 @@ impl Link {
         // A peer can bring the cause of a conflict, but cannot make a view fresh.
         let may_learn = self.offline.is_none()
             || why.reason == Reason::Conflict && self.looks_public(group) == Some(false);
+        let has_texts = !self.resting_on(failure).is_empty();
+        let asks = has_texts && closing == Closing::Member && self.offline.is_none();
         let deferred = Deferred {
             failure,
             epoch: self.host.epoch,
             is_hearsay,
-            awaits_view: may_learn && !self.resting_on(failure).is_empty(),
+            awaits_view: may_learn && has_texts,
+            is_needless: (!asks).then_some(false),
         };
         self.exposed.deferred.insert(id, deferred);
         true
@@ -194,6 +210,7 @@ impl Link {
         let (epoch, deferred) = (self.host.epoch, &mut self.exposed.deferred);
         deferred.retain(|_, it| it.epoch.is_none() || it.epoch == epoch);
         let mut due = Vec::from_iter(deferred.values().copied());
+        due.retain(|it| it.is_needless.is_some());
         due.retain(|it| !(it.awaits_view && self.is_catching_up(it.failure)));
         due.into_iter().map(|it| it.failure).collect()
     }
@@ -205,7 +222,7 @@ impl Link {
         else {
             return;
         };
-        if !is_harmless {
+        if !is_harmless && it.is_needless != Some(true) {
             let texts = self.resting_on(it.failure);
             self.stop_exposed(it.failure, texts);
         }
@@ -223,17 +240,95 @@ impl Link {
 
     /// Gives up on what rested on a closing.
     pub(super) fn stop_exposed(&mut self, failure: Failure, texts: Vec<EditId>) {
-        let (Failure { group, author, .. }, texts) = (failure, BTreeSet::from_iter(texts));
-        self.client().cancel_each(group, &author, &texts);
-        for id in texts {
+        self.stop((failure.group, failure.author), texts, failure.refusal());
+    }
+
+    /// Gives up on what names a stopped edit, if the host answers that it waits for that. Only the host
+    /// knows that no carrier has delivered it.
+    pub(super) fn stop_built_on(&mut self, group: GroupId, author: Did, answer: Answer) {
+        if let Answer::Retry(retry) = answer
+            && retry.why == Wait::Waiting
+            && let Some(awaited) = retry.edit.filter(|it| self.exposed.contains(it))
+        {
+            let edits = self.client().built_on(group, author, awaited);
+            self.stop(
+                (group, author),
+                edits,
+                Fate::Refused(NOT_SENT_WITH_POST.into()),
+            );
+        }
+    }
+
+    fn stop(&mut self, (group, author): (GroupId, Did), edits: Vec<EditId>, refusal: Fate) {
+        let edits = BTreeSet::from_iter(edits);
+        self.client().cancel_each(group, &author, &edits);
+        for id in edits {
             self.forget_sending(group, id);
             self.exposed.stopped.insert(id);
-            self.notes.push(Note::Settled(id, failure.refusal()));
+            self.notes.push(Note::Settled(id, refusal.clone()));
         }
     }
 }
 
 impl Home {
+    /// Asks whether those whom failed bans and removals name are out anyway, for ever. The host checks
+    /// the right first, so its reason may not say.
+    pub(crate) async fn keep_checking_failures(self: Arc<Self>) {
+        loop {
+            let changed = self.changed.notified();
+            let next = (self.link.lock().exposed.deferred.values().copied())
+                .find(|it| it.is_needless.is_none());
+            let Some(Deferred { failure, epoch, .. }) = next else {
+                changed.await;
+                continue;
+            };
+            let is_needless = self.is_out_anyway(failure).await == Some(true);
+            if let Some(it) = self.link.lock().exposed.deferred.get_mut(&failure.id) {
+                it.is_needless = Some(is_needless && it.epoch == epoch);
+            }
+            self.unsaved.notify_one();
+        }
+    }
+
+    /// Whether a ban or removal would change nothing now, if the host can say.
+    async fn is_out_anyway(
+        &self,
+        Failure {
+            group, author, id, ..
+        }: Failure,
+    ) -> Option<bool> {
+        let stored = self.db.read(move |db| edits::get(db, id)).await.ok()??;
+        let (member, bans) = match stored.edit.action {
+            Action::Ban { member, .. } | Action::BanAndHide { member } => (member, true),
+            Action::Remove { member } => (member, false),
+            _ => return None,
+        };
+        let device = self.link.lock().devices.get(&author)?.clone();
+        let question = GetMembers {
+            group,
+            did: Some(member),
+            key: None,
+            from: 0,
+            limit: Some(1),
+        };
+        let deadline = Instant::now() + STANDING_PATIENCE;
+        let found = loop {
+            match self.call(&device, question.clone()).await {
+                Ok(mut reply) if !reply.stale => break reply.members.pop(),
+                Err(problem) if problem.error != ProblemCode::Unavailable => return None,
+                _ if Instant::now() > deadline || self.link.lock().offline.is_some() => {
+                    return None;
+                }
+                _ => sleep(STANDING_PAUSE).await,
+            }
+        };
+        Some(match found.map(|it| it.standing) {
+            Some(Standing::Banned) => true,
+            Some(Standing::Active) => false,
+            _ => !bans,
+        })
+    }
+
     /// Takes in the failures that are due, and stops their texts. The caller holds [`Home::saving`].
     pub(super) async fn heed_failures(&self) {
         let due = self.link.lock().due_failures();

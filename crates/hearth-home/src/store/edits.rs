@@ -29,6 +29,13 @@ pub(crate) const NOT_SENT: &str = "You wrote this after making the group private
 pub(crate) const NOT_SENT_PAST_BAN: &str = "You wrote this after banning or removing someone, and \
     that was rejected. So it was not sent, since they could have read it.";
 
+/// The refusal of a later edit that names one of those.
+pub(crate) const NOT_SENT_WITH_POST: &str =
+    "This builds on a post of yours that was not sent. Send that again first, and then this.";
+
+/// The refusals of the edits that are [stopped](Stored::is_stopped).
+const STOPS: [&str; 3] = [NOT_SENT, NOT_SENT_PAST_BAN, NOT_SENT_WITH_POST];
+
 /// A withdrawal that is rejected for want of membership, or as made already, holds all the same.
 const HOLDING: [Reason; 3] = [
     Reason::NotMember,
@@ -209,7 +216,7 @@ impl Stored {
 
     /// Whether this server has given up on it for a closing that failed. Another may still send it.
     pub(crate) fn is_stopped(&self) -> bool {
-        matches!(&self.fate, Fate::Refused(it) if [NOT_SENT, NOT_SENT_PAST_BAN].contains(&&**it))
+        matches!(&self.fate, Fate::Refused(it) if STOPS.contains(&&**it))
     }
 
     /// Whether it failed for who signed it, so that another device's would not have.
@@ -443,8 +450,8 @@ pub(crate) fn rejected_shaping(
 /// Every member's rejected edits other than to posts, and those that are [stopped](Stored::is_stopped).
 pub(crate) fn failed_deeds_and_stopped(db: &Connection) -> Result<Vec<Stored>, Error> {
     let sql = "INDEXED BY resendable_edits WHERE seq IS NULL AND NOT withdraws
-               AND (post IS NULL AND reason NOT NULL OR refusal IN (?, ?))";
-    select(db, sql, (NOT_SENT, NOT_SENT_PAST_BAN))
+               AND (post IS NULL AND reason NOT NULL OR refusal IN (?, ?, ?))";
+    select(db, sql, STOPS)
 }
 
 /// A member's edits to a group, other than to posts, that a view at `seq` does not show: unsaved ones,

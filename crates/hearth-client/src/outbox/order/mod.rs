@@ -83,6 +83,8 @@ struct Entry {
     /// If not, that key's signature which frees it from its `after`.
     unchaining: Option<Box<Signature>>,
     prospect: Prospect,
+    /// Whether it is withdrawn itself, and not only by way of its key.
+    is_taken_back: bool,
     /// How the host's last answer jams it.
     told: Option<Jam>,
     /// Whether it is sent without its `after`, whatever the plan says.
@@ -234,6 +236,7 @@ impl Order {
             is_own,
             unchaining: None,
             prospect: Prospect::Sound,
+            is_taken_back: false,
             told: None,
             is_cut: false,
             is_misplaced: false,
@@ -455,22 +458,32 @@ impl Order {
     }
 
     /// Whom an edit shuts out, if it is here and was not saved before a loss. Nothing has waited for a
-    /// ban or removal that is withdrawn, so nothing rests on that.
+    /// ban or removal that is abandoned, so nothing rests on that.
     pub(super) fn closing(&self, id: &EditId) -> Option<Closing> {
         let place = self.places.get(id)?;
         let entry = &self.entries[place];
-        let stands = |it: &Closing| *it == Closing::Private || entry.prospect == Prospect::Sound;
+        let stands = |it: &Closing| *it == Closing::Private || !entry.is_taken_back;
         let closing = entry.mark.closing.filter(stands);
         closing.filter(|_| *place >= FIRST_NEW || entry.is_stranded)
     }
 
     /// The posts and revisions that were written after an edit that is here, and what names them.
     pub(super) fn texts_after(&self, id: &EditId) -> Vec<EditId> {
-        let later = self.entries.range(self.places[id]..);
+        self.with_dependents(self.places[id], |it| it.has_body)
+    }
+
+    /// The new edits that name this one, and what names them.
+    pub(super) fn built_on(&self, id: EditId) -> Vec<EditId> {
+        self.with_dependents(FIRST_NEW, |it| it.names.contains(&Some(id)))
+    }
+
+    /// The edits from `first` on that may still be saved, and that are picked or name one that is.
+    fn with_dependents(&self, first: Place, picks: impl Fn(&Mark) -> bool) -> Vec<EditId> {
         let mut found = HashSet::default();
-        for (_, it) in later.filter(|(_, it)| it.prospect == Prospect::Sound) {
+        for (_, it) in self.entries.range(first..) {
+            let is_open = !it.is_taken_back && it.prospect != Prospect::Void;
             let names_one = it.mark.names.iter().flatten().any(|id| found.contains(id));
-            if it.mark.has_body || names_one && it.mark.rank != Rank::Withdrawal {
+            if is_open && it.mark.rank != Rank::Withdrawal && (picks(&it.mark) || names_one) {
                 found.insert(it.id);
             }
         }
@@ -517,8 +530,11 @@ impl Order {
             let entry = self.entry_mut(place);
             if entry.prospect != Prospect::Void {
                 entry.prospect = prospect;
-                self.is_stale = true;
             }
+            if let Withdrawn::Edit(_) = withdrawn {
+                entry.is_taken_back = entry.prospect != Prospect::Sound;
+            }
+            self.is_stale = true;
         }
     }
 }

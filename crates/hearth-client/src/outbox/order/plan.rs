@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use hearth_core::EditId;
 
 use super::mark::{Mark, Move, Rank, retraction_of};
-use super::{Entry, Gate, Jam, Order, Place, Prospect};
+use super::{Entry, FIRST_NEW, Gate, Jam, Order, Place, Prospect};
 
 /// The edits that no later one covers.
 #[derive(Default)]
@@ -307,6 +307,9 @@ impl Order {
         (entry.strand, entry.ends_strand) = (strand.unwrap_or(place), true);
         if prospect == Prospect::Sound {
             self.plan.add(place, entry, follows, !entry.is_misplaced);
+        } else if mark.closing.is_some() && !entry.is_taken_back && place >= FIRST_NEW {
+            // To revoke its device is not to let anyone back in, so texts still wait for its verdict.
+            self.plan.barriers.insert(place);
         }
     }
 }

@@ -115,6 +115,29 @@ fn it_is_sent_if_that_member_is_out_anyway() {
 }
 
 #[test]
+fn even_if_the_host_gives_another_reason() {
+    let mut scene = Scene::new(Cli::found_private_with);
+    let (eve, zed) = (scene.dev.add_home("eve"), scene.dev.add_home("zed"));
+    let (eve, zed, group) = (&eve.did(), &zed.did(), &scene.group);
+    let (dev, mo, bob) = (&mut scene.dev, &scene.mo, &scene.bob);
+    bob.ok(&["ban", group, eve]);
+    bob.ok(&["role", "take", group, "mod", &mo.did()]);
+    // Someone who is neither in nor banned could still join.
+    for (deed, whom, status) in [
+        ("ban", eve, "saved"),
+        ("remove", zed, "saved"),
+        ("ban", zed, "rejected"),
+    ] {
+        dev.go_offline("home-a");
+        let closing = mo.queue(&[deed, group, whom]);
+        let post = mo.queue(&["post", group, "general", status]);
+        dev.go_online("home-a");
+        assert_eq!(mo.verdict(&closing)["reason"], "not_permitted");
+        assert_eq!(mo.verdict(&post)["status"], status, "{deed}");
+    }
+}
+
+#[test]
 fn and_in_a_public_group_unless_its_author_is_making_that_private() {
     let Scene {
         dev,
@@ -133,6 +156,111 @@ fn and_in_a_public_group_unless_its_author_is_making_that_private() {
         assert_eq!(mo.verdict(&profile)["status"], "saved");
         assert_eq!(mo.verdict(&post)["status"], status);
         mo.fresh(&["members", group]);
+    }
+}
+
+#[test]
+fn what_is_later_built_on_a_stopped_post_is_stopped_too_and_can_be_sent_again() {
+    let Scene {
+        dev,
+        mo,
+        bob,
+        group,
+        him,
+    } = &mut Scene::new(Cli::found_private_with);
+    dev.go_offline("home-a");
+    mo.queue(&["ban", group, him]);
+    let post = mo.queue(&["post", group, "general", "first"]);
+    dev.go_online("home-a");
+    assert_eq!(mo.verdict(&post)["reason"], "refused");
+
+    let uri = &post.text("uri");
+    dev.go_offline("home-a");
+    let revision = mo.queue(&["revise", uri, "second"]);
+    let reply = mo.queue(&["post", group, "general", "reply", "--reply-to", uri]);
+    let reaction = mo.queue(&["react", &reply.text("uri"), "+1"]);
+    let other = mo.queue(&["post", group, "general", "other"]);
+    dev.go_online("home-a");
+    assert_eq!(mo.verdict(&other)["status"], "saved");
+    for edit in [&revision, &reply, &reaction] {
+        assert_eq!(mo.verdict(edit)["reason"], "refused");
+    }
+    dev.go_online("home-a");
+    assert_eq!(mo.rejected(&["react", &reply.text("uri"), "-"]), "refused");
+    for edit in [&post, &revision, &reply, &reaction] {
+        mo.ok(&["resend", &edit.text("id")]);
+    }
+    eventually("he reads them", || {
+        bob.texts(group) == ["other", "second", "reply"]
+    });
+}
+
+/// Exports a stopped post, retracts it, and imports it on another server, which only the host can tell.
+fn assert_host_knows_of_retraction(retract: fn(&Cli, &str, &str)) {
+    let mut scene = Scene::new(Cli::found_private_with);
+    let (dev, mo, group) = (&mut scene.dev, &scene.mo, &scene.group);
+    let new = dev.add_home("new");
+    crate::keys::add_device(mo, &new);
+    dev.go_offline("home-a");
+    mo.queue(&["ban", group, &scene.him]);
+    let post = mo.queue(&["post", group, "general", "about Bob"]);
+    dev.go_online("home-a");
+    assert_eq!(mo.verdict(&post)["reason"], "refused");
+    let export = dev.dir().join("export").to_str().unwrap().to_owned();
+    mo.ok(&["export-records", &export]);
+    retract(mo, group, &post.text("uri"));
+    new.ok(&["import-records", &export]);
+    eventually("it is erased again", || new.records(group).is_empty());
+}
+
+#[test]
+fn a_stopped_post_that_is_retracted_comes_back_from_no_export() {
+    assert_host_knows_of_retraction(|mo, _, uri| drop(mo.ok(&["retract", uri])));
+}
+
+#[test]
+fn retracting_everything_bars_a_stopped_post_at_the_host() {
+    assert_host_knows_of_retraction(|mo, group, _| {
+        let retracted = mo.ok(&["retract-all", group]);
+        assert_eq!(retracted.column("edits", "status"), ["saved"]);
+    });
+}
+
+/// Mo's phone queues an edit. His other server hears of that, queues a post, and revokes the phone.
+fn post_and_revoke(scene: &mut Scene, args: &[&str], phone_connects: bool) -> [Value; 2] {
+    let phone = scene.add_phone();
+    scene.dev.restart_offline("phone");
+    let key = phone.ok(&["whoami"]).text("device");
+    scene.dev.kill("phone");
+    let closing = scene.queue_on("phone", args);
+    scene.sync();
+    if phone_connects {
+        scene.dev.restart("phone");
+        phone.verdict(&closing);
+        scene.dev.kill("phone");
+    }
+    scene.dev.restart_offline("home-a");
+    let post = scene.mo.queue(&["post", &scene.group, "general", "secret"]);
+    scene.mo.queue(&["device", "revoke", &key]);
+    scene.dev.go_online("home-a");
+    [closing, post].map(|it| scene.mo.verdict(&it))
+}
+
+#[test]
+fn a_post_is_not_sent_behind_a_ban_whose_device_is_revoked() {
+    let mut scene = Scene::new(Cli::found_private_with);
+    let eve = scene.dev.add_home("eve").did();
+    let [ban, post] = post_and_revoke(&mut scene, &["ban", &eve], false);
+    assert_eq!(ban["reason"], "key_revoked");
+    assert_eq!(post["reason"], "refused");
+}
+
+#[test]
+fn but_is_if_that_device_had_got_the_ban_saved() {
+    let mut scene = Scene::new(Cli::found_private_with);
+    let eve = scene.dev.add_home("eve").did();
+    for edit in post_and_revoke(&mut scene, &["ban", &eve], true) {
+        assert_eq!(edit["status"], "saved");
     }
 }
 
@@ -245,8 +373,8 @@ fn a_post_to_a_private_group_outlasts_another_devices_word_that_a_change_of_its_
     assert_eq!(scene.mo.verdict(&about)["reason"], "conflict");
 }
 
-#[test]
-fn a_stopped_post_that_a_carrier_had_already_is_listed_as_saved_once_it_is() {
+/// The phone has stopped a post that Bob's server, which is not running, has taken as a carrier.
+fn stopped_and_carried() -> (Scene, Cli, Value) {
     let mut scene = Scene::new(Cli::found_private_with);
     let (phone, him) = (scene.add_phone(), scene.him.clone());
     scene.queue_on("home-a", &["ban", &him]);
@@ -259,7 +387,33 @@ fn a_stopped_post_that_a_carrier_had_already_is_listed_as_saved_once_it_is() {
     scene.sync();
     scene.dev.restart("phone");
     assert_eq!(phone.verdict(&post)["reason"], "refused");
+    (scene, phone, post)
+}
 
+#[test]
+fn a_stopped_post_that_a_carrier_delivers_is_not_sent_again_as_well() {
+    let (mut scene, phone, post) = stopped_and_carried();
+    let resend = ["resend", &post.text("id")];
+    scene.dev.go_offline("phone");
+    assert!(phone.fails(&resend).contains("only the host"));
+    scene.dev.kill("phone");
+    scene.dev.restart("home-b");
+    eventually("it is delivered", || {
+        scene.bob.texts(&scene.group) == ["written apart"]
+    });
+    scene.dev.restart("phone");
+    eventually("the phone knows", || {
+        phone.fails(&resend).contains("is saved")
+    });
+    phone.post(&scene.group, "later");
+    eventually("he reads it once", || {
+        scene.bob.texts(&scene.group) == ["written apart", "later"]
+    });
+}
+
+#[test]
+fn a_stopped_post_that_a_carrier_had_already_is_listed_as_saved_once_it_is() {
+    let (mut scene, phone, post) = stopped_and_carried();
     scene.dev.go_online("phone");
     phone.fresh(&["members", &scene.group]);
     scene.dev.restart("home-b");

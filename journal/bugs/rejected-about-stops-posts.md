@@ -1,0 +1,7 @@
+# With no host in reach, a rejected change of About stops the posts behind it
+
+- **Found by:** a model fixing `rejected-ban-frees-posts`.
+- **How it shows:** A paired device or a carrier tells that a change of a private group's About was rejected, other than as a conflict. The posts behind it are refused, and must be sent again.
+- **Cause:** The edit sets the whole profile, so it cannot be told from a change to private, and only the host can show that the group is private now.
+- **Not fixed.** Putting the verdict off was [tried](rejected-private-posts-public.md), and kept every later post from carriers. Trusting the old view would publish the posts of someone who did ask for a private group, if it has turned public meanwhile.
+- **Test:** the story of the same name, an expected failure.
