@@ -383,6 +383,26 @@ impl Home {
         Ok((verdicts, attestations))
     }
 
+    /// Whether the host can read a witness's grounds, which came with seals. One that has gone back to an
+    /// earlier release would end the connection on them.
+    async fn knows_witnesses(
+        &self,
+        device: &Device,
+        group: GroupId,
+        known: &Verdicts,
+    ) -> Option<bool> {
+        if self.link.lock().lacks_attestations(group) {
+            return Some(false);
+        }
+        let question = GetAttestations {
+            group,
+            // Someone whose join is still away is answered only about an edit that the host has.
+            ids: known.keys().take(1).copied().collect(),
+            closings_after: 0,
+        };
+        Some(self.call(device, question).await.ok()?.report.is_some())
+    }
+
     /// Carries the runs from earlier epochs that the host lacks. Says whether none is left.
     async fn carry_back(
         &self,
@@ -412,8 +432,12 @@ impl Home {
                 _ => return Ok(false),
             }
         }
+        let Some(takes_grounds) = self.knows_witnesses(&device, group, &verdicts).await else {
+            return Ok(false);
+        };
         let (count, mut settled) = (runs.len(), Vec::new());
-        for (edits, run, testimony) in runs {
+        for (edits, run, mut testimony) in runs {
+            testimony.attestations.retain(|_| takes_grounds);
             let mut link = self.link_in(Some(epoch))?;
             if link.carry_witnessed(run, &edits, testimony, &verdicts)? {
                 settled.push(edits[0][0]);

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 use hearth_core::{Attestation, Signed, cbor};
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, NODES, REJECTED, eventually};
+use crate::harness::{Cli, Dev, Fields, NODES, REJECTED, Tap, eventually};
 use crate::host_keys::replace_key;
 use crate::keeping::recovered;
 
@@ -153,6 +153,28 @@ fn a_witness_that_runs_through_a_loss_brings_the_retraction_back() {
         [&newcomer, &laptop].map(|it| it.texts(group)) == [["(retracted)"]; 2]
     });
     dev.until_erased("", TEXT);
+}
+
+/// Leaves `report` out of a reply, as a host of 56c5a26 does.
+fn know_no_seals(frame: &mut [u8]) {
+    if let Some(at) = memchr::memmem::find(frame, b"\x66report") {
+        frame[at + 6] = b'x';
+    }
+}
+
+#[test]
+fn a_witness_names_no_grounds_to_a_host_that_could_not_read_them() {
+    for is_old in [false, true] {
+        let (mut dev, ref group, _) = after_a_lost_retraction();
+        let config = dev.dir().join("restored/node-1/config.toml");
+        let host = hearth_server::Config::load(&config).unwrap();
+        let tap = Tap::changing(host.listen, if is_old { know_no_seals } else { |_| {} });
+        dev.restart_offline("home-b");
+        dev.reroute("home-b", tap.address);
+        let newcomer = dev.add_home("newcomer");
+        eventually("it is back", || newcomer.texts(group) == ["(retracted)"]);
+        assert_eq!(tap.has_sent(b"\x69witnessed"), !is_old);
+    }
 }
 
 #[test]

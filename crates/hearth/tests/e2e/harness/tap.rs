@@ -17,6 +17,8 @@ pub(crate) struct Traffic {
 pub(crate) struct Tap {
     pub(crate) address: SocketAddr,
     traffic: Arc<Mutex<Traffic>>,
+    /// What the clients' frames held.
+    sent: Arc<Mutex<Vec<u8>>>,
     /// The clients' sockets, unless the way is cut.
     open: Arc<Mutex<Option<Vec<TcpStream>>>>,
 }
@@ -34,7 +36,8 @@ impl Tap {
             Arc::<Mutex<Traffic>>::default(),
         );
         let open = Arc::new(Mutex::new(Some(Vec::new())));
-        let (shared, listed) = (traffic.clone(), open.clone());
+        let sent = Arc::<Mutex<Vec<u8>>>::default();
+        let (shared, listed, noted) = (traffic.clone(), open.clone(), sent.clone());
         thread::spawn(move || {
             for near in listener.incoming().flatten() {
                 let mut listed = listed.lock().unwrap();
@@ -46,8 +49,13 @@ impl Tap {
                 for (way, ends) in [[&near, &far], [&far, &near]].into_iter().enumerate() {
                     let ([from, to], traffic) =
                         (ends.map(|it| it.try_clone().unwrap()), shared.clone());
+                    let noted = noted.clone();
+                    let look = move |frame: &mut [u8]| match way {
+                        0 => noted.lock().unwrap().extend(unmasked(frame)),
+                        _ => change(frame),
+                    };
                     thread::spawn(move || {
-                        let _ = pass_on(from, &to, way, &traffic, change);
+                        let _ = pass_on(from, &to, way, &traffic, look);
                         to.shutdown(Shutdown::Both)
                     });
                 }
@@ -56,6 +64,7 @@ impl Tap {
         Self {
             address,
             traffic,
+            sent,
             open,
         }
     }
@@ -75,6 +84,11 @@ impl Tap {
         });
     }
 
+    /// Whether any client has sent `bytes`.
+    pub(crate) fn has_sent(&self, bytes: &[u8]) -> bool {
+        memchr::memmem::find(&self.sent.lock().unwrap(), bytes).is_some()
+    }
+
     /// What has passed since the last call.
     pub(crate) fn take(&self) -> Traffic {
         std::mem::take(&mut self.traffic.lock().unwrap())
@@ -86,7 +100,7 @@ fn pass_on(
     mut to: &TcpStream,
     way: usize,
     traffic: &Mutex<Traffic>,
-    change: fn(&mut [u8]),
+    look: impl Fn(&mut [u8]),
 ) -> io::Result<()> {
     to.set_nodelay(true)?;
     let (mut from, mut bytes) = (BufReader::new(from), Vec::new());
@@ -95,12 +109,21 @@ fn pass_on(
         to.write_all(&bytes)?;
         traffic.lock().unwrap().bytes[way] += bytes.len();
         bytes = frame(&mut from)?;
-        if way == 1 {
-            change(&mut bytes);
-        }
+        look(&mut bytes);
         let is_last_part = bytes[0] & 0x80 != 0;
         traffic.lock().unwrap().messages[way] += usize::from(is_last_part);
     }
+}
+
+/// What a client's frame holds.
+fn unmasked(frame: &[u8]) -> impl Iterator<Item = u8> {
+    let heading = match frame[1] & 0x7f {
+        126 => 4,
+        127 => 10,
+        _ => 2,
+    };
+    let (mask, masked) = frame[heading..].split_at(4);
+    masked.iter().zip(mask.iter().cycle()).map(|(a, b)| a ^ b)
 }
 
 /// The next WebSocket frame, with its heading.
