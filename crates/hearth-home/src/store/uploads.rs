@@ -6,32 +6,73 @@ use rusqlite::Connection;
 use super::{execute, rows};
 use crate::Error;
 
-pub(crate) fn add(db: &Connection, id: EditId) -> Result<(), Error> {
-    execute(db, "INSERT OR IGNORE INTO uploads VALUES (?)", [id.0]).map(drop)
+/// One debt, as it stood when it was read.
+#[derive(Clone, Copy)]
+pub(crate) struct Upload {
+    pub(crate) id: EditId,
+    renewals: i64,
 }
 
-pub(crate) fn remove(db: &Connection, id: EditId) -> Result<(), Error> {
-    execute(db, "DELETE FROM uploads WHERE id = ?", [id.0]).map(drop)
+pub(crate) fn add(db: &Connection, id: EditId) -> Result<(), Error> {
+    execute(db, "INSERT OR IGNORE INTO uploads (id) VALUES (?)", [id.0]).map(drop)
+}
+
+/// Strikes an upload off, unless the caches may have lost it again since it was read.
+pub(crate) fn remove(db: &Connection, upload: Upload) -> Result<(), Error> {
+    let sql = "DELETE FROM uploads WHERE id = ? AND renewals = ?";
+    execute(db, sql, (upload.id.0, upload.renewals)).map(drop)
 }
 
 /// Owes a post's text and files again.
 pub(crate) fn renew(db: &Connection, group: GroupId, post: EditId) -> Result<(), Error> {
-    let sql = "INSERT OR IGNORE INTO uploads SELECT id FROM edits
-               WHERE post = ?1 AND grp = ?2 AND seq NOT NULL AND NOT withdraws";
+    let sql = "INSERT INTO uploads (id) SELECT id FROM edits
+               WHERE post = ?1 AND grp = ?2 AND seq NOT NULL AND NOT withdraws
+               ON CONFLICT DO UPDATE SET renewals = renewals + 1";
     execute(db, sql, (post.0, group.0)).map(drop)
 }
 
 /// Owes a post's files again, unless the revision that took them from the caches is here.
 pub(crate) fn take_over(db: &Connection, revision: EditId, post: EditId) -> Result<(), Error> {
-    let sql = "INSERT OR IGNORE INTO uploads SELECT id FROM edits INDEXED BY edits_by_post
+    let sql = "INSERT INTO uploads (id) SELECT id FROM edits INDEXED BY edits_by_post
                WHERE post = ?2 AND NOT withdraws AND coalesce(reason, refusal) IS NULL
-                   AND NOT EXISTS (SELECT 1 FROM edits WHERE id = ?1)";
+                   AND NOT EXISTS (SELECT 1 FROM edits WHERE id = ?1)
+               ON CONFLICT DO UPDATE SET renewals = renewals + 1";
     execute(db, sql, (revision.0, post.0)).map(drop)
 }
 
 /// Those that have verdicts, newest first.
-pub(crate) fn due(db: &Connection) -> Result<Vec<EditId>, Error> {
-    let sql = "SELECT id FROM uploads CROSS JOIN edits USING (id)
+pub(crate) fn due(db: &Connection) -> Result<Vec<Upload>, Error> {
+    let sql = "SELECT id, renewals FROM uploads CROSS JOIN edits USING (id)
                WHERE coalesce(seq, reason) NOT NULL ORDER BY id DESC";
-    rows(db, sql, [], |row| Ok(EditId(row.get(0)?)))
+    rows(db, sql, [], |row| {
+        let (id, renewals) = (EditId(row.get(0)?), row.get(1)?);
+        Ok(Upload { id, renewals })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::schema;
+
+    #[test]
+    fn an_upload_that_is_owed_again_while_it_is_made_stays_owed() {
+        let mut db = Connection::open_in_memory().unwrap();
+        schema::upgrade(&mut db, 0).unwrap();
+        let (group, post, revision) = (GroupId([1; 20]), EditId([2; 28]), EditId([3; 28]));
+        let saved = "INSERT INTO edits (id, author, grp, run, post, shapes, withdraws, seq)
+                     VALUES (?1, '', ?2, x'', ?1, 0, 0, 5)";
+        db.execute(saved, (post.0, group.0)).unwrap();
+        add(&db, post).unwrap();
+        let unhide = || renew(&db, group, post).unwrap();
+        let revise_elsewhere = || take_over(&db, revision, post).unwrap();
+        for empty_the_caches in [&unhide as &dyn Fn(), &revise_elsewhere] {
+            let begun = due(&db).unwrap()[0];
+            empty_the_caches();
+            remove(&db, begun).unwrap();
+            assert_eq!(due(&db).unwrap().len(), 1);
+        }
+        remove(&db, due(&db).unwrap()[0]).unwrap();
+        assert!(due(&db).unwrap().is_empty());
+    }
 }

@@ -55,12 +55,13 @@ impl Home {
             return Ok(false);
         }
         let (mut due, now) = (self.db.read(uploads::due).await?, Instant::now());
-        due.retain(|id| failing.get(id).is_none_or(|it| it.next <= now));
-        due.sort_by_key(|id| failing.get(id).map(|it| it.next));
-        for &id in due.iter().take(ROUND) {
+        due.retain(|upload| failing.get(&upload.id).is_none_or(|it| it.next <= now));
+        due.sort_by_key(|upload| failing.get(&upload.id).map(|it| it.next));
+        for &upload in due.iter().take(ROUND) {
+            let id = upload.id;
             if self.warm_edit(id).await? {
                 failing.remove(&id);
-                self.db.write(move |db| uploads::remove(db, id)).await?;
+                self.db.write(move |db| uploads::remove(db, upload)).await?;
                 continue;
             }
             let since = failing.get(&id).map_or_else(Instant::now, |it| it.since);

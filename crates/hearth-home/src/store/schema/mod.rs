@@ -65,6 +65,8 @@ const FORMATS: &[(u32, &[&str])] = &[
         &[
             // Edits that were written for a private group.
             include_str!("10-privacy.sql"),
+            // Uploads that become owed again while they are made.
+            include_str!("10-uploads.sql"),
         ],
     ),
 ];
