@@ -351,12 +351,16 @@ fn a_rejected_edit_that_a_peers_log_shows_is_saved_once_the_host_says_so() {
     owner.ok(&limit("true"));
     dev.go_online("home-b");
     assert_eq!(author.verdict(&post)["status"], "rejected");
-    owner.ok(&limit("false"));
+    let lifting = owner.ok(&limit("false"));
     dev.lose_the_proofs_too(&["home-a", "home-b"]);
     for home in ["home-a", "home-b"] {
         dev.restart(home);
         dev.until_noticed(home);
     }
+    eventually("the limit is lifted again", || {
+        // The seal's entries have moved it.
+        owner.edit(&lifting)["seq"].as_u64() > lifting["seq"].as_u64()
+    });
     owner.post(group, "all is back");
     author.post(group, "so it is");
     assert_eq!(author.texts(group).len(), 2);
@@ -432,4 +436,46 @@ fn a_carriers_copy_of_a_limit_does_not_outrank_its_lifting() {
     });
     eventually("nothing is left to carry", || carrier.carrying() == 0);
     carrier.post(group, "the channel takes posts");
+}
+
+#[test]
+fn a_carrier_holds_back_the_hiding_of_a_moderator_whom_the_seal_does_not_await() {
+    let mut dev = Dev::start();
+    let (owner, carrier) = dev.members();
+    let mo = dev.add_home("mo");
+    let group = &owner.found_with(&[&carrier, &mo]);
+    owner.ok(&["role", "create", group, "mod", "--permissions", "hide"]);
+    owner.ok(&["role", "give", group, "mod", &mo.did()]);
+    let (uri, regret) = (&owner.post(group, "hello"), &mo.post(group, "regretted"));
+    for member in [&mo, &carrier] {
+        member.fresh(&["members", group]);
+    }
+    dev.back_up_host();
+    ["mo", "home-b"].iter().for_each(|it| dev.go_offline(it));
+    mo.queue(&["hide", uri]);
+    mo.queue(&["retract", regret]);
+    mo.meet_once(&carrier);
+    assert_eq!(carrier.carrying(), 2);
+    dev.kill("home-b");
+    dev.go_online("mo");
+    mo.ok(&["unhide", uri]);
+    ["mo", "home-a"].iter().for_each(|it| dev.kill(it));
+    dev.lose_all_since_the_backup();
+
+    dev.restart_offline("home-b");
+    dev.go_online("home-b");
+    eventually("the carrier has been", || {
+        carrier.texts(group).contains(&"(retracted)".into())
+    });
+    // A carrier looks again every 2 seconds at what it holds back.
+    std::thread::sleep(Duration::from_secs(3));
+    dev.restart("mo");
+    eventually("nothing is left to carry", || carrier.carrying() == 0);
+    dev.restart("home-a");
+    eventually("all is back", || {
+        dev.seals(group).contains("Nothing is sealed")
+    });
+    eventually("the post is shown", || {
+        carrier.texts(group) == ["hello", "(retracted)"]
+    });
 }

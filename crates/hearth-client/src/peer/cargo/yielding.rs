@@ -2,7 +2,8 @@
 //!
 //! A parcel may have been saved before the loss, and only its author has the proof. A carrier's copy is decided
 //! as a new edit, and so would outrank the edit that had lifted it. A seal holds back most such copies. Of those
-//! that it lets pass, a carrier holds back all but closings, for as long as the seal waits for their author anyway.
+//! that it lets pass, a carrier holds back all but closings, for as long as the seal is in doubt. Whether it
+//! awaits their author does not matter, since a returning role can change that while the copy is on its way.
 
 use hearth_core::{Action, GroupId};
 
@@ -52,15 +53,15 @@ impl Hold {
         if held.under_seal != UnderSeal::Restricts || epoch <= Some(1) {
             return false;
         }
-        let is_awaited = client.view(group).is_some_and(|view| {
+        let is_in_doubt = client.view(group).is_some_and(|view| {
             let seal = view.core().and_then(|it| it.seal.as_ref());
             view.epoch() < epoch
                 || Some(view.seq()) < self.trips.returned_at
-                || seal.is_some_and(|it| it.ended.is_none() && it.awaits(&held.author))
+                || seal.is_some_and(|it| it.ended.is_none() && it.is_in_doubt())
         });
         let closes = |it: &Held| {
             it.is_open() && it.author == held.author && it.under_seal == UnderSeal::Closes
         };
-        (self.trips.is_returning || is_awaited) && !self.parcels.values().any(closes)
+        (self.trips.is_returning || is_in_doubt) && !self.parcels.values().any(closes)
     }
 }
