@@ -6,7 +6,7 @@
 
 **Cause.** The peer's copy had no proof, so it passed the seal as a new edit. Against a new edit the stricter prevails, and the lifting returned void.
 
-**Fix.** A carrier holds back such a copy while the seal waits for its author, who has the proof. It does so too until it can know whether there is a seal.
+**Fix.** A carrier holds back such a copy while [the seal is in doubt](carried-hide-beats-unhide.md), since its author has the proof. It does so too until it can know whether there is a seal.
 
 **Test.** `returning::a_carriers_copy_of_a_limit_does_not_outrank_its_lifting`.
 
@@ -19,4 +19,4 @@ A model testing recovery from outside found it. The hold is now for each group: 
 it reports would let them race what they had answered, [as they once did](unproven-undo-overtakes.md).
 
 **Left.** A carrier sends a closing at once, and whatever that author queued with it, since an absent moderator's ban must be in force before the seal goes. So a carried ban can outrank its unban. So can a limit by
-someone whom the seal does not await. The stricter edit then holds, and a moderator can lift it again.
+someone who returns after the seal has gone. The stricter edit then holds, and a moderator can lift it again.
