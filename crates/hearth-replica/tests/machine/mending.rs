@@ -24,7 +24,7 @@ fn scrub(node: &Node) {
 }
 
 /// Lets `node` find its flaws and ask `peer` for each. Gives how many gaps are left.
-fn mend(node: &Node, peer: &Node, is_lost: bool) -> usize {
+pub(crate) fn mend(node: &Node, peer: &Node, is_lost: bool) -> usize {
     scrub(node);
     let mut pass = node.machine.begin_mends().remove(&SHARD).unwrap();
     loop {

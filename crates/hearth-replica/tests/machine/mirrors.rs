@@ -5,10 +5,12 @@ use std::sync::Arc;
 use hearth_replica::consensus::{Report, Task};
 use hearth_store::Error;
 use hearth_store::disk::{Disk, MemoryDisk};
-use hearth_store::state::{Mirror, Mirrored};
+use hearth_store::state::{Decay, Mirror, Mirrored};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use crate::damage::{file, flip};
+use crate::mending::mend;
 use crate::model::Model;
 use crate::node::{Node, SHARD, TIGHT};
 
@@ -158,4 +160,102 @@ fn asking_for_a_shard_that_has_left_the_node_gives_it_no_flaw() {
     let given = node.machine.snapshot(SHARD);
     let chunk = given.map(|mut it| it.chunk(0, TIGHT.chunk_bytes));
     assert!(node.machine.begin_mends().is_empty() && chunk.is_none());
+}
+
+/// A node with these bytes of a file flipped, which no other node can mend.
+fn spoilt(model: &Model, kind: &str, offsets: &[u64]) -> Node {
+    let node = Node::with(model).crash(0);
+    offsets.iter().for_each(|at| flip(&*file(&node, kind), *at));
+    assert!(mend(&node, &Node::new(TIGHT), true) > 0);
+    node
+}
+
+/// Copies a node with its holes. Gives the copy, and whether that goes on from `last`.
+fn take_holes(from: &Node, disk: &Arc<MemoryDisk>, last: Option<&Mirrored>) -> (Mirrored, bool) {
+    let attempt = || {
+        let snapshot = || from.machine.snapshot(SHARD).unwrap();
+        let list = snapshot().chunk(0, TIGHT.chunk_bytes)?.0;
+        let mut mirror = Mirror::begin(disk.clone(), &list, last, &[])?;
+        let mut export = snapshot().with_holes()?;
+        mirror.take_holes(&export.chunk(0, TIGHT.chunk_bytes)?.0)?;
+        loop {
+            let chunk = export.chunk(mirror.position(), TIGHT.chunk_bytes)?.0;
+            if let Some(copy) = mirror.take(&chunk)? {
+                let goes_on = last.map_or(Ok(true), |it| mirror.goes_on_from(it))?;
+                return Ok::<_, Error>((copy, goes_on));
+            }
+        }
+    };
+    attempt().or_else(|_| attempt()).unwrap()
+}
+
+fn log_bytes(copy: &Mirrored) -> u64 {
+    copy.files().next().unwrap().1
+}
+
+#[test]
+fn holes_on_both_sides_of_a_copys_end_are_no_other_history() {
+    let (mut old, new) = (history(1, 3), history(1, 6));
+    let end = log_bytes(&refresh(&Node::with(&old), &Arc::default(), None).unwrap().0);
+    // The same log, since blocks end at checkpoints.
+    let grown = |offsets: &[u64]| {
+        let mut node = Node::with(&history(1, 3));
+        node.catch_up(&new);
+        node.flush().unwrap();
+        let node = node.crash(0);
+        offsets
+            .iter()
+            .for_each(|at| flip(&*file(&node, ".blocks"), *at));
+        assert!(mend(&node, &Node::new(TIGHT), true) > 0);
+        node
+    };
+    for offsets in [[end - 1, end], [100, end + 100], [0, end + 2]] {
+        let disk = Arc::default();
+        let (last, _) = refresh(&Node::with(&old), &disk, None).unwrap();
+        let (copy, goes_on) = take_holes(&grown(&offsets), &disk, Some(&last));
+        assert!(goes_on && copy.may_lack_blocks_of(&last, &*disk).unwrap());
+        check(&disk, &last, &mut old);
+
+        // The copy had a hole already, with other bytes in it.
+        let disk = Arc::default();
+        let (last, _) = take_holes(&spoilt(&old, ".blocks", &[200]), &disk, None);
+        assert!(take_holes(&grown(&offsets), &disk, Some(&last)).1);
+    }
+}
+
+#[test]
+fn a_hole_hides_no_other_history() {
+    let disk = Arc::default();
+    let (last, _) = refresh(&Node::with(&history(1, 6)), &disk, None).unwrap();
+    let other = spoilt(&history(2, 12), ".blocks", &[100]);
+    let (copy, goes_on) = take_holes(&other, &disk, Some(&last));
+    assert!(!goes_on && log_bytes(&copy) > log_bytes(&last));
+}
+
+#[test]
+fn a_further_bad_block_in_a_layer_shows_in_a_snapshots_chunks() {
+    let model = history(1, 6);
+    let export = |node: &Node| node.machine.snapshot(SHARD).unwrap().with_holes().unwrap();
+    let has_decayed = |earlier: &Node, later: &Node| {
+        let list = export(earlier).chunk(0, TIGHT.chunk_bytes).unwrap().0;
+        let (mut decay, mut export, mut position) =
+            (Decay::since(&list).unwrap(), export(later), 0);
+        loop {
+            let (chunk, is_last) = export.chunk(position, 1_000).unwrap();
+            decay.take(&chunk).unwrap();
+            if is_last {
+                return decay.is_found();
+            }
+            position = export.position();
+        }
+    };
+    let earlier = spoilt(&model, ".layer", &[100]);
+    assert!(!has_decayed(&earlier, &earlier));
+    assert!(!has_decayed(
+        &earlier,
+        &spoilt(&history(1, 9), ".blocks", &[100])
+    ));
+    for offsets in [&[100, 5_000][..], &[3], &[0]] {
+        assert!(has_decayed(&earlier, &spoilt(&model, ".layer", offsets)));
+    }
 }

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use hearth_core::Hash;
 use hearth_replica::ShardId;
-use hearth_store::state::{LogMark, Sequel};
+use hearth_store::state::{Decay, LogMark, Sequel};
 
 use super::file::{Reader, Record};
 use crate::files;
@@ -26,6 +26,7 @@ pub(crate) struct Older {
     end: Option<Vec<u8>>,
     epoch: u64,
     logs: BTreeMap<ShardId, Sequel>,
+    layers: BTreeMap<ShardId, Decay>,
     /// The shards in which it has blocks that cannot be read, and those in which the new one has.
     unreadable: BTreeSet<ShardId>,
     pub(super) unreadable_now: BTreeSet<ShardId>,
@@ -58,6 +59,7 @@ impl Older {
                 (Record::Shard(shard, _), _) => begun = Some(shard),
                 (Record::Chunk { bytes, .. }, Some(shard)) => {
                     (older.logs).insert(shard, Sequel::to(LogMark::of(&bytes)?));
+                    older.layers.insert(shard, Decay::since(&bytes)?);
                 }
                 (Record::Unreadable(shard), _) => drop(older.unreadable.insert(shard)),
                 (Record::End(heritage), _) => {
@@ -78,6 +80,11 @@ impl Older {
                 if let Some(log) = self.current.and_then(|it| self.logs.get_mut(&it)) {
                     log.take(bytes)?;
                 }
+                // In any other shard, every bad block is a new one.
+                let damaged = self.current.filter(|it| self.unreadable.contains(it));
+                if let Some(layers) = damaged.and_then(|it| self.layers.get_mut(&it)) {
+                    layers.take(bytes)?;
+                }
             }
             _ => {}
         }
@@ -97,7 +104,9 @@ impl Older {
         let short = self.logs.iter().filter(|(_, log)| !log.goes_on());
         let short = BTreeSet::from_iter(short.map(|(shard, _)| *shard));
         let mut newly_unreadable = self.unreadable_now.difference(&self.unreadable);
-        if short.is_empty() && !newly_unreadable.any(|it| self.logs.contains_key(it)) {
+        let has_decayed = newly_unreadable.any(|it| self.logs.contains_key(it))
+            || self.layers.values().any(Decay::is_found);
+        if short.is_empty() && !has_decayed {
             return Ok(None);
         }
         // A block that has gone bad is no loss that the operator could undo first.

@@ -44,4 +44,4 @@ pub use self::scrub::Scrub;
 pub use self::shard::{Admission, Shard};
 pub use self::stamp::Stamp;
 pub use self::store::Store;
-pub use self::transfer::{Export, Import, LogMark, Mirror, Mirrored, Reading, Sequel};
+pub use self::transfer::{Decay, Export, Import, LogMark, Mirror, Mirrored, Reading, Sequel};

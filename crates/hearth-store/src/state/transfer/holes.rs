@@ -5,6 +5,7 @@
 //! still shows. A wrong or missing note only makes the file count as damaged.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 
 use crate::disk::{Disk, File};
 use crate::file::{BlockFile, Extent};
@@ -12,6 +13,7 @@ use crate::file::{BlockFile, Extent};
 /// The note's name in a mirror's folder.
 pub(super) const NAME: &str = "holes";
 const RECORD_BYTES: usize = 16;
+const STEP_BYTES: u64 = 2 << 20;
 
 /// The start of a file as it is, and as it should be. Both are of one size.
 #[derive(Clone, Copy)]
@@ -103,10 +105,47 @@ impl Holes {
 
 /// Goes on from `start` to `size_bytes`, over unchecked bytes.
 pub(super) fn extend(mut start: Extent, file: &BlockFile, size_bytes: u64) -> io::Result<Extent> {
-    const STEP_BYTES: u64 = 2 << 20;
     while start.size_bytes < size_bytes {
         let end = size_bytes.min(start.size_bytes + STEP_BYTES);
         start.extend(&file.read_as_it_is(start.size_bytes..end)?);
     }
     Ok(start)
+}
+
+/// The parts of the first `size_bytes` of `file` that are in no sound block.
+pub(super) fn places(file: &BlockFile, size_bytes: u64) -> io::Result<Vec<Range<u64>>> {
+    let (mut places, mut at) = (Vec::new(), 0);
+    while at < size_bytes {
+        match file.sound_span(at..size_bytes, STEP_BYTES)?.len() {
+            0 => {
+                let end = file.next_block(at..size_bytes)?;
+                places.push(std::mem::replace(&mut at, end)..end);
+            }
+            sound_bytes => at += sound_bytes as u64,
+        }
+    }
+    Ok(places)
+}
+
+/// Whether two files have the same first `size_bytes`, outside `holes`.
+pub(super) fn agree(
+    files: [&BlockFile; 2],
+    size_bytes: u64,
+    mut holes: Vec<Range<u64>>,
+) -> io::Result<bool> {
+    holes.push(size_bytes..size_bytes);
+    holes.sort_by_key(|it| it.start);
+    let mut at = 0;
+    for hole in holes {
+        while let end = hole.start.min(size_bytes).min(at + STEP_BYTES)
+            && at < end
+        {
+            if files[0].read_as_it_is(at..end)? != files[1].read_as_it_is(at..end)? {
+                return Ok(false);
+            }
+            at = end;
+        }
+        at = at.max(hole.end);
+    }
+    Ok(true)
 }

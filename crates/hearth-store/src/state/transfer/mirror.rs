@@ -269,14 +269,36 @@ impl Mirror {
     }
 
     /// Whether the log that has come whole begins with all of `old`'s, so that it has lost no entry.
+    /// A hole is no such loss, so see [`Mirrored::may_lack_blocks_of`] before `old` is given up.
     pub fn goes_on_from(&self, old: &Mirrored) -> Result<bool, Error> {
-        let (log, old) = (&self.parts[0], old.log());
+        let (log, copy, old) = (&self.parts[0], old, old.log());
         let read = || {
             let start =
                 Holes::read(self.disk.open(holes::NAME))?.true_start(&log.file, old.size_bytes)?;
             log.file.sound_start(start, old.size_bytes)
         };
-        Ok(old.size_bytes <= log.held.size_bytes && (self.trusted == Some(old) || read()? == old))
+        Ok(old.size_bytes <= log.held.size_bytes
+            && (self.trusted == Some(old) || read()? == old || self.differs_only_in_holes(copy)?))
+    }
+
+    /// Whether the log has a hole within `old`'s, and the two agree wherever both can be read.
+    fn differs_only_in_holes(&self, old: &Mirrored) -> Result<bool, Error> {
+        let (log, size_bytes) = (&self.parts[0], old.log().size_bytes);
+        let noted = Holes::read(self.disk.open(holes::NAME))?;
+        if noted.true_ones().next().is_none() {
+            return Ok(false);
+        }
+        let mut places = holes::places(&log.file, log.held.size_bytes)?;
+        if places.first().is_none_or(|it| it.start >= size_bytes) {
+            return Ok(false);
+        }
+        let old = match BlockFile::open(&*self.disk, &format!("{LOG}{}", old.generation)) {
+            // Nothing of it can be read.
+            Err(Error::Damaged(_)) => return Ok(true),
+            opened => opened?,
+        };
+        places.extend(holes::places(&old, size_bytes)?);
+        Ok(holes::agree([&log.file, &old], size_bytes, places)?)
     }
 
     /// Removes the files that none of `kept` names, but for the newest log and the note of holes.

@@ -6,6 +6,7 @@
 //! replica writes the same log, and a layer never changes. Each whole file is held against its
 //! checksum, so a start that came from another history is found out and fetched again.
 
+mod decay;
 mod export;
 mod holes;
 mod import;
@@ -15,6 +16,7 @@ mod sequel;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::decay::Decay;
 pub use self::export::Export;
 pub use self::import::Import;
 pub use self::mirror::{Mirror, Mirrored, Reading};
