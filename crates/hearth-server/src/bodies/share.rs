@@ -1,4 +1,4 @@
-//! Giving the other replicas what an owner has just uploaded, so that it outlasts any one node.
+//! Giving every replica what an owner has just uploaded, so that it outlasts any one node.
 
 use std::sync::Arc;
 
@@ -10,8 +10,8 @@ use super::{Bodies, Origin, Shown};
 use crate::node::Request;
 use crate::read::Line;
 
-/// Some records, or else some parts, for another replica to cache.
-#[derive(Serialize, Deserialize)]
+/// Some records, or else some parts, for a replica to cache.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Share {
     origin: Origin,
     bodies: Vec<(Shown, Blob)>,
@@ -23,7 +23,7 @@ impl Request for Share {
 }
 
 impl Bodies {
-    pub(crate) async fn share(&self, origin: Origin, bodies: Vec<(Shown, Blob)>) {
+    pub(crate) async fn share(self: &Arc<Self>, origin: Origin, bodies: Vec<(Shown, Blob)>) {
         if bodies.is_empty() {
             return;
         }
@@ -32,9 +32,10 @@ impl Bodies {
         let others = holders.into_iter().filter(|it| *it != me);
         // A replica that is away is no reason to wait, and fetches them when it is asked.
         let shared = join_all(others.map(|node| peers.ask(node, &share)));
-        tokio::time::timeout(super::fetch::NODE_WAIT, shared)
-            .await
-            .ok();
+        let shared = tokio::time::timeout(super::fetch::NODE_WAIT, shared);
+        // The flight that brought them here may have been for an earlier version, or cached them
+        // before an erasure.
+        let _ = tokio::join!(shared, self.clone().take_share(share.clone()));
     }
 
     pub(super) async fn take_share(self: Arc<Self>, Share { origin, bodies }: Share) {

@@ -694,6 +694,57 @@ pub(crate) async fn post_with_file(
 }
 
 #[tokio::test]
+async fn a_file_whose_post_is_revised_during_its_upload_is_cached_by_the_node_that_took_it() {
+    let cluster = Cluster::start(1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    let (attachment, parts) = Attachment::cut("chart".into(), "text/plain".into(), FILE);
+    let cids = attachment.parts.clone();
+    let record = Blob::of(&Record {
+        attachments: vec![attachment],
+        ..Record::post(String::new(), Salt([1; 16]))
+    });
+    let (post, _) = client.post(&owner, group, &record).await;
+    let own_pass = pass(&client, &owner);
+    hold(&mut client, own_pass).await;
+    let uri = PostUri {
+        owner: owner.device.author,
+        post,
+    };
+    let cid = Cid::of(&record);
+    let warm = GetParts {
+        group: group.id,
+        post: BodyRef { uri, cid },
+        parts: cids,
+        warm: true,
+    };
+    let upload = async {
+        let mut replaces = post;
+        // On a busy machine, the node may stop waiting for the part, and want it again.
+        loop {
+            let want = want(&mut client).await;
+            let content = Content::of(&record);
+            let revise = Action::Revise {
+                post,
+                replaces,
+                content,
+            };
+            let (id, run) = owner.edit(group.id, revise);
+            replaces = id;
+            let run = [attach(run, &record, false)];
+            cluster.connect(1).await.save(&run).await;
+            supply(&mut client, want, &parts[0], false).await;
+        }
+    };
+    let is_taken = async || call(&cluster, 1, warm.clone()).await.parts.pop();
+    tokio::select! {
+        _ = eventually("the node says that it has the file", is_taken) => {}
+        () = upload => {}
+    }
+    until_copies(&cluster, FILE, 1).await;
+}
+
+#[tokio::test]
 async fn bodies_follow_a_shard_until_all_its_nodes_are_new() {
     let (mut cluster, mut client, owner, group) = setting().await;
     let ((kept, first), (gone, second)) = (post(&owner, group), post(&owner, group));
