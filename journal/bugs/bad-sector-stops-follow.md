@@ -12,4 +12,4 @@
 
 A model looking for it found that a backup's file, once it had a bad block in a shard, was replaced when a layer of that shard went bad too, though it had that layer sound. Only the names of the damaged shards were compared.
 In such a shard, each layer that the older file does not list alike now has its blocks checked as they come, and a bad one has the older file kept (`transfer/decay.rs`).
-The test is `mirrors::a_further_bad_block_in_a_layer_shows_in_a_snapshots_chunks`. Replicas can have other bytes in one hole, so a backup from another replica can keep an older file needlessly.
+The tests are `backups::a_backup_with_a_bad_block_is_kept_*` and `mirrors::a_further_bad_block_*`. Replicas can have other bytes in one hole, so a backup from another replica can keep an older file needlessly.

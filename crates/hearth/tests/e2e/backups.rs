@@ -168,6 +168,16 @@ fn a_block_that_no_node_has_stops_no_backup_and_the_older_one_is_kept() {
 }
 
 #[test]
+fn a_backup_with_a_bad_block_is_kept_when_a_layer_of_that_shard_goes_bad_too() {
+    let mut dev = Dev::start();
+    lose_a_block(&mut dev);
+    let with_sound_layers = fs::read(file(&dev)).unwrap();
+    spoil_everywhere(&mut dev, "layer", 10);
+    let kept = fs::read(file(&dev).with_added_extension("older-2"));
+    assert!(kept.ok() == Some(with_sound_layers));
+}
+
+#[test]
 fn what_a_node_has_set_aside_is_listed_and_is_freed_only_while_the_cluster_is_whole() {
     let mut dev = Dev::start();
     dev.members().0.found_with(&[]);
