@@ -3,7 +3,8 @@
 //! A shard is owed its bodies unless a file says that it has had them. So a restart, an empty disk
 //! and a lost folder all leave the debt standing. The file is made only once the bodies are synced,
 //! and is removed, durably, before they are discarded. Another file, kept in the same way, says that
-//! a filled cache was copied though the debt stands.
+//! a filled cache was copied though the debt stands. These count only while the folder of attachments,
+//! which may be on a disk of its own, has a file that says that it is not new.
 //!
 //! A replica that was away lacks the bodies of that time. So each also owes a shard's bodies once for
 //! every placement that has lenders, whose caches are about to go.
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 
 const PAID: &str = "filled-";
 const HANDED_ON: &str = "handed-on-";
+const IN_USE: &str = "in-use";
 
 pub(super) struct Debts {
     disk: Arc<dyn Disk>,
@@ -44,7 +46,7 @@ pub(super) struct Debt {
 }
 
 impl Debts {
-    pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+    pub(super) fn open(disk: Arc<dyn Disk>, parts: &dyn Disk) -> io::Result<Self> {
         let names = disk.list()?;
         let marked = |mark| {
             let numbers = names.iter().filter_map(move |it| it.strip_prefix(mark));
@@ -53,8 +55,14 @@ impl Debts {
         let mut shards = BTreeMap::<_, Account>::new();
         marked(PAID).for_each(|it| shards.entry(it).or_default().is_paid = true);
         marked(HANDED_ON).for_each(|it| shards.entry(it).or_default().is_handed_on = true);
-        let shards = Mutex::new(shards);
-        Ok(Self { disk, shards })
+        let (marked, shards) = (Vec::from_iter(shards.keys().copied()), Mutex::new(shards));
+        let this = Self { disk, shards };
+        if !parts.list()?.iter().any(|it| it == IN_USE) {
+            marked.into_iter().try_for_each(|it| this.incur(it))?;
+            // Without it, the next start only has the other replicas asked again.
+            parts.create(IN_USE).and_then(|_| parts.sync()).ok();
+        }
+        Ok(this)
     }
 
     /// `lent_at` is the version of the shard's placement, if that has lenders.

@@ -107,6 +107,7 @@ impl Bodies {
     /// It must be called inside the server's runtime, before the node starts.
     pub(crate) fn start(node: &Arc<Node>, config: &Config, turns: Turns) -> io::Result<Arc<Self>> {
         let descriptors = crate::node::descriptors();
+        let parts = node.data().folder("bodies")?.folder("parts")?;
         let bodies = Arc::new(Self {
             node: node.clone(),
             cache: BodyCache::new(
@@ -114,11 +115,8 @@ impl Bodies {
                 u64::from(config.body_cache_mib) << 20,
             )
             .with_file_limit(descriptors / 4),
-            parts: BodyCache::new(
-                node.data().folder("bodies")?.folder("parts")?,
-                u64::from(config.attachment_cache_mib) << 20,
-            )
-            .with_file_limit(descriptors / 8),
+            parts: BodyCache::new(parts.clone(), u64::from(config.attachment_cache_mib) << 20)
+                .with_file_limit(descriptors / 8),
             epoch: CacheEpoch::open(node.data().folder("bodies")?, node.epoch())?,
             left_at: AtomicU64::new(0),
             transit: Transit::default(),
@@ -127,7 +125,7 @@ impl Bodies {
             turns,
             caught_up: CaughtUp::default(),
             orders_done: AtomicU64::new(0),
-            debts: Debts::open(node.data().folder("bodies")?)?,
+            debts: Debts::open(node.data().folder("bodies")?, &*parts)?,
             unsifted: Unsifted::open(node.data().folder("bodies")?)?,
             arrears: Mutex::default(),
             doubts: revised::Doubts::open(node.data().folder("bodies")?)?,

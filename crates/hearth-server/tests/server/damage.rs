@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use hearth_core::wire::call::GetLog;
 
+use crate::bodies::{FILE, post_with_file, setting};
 use crate::reader::connect;
 use crate::support::*;
 
@@ -94,4 +95,17 @@ async fn a_shard_that_lost_its_rows_is_filled_again() {
     fs::write(layer, b"not a layer").unwrap();
     cluster.start_node(1);
     serves_the_log(&cluster, group).await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_lost_only_its_attachments_copies_them_again() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    post_with_file(&cluster, &mut client, &owner, group).await;
+    drop(client);
+    cluster.until_at_rest(1).await;
+    cluster.stop(3);
+    fs::remove_dir_all(cluster.configs[&3].data.join("bodies/parts")).unwrap();
+    cluster.start_node(3);
+    let has_file = async || (cluster.copies_on(3, FILE) == 1).then_some(());
+    eventually("the file is back", has_file).await;
 }
