@@ -6,4 +6,4 @@
 - **Fix:** What an upload gives to the other replicas is cached on this node too, in the same way, before the reply.
 - **Test:** `bodies::a_file_whose_post_is_revised_during_its_upload_*`.
 - **Cost:** An upload reads each of its parts or records from the cache once more. Edits do not pass this way.
-- **Left.** The reply still does not say whether a replica stored them. One that has yet to apply the post, or whose cache has too much unwritten, drops them. That was read in the code, and not seen.
+- **Also.** The reply did not say whether a replica had stored them: see [that page](upload-confirmed-unstored.md).

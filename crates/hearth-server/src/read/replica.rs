@@ -244,7 +244,10 @@ impl Replica {
             }
             missing.retain(|it| it.part.map_or(seeks_records, |_| seeks_parts));
             let Some(first) = missing.first() else {
-                self.all.bodies.share(origin, warmed).await;
+                if !(warmed.is_empty() || self.all.bodies.share(origin, self.head()?, warmed).await)
+                {
+                    reply.mark_stale();
+                }
                 return Ok(reply);
             };
             (seeks_records, seeks_parts) = (false, first.part.is_none());

@@ -744,6 +744,78 @@ async fn a_file_whose_post_is_revised_during_its_upload_is_cached_by_the_node_th
     until_copies(&cluster, FILE, 1).await;
 }
 
+/// Offers a post's [`TEXT`] through `node`, until the host says that it has it.
+pub(crate) async fn offer(
+    cluster: &Cluster,
+    node: usize,
+    owner: &Member,
+    group: Group,
+    post: BodyRef,
+) {
+    let is_taken = async || {
+        let (mut caller, group, refs) = (cluster.connect(node).await, group.id, vec![post]);
+        let reply = caller
+            .call(GetBodies { group, refs }, Some(owner))
+            .await
+            .ok()?;
+        (!reply.stale && reply.bodies.len() == 1).then_some(())
+    };
+    let supplying = async {
+        loop {
+            let mut holder = cluster.connect(node).await;
+            let hold = Hold {
+                passes: vec![pass(&holder, owner)],
+                ..Hold::default()
+            };
+            holder.send(ClientMessage::Hold(hold)).await;
+            while let Some(message) = holder.receive().await {
+                if let ServerMessage::Want(want) = message {
+                    supply(&mut holder, want, TEXT, false).await;
+                }
+            }
+        }
+    };
+    tokio::select! {
+        () = eventually("the host has taken it", is_taken) => {}
+        () = supplying => {}
+    }
+}
+
+#[tokio::test]
+async fn a_text_that_is_offered_again_just_after_a_hiding_and_an_unhiding_is_cached() {
+    let cluster = Cluster::start(1).await;
+    let (mut writer, owner) = (cluster.connect(1).await, Member::new());
+    let group = writer.found(&owner).await;
+    let (reference, bare) = post(&owner, group);
+    writer.save(&[bare]).await;
+    offer(&cluster, 1, &owner, group, reference).await;
+    for on in [true, false] {
+        let post = reference.uri.post;
+        writer.act(&owner, group, Action::Hide { post, on }).await;
+    }
+    offer(&cluster, 1, &owner, group, reference).await;
+    // A later body on the disk shows that the erasure has had its turn.
+    writer.post(&owner, group, REVISED).await;
+    until_copies(&cluster, REVISED, 1).await;
+    until_copies(&cluster, TEXT, 1).await;
+}
+
+#[tokio::test]
+async fn an_offer_ends_though_one_replica_is_dead_and_the_others_have_no_room() {
+    let mut cluster = Cluster::write(3, |_| {});
+    for node in 1..=3 {
+        cluster.configs.get_mut(&node).unwrap().body_cache_mib = 0;
+        cluster.start_node(node);
+    }
+    cluster.ready().await;
+    let (mut writer, owner) = (cluster.connect(1).await, Member::new());
+    let group = writer.found(&owner).await;
+    let (reference, bare) = post(&owner, group);
+    writer.save(&[bare]).await;
+    cluster.kill(3);
+    offer(&cluster, 1, &owner, group, reference).await;
+}
+
 #[tokio::test]
 async fn bodies_follow_a_shard_until_all_its_nodes_are_new() {
     let (mut cluster, mut client, owner, group) = setting().await;

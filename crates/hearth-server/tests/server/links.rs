@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::access::two_devices;
-use crate::bodies::{TEXT, body, post_and_hold, supply};
+use crate::bodies::{TEXT, body, copies, offer, post, post_and_hold, supply};
 use crate::client::Peer;
 use crate::feeds::founded;
 use crate::loss::{header_after, key_with_serial};
@@ -208,6 +208,35 @@ async fn an_owner_behind_a_broken_link_is_asked_by_way_of_another_node() {
         found = eventually("the body is found", found) => assert_eq!(&found[..], TEXT),
         () = keep_supplying(&mut holder) => panic!("the owner's connection ended"),
     }
+}
+
+#[tokio::test]
+async fn an_upload_is_cached_by_a_replica_that_gets_it_before_its_post() {
+    let mesh = Mesh::start().await;
+    let (cluster, owner) = (&mesh.cluster, &mesh.owner);
+    // On a busy machine the link may come back too late, and then all is done again.
+    let is_cached = async || {
+        mesh.break_link().await;
+        let mut led_by_an_end = None;
+        for &group in &mesh.groups {
+            if let Some(leader @ (1 | 2)) = mesh.leader(3, group.id).await {
+                led_by_an_end = Some((group, 3 - leader as usize));
+            }
+        }
+        let mut offered = None;
+        if let Some((group, behind)) = led_by_an_end {
+            let (folder, (reference, bare)) = (&cluster.configs[&behind].data, post(owner, group));
+            offered = Some((folder, copies(folder, TEXT)));
+            cluster.connect(3).await.save(&[bare]).await;
+            offer(cluster, 3, owner, group, reference).await;
+        }
+        mesh.wires[0].carries.send_replace(true);
+        let (folder, before) = offered?;
+        let has_more = async || (copies(folder, TEXT) > before).then_some(());
+        let stored = eventually("it is stored", has_more);
+        timeout(Duration::from_secs(10), stored).await.ok()
+    };
+    eventually("the replica that was behind has the text", is_cached).await;
 }
 
 #[tokio::test]
