@@ -252,8 +252,8 @@ impl Home {
             None => self.call(&device, question).await,
         };
         let mut link = self.link.lock();
-        link.learn_epoch(reply.as_ref().ok().map(|found| found.epoch));
-        let is_current = link.host.epoch == epoch;
+        let epoch = link.learn_from_reply(epoch, reply.as_ref().ok().map(|found| found.epoch));
+        let (is_current, log) = (link.host.epoch == epoch, (group, epoch.unwrap_or(0)));
         let taken = match reply {
             Ok(found) if is_current && !found.stale && Some(found.epoch) == epoch => {
                 let taken = take(&mut link, found.verdicts);

@@ -37,6 +37,17 @@ impl Link {
         }
     }
 
+    /// Takes in the epoch that a reply `said`, and gives the one that its question was `asked` in. A
+    /// relay that has just started greets with none, and a question that was asked then is of the reply's.
+    pub(super) fn learn_from_reply(
+        &mut self,
+        asked: Option<u32>,
+        said: Option<u32>,
+    ) -> Option<u32> {
+        self.learn_epoch(said);
+        asked.or(said)
+    }
+
     /// The host is in this epoch, as a server's greeting or a view shows.
     pub(super) fn learn_epoch(&mut self, epoch: Option<u32>) {
         if epoch <= self.host.epoch {
@@ -67,6 +78,16 @@ mod tests {
     use super::*;
     use crate::store::edits::Fate;
     use crate::store::settings::Host;
+
+    #[tokio::test]
+    async fn a_reply_counts_if_it_brings_the_first_epoch_and_not_if_it_brings_a_new_one() {
+        let host = Host::default();
+        let mut link = Link::new(host.clone(), host.network().unwrap(), Default::default());
+        for (asked, said, counts) in [(None, 1, true), (Some(1), 1, true), (Some(1), 2, false)] {
+            let epoch = link.learn_from_reply(asked, Some(said));
+            assert_eq!(epoch == link.host.epoch, counts);
+        }
+    }
 
     #[tokio::test]
     async fn a_peers_proof_from_before_a_new_epoch_settles_nothing() {
