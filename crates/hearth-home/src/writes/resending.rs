@@ -4,18 +4,22 @@
 //! whatever else was sent again, and changes only the parts of a profile or role that the old one
 //! changed. One that could only be rejected again, be a duplicate or undo a later edit is refused.
 
+use std::time::Duration;
+
 use hearth_client::Writing;
 use hearth_core::page::Core;
+use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::GetVerdicts;
 use hearth_core::{
     Action, Content, EditId, Effect, GroupId, PostUri, Profile, Reason, RoleSpec, Verdict,
 };
+use tokio::time::{Instant, sleep};
 
 use super::revising::Fetched;
 use super::texts::{Composed, Matter};
-use super::{REFRESH_PATIENCE, writing};
+use super::{Prepared, REFRESH_PATIENCE, writing};
 use crate::Error;
-use crate::api::{Resend, Settle, Written};
+use crate::api::{Resend, Written};
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
@@ -24,8 +28,9 @@ use crate::views::CONFIRM_PATIENCE;
 
 /// How many of a group's newest entries are searched for another device's copy.
 const SEARCHED_ENTRIES: u64 = 2048;
-/// How long a post's copy waits for the host to abandon the post.
-const ABANDON_PATIENCE_MS: u32 = 20_000;
+/// For how long, and how often, a host that cannot confirm its answer is asked whether it has a post.
+const DELIVERY_PATIENCE: Duration = Duration::from_secs(10);
+const DELIVERY_PAUSE: Duration = Duration::from_millis(250);
 
 /// What would be sent in place of a rejected edit.
 pub(crate) struct Again {
@@ -53,65 +58,68 @@ impl Home {
             _ => None,
         };
         self.check_log_for_copy(member, &stored).await?;
-        let is_post = matches!(stored.edit.action, Action::Post { .. });
-        if is_post {
-            self.rule_out_delivery(member, request.clone()).await?;
+        if matches!(stored.edit.action, Action::Post { .. })
+            && let Some(post) = self.again(member, request.clone()).await?.unsent
+        {
+            self.check_undelivered(member, stored.group, post).await?;
         }
         let _turn = member.turn.lock().await;
         let again = self.again_with(member, request, fetched).await?;
         if let Action::Found { profile, .. } = again.action() {
             return (self.found(member, profile.clone(), again.composed.0.nonce)).await;
         }
-        if let Some(edit) = again.unsent.filter(|_| !is_post) {
-            let abandon = (writing(Action::Abandon { edit }), Vec::new());
-            self.submit(member, again.group, abandon).await?;
-        }
-        let edits = self.submit(member, again.group, again.composed).await?;
-        Ok(edits.into())
+        let Some(edit) = again.unsent else {
+            let edits = self.submit(member, again.group, again.composed).await?;
+            return Ok(edits.into());
+        };
+        // They are stored together, so that no failure leaves the edit abandoned and without its copy.
+        let prepare = |it| self.prepare(&member.device, Some(again.group), it);
+        let abandonment = prepare(writing(Action::Abandon { edit }))?;
+        let (copy, parts) = again.composed;
+        let copy = Prepared {
+            parts,
+            ..prepare(copy)?
+        };
+        let mut edits = self.accept(vec![abandonment, copy]).await?;
+        Ok(edits.split_off(1).into())
     }
 
-    /// Has the host abandon a post that someone else may still deliver. If its copy were queued before
-    /// the host has answered, both could be saved.
-    async fn rule_out_delivery(&self, member: &Member, request: Resend) -> Result<(), Error> {
-        let unconfirmed = || {
-            Error::Unavailable(
-                "another device or a carrier may still deliver this post, and only the host can \
-                 rule that out; try again when it is in reach"
-                    .into(),
-            )
-        };
-        let (group, edit, abandonment) = {
-            let _turn = member.turn.lock().await;
-            let Again { group, unsent, .. } = self.again(member, request).await?;
-            let Some(edit) = unsent else {
-                return Ok(());
-            };
-            if self.link.lock().trouble().is_some() {
-                return Err(unconfirmed());
-            }
-            let abandon = (writing(Action::Abandon { edit }), Vec::new());
-            (
-                group,
-                edit,
-                self.submit(member, group, abandon).await?[0].id,
-            )
-        };
-        let (edits, wait_ms) = (vec![abandonment], ABANDON_PATIENCE_MS);
-        self.settle(member, Settle { edits, wait_ms }).await?;
-        match self.own_edit(member, abandonment).await?.fate {
-            Fate::Decided(Verdict::Saved(_)) => return Ok(()),
-            Fate::Decided(_) => {}
-            _ => return Err(unconfirmed()),
-        }
-        // The post has a verdict, or was abandoned before.
+    /// Refuses a post that someone else may deliver, unless the host confirms that it has not saved it.
+    async fn check_undelivered(
+        &self,
+        member: &Member,
+        group: GroupId,
+        post: EditId,
+    ) -> Result<(), Error> {
         let question = GetVerdicts {
             group,
-            ids: vec![edit],
+            ids: vec![post],
             runs: Vec::new(),
             signed: false,
         };
-        let reply = self.call(&member.device, question).await.ok();
-        let reply = reply.filter(|it| !it.stale).ok_or_else(unconfirmed)?;
+        let deadline = Instant::now() + DELIVERY_PATIENCE;
+        let reply = loop {
+            match self.call(&member.device, question.clone()).await {
+                Ok(reply) if !reply.stale => break reply,
+                Err(problem) if problem.error != ProblemCode::Unavailable => {
+                    return Err(Error::Forbidden(format!(
+                        "the host refuses to say whether it has this post ({}), so it cannot be \
+                         sent again",
+                        problem.message
+                    )));
+                }
+                _ if Instant::now() < deadline && self.link.lock().trouble().is_none() => {
+                    sleep(DELIVERY_PAUSE).await;
+                }
+                _ => {
+                    return Err(Error::Unavailable(
+                        "another device or a carrier may have delivered this post, and only the \
+                         host can rule that out; try again when it is in reach"
+                            .into(),
+                    ));
+                }
+            }
+        };
         match reply.verdicts.first().map(|it| it.verdict) {
             Some(Verdict::Saved(seq)) => Err(Error::Invalid(format!(
                 "this post was delivered after all, and is saved as number {seq}"

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, eventually};
+use crate::harness::{Cli, Dev, Fields, NODES, eventually};
 
 /// Mo, on `home-a`, is a member of a group of Bob's, and may not ban him.
 struct Scene {
@@ -409,6 +409,44 @@ fn a_stopped_post_that_a_carrier_delivers_is_not_sent_again_as_well() {
     eventually("he reads it once", || {
         scene.bob.texts(&scene.group) == ["written apart", "later"]
     });
+}
+
+#[test]
+fn a_post_is_not_abandoned_by_a_try_at_sending_it_again_that_fails() {
+    let (mut scene, phone, post) = stopped_and_carried();
+    scene.dev.kill("phone");
+    NODES.iter().for_each(|node| scene.dev.kill(node));
+    scene.dev.restart("node-1");
+    scene.dev.restart("phone");
+    let later = phone.queue(&["post", &scene.group, "general", "later"]);
+    eventually("a node answers", || {
+        phone.edit(&later)["why"] == "no_majority"
+    });
+    let resend = ["resend", &post.text("id")];
+    assert!(phone.fails(&resend).contains("only the host"));
+
+    NODES[1..].iter().for_each(|node| scene.dev.restart(node));
+    assert_eq!(phone.verdict(&later)["status"], "saved");
+    let outbox = phone.ok(&["outbox"]);
+    assert!(!outbox.column("edits", "action").contains(&"abandon".into()));
+    scene.dev.restart("home-b");
+    eventually("it is delivered", || {
+        scene.bob.texts(&scene.group) == ["later", "written apart"]
+    });
+}
+
+#[test]
+fn a_removed_member_who_sends_a_stopped_post_again_is_not_told_to_wait_for_the_host() {
+    let mut scene = Scene::new(Cli::found_private_with);
+    let him = scene.him.clone();
+    scene.dev.kill("home-a");
+    scene.queue_on("home-a", &["ban", &him]);
+    let post = scene.queue_on("home-a", &["post", "general", "between us"]);
+    scene.dev.restart("home-a");
+    assert_eq!(scene.mo.verdict(&post)["reason"], "refused");
+    scene.bob.ok(&["remove", &scene.group, &scene.mo.did()]);
+    let resend = ["resend", &post.text("id")];
+    assert!(scene.mo.fails(&resend).contains("the host refuses"));
 }
 
 #[test]
