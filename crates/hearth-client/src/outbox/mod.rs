@@ -63,7 +63,7 @@ pub(crate) struct Outbox {
     /// The groups whose views are stale, and so may not show that a channel has become slow.
     stale_views: BTreeSet<GroupId>,
     /// Whether the last server was too old to free an edit from its `after`.
-    lacks_unchaining: bool,
+    pub(crate) lacks_unchaining: bool,
     /// For each kind, the lanes that may have something to send. They take turns.
     ready: [VecDeque<u64>; 5],
     /// The queues that have parked edits, by when they resume.
@@ -111,6 +111,7 @@ impl Outbox {
     pub(crate) fn new(config: &Config) -> Self {
         Self {
             guards_texts: config.guards_texts,
+            lacks_unchaining: config.lacks_unchaining,
             run_edits: config.run_edits.clamp(1, limits::RUN_EDITS),
             live_edits: config.live_edits.max(1),
             offline_ms: Some(0),

@@ -73,6 +73,49 @@ fn an_edit_waits_for_the_upgrade_and_so_do_only_those_that_already_follow_it() {
 }
 
 #[test]
+fn what_is_written_offline_passes_it_if_the_host_is_remembered_to_be_old() {
+    let mut earlier = World::with(Host::under(1), config());
+    earlier.pieces = false;
+    earlier.client.connect();
+    earlier.run(1000);
+    let config = Config {
+        lacks_unchaining: earlier.client.lacks_unchaining(),
+        ..config()
+    };
+    let mut world = World::with(Host::under(1), config);
+    world.pieces = false;
+    let invite = world.write("owner", invite());
+    let member = device("ann").author;
+    let ban = world.write("owner", Action::Ban { member, on: true });
+    let post = world.post("owner", "behind");
+    world.client.connect();
+    world.run(60_000);
+    assert_eq!(last_wait(&world, invite), Some(Wait::OldHost));
+    assert!(world.seq_of(ban) < world.seq_of(post));
+
+    world.host.rules = RULES_VERSION;
+    world.drain();
+    assert!(world.seq_of(invite) > world.seq_of(post));
+}
+
+#[test]
+fn and_keeps_its_order_if_that_host_has_been_upgraded_meanwhile() {
+    let config = Config {
+        lacks_unchaining: true,
+        ..config()
+    };
+    let mut world = World::with(Host::under(RULES_VERSION), config);
+    let invite = world.write("owner", invite());
+    let member = device("ann").author;
+    let ban = world.write("owner", Action::Ban { member, on: true });
+    let post = world.post("owner", "behind");
+    world.client.connect();
+    world.drain();
+    assert!([invite, ban, post].map(|it| world.seq_of(it)).is_sorted());
+    assert!(!world.client.lacks_unchaining());
+}
+
+#[test]
 fn a_retraction_passes_a_report_that_waits() {
     let mut world = World::with(Host::under(2), config());
     let post = world.host.post("ann", 0, "regretted");

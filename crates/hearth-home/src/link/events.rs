@@ -243,6 +243,11 @@ impl Link {
             self.host.key = self.client().host();
             self.notes.push(Note::Host(self.host.clone()));
         }
+        let lacks_unchaining = self.client().lacks_unchaining();
+        if lacks_unchaining != self.host.lacks_unchaining {
+            self.host.lacks_unchaining = lacks_unchaining;
+            self.notes.push(Note::Host(self.host.clone()));
+        }
         let theirs_ms = self.client().greeted_at_ms();
         self.greeting_offset_ms = theirs_ms.map(|ms| ms.saturating_sub(hearth_client::now_ms()));
         let skew_ms = theirs_ms.map_or(0, |ms| (ms as i64).saturating_sub(now_us() as i64 / 1000));

@@ -102,6 +102,7 @@ impl Link {
         let config = Config {
             host: host.key,
             serial: host.serial,
+            lacks_unchaining: host.lacks_unchaining,
             guards_texts: true,
             ..Config::default()
         };

@@ -24,6 +24,9 @@ pub(crate) struct Host {
     pub(crate) epoch: Option<u32>,
     /// How far their clock is ahead of this machine's.
     pub(crate) skew_ms: i64,
+    /// Whether the last one was too old to free an edit from its `after`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) lacks_unchaining: bool,
 }
 
 impl Host {

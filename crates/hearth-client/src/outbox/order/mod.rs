@@ -97,6 +97,8 @@ struct Entry {
     is_apart: bool,
     /// Whether it has been [taken out of its turn](Order::strand), and so has yet to be saved at all.
     is_stranded: bool,
+    /// Whether it is [novel](Mark::is_novel), or follows or names an edit of which this holds.
+    may_be_early: bool,
     // The rest is the plan's.
     gate: Gate,
     jam: Option<Jam>,
@@ -229,6 +231,8 @@ impl Order {
     }
 
     fn insert(&mut self, place: Place, id: EditId, mark: Mark, key: PublicKey, is_own: bool) {
+        let mut awaited = mark.names.iter().chain([&mark.after]).flatten();
+        let follows_early = awaited.any(|id| self.get(id).is_some_and(|it| it.may_be_early));
         let entry = Entry {
             id,
             mark,
@@ -243,6 +247,7 @@ impl Order {
             is_needless: false,
             is_apart: place < FIRST_NEW,
             is_stranded: false,
+            may_be_early: mark.is_novel || follows_early,
             gate: Gate::Open,
             jam: None,
             ahead: None,
@@ -573,6 +578,9 @@ impl Needs<'_> {
 
     /// The best `after`: the end of the chain that the edit continues, unless the newest of these
     /// comes after that anyway.
+    ///
+    /// A host that cannot unchain would keep the edit behind one that it is too old for, until it is
+    /// upgraded. There the edit is not chained to such a one, and is held for it instead.
     pub(super) fn after(&self, tail: Option<EditId>) -> Option<EditId> {
         let (order, newest) = (self.order, self.places.iter().copied().max());
         let tail = tail.and_then(|id| order.places.get(&id).copied());
@@ -583,6 +591,7 @@ impl Needs<'_> {
             })
         };
         let best = tail.filter(|it| !is_covered(it)).or(newest);
-        best.map(|it| order.entries[&it].id)
+        let best = best.map(|it| &order.entries[&it]);
+        (best.filter(|it| order.may_unchain || !it.may_be_early)).map(|it| it.id)
     }
 }
