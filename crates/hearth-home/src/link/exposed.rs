@@ -15,7 +15,7 @@ use hearth_client::{Closing, View};
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::GetMembers;
 use hearth_core::{
-    Action, Answer, Class, Did, EditId, GroupId, Reason, Rejection, Standing, Verdict, Wait,
+    Action, Answer, Class, Did, EditId, GroupId, Reason, Rejection, Seq, Standing, Verdict, Wait,
 };
 use rusqlite::Connection;
 use tokio::time::{Instant, sleep};
@@ -96,6 +96,12 @@ impl Failure {
             author: stored.author,
             id: stored.id(),
         })
+    }
+
+    /// Whether an edit of its author's came first. A revoked key's closing is rejected ahead of such edits,
+    /// so the group as it is then does not show who will read the texts behind it.
+    fn is_written_after(&self, other: &Stored) -> bool {
+        other.id().created_us() <= self.id.created_us()
     }
 
     /// The fate of what rested on it.
@@ -291,18 +297,29 @@ impl Home {
     }
 
     /// Whether a ban or removal would change nothing now, if the host can say.
-    async fn is_out_anyway(
-        &self,
-        Failure {
+    async fn is_out_anyway(&self, failure: Failure) -> Option<bool> {
+        let Failure {
             group, author, id, ..
-        }: Failure,
-    ) -> Option<bool> {
+        } = failure;
         let stored = self.db.read(move |db| edits::get(db, id)).await.ok()??;
         let (member, bans) = match stored.edit.action {
             Action::Ban { member, .. } | Action::BanAndHide { member } => (member, true),
             Action::Remove { member } => (member, false),
             _ => return None,
         };
+        // This comes first, so that the host's reply shows whatever is no longer pending.
+        let unsaved =
+            move |db: &Connection| edits::unseen_deeds(db, &author, group, i64::MAX as Seq);
+        let may_let_in = |it: &Stored| {
+            (it.stands() || it.is_stranded())
+                && failure.is_written_after(it)
+                && matches!(it.edit.action,
+                    Action::Ban { member: whom, on: false } | Action::Approve { member: whom, on: true }
+                    if whom == member)
+        };
+        if self.db.read(unsaved).await.ok()?.iter().any(may_let_in) {
+            return Some(false);
+        }
         let device = self.link.lock().devices.get(&author)?.clone();
         let question = GetMembers {
             group,
@@ -346,11 +363,19 @@ impl Home {
         let seen = {
             let mut link = self.link.lock();
             match failure.closing {
-                Closing::Private => return link.is_private_anyway(failure),
+                Closing::Private if !link.is_private_anyway(failure) => return false,
                 Closing::Member if link.looks_public(group) != Some(true) => return false,
-                Closing::Member => link.client().view(group).map_or(0, View::seq),
+                _ => link.client().view(group).map_or(0, View::seq),
             }
         };
+        if failure.closing == Closing::Private {
+            let opens = |it: &Stored| {
+                failure.is_written_after(it)
+                    && matches!(&it.edit.action, Action::SetProfile { profile, .. } if profile.public)
+            };
+            let unseen = (self.db).read(move |db| edits::shaping(db, &author, group, seen));
+            return unseen.await.is_ok_and(|all| !all.iter().any(opens));
+        }
         // The view may be older than that of the device that wrote the edits.
         let stays_public = move |db: &Connection| {
             Ok(

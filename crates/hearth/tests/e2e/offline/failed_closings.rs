@@ -1,5 +1,7 @@
 //! Posts behind a ban, a removal or a change to private that is then rejected.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use serde_json::Value;
 
 use crate::harness::{Cli, Dev, Fields, NODES, eventually};
@@ -262,6 +264,48 @@ fn but_is_if_that_device_had_got_the_ban_saved() {
     for edit in post_and_revoke(&mut scene, &["ban", &eve], true) {
         assert_eq!(edit["status"], "saved");
     }
+}
+
+/// Mo queues an opening, and his phone the closing that undoes it. He posts, and revokes the phone.
+fn assert_stopped_behind(mut scene: Scene, opening: &[&str], closing: &[&str]) {
+    let group = &scene.group.clone();
+    let phone = scene.add_phone();
+    scene.dev.restart_offline("home-a");
+    // The opening waits for these, and the revocation does not.
+    scene.mo.queue_posts(group, 300);
+    let opening = scene.mo.queue(opening);
+    scene.dev.kill("home-a");
+    scene.sync();
+    scene.dev.restart_offline("phone");
+    let (key, closing) = (phone.ok(&["whoami"]).text("device"), phone.queue(closing));
+    scene.dev.kill("phone");
+    scene.sync();
+    scene.dev.restart_offline("home-a");
+    let post = scene.mo.queue(&["post", group, "general", "secret"]);
+    scene.mo.queue(&["device", "revoke", &key]);
+    let (address, [up, _]) = scene.dev.thin_link();
+    up.bytes_s.store(32_000, Relaxed);
+    scene.dev.reroute("home-a", address);
+    assert_eq!(scene.mo.verdict(&closing)["reason"], "key_revoked");
+    up.bytes_s.store(0, Relaxed);
+    assert_eq!(scene.mo.verdict(&opening)["status"], "saved");
+    assert_eq!(scene.mo.verdict(&post)["reason"], "refused");
+}
+
+#[test]
+fn a_revoked_ban_is_not_needless_while_an_earlier_unban_is_pending() {
+    let mut scene = Scene::new(Cli::found_private_with);
+    let (eve, group) = (&scene.dev.add_home("eve").did(), &scene.group.clone());
+    scene.bob.ok(&["ban", group, eve]);
+    assert_stopped_behind(scene, &["unban", group, eve], &["ban", group, eve]);
+}
+
+#[test]
+fn a_revoked_change_to_private_is_not_needless_while_an_earlier_one_to_public_is_pending() {
+    let scene = Scene::new(Cli::found_private_with);
+    let group = &scene.group.clone();
+    let set = |public| ["group", "set", group, "--public", public];
+    assert_stopped_behind(scene, &set("true"), &set("false"));
 }
 
 /// The phone has a ban's rejection. Mo's other server has not, and has a post behind that ban.
