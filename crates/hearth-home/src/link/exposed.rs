@@ -15,18 +15,18 @@ use hearth_client::{Closing, View};
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::GetMembers;
 use hearth_core::{
-    Action, Answer, Class, Did, EditId, GroupId, Reason, Rejection, Seq, Standing, Verdict, Wait,
+    Action, Answer, Class, Device, Did, EditId, GroupId, Reason, Rejection, Seq, Standing, Verdict,
+    Wait,
 };
 use rusqlite::Connection;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{Link, Note};
 use crate::Error;
 use crate::home::Home;
 use crate::store::edits::{self, Fate, NOT_SENT, NOT_SENT_PAST_BAN, NOT_SENT_WITH_POST, Stored};
 
-/// For how long, and how often, a host that cannot confirm its answer is asked where someone stands.
-const STANDING_PATIENCE: Duration = Duration::from_secs(15);
+/// How often a host that cannot confirm its answer is asked where someone stands.
 const STANDING_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -282,22 +282,48 @@ impl Home {
     pub(crate) async fn keep_checking_failures(self: Arc<Self>) {
         loop {
             let changed = self.changed.notified();
-            let next = (self.link.lock().exposed.deferred.values().copied())
-                .find(|it| it.is_needless.is_none());
-            let Some(Deferred { failure, epoch, .. }) = next else {
-                changed.await;
-                continue;
+            let mut open = {
+                let link = self.link.lock();
+                let deferred = link.exposed.deferred.values().copied();
+                Vec::from_iter(deferred.filter(|_| link.offline.is_none()))
             };
-            let is_needless = self.is_out_anyway(failure).await == Some(true);
-            if let Some(it) = self.link.lock().exposed.deferred.get_mut(&failure.id) {
-                it.is_needless = Some(is_needless && it.epoch == epoch);
+            open.retain(|it| it.is_needless.is_none());
+            if open.is_empty() {
+                changed.await;
             }
-            self.unsaved.notify_one();
+            for Deferred { failure, epoch, .. } in open {
+                let Some(is_needless) = self.is_out_anyway(failure).await else {
+                    sleep(STANDING_PAUSE).await;
+                    continue;
+                };
+                if let Some(it) = self.link.lock().exposed.deferred.get_mut(&failure.id) {
+                    it.is_needless = Some(is_needless && it.epoch == epoch);
+                }
+                self.unsaved.notify_one();
+            }
         }
     }
 
-    /// Whether a ban or removal would change nothing now, if the host can say.
+    /// Whether a ban or removal is known to change nothing, or `None` if the host must be asked again.
     async fn is_out_anyway(&self, failure: Failure) -> Option<bool> {
+        let Some((device, question, bans)) = self.question_about(failure).await else {
+            return Some(false);
+        };
+        let found = match self.call(&device, question).await {
+            Ok(mut reply) if !reply.stale => reply.members.pop(),
+            Err(problem) if problem.error != ProblemCode::Unavailable => return Some(false),
+            _ => return None,
+        };
+        Some(match found.map(|it| it.standing) {
+            Some(Standing::Banned) => true,
+            Some(Standing::Active) => false,
+            _ => !bans,
+        })
+    }
+
+    /// Who asks the host what about a failed ban or removal, and whether it is a ban, unless no answer
+    /// could show it to be needless.
+    async fn question_about(&self, failure: Failure) -> Option<(Device, GetMembers, bool)> {
         let Failure {
             group, author, id, ..
         } = failure;
@@ -318,7 +344,7 @@ impl Home {
                     if whom == member)
         };
         if self.db.read(unsaved).await.ok()?.iter().any(may_let_in) {
-            return Some(false);
+            return None;
         }
         let device = self.link.lock().devices.get(&author)?.clone();
         let question = GetMembers {
@@ -328,22 +354,7 @@ impl Home {
             from: 0,
             limit: Some(1),
         };
-        let deadline = Instant::now() + STANDING_PATIENCE;
-        let found = loop {
-            match self.call(&device, question.clone()).await {
-                Ok(mut reply) if !reply.stale => break reply.members.pop(),
-                Err(problem) if problem.error != ProblemCode::Unavailable => return None,
-                _ if Instant::now() > deadline || self.link.lock().offline.is_some() => {
-                    return None;
-                }
-                _ => sleep(STANDING_PAUSE).await,
-            }
-        };
-        Some(match found.map(|it| it.standing) {
-            Some(Standing::Banned) => true,
-            Some(Standing::Active) => false,
-            _ => !bans,
-        })
+        Some((device, question, bans))
     }
 
     /// Takes in the failures that are due, and stops their texts. The caller holds [`Home::saving`].

@@ -1,6 +1,7 @@
 //! Posts behind a ban, a removal or a change to private that is then rejected.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use serde_json::Value;
 
@@ -137,6 +138,38 @@ fn even_if_the_host_gives_another_reason() {
         assert_eq!(mo.verdict(&closing)["reason"], "not_permitted");
         assert_eq!(mo.verdict(&post)["status"], status, "{deed}");
     }
+}
+
+#[test]
+fn and_however_long_the_host_takes_to_confirm_that() {
+    /// Long enough for many tries.
+    const OUTAGE: Duration = Duration::from_secs(20);
+    let mut scene = Scene::new(Cli::found_private_with);
+    let (eve, group) = (&scene.dev.add_home("eve").did(), &scene.group.clone());
+    let me = &scene.mo.did();
+    let phone = scene.add_phone();
+    scene.bob.ok(&["ban", group, eve]);
+    scene.bob.ok(&["role", "take", group, "mod", me]);
+    let ban = scene.queue_on("home-a", &["ban", eve]);
+    scene.sync();
+    let post = scene.queue_on("home-a", &["post", "general", "about Eve"]);
+    scene.dev.restart("phone");
+    assert_eq!(phone.verdict(&ban)["reason"], "not_permitted");
+    scene.dev.kill("phone");
+
+    NODES.iter().for_each(|node| scene.dev.kill(node));
+    scene.dev.restart("node-1");
+    scene.dev.restart("home-a");
+    eventually("a node answers", || {
+        scene.mo.edit(&ban)["why"] == "no_majority"
+    });
+    scene.dev.restart_offline("phone");
+    eventually("they have synced", || {
+        scene.mo.run(&["peer", "sync"]).code == 0
+    });
+    std::thread::sleep(OUTAGE);
+    NODES[1..].iter().for_each(|node| scene.dev.restart(node));
+    assert_eq!(scene.mo.verdict(&post)["status"], "saved");
 }
 
 #[test]
