@@ -304,16 +304,23 @@ def one_write_that_got_no_reply_excuses_no_second_edit(record: Record) -> None:
     a_member_is_out_by_an_edit_that_nobody_asked_for(record)
 
 
-def bring_back_a_lifted_limit(record: Record, is_heard: bool, admitted: float) -> None:
-    """Ann limits a channel and lifts that, before the disaster. It ends limited."""
-    for is_on in True, False:
-        edit = add(record, "ann", "limit_channel", {"read-only/c": is_on}, made=50)
+def bring_back(
+    record: Record, action: str, old: State, new: State, is_heard: bool, admitted: float
+) -> None:
+    """Ann sets a fact and then changes it, before the disaster. It ends with the old value."""
+    for sets in old, new:
+        edit = add(record, "ann", action, sets, made=50)
         record.logs[0]["g"].append(Entry(edit.id, 50, 50))
         record.logs[1]["g"][-1].admitted = admitted
-        if is_heard or not is_on:
+        if is_heard or sets is new:
             record.claims.append(replace(record.claims[-1], era=0))
     record.audits[0].seq += 2
-    end_with(record, {"read-only/c": True})
+    end_with(record, old)
+
+
+def bring_back_a_lifted_limit(record: Record, is_heard: bool, admitted: float) -> None:
+    limited: State = {"read-only/c": True}
+    bring_back(record, "limit_channel", limited, {"read-only/c": False}, is_heard, admitted)
 
 
 @breaks("undone")
@@ -329,6 +336,11 @@ def a_limit_that_was_never_acknowledged_is_new(record: Record) -> None:
 @breaks("undone")
 def a_limit_that_was_never_acknowledged_is_not_new_if_it_survived(record: Record) -> None:
     bring_back_a_lifted_limit(record, is_heard=False, admitted=50)
+
+
+@breaks("undone")
+def a_handover_that_was_never_acknowledged_is_no_excuse(record: Record) -> None:
+    bring_back(record, "hand_over", {"owner": "bob"}, {"owner": "ann"}, False, RESENT)
 
 
 @breaks("invites")

@@ -8,7 +8,7 @@
 for an absent member, so the first look was also the last. The machine was starved just then: reads took up to 4.3 seconds, and a read that the host does not confirm in 3 seconds is rightly stale.
 Started again from the folders of seed 50036, the same server's reads were fresh.
 
-**Fix.** At the last look, a stale view is read up to three times. A fresh view that differs from the host's still fails at once.
+**Fix.** If the last look is also the first of that calm, a stale view is read up to three times. A fresh view that differs from the host's still fails at once.
 
 **Test.** `test_a_view_is_stale_only_if_it_stays_so` in `checker/tests/test_aftermath.py`.
 

@@ -170,7 +170,8 @@ def may_be(facts: Facts, edit: Edit, fact: str, actual: Value) -> bool:
     # It allowed something, so it may yield to an edit that it was not judged against.
     earlier = [it for it in writes if facts.is_before(it, edit)]
     unknown = [it for it in earlier if not facts.had_seen(edit, it) or it.id not in facts.final]
-    unknown += [it for it in earlier if it.sets[fact] == actual and facts.is_admitted_anew(it)]
+    if actual in STRICT.get(what, ()):
+        unknown += [it for it in earlier if it.sets[fact] == actual and facts.is_admitted_anew(it)]
     return bool(unknown) or facts.lacks(edit)
 
 

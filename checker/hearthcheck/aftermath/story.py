@@ -72,6 +72,8 @@ class Story:
         """Someone tries each just after a disaster, to be first in line if it starts again."""
         self._taken: set[Home] = set()
         """The devices that are in the midst of an episode."""
+        self._viewed_in: float | None = None
+        """When the last calm began in which views were taken."""
 
     async def run(self) -> None:
         log.info("%s; never returning: %s", self.disasters, self.absent)
@@ -390,11 +392,12 @@ class Story:
 
         async def take_views(home: Home) -> None:
             names = self._names()
-            view = home.last_view if overdue else home.view
+            view = home.last_view if overdue and self._viewed_in != calm else home.view
             ending.views[home.name] = {it: await view(it, names) for it in ending.states}
 
         await self._take_states()
         await asyncio.gather(*map(take_views, homes))
+        self._viewed_in = calm
         return lengths == await self._lengths() and (
             overdue or not any(check_views(Facts(self.record)))
         )
