@@ -92,7 +92,7 @@ async fn the_view_token_opens_only_the_page_the_status_and_the_metrics() {
     let admin = fs::read_to_string(config.credentials.join("admin.token")).unwrap();
     let admin = admin.trim();
     let view = Hash::of(&[b"hearth.view-token.1\0", admin.as_bytes()]).to_string();
-    let is_refused = async |path: &str, host: &str, token: &str| {
+    let status = async |path: &str, host: &str, token: &str| {
         let socket = tokio::net::TcpStream::connect(config.admin_listen).await;
         let (mut socket, mut reply) = (socket.unwrap(), String::new());
         let head = match token {
@@ -102,8 +102,9 @@ async fn the_view_token_opens_only_the_page_the_status_and_the_metrics() {
         let request = format!("GET {path} HTTP/1.0\r\n{head}\r\n\r\n");
         socket.write_all(request.as_bytes()).await.unwrap();
         socket.read_to_string(&mut reply).await.unwrap();
-        &reply[9..12] == "401"
+        reply[9..12].to_owned()
     };
+    let is_refused = async |path, host, token| status(path, host, token).await == "401";
     for path in ["/page", "/status", "/metrics"] {
         assert!(!is_refused(path, "one.example", &view).await, "{path}");
     }
@@ -112,6 +113,7 @@ async fn the_view_token_opens_only_the_page_the_status_and_the_metrics() {
         assert!(is_refused(path, "one.example", "").await, "{path}");
         assert!(!is_refused(path, "one.example", admin).await, "{path}");
     }
+    assert_eq!(status("/cluster", "localhost", "").await, "200");
     assert!(is_refused("/orders/book", "localhost", "").await);
     assert!(is_refused("/cluster", "localhost", &view).await);
     assert!(is_refused("/cluster", "localhost", "wrong").await);

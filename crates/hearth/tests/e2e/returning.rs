@@ -387,7 +387,10 @@ fn see_own_edit_in_a_peers_log(mut dev: Dev) {
     }
     dev.go_offline("author");
     let post = author.queue(&["post", group, "general", "carried"]);
+    // With a host in reach, the carrier could bring the proof in this same meeting.
+    dev.go_offline("home-b");
     author.meet_once(&carrier);
+    dev.go_online("home-b");
     eventually("it is saved", || reader.texts(group) == ["carried"]);
     dev.go_offline("home-a");
 

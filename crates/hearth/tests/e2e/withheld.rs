@@ -27,10 +27,13 @@ fn a_housemate_whose_ban_is_lost_gets_no_attachment_of_a_withheld_post() {
         first.run(&["read", group]).code == 0
     });
     assert_eq!(first.texts(group), ["(unavailable)"]);
-    eventually("the seal lists the ban", || {
-        banned.run(&["read", group]).err.contains("is private")
-    });
     let uri = &post.text("uri");
+    eventually("the seal lists the ban", || {
+        let read = banned.run(&["read", group]);
+        assert!(!read.out.contains("see this"), "{read:?}");
+        banned.fails(&["save", uri, &leak, "--group", group]);
+        read.err.contains("is private")
+    });
     author.ok(&["save", uri, &copy, "--group", group]);
     assert_eq!(fs::read(copy).unwrap(), b"the minutes");
     for housemate in [&banned, &first] {
