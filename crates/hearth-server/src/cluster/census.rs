@@ -80,13 +80,14 @@ impl Steward {
             settled_at: status.settled.then_some(status.placement_version),
         });
         let (loads, surge) = self.meter.read();
-        let mut stranded = Vec::from_iter(node.catalog().placements().keys().copied());
+        let catalog = node.catalog();
+        let mut stranded = Vec::from_iter(catalog.placements().keys().copied());
         stranded.retain(|it| node.route(*it).leader.is_none() && self.bodies.has_any(*it));
         let has_left_a_folder = node.with_consensus(|it| it.has_left_a_folder()).await;
         Answer {
             has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
             led: led.collect(),
-            moves: moves_in(&node.catalog()),
+            moves: moves_in(&catalog),
             unfilled: self.bodies.unfilled(),
             filled: self.bodies.filled(),
             inheritances: self.bodies.inheritances(),
@@ -131,6 +132,7 @@ impl Steward {
         for (node, answer) in answers {
             let health = match answer {
                 Some(mut answer) => {
+                    self.note_back(node);
                     inheritances.append(&mut answer.inheritances);
                     filled.extend(answer.filled.iter().map(|shard| (*shard, node)));
                     census.add(node, answer)

@@ -62,6 +62,11 @@ impl Steward {
         self.away_s.lock().get(&node).copied().unwrap_or(0)
     }
 
+    /// For a node that has answered, and may be gone again before the next second is counted.
+    pub(super) fn note_back(&self, node: NodeId) {
+        self.away_s.lock().remove(&node);
+    }
+
     /// Time for which this node was itself frozen or cut off counts against no other.
     async fn count_seconds(self: Arc<Self>) {
         loop {
@@ -71,9 +76,9 @@ impl Steward {
             let (catalog, linked) = (self.node.catalog(), self.node.peers().linked());
             let away = catalog.nodes().keys();
             let away = away.filter(|node| **node != self.node.id() && !linked.contains(node));
-            let away = away.map(|node| (*node, self.away_s(*node) + u32::from(is_in_touch)));
-            let away = away.collect();
-            *self.away_s.lock() = away;
+            let mut away_s = self.away_s.lock();
+            let count = |node| away_s.get(node).unwrap_or(&0) + u32::from(is_in_touch);
+            *away_s = away.map(|node| (*node, count(node))).collect();
         }
     }
 

@@ -1,6 +1,7 @@
 //! The rest of a host goes on beside shards of which no copy is left.
 
 use std::fs;
+use std::time::Instant;
 
 use serde_json::{Value, json};
 
@@ -146,11 +147,31 @@ async fn a_drain_does_not_erase_the_only_cache_of_a_shard_that_is_given_up() {
             .then_some(())
     })
     .await;
-    eventually("the drain waits for that cache", async || {
-        (!is_drained()).then_some(())
+    assert!(!is_drained());
+    assert_eq!(scene.cluster.copies_on(victim, TEXT), 1);
+}
+
+/// A drain takes a node that has been away for a second or more to have no cache to wait for.
+#[tokio::test]
+async fn a_node_that_was_seen_back_is_not_counted_away_from_before() {
+    let mut scene = Scene::new().await;
+    let (cluster, keeper, victim) = (&mut scene.cluster, scene.keeper, scene.victim);
+    let away_s = async |cluster: &Cluster| {
+        cluster.admin(keeper, "/cluster").await["nodes"][victim - 1]["awayS"].as_u64()
+    };
+    let is_long_away = async || away_s(cluster).await.filter(|it| *it >= 4);
+    eventually("it is long away", is_long_away).await;
+    let started = Instant::now();
+    cluster.start_node(victim);
+    eventually("it is back", async || {
+        let status = cluster.admin(keeper, "/status").await;
+        let is_linked = status["linked"].as_array()?.contains(&json!(victim));
+        (is_linked && away_s(cluster).await.is_none()).then_some(())
     })
     .await;
-    assert_eq!(scene.cluster.copies_on(victim, TEXT), 1);
+    cluster.kill(victim);
+    let counted = eventually("it is away again", async || away_s(cluster).await).await;
+    assert!(counted <= started.elapsed().as_secs() + 1, "{counted}");
 }
 
 #[tokio::test]
