@@ -206,7 +206,24 @@ fn a_lost_post_that_is_sent_again_returns_from_no_device_and_is_retracted_with_i
         eventually("it is stranded", || b.edit(reply)["status"] == "lost");
     }
 
-    let resend = |reply: &Value| b.queue(&["resend", &reply.text("id"), "--channel", "general"]);
+    dev.go_offline("home-b");
+    let before = b.fates();
+    let refusal = b.fails(&["resend", &kept.text("id"), "--channel", "general"]);
+    assert!(refusal.contains("only the host"), "{refusal}");
+    assert_eq!(b.fates(), before);
+
+    dev.go_online("home-b");
+    // It is refused like that, and changes nothing, until the host has confirmed an answer.
+    let resend = |reply: &Value| {
+        let (id, mut copy) = (reply.text("id"), Value::Null);
+        let args = ["resend", &id, "--channel", "general", "--wait=0", "--json"];
+        eventually("the host is in reach", || {
+            copy = b.run(&args).json();
+            copy["error"] != "unavailable"
+        });
+        assert_eq!(copy["status"], "pending", "{copy}");
+        copy
+    };
     resend(&kept);
     let copy = resend(&regretted);
     dev.go_offline("home-b");
