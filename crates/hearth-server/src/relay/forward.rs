@@ -65,7 +65,7 @@ enum Stage {
     Idle,
     Connecting(BoxFuture<'static, Result<Pipe, Problem>>),
     Open(Box<Pipe>),
-    /// The client is to be told this, and will reconnect.
+    /// The client's connection ends with this. On another way upstream, later runs could pass earlier ones.
     Failed(Problem),
 }
 
@@ -152,15 +152,21 @@ impl Part for Forwarder {
     }
 
     fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
-        Poll::Ready(
-            ready!(self.poll_pipe(cx))
-                .map(Outgoing::from)
-                .unwrap_or_else(|problem| {
-                    (self.stage, self.unsent, self.unsent_bytes) = (Stage::Idle, Vec::new(), 0);
-                    self.unanswered_runs = 0;
-                    ServerMessage::Error(problem).encode().into()
-                }),
-        )
+        match ready!(self.poll_pipe(cx)) {
+            Ok(bytes) => Poll::Ready(bytes.into()),
+            Err(problem) => {
+                self.stage = Stage::Failed(problem);
+                cx.waker().wake_by_ref();
+                Poll::Pending
+            }
+        }
+    }
+
+    fn poll_end(&mut self, _: &mut Context) -> Poll<Problem> {
+        match &self.stage {
+            Stage::Failed(problem) => Poll::Ready(problem.clone()),
+            _ => Poll::Pending,
+        }
     }
 
     fn is_full(&self) -> bool {

@@ -443,6 +443,8 @@ async fn a_writer_is_told_to_reconnect_when_the_relays_upstream_dies() {
         writer.receive().await,
         Some(ServerMessage::Error(_))
     ));
+    // It could send later runs to another node, where they might pass those that are still at the first.
+    assert!(writer.receive().await.is_none(), "the connection ends");
     let mut writer = connect(relay.address()).await;
     assert_eq!(writer.post(&owner, group, b"after").await.1, 4);
 }
