@@ -23,6 +23,7 @@ mod owners;
 mod parts;
 mod purge;
 mod recipients;
+mod repeats;
 mod revised;
 mod share;
 mod sift;
@@ -58,6 +59,7 @@ use self::inherit::Arrears;
 pub(crate) use self::inherit::Inheritance;
 use self::lending::IsFilled;
 use self::recipients::Recipients;
+use self::repeats::Repeats;
 pub(crate) use self::transit::Shipment;
 use self::transit::{Parcels, Transit};
 use self::unsifted::Unsifted;
@@ -80,6 +82,7 @@ pub(crate) struct Bodies {
     node: Arc<Node>,
     transit: Transit,
     recipients: Mutex<Recipients>,
+    repeats: Mutex<Repeats>,
     flights: Flights,
     turns: Turns,
     caught_up: CaughtUp,
@@ -121,6 +124,7 @@ impl Bodies {
             left_at: AtomicU64::new(0),
             transit: Transit::default(),
             recipients: Mutex::default(),
+            repeats: Mutex::default(),
             flights: Flights::default(),
             turns,
             caught_up: CaughtUp::default(),
@@ -226,6 +230,7 @@ impl Bodies {
     }
 
     fn tend(&self) -> io::Result<bool> {
+        self.repeat_long_bodies();
         self.cache_latecomers();
         self.erase_purged()?;
         self.settle_due_doubts()?;
@@ -278,6 +283,7 @@ impl Bodies {
     fn discard_all(&self) -> io::Result<()> {
         // A command that is being applied has now put its bodies.
         *self.transit.lock() = Default::default();
+        *self.repeats.lock() = Default::default();
         self.flights.clear();
         self.cache.discard().and(self.parts.discard())
     }

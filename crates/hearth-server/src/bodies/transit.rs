@@ -219,11 +219,23 @@ impl Bodies {
             let parcels = Blob::from(parcels);
             match parcels.len() <= LIGHT_BYTES.0 + count * LIGHT_BYTES.1 {
                 true => peers.send_to_all(others, &Parcels::<true>(parcels.clone())),
-                false => peers.send_to_all(others, &Parcels::<false>(parcels.clone())),
+                false => {
+                    (self.repeats.lock()).note(others.clone().collect(), parcels.clone(), now);
+                    peers.send_to_all(others, &Parcels::<false>(parcels.clone()));
+                }
             }
             if replicas.contains(&me) {
                 self.transit.receive(parcels);
             }
+        }
+    }
+
+    /// Sends again what a bulk link may have [lost](super::repeats).
+    pub(super) fn repeat_long_bodies(&self) {
+        let peers = self.node.peers();
+        let due = (self.repeats.lock()).take_due(|node| peers.bulk_opened(node), Instant::now());
+        for (nodes, parcels) in due {
+            peers.send_to_all(nodes, &Parcels::<false>(parcels));
         }
     }
 

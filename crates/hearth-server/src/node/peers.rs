@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use foldhash::HashMap;
@@ -61,6 +61,7 @@ pub struct Peers {
     /// Starts at random, so that a reply to an earlier process matches nothing.
     next_request: AtomicU64,
     openings: AtomicU64,
+    bulk_opened: Mutex<HashMap<NodeId, Instant>>,
 }
 
 impl Peers {
@@ -72,6 +73,7 @@ impl Peers {
             handlers: Default::default(),
             waiting: Default::default(),
             openings: 0.into(),
+            bulk_opened: Default::default(),
             next_request: rand::random::<u64>().into(),
         }
     }
@@ -109,6 +111,11 @@ impl Peers {
     /// nothing that it took.
     pub(crate) fn openings(&self) -> u64 {
         self.openings.load(Ordering::Relaxed)
+    }
+
+    /// When the last bulk link to a node was opened.
+    pub(crate) fn bulk_opened(&self, node: NodeId) -> Option<Instant> {
+        self.bulk_opened.lock().get(&node).copied()
     }
 
     /// Queues a message, without blocking.
@@ -229,8 +236,9 @@ impl Peers {
             old.close();
             self.fail_requests(node, lane);
         }
-        if lane == Lane::Quick {
-            self.openings.fetch_add(1, Ordering::Relaxed);
+        match lane {
+            Lane::Quick => _ = self.openings.fetch_add(1, Ordering::Relaxed),
+            Lane::Bulk => _ = self.bulk_opened.lock().insert(node, Instant::now()),
         }
     }
 

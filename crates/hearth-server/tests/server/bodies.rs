@@ -1,6 +1,7 @@
 //! Bodies: cached beside the log, fetched from owners, and erased.
 
 use std::path::Path;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetGroup, GetParts, GetPosts, Method};
@@ -318,6 +319,27 @@ async fn a_node_that_was_away_erases_when_it_returns_and_keeps_the_rest() {
     assert_eq!(body(&cluster, 3, group, seq, gone).await, None);
     until_copies(&cluster, TEXT, 3).await;
     assert!(body(&cluster, 3, group, seq, kept).await.is_some());
+}
+
+#[tokio::test]
+async fn a_long_body_that_missed_a_replica_follows_when_its_link_is_back() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let is_at_rest = async || (cluster.admin(1, "/cluster").await["atRest"] == true).then_some(());
+    eventually("no cache is still being copied", is_at_rest).await;
+    // It is kept only for seconds, which a start on a busy machine can outlast.
+    eventually("a node that was soon back has the body", async || {
+        let name = format!("{:032x}", rand::random::<u128>());
+        let text = [name.as_bytes(), &[b'.'; 12_000]].concat();
+        cluster.kill(3);
+        let run = owner.edit(group.id, group.post(&text)).1;
+        client.save(&[attach(run, &text, false)]).await;
+        cluster.start_node(3);
+        let cached = until_copies(&cluster, name.as_bytes(), 3);
+        tokio::time::timeout(Duration::from_secs(10), cached)
+            .await
+            .ok()
+    })
+    .await;
 }
 
 #[tokio::test]
