@@ -162,10 +162,15 @@ fn a_far_and_jittery_link_causes_no_election() {
 
 /// Slows each line to what `lag_ms` gives for it, so gently that none falls silent.
 fn slow_down(cluster: &mut Cluster, lag_ms: impl Fn(NodeId, NodeId) -> u64) {
+    slow_down_from(cluster, 0, lag_ms);
+}
+
+/// The same for lines that take `least_ms` already.
+fn slow_down_from(cluster: &mut Cluster, least_ms: u64, lag_ms: impl Fn(NodeId, NodeId) -> u64) {
     for step in 1..=100 {
         for from in cluster.ids() {
             for to in cluster.ids() {
-                cluster.set_lag_ms(from, to, lag_ms(from, to) * step / 100);
+                cluster.set_lag_ms(from, to, least_ms.max(lag_ms(from, to) * step / 100));
             }
         }
         cluster.wait(100);
@@ -215,6 +220,24 @@ fn a_slow_leader_stays_if_no_other_would_do_better() {
             slow_down(cluster, lag_ms);
             cluster.wait(60_000);
             assert_eq!(status(cluster, B).term, term);
+        });
+    }
+}
+
+#[test]
+fn a_slow_leader_gives_way_only_to_those_who_can_soon_elect_another() {
+    for near_ms in [25, 50, 75, 90, 100, 125, 150, 300, 800, 1_100] {
+        with_3_and_5(|cluster| {
+            cluster.wait(3_000);
+            slow_down(cluster, |_, _| near_ms);
+            slow_down_from(cluster, near_ms, |from, to| {
+                2_300 * u64::from(from == A || to == A)
+            });
+            for _ in 0..600 {
+                assert!(leader(cluster, B, SHARD).is_some(), "at {near_ms} ms");
+                cluster.wait(100);
+            }
+            assert!(near_ms > 50 || leader(cluster, B, SHARD) != Some(A));
         });
     }
 }

@@ -28,6 +28,9 @@ const OUTDONE_BEATS: u64 = 30;
 /// The same, if a line was slow as it took over. The shard's own traffic may be what fills a leader's
 /// line, and would fill the next one's.
 const OUTDONE_AGAIN_BEATS: u64 = 300;
+/// It gives way only to nodes whose trips are this short. Over longer ones, an election's first terms
+/// would end before their votes came back.
+const RIVAL_TRIP_MS: u64 = 200;
 
 /// What only a leader keeps. It lasts for one term.
 pub(super) struct Lead {
@@ -214,23 +217,20 @@ impl Replica {
     }
 
     /// Whether this leader needs a slow line for a majority, while another voter reaches a sound
-    /// majority without it in half of the time. If all lines are slow, an election would not help.
+    /// majority without it on lines that are quick enough for an election.
     fn is_outdone(&self, host: &Host) -> bool {
         let members = &self.members;
         let is_quick = |id| id == self.id() || Self::trip(host, id).is_some_and(|it| !it.is_slow());
         if members.has_majority(is_quick) {
             return false;
         }
-        let trips = members.all_voters().filter_map(|id| Self::trip(host, id));
-        let slow = trips.filter(|it| it.is_slow());
-        let within_ms = slow.map(|it| it.took_ms / 2).min().unwrap_or(0);
         let is_able = |id: ReplicaId| {
             host.peers.fitness(id.node(), host.now_ms) > Fitness::Unfit && self.is_sound(host, id)
         };
         members.all_voters().any(|rival| {
             let trip = Self::trip(host, rival).filter(|_| is_able(rival));
             trip.is_some_and(|trip| {
-                let is_near = |id: ReplicaId| id == rival || trip.reaches(id.node(), within_ms);
+                let is_near = |id: ReplicaId| id == rival || trip.reaches(id.node(), RIVAL_TRIP_MS);
                 members.has_majority(|id| is_able(id) && is_near(id))
             })
         })
