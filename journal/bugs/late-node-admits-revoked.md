@@ -5,7 +5,7 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A node that no other reached within 2 s admitted a revoked device, or served a purged text as fresh, after the acknowledgment. With a lag of 7 s, 11 of 11 posts were saved. | The acknowledgment gave up on such a node, and the node noticed nothing. | The lease below. None of the 11 is saved. | `lagging::*_late_admits_no_device_*` |
+| A node that no other reached within 2 s admitted a revoked device, or served a purged text as fresh, after the acknowledgment. With a lag of 7 s, 11 of 11 posts were saved. | The acknowledgment gave up on such a node, and the node noticed nothing. | The lease below. None of the 11 is saved. | `lagging::*_late_admits_no_device_*`, on a steady line and in bursts |
 | An edit in a node's first moment passed a suspension. | It was screened on arrival, and then waited only for the revocations. | It waits for the orders too, and is screened again as it is proposed. | `lagging::*_down_at_a_suspension_*` |
 | A node that had just started gave a purged text in a stale reply. | The confirmation that lets a replica give bodies did not wait for the orders. | It does. | `lagging::*_down_at_a_purge_*` |
 | A frame went out after 1 s, whether or not the node had been told. | The wait's result was dropped. | A private group's frame waits up to 4 s, and is then dropped and fetched again. A public group's does not wait. | `lagging::*_late_feeds_no_device_*` |

@@ -31,9 +31,10 @@ use crate::spare::Stage;
 /// How long a shard may have no leader before its runs are handed back, so that their senders can
 /// try another node.
 const LEADER_WAIT: Duration = Duration::from_millis(400);
-/// How long a batch waits for its answers in all.
+/// How long a batch waits to be proposed, and then for its answers. On a slow line, the wait for a
+/// lease and the round trip may each take most of this.
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
-/// The same, with or without a leader, while the links between nodes are strained.
+/// How long it waits in all, with or without a leader, while the links between nodes are strained.
 const STRAINED_WAIT: Duration = Duration::from_secs(20);
 /// A batch that is this late stops filling the window, so that a frozen leader holds up only its
 /// own shards. It goes on counting against its shard.
@@ -58,6 +59,8 @@ struct Batch {
     /// How much of its window it takes up.
     counted_edits: usize,
     made: Instant,
+    /// When it was first proposed.
+    proposed: Option<Instant>,
     /// The node that has it and has not answered.
     sent_to: Option<NodeId>,
 }
@@ -208,6 +211,7 @@ impl<'a> Forwarder<'a> {
                 edits: counted_edits,
                 counted_edits,
                 made: now,
+                proposed: None,
                 sent_to: None,
             };
             self.batches.insert(self.next_id, batch);
@@ -318,7 +322,8 @@ impl<'a> Forwarder<'a> {
             if is_lost && !is_strained {
                 self.undecided.excuse(shard);
             }
-            if (is_lost || age > ANSWER_WAIT) && (!is_strained || age > STRAINED_WAIT) {
+            let waited = now - batch.proposed.unwrap_or(batch.made);
+            if (is_lost || waited > ANSWER_WAIT) && (!is_strained || age > STRAINED_WAIT) {
                 count!("proposals_given_up", batch.edits);
                 self.by_shard.remove(&(shard, id));
                 given_up.push((id, batch.excuse(is_lost, is_stuck)));
@@ -331,6 +336,7 @@ impl<'a> Forwarder<'a> {
                     given_up.push((id, Wait::Busy));
                 } else if batch.sent_to.replace(leader) != Some(leader) {
                     count!("edits_proposed", batch.edits);
+                    batch.proposed.get_or_insert(now);
                     let runs = batch.tickets.iter();
                     let runs = runs
                         .map(|ticket| attest::to_propose(self.node, ticket))
@@ -435,6 +441,7 @@ mod tests {
             edits: 300,
             counted_edits: 0,
             made: Instant::now(),
+            proposed: None,
             sent_to: None,
         });
         let mut rooms = HashMap::from_iter([(shard, 512)]);

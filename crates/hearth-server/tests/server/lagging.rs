@@ -3,18 +3,18 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hearth_core::wire::Outcome;
 use hearth_core::wire::call::GetGroup;
+use hearth_core::wire::{Outcome, ProblemCode};
 use hearth_core::{Action, Reason, Verdict, Wait};
 use hearth_replica::catalog::Order;
 use serde_json::Value;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::access::two_devices;
 use crate::bodies::{TEXT, attach, body, post, until_copies};
 use crate::lines::{BULK, Lines};
 use crate::reader::{Reader, after};
-use crate::support::{Client, Group, Member, eventually};
+use crate::support::{Client, Group, Member, eventually, verdicts};
 
 /// More than an acknowledgment waits for any node.
 const LATE: Duration = Duration::from_secs(8);
@@ -121,6 +121,12 @@ async fn a_slow_zone_stops_no_group_that_has_a_majority_without_it() {
     };
     let (lines, owner) = (Lines::start(4, zone).await, Member::new());
     let (groups, lag) = (lines.found(&owner).await, Duration::from_secs(4));
+    // Each node is the first choice for one shard.
+    eventually("the slow zone leads a group", async || {
+        let leaders = join_all(groups.iter().map(|it| lines.cluster.leader(it.id))).await;
+        leaders.into_iter().find(|node| [3, 4].contains(node))
+    })
+    .await;
     tokio::join!(
         lines.slow_down(&[1, 2], &[3, 4], lag),
         lines.slow_down(&[3, 4], &[1, 2], lag)
@@ -150,18 +156,45 @@ async fn a_node_that_reaches_only_a_groups_leader_serves_the_group() {
         let others = (1..=5).filter(|it| *it != leader);
         others.for_each(|node| lines.cut(node, far));
         // The word that it had from the others runs out.
-        tokio::time::sleep(Duration::from_secs(4)).await;
+        sleep(Duration::from_secs(4)).await;
         let mut client = lines.cluster.connect(far).await;
-        crate::support::verdicts(&client.submit(&owner.posts(group, 1)).await)
+        verdicts(&client.submit(&owner.posts(group, 1)).await)
+    })
+    .await;
+}
+
+/// A round trip fits the time that a proposal has, but not along with the wait for a lease.
+#[tokio::test]
+async fn a_post_is_saved_though_every_line_is_slower_than_the_lease() {
+    let (lines, owner) = (Lines::start(3, |_| {}).await, Member::new());
+    let (group, all) = (lines.found(&owner).await[0], [1, 2, 3]);
+    eventually("a post is saved", async || {
+        lines.mend();
+        let leader = lines.cluster.leader(group.id).await;
+        (lines.slow_down(&all, &all, Duration::from_millis(2_100))).await;
+        // The answers that set out on quicker lines arrive.
+        sleep(Duration::from_secs(3)).await;
+        let mut client = lines.cluster.connect(leader).await;
+        verdicts(&client.submit(&owner.posts(group, 1)).await)
     })
     .await;
 }
 
 #[tokio::test]
 async fn a_node_that_hears_the_others_late_admits_no_device_whose_revocation_is_acknowledged() {
+    post_through_a_late_node(|_| {}).await;
+}
+
+#[tokio::test]
+async fn a_node_that_hears_the_others_in_bursts_and_late_admits_no_device_that_is_revoked() {
+    post_through_a_late_node(Lines::congest).await;
+}
+
+async fn post_through_a_late_node(worsen: impl FnOnce(&Lines)) {
     let (lines, [kept, lost]) = (Lines::start(3, |_| {}).await, two_devices());
     let (groups, cluster) = (lines.found(&kept).await, &lines.cluster);
     lines.slow_down(&[2, 3], &[1], LATE).await;
+    worsen(&lines);
     let (mut writer, key) = (cluster.connect(3).await, lost.device.key.public());
     (writer.act(&kept, groups[0], Action::RevokeKey { key, sig: None })).await;
     let runs = Vec::from_iter(groups[1..].iter().flat_map(|it| lost.posts(*it, 1)));
@@ -197,11 +230,15 @@ async fn a_node_that_hears_the_others_late_feeds_no_device_whose_revocation_is_a
     let key = lost.device.key.public();
     (writer.act(&kept, other, Action::RevokeKey { key, sig: None })).await;
     let (_, secret) = writer.post(&kept, private, TEXT).await;
-    if timeout(LATE, thief.end()).await.is_err() {
-        assert!(thief.cursor < secret);
-        lines.mend();
-        writer.post(&kept, private, TEXT).await;
-        thief.end().await;
-    }
+    let ending = match timeout(LATE, thief.end()).await {
+        Ok(ending) => ending,
+        Err(_) => {
+            assert!(thief.cursor < secret);
+            lines.mend();
+            writer.post(&kept, private, TEXT).await;
+            thief.end().await
+        }
+    };
+    assert_eq!(ending.error, ProblemCode::Forbidden);
     assert!(thief.cursor < secret);
 }

@@ -19,13 +19,28 @@ use crate::support::{Cluster, Group, Member, eventually};
 /// What a connection between nodes is for, as its opening says.
 const QUICK: u8 = 0;
 pub(crate) const BULK: u8 = 1;
+/// The time from one burst of a congested line to the next.
+const BURST_MS: u64 = 500;
 
 #[derive(Clone, Default)]
 struct State {
     /// How late the links bring what the first node sends to the second. Reads are never late.
     lags: BTreeMap<(usize, usize), Duration>,
+    /// Since when the slow lines bring their bytes in bursts, with silence between.
+    bursts_since: Option<Instant>,
     /// Two nodes, the higher first, and a lane that is closed between them.
     closed: Vec<(usize, usize, u8)>,
+}
+
+impl State {
+    /// When the bytes that set out now arrive, if that way is slow.
+    fn due(&self, way: (usize, usize)) -> Option<Instant> {
+        let due = Instant::now() + *self.lags.get(&way)?;
+        Some(self.bursts_since.map_or(due, |since| {
+            let after_ms = (due - since).as_millis() as u64;
+            since + Duration::from_millis(after_ms.next_multiple_of(BURST_MS))
+        }))
+    }
 }
 
 pub(crate) struct Lines {
@@ -60,6 +75,11 @@ impl Lines {
             self.state.send_modify(|state| state.lags.extend(lags));
             sleep(Duration::from_millis(100)).await;
         }
+    }
+
+    /// Has the slow lines bring their bytes in bursts.
+    pub(crate) fn congest(&self) {
+        (self.state).send_modify(|state| state.bursts_since = Some(Instant::now()));
     }
 
     pub(crate) fn close(&self, a: usize, b: usize, lane: u8) {
@@ -116,18 +136,11 @@ async fn connect(
     near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;
     far.write_all(&opening).await.ok()?;
     let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
-    let lag = |way| {
-        state
-            .borrow()
-            .lags
-            .get(&way)
-            .copied()
-            .filter(|_| lane <= BULK)
-    };
+    let due = |way| state.borrow().due(way).filter(|_| lane <= BULK);
     let mut changes = state.clone();
     tokio::select! {
-        _ = carry(from_near, to_far, || lag((caller, called))) => None,
-        _ = carry(from_far, to_near, || lag((called, caller))) => None,
+        _ = carry(from_near, to_far, || due((caller, called))) => None,
+        _ = carry(from_far, to_near, || due((called, caller))) => None,
         _ = changes.wait_for(is_closed) => None,
     }
 }
@@ -135,14 +148,13 @@ async fn connect(
 async fn carry(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
-    lag: impl Fn() -> Option<Duration>,
+    due: impl Fn() -> Option<Instant>,
 ) -> Option<()> {
     let (line, mut on_the_way) = mpsc::unbounded_channel();
     let take = async move {
         let mut buffer = vec![0; 64 << 10];
         while let Ok(count @ 1..) = from.read(&mut buffer).await {
-            let due = lag().map(|lag| Instant::now() + lag);
-            line.send((due, buffer[..count].to_vec())).ok();
+            line.send((due(), buffer[..count].to_vec())).ok();
         }
     };
     let give = async move {
