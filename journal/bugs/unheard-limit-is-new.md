@@ -8,7 +8,7 @@ their edits, and the channel ended read-only.
 **Cause.** The check was wrong, as it was for [an invite](unheard-invite-runs-anew.md). Nobody held a proof of the limit, and its author still had it as pending, so it was a new edit.
 What the two devices bring is what they would bring if the limit had never left the first one, and then it must take effect. A `limitChannel` names no version that it replaces.
 
-**Fix.** An edit that allows something may yield to an earlier ban or limit that was lost before any device of its author's heard that it was saved. One that was acknowledged, or that survived, is no excuse.
+**Fix.** An edit that allows something may yield to an earlier one that forbids something and was lost before any device of its author's heard that it was saved. One that was acknowledged, or that survived, is no excuse.
 
 **Tests.** Three bends in `checker/tests/test_aftermath.py`, whose names begin with `a_limit_`, and `a_handover_that_was_never_acknowledged_is_no_excuse`.
 

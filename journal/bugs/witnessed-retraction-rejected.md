@@ -13,5 +13,5 @@ sends them over a `key_revoked` that another carrier's bare copy has earned.
 
 **Cost.** A second call from each witness, and an attestation of up to 32 edits beside each run that it keeps. The new grounds belong to links 4 and personal server 9.
 
-**Left.** A witness does not ask again under a new signing key. If the key was replaced, or the host was too old to attest it, the retraction is decided as a new one, since a replaced key must admit nothing.
+**Left.** A witness [asks again](witness-keeps-void-proof.md) under a new signing key. If it was away from the replacement until the loss, or the host was too old to attest it, the retraction is decided as a new one, since a replaced key must admit nothing.
 If that rejects it for its key, a witness that holds a replaced key's proof offers it again every 30 s.

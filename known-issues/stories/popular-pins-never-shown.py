@@ -1,7 +1,7 @@
 """No fault. A group of 20,600 has one list of 100 short pinned posts, each with a thumb from 33 members. Over time 21 spammers, who joined at
 different times and never reacted, were banned with --hide-posts.
 
-`pins --list` must give the list (L6, L32: "room for about 500"). CONTROL=1 bans without hiding.
+`pins --list` must give the list ("room for about 500"). CONTROL=1 bans without hiding.
 """
 from rig import *
 from wire import Client, someone, base32, edit

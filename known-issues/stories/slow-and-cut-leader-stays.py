@@ -1,6 +1,6 @@
 """Three nodes. The leader's line to one follower comes to take 3 s each way, and then its line to the other goes silent. Those two are sound, and quick to each other.
 
-The group must go on (C19), as it does if both lines are slow, or both are silent. CONTROL=1 makes both slow.
+The group must go on, as it does if both lines are slow, or both are silent. CONTROL=1 makes both slow.
 """
 from rig import *
 from wire import *
