@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::thread;
 use std::time::Duration;
 
 use hearth_core::GroupId;
@@ -10,8 +11,8 @@ use hearth_server::cluster::Layout;
 use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, watch};
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::support::{Cluster, Group, Member, eventually};
@@ -51,12 +52,15 @@ pub(crate) struct Lines {
 impl Lines {
     pub(crate) async fn start(nodes: usize, adjust: impl FnOnce(&mut Layout)) -> Self {
         let (mut cluster, state) = (Cluster::write(nodes, adjust), watch::Sender::default());
+        let runtime = own_runtime(state.subscribe());
         for (caller, called) in (1..=nodes).flat_map(|high| (1..high).map(move |low| (high, low))) {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            listener.set_nonblocking(true).unwrap();
             let (server, state) = (cluster.configs[&called].peer_listen, state.subscribe());
             let peers = &mut cluster.configs.get_mut(&caller).unwrap().peers;
             peers.insert(called as _, listener.local_addr().unwrap().to_string());
-            tokio::spawn(async move {
+            runtime.spawn(async move {
+                let listener = TcpListener::from_std(listener).unwrap();
                 while let Ok((near, _)) = listener.accept().await {
                     tokio::spawn(connect(near, server, (caller, called), state.clone()));
                 }
@@ -113,12 +117,18 @@ impl Lines {
     pub(crate) async fn order(&self, node: usize, order: Order) {
         eventually("it is ordered", async || {
             let admin = self.cluster.admin_client(node);
-            // The lines run on this thread.
-            let given = spawn_blocking(move || admin.post::<Value>("/orders", &order).ok());
-            given.await.unwrap()
+            admin.post::<Value>("/orders", &order).ok()
         })
         .await;
     }
+}
+
+/// A runtime that lasts as long as the lines, on a thread of its own, so that a test's work adds no lag.
+fn own_runtime(mut state: watch::Receiver<State>) -> Handle {
+    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    let handle = runtime.handle().clone();
+    thread::spawn(move || runtime.block_on(async { while state.changed().await.is_ok() {} }));
+    handle
 }
 
 async fn connect(
