@@ -383,19 +383,22 @@ async fn a_lone_replica_that_is_away_during_the_copying_keeps_its_cache_until_th
 /// A host whose lender is down with the only cache, and has fallen behind the log.
 async fn outrun_lender() -> Cluster {
     let short_log = |it: &mut Config| (it.log_mib, it.lagging_log_mib) = (1, 1);
-    // The move may end before the kill, and leave no lender.
     for _ in 0..10 {
         let (mut cluster, owner, group) = moving_host(short_log).await;
         kill_the_lender(&mut cluster).await;
-        // As if it had copied nothing yet.
         cluster.kill(2);
+        // The copying may end before the kill, and leave no need for a lender.
+        if cluster.copies_on(2, TEXT) == POSTS {
+            continue;
+        }
+        // As if it had copied nothing yet.
         fs::remove_dir_all(cluster.configs[&2].data.join("bodies")).unwrap();
         cluster.start_node(2);
         cluster.ready().await;
         cluster.outrun(&[2], &owner, group).await;
-        if cluster.admin(2, "/cluster").await["nodes"][0]["shards"] != 0 {
-            return cluster;
-        }
+        let shards = cluster.admin(2, "/cluster").await["nodes"][0]["shards"].as_u64();
+        assert_ne!(shards.unwrap(), 0, "the only cache was given up");
+        return cluster;
     }
     panic!("node 1 was never caught as a lender");
 }
