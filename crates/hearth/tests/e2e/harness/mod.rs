@@ -286,7 +286,8 @@ impl Dev {
         self.run_against(name, server);
     }
 
-    fn run_against(&mut self, name: &str, server: SocketAddr) {
+    /// The same for one that is not running.
+    pub(crate) fn run_against(&mut self, name: &str, server: SocketAddr) {
         let mut command = self.process(name).command.clone();
         command.retain(|word| !word.starts_with("--server="));
         command.push(format!("--server={server}"));

@@ -159,13 +159,15 @@ fn and_however_long_the_host_takes_to_confirm_that() {
 
     NODES.iter().for_each(|node| scene.dev.kill(node));
     scene.dev.restart("node-1");
-    scene.dev.restart("home-a");
+    // A server that is offline when it hears of the rejection asks nobody, and stops the post.
+    let live = scene.dev.process("node-1").address.parse().unwrap();
+    scene.dev.run_against("home-a", live);
     eventually("a node answers", || {
         scene.mo.edit(&ban)["why"] == "no_majority"
     });
     scene.dev.restart_offline("phone");
     eventually("they have synced", || {
-        scene.mo.run(&["peer", "sync"]).code == 0
+        scene.mo.ok(&["status"])["connected"] == true && scene.mo.run(&["peer", "sync"]).code == 0
     });
     std::thread::sleep(OUTAGE);
     NODES[1..].iter().for_each(|node| scene.dev.restart(node));
@@ -523,7 +525,13 @@ fn a_removed_member_who_sends_a_stopped_post_again_is_not_told_to_wait_for_the_h
     assert_eq!(scene.mo.verdict(&post)["reason"], "refused");
     scene.bob.ok(&["remove", &scene.group, &scene.mo.did()]);
     let resend = ["resend", &post.text("id")];
-    assert!(scene.mo.fails(&resend).contains("the host refuses"));
+    let mut failure = Value::Null;
+    eventually("the host answers", || {
+        failure = scene.mo.expect(1, &resend);
+        failure["error"] != "unavailable"
+    });
+    let message = failure.text("message");
+    assert!(message.contains("the host refuses"), "{message}");
 }
 
 #[test]
