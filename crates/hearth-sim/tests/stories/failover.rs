@@ -162,11 +162,16 @@ fn a_far_and_jittery_link_causes_no_election() {
 
 /// Slows each line to what `lag_ms` gives for it, so gently that none falls silent.
 fn slow_down(cluster: &mut Cluster, lag_ms: impl Fn(NodeId, NodeId) -> u64) {
-    slow_down_from(cluster, 0, lag_ms);
+    slow_down_from(cluster, 0, lag_ms, |_| {});
 }
 
-/// The same for lines that take `least_ms` already.
-fn slow_down_from(cluster: &mut Cluster, least_ms: u64, lag_ms: impl Fn(NodeId, NodeId) -> u64) {
+/// The same for lines that take `least_ms` already. Calls `watch` after each step.
+fn slow_down_from(
+    cluster: &mut Cluster,
+    least_ms: u64,
+    lag_ms: impl Fn(NodeId, NodeId) -> u64,
+    mut watch: impl FnMut(&Cluster),
+) {
     for step in 1..=100 {
         for from in cluster.ids() {
             for to in cluster.ids() {
@@ -174,6 +179,7 @@ fn slow_down_from(cluster: &mut Cluster, least_ms: u64, lag_ms: impl Fn(NodeId, 
             }
         }
         cluster.wait(100);
+        watch(cluster);
     }
 }
 
@@ -229,17 +235,43 @@ fn a_slow_leader_gives_way_only_to_those_who_can_soon_elect_another() {
     for near_ms in [25, 50, 75, 90, 100, 125, 150, 300, 800, 1_100] {
         with_3_and_5(|cluster| {
             cluster.wait(3_000);
-            slow_down(cluster, |_, _| near_ms);
-            slow_down_from(cluster, near_ms, |from, to| {
-                2_300 * u64::from(from == A || to == A)
-            });
-            for _ in 0..600 {
-                assert!(leader(cluster, B, SHARD).is_some(), "at {near_ms} ms");
-                cluster.wait(100);
-            }
+            let mut leaderless_ms = 0;
+            let mut count = |it: &Cluster| {
+                leaderless_ms += 100 * u64::from(leader(it, B, SHARD).is_none());
+            };
+            slow_down_from(cluster, 0, |_, _| near_ms, &mut count);
+            let far_ms = |from, to| 2_300 * u64::from(from == A || to == A);
+            slow_down_from(cluster, near_ms, far_ms, &mut count);
+            // Only over the quicker lines is there an election.
+            let allowed_ms = if near_ms < 100 { 1_000 } else { 0 };
+            assert!(leaderless_ms <= allowed_ms, "at {near_ms} ms");
+            assert!(is_led_for_a_minute(cluster), "at {near_ms} ms");
             assert!(near_ms > 50 || leader(cluster, B, SHARD) != Some(A));
+            write(cluster, B);
         });
     }
+}
+
+/// It resigns while the others' lines are still quick, and their election then takes over 5 s.
+#[test]
+#[should_panic = "known issue"]
+fn a_shard_keeps_a_leader_while_all_lines_slow_down_together() {
+    with_3_and_5(|cluster| {
+        cluster.wait(3_000);
+        slow_down(cluster, |from, to| match from == A || to == A {
+            true => 2_300,
+            false => 150,
+        });
+        assert!(is_led_for_a_minute(cluster), "known issue");
+    });
+}
+
+fn is_led_for_a_minute(cluster: &mut Cluster) -> bool {
+    (0..600).all(|_| {
+        let is_led = leader(cluster, B, SHARD).is_some();
+        cluster.wait(100);
+        is_led
+    })
 }
 
 #[test]
