@@ -11,6 +11,7 @@ only one key's lane, so neither a paired device's edits nor the root key's revoc
 the client holds the edit back, from carriers too, for any other. Nothing new is stored.
 
 **Tests:** `hearth-client/tests/client/order`, which includes a seeded property test, and `hearth/tests/e2e/offline/order.rs`.
+The property test fails at its first seed if `Order::needs` leaves out the earlier edits that an edit does not name.
 
 **It costs** a round trip where an edit must follow two, and a second meeting if it goes by a carrier. A live edit now waits for its author's
 earlier backlog if that holds anything but posts, revisions, reactions and names, and so does a ban.
