@@ -7,3 +7,4 @@
 - **Tests:** `old_hosts::what_is_written_offline_passes_it_if_the_host_is_remembered_to_be_old`, and the one after it.
 - **Cost:** With such a host, no carrier is given an edit while it is held. With a newer host nothing changes.
 - **Left:** An edit that is written before the upgraded server has ever reached its host is still chained, and waits as the manual says.
+- **A later tester** found the price of the hold: until it greets a newer host, such a server gives a carrier no post that was written offline after an invite. The post is delayed, and not lost.
