@@ -244,14 +244,6 @@ impl Link {
         }
     }
 
-    fn unsaved_rejections(&self) -> BTreeSet<EditId> {
-        let rejected = self.notes.iter().filter_map(|note| match note {
-            Note::Settled(id, Fate::Decided(Verdict::Rejected(_))) => Some(*id),
-            _ => None,
-        });
-        rejected.collect()
-    }
-
     /// Gives up on what rested on a closing.
     pub(super) fn stop_exposed(&mut self, failure: Failure, texts: Vec<EditId>) {
         self.stop((failure.group, failure.author), texts, failure.refusal());
@@ -388,11 +380,8 @@ impl Home {
             }
         };
         if failure.closing == Closing::Private {
-            // The disk still lists as pending what was rejected along with it.
-            let rejected = self.link.lock().unsaved_rejections();
             let opens = |it: &Stored| {
                 failure.is_written_after(it)
-                    && !rejected.contains(&it.id())
                     && matches!(&it.edit.action, Action::SetProfile { profile, .. } if profile.public)
             };
             let unseen = (self.db).read(move |db| edits::shaping(db, &author, group, seen));
