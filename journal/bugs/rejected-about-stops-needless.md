@@ -1,7 +1,10 @@
-# Open: a rejected change of a public group's About stops a post that gains no reader
+# A rejected change of a public group's About stopped a post that gained no reader
 
-- **Found by** a model testing the fix for a revoked ban that was judged too early, which caused it. That bug was a leak, so its fix stays.
+- **Found by** a model testing the fix for a revoked ban that was judged too early, which caused it.
 - **How it showed.** Offline, a moderator changed a public group's About, made it private and posted, while the owner made it private too. The post was listed as refused, since "anyone could have read it".
-- **Cause.** The change of the About counts as an earlier opening that may still be saved. It was rejected in the same answer, but the disk still lists it as pending.
-- **What failed.** Counting the rejections that are not yet written (f76b41e) mended it. But this mistake had been hiding [a leak](lagging-view-sends-post.md) in one more case, so that fix was undone. It can return once the leak is mended.
-- **Test.** The story of the same name.
+- **Cause.** The change of the About counted as an earlier opening that might still be saved. It had been rejected in the same answer, but the disk still listed it as pending.
+- **Fix.** Rejections that are not yet written count too.
+- **What failed.** This mistake had been hiding [a leak](lagging-view-sends-post.md) in one more case, so the fix was undone until that was mended.
+- **Test:** e2e `private::a_rejected_change_of_a_public_groups_about_stops_no_post_once_the_group_is_private_anyway`. The bug is a race, and the test failed 2 of 4 times without the fix.
+- **Cost.** None.
+- **Left.** The question about a rejected unban reads the disk as early. It did not fail in 11 tries, and would only stop a post that can be sent again.

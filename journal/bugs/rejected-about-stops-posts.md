@@ -5,3 +5,5 @@
 - **Cause:** The edit sets the whole profile, so it cannot be told from a change to private, and only the host can show that the group is private now.
 - **Not fixed.** Putting the verdict off was [tried](rejected-private-posts-public.md), and kept every later post from carriers. Trusting the old view would publish the posts of someone who did ask for a private group, if it has turned public meanwhile.
 - **Test:** the story of the same name, an expected failure.
+- **Looked at again,** by reading, once [a lagging view](lagging-view-sends-post.md) had been mended. That leak was of this very kind, a change of About alone, so the old view cannot be trusted for it.
+  What is left is to store the verdict and hold only the posts behind it until the host is in reach. That needs a new stored state, which a sync and an export must carry, since devices rely on a verdict's holder having no such post pending. It was not tried.

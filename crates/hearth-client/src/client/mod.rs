@@ -411,6 +411,13 @@ impl Client {
         ticket
     }
 
+    /// Whether a followed group's view is fresh, and has all that was saved before [`Client::sync`] gave
+    /// this ticket. The group need not have been followed then.
+    pub fn is_fresh_since(&self, group: GroupId, ticket: u64) -> bool {
+        let follower = self.followers.get(&group);
+        follower.is_some_and(|it| it.is_fresh_since(ticket, self.session.now_ms))
+    }
+
     /// Makes a call, as `member` if the group is private. It is repeated on a new connection, and
     /// always gets one [`Reply`](crate::Event::Reply), under the token that this returns.
     pub fn call(&mut self, call: Call, member: Option<&Device>) -> u64 {

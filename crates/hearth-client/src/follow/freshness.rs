@@ -39,6 +39,8 @@ pub(super) struct Freshness {
     /// When the next probe is due.
     pub(super) probe_ms: u64,
     pub(super) fresh_until_ms: u64,
+    /// The token of the probe that it is fresh by.
+    pub(super) fresh_by: u64,
     /// The lowest and highest tickets that callers wait for.
     tickets: Option<(u64, u64)>,
 }
@@ -145,7 +147,7 @@ impl Freshness {
         let place = self.probes.iter().rposition(is_reached)?;
         let Probe { token, sent_ms, .. } = self.probes[place];
         self.probes.drain(..=place);
-        self.fresh_until_ms = sent_ms + limits::FRESH_MS;
+        (self.fresh_until_ms, self.fresh_by) = (sent_ms + limits::FRESH_MS, token);
         let (_, highest) = self.tickets.filter(|(lowest, _)| *lowest <= token)?;
         self.tickets = (highest > token).then_some((token + 1, highest));
         Some(token)

@@ -136,6 +136,10 @@ impl Follower {
         }
     }
 
+    pub(crate) fn is_fresh_since(&self, ticket: u64, now_ms: u64) -> bool {
+        self.status(now_ms).fresh && self.freshness.fresh_by >= ticket
+    }
+
     /// A new connection began, and knows nothing of this follower.
     pub(crate) fn reconnected(&mut self, now_ms: u64) {
         (self.pass, self.subscribed, self.paused_ms) = (None, false, 0);

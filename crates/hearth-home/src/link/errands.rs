@@ -104,6 +104,7 @@ impl Home {
             .unwrap_or_default();
         let decided: HashSet<_> = found.iter().map(|it| it.id).collect();
         ids.retain(|id| !decided.contains(id));
+        self.let_views_catch_up().await;
         let rest = self.db.read(move |db| {
             let stored = ids
                 .into_iter()

@@ -19,7 +19,7 @@ use hearth_core::{
     Wait,
 };
 use rusqlite::Connection;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Link, Note};
 use crate::Error;
@@ -28,6 +28,8 @@ use crate::store::edits::{self, Fate, NOT_SENT, NOT_SENT_PAST_BAN, NOT_SENT_WITH
 
 /// How often a host that cannot confirm its answer is asked where someone stands.
 const STANDING_PAUSE: Duration = Duration::from_millis(250);
+/// How long another device's texts wait for a fresh view to catch up with a failure that has been taken in.
+const VIEW_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Exposed {
@@ -37,6 +39,8 @@ pub(super) struct Exposed {
     deferred: BTreeMap<EditId, Deferred>,
     /// Those that have been.
     failed: BTreeMap<EditId, Failure>,
+    /// For each failure, a [ticket](hearth_client::Client::sync) that was taken once it was known here.
+    tickets: BTreeMap<EditId, u64>,
     /// The closings that an export has without a verdict. Its texts may come in a later request.
     imported: BTreeSet<EditId>,
 }
@@ -57,8 +61,9 @@ struct Deferred {
     epoch: Option<u32>,
     /// Whether only another device has told of it.
     is_hearsay: bool,
-    /// Whether it waits for the view to show how the group stands.
-    awaits_view: bool,
+    /// Whether the view may come to show how the group stands. It waits for that if it has texts.
+    may_learn: bool,
+    has_texts: bool,
     /// Whether the member whom it names is out anyway. It waits until the host has been asked.
     is_needless: Option<bool>,
 }
@@ -79,6 +84,7 @@ impl Exposed {
         self.deferred.remove(id);
         if let Verdict::Saved(_) = verdict {
             self.failed.remove(id);
+            self.tickets.remove(id);
         }
         self.unstop(id);
     }
@@ -116,11 +122,11 @@ impl Failure {
 impl Link {
     /// Takes note of an edit that is on disk, if it is stopped or is a closing that has failed.
     pub(crate) fn note_fate(&mut self, stored: &Stored) {
-        let Exposed {
-            stopped, failed, ..
-        } = &mut self.exposed;
-        stopped.extend(stored.is_stopped().then(|| stored.id()));
-        failed.extend(Failure::of(stored).map(|it| (it.id, it)));
+        (self.exposed.stopped).extend(stored.is_stopped().then(|| stored.id()));
+        if let Some(failure) = Failure::of(stored) {
+            self.exposed.failed.insert(failure.id, failure);
+            self.ticket(failure);
+        }
     }
 
     /// Takes in part of an export, and returns the closings that it has had no verdict on so far.
@@ -144,11 +150,22 @@ impl Link {
         texts
     }
 
-    /// Whether the view is new enough to say how a group stood at a failure.
-    fn has_caught_up(&mut self, Failure { group, why, .. }: Failure) -> bool {
+    /// The ticket of a failure. If it has none, the host is asked how far the group is by now.
+    fn ticket(&mut self, Failure { group, id, .. }: Failure) -> u64 {
+        let ticket = self.exposed.tickets.entry(id);
+        *ticket.or_insert_with(|| self.connection.client().sync(group))
+    }
+
+    /// Whether the view is new enough to say how a group stood at a failure. That it is fresh is not
+    /// enough: it stays so for ten seconds, and a verdict can overtake frames.
+    fn has_caught_up(&mut self, failure: Failure) -> bool {
+        let Failure { group, why, .. } = failure;
         match why.cause.filter(|_| why.reason == Reason::Conflict) {
             Some(cause) => (self.client().view(group)).is_some_and(|it| it.seq() >= cause),
-            None => self.client().status(group).is_some_and(|it| it.fresh),
+            None => {
+                let ticket = self.ticket(failure);
+                self.client().is_fresh_since(group, ticket)
+            }
         }
     }
 
@@ -157,6 +174,17 @@ impl Link {
         let group = failure.group;
         let is_fed = self.followed(group).is_some_and(|it| it.problem.is_none());
         is_fed && self.client().view(group).is_some() && !self.has_caught_up(failure)
+    }
+
+    /// Whether a view is fresh, and yet is catching up with a failed change to private that has been taken in.
+    fn lags_behind_failure(&mut self) -> bool {
+        let failed = self.exposed.failed.values().copied();
+        let failed = Vec::from_iter(failed.filter(|it| it.closing == Closing::Private));
+        self.offline.is_none()
+            && failed.into_iter().any(|failure| {
+                let status = self.client().status(failure.group);
+                status.is_some_and(|it| it.fresh) && self.is_catching_up(failure)
+            })
     }
 
     /// Whether the view says that a group is public, if it says.
@@ -204,10 +232,15 @@ impl Link {
             failure,
             epoch: self.host.epoch,
             is_hearsay,
-            awaits_view: may_learn && has_texts,
+            may_learn,
+            has_texts,
             is_needless: (!asks).then_some(false),
         };
-        self.exposed.deferred.insert(id, deferred);
+        // A ticket from before may be for the verdict of an earlier epoch.
+        if self.exposed.deferred.insert(id, deferred).is_none() {
+            self.exposed.tickets.remove(&id);
+        }
+        self.ticket(failure);
         true
     }
 
@@ -217,7 +250,10 @@ impl Link {
         deferred.retain(|_, it| it.epoch.is_none() || it.epoch == epoch);
         let mut due = Vec::from_iter(deferred.values().copied());
         due.retain(|it| it.is_needless.is_some());
-        due.retain(|it| !(it.awaits_view && self.is_catching_up(it.failure)));
+        due.retain(|it| {
+            let is_early = it.may_learn && self.is_catching_up(it.failure);
+            !is_early || !it.has_texts && self.resting_on(it.failure).is_empty()
+        });
         due.into_iter().map(|it| it.failure).collect()
     }
 
@@ -242,6 +278,14 @@ impl Link {
         } else {
             self.take_answer(group, author, id, verdict.into());
         }
+    }
+
+    fn unsaved_rejections(&self) -> BTreeSet<EditId> {
+        let rejected = self.notes.iter().filter_map(|note| match note {
+            Note::Settled(id, Fate::Decided(Verdict::Rejected(_))) => Some(*id),
+            _ => None,
+        });
+        rejected.collect()
     }
 
     /// Gives up on what rested on a closing.
@@ -380,8 +424,11 @@ impl Home {
             }
         };
         if failure.closing == Closing::Private {
+            // The disk still lists as pending what was rejected along with it.
+            let rejected = self.link.lock().unsaved_rejections();
             let opens = |it: &Stored| {
                 failure.is_written_after(it)
+                    && !rejected.contains(&it.id())
                     && matches!(&it.edit.action, Action::SetProfile { profile, .. } if profile.public)
             };
             let unseen = (self.db).read(move |db| edits::shaping(db, &author, group, seen));
@@ -395,6 +442,12 @@ impl Home {
             )
         };
         self.db.read(stays_public).await.unwrap_or(false)
+    }
+
+    /// Gives the views a moment to show that the failures which were just taken in are harmless.
+    pub(crate) async fn let_views_catch_up(&self) {
+        let has_caught_up = |link: &mut Link| (!link.lags_behind_failure()).then_some(());
+        (self.until(Instant::now() + VIEW_PATIENCE, has_caught_up)).await;
     }
 
     /// Which of the edits that another device hands over must not be sent, each with its fate. That device

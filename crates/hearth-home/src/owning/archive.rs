@@ -128,7 +128,10 @@ impl Home {
         // No failure is taken in between the search for its texts and their place in the order.
         let saving = match is_urgent || pending.is_empty() {
             true => None,
-            false => Some(self.saving.lock().await),
+            false => {
+                self.let_views_catch_up().await;
+                Some(self.saving.lock().await)
+            }
         };
         checked.exposed = self.exposed_among(&pending, open).await;
         let is_news = !checked.edits.is_empty();

@@ -213,3 +213,24 @@ fn a_member_who_was_banned_while_away_is_told_so_and_can_return_once_that_is_lif
     b.post(group, "back again");
     assert_eq!(b.texts(group), ["back again"]);
 }
+
+#[test]
+fn a_rejected_change_of_a_public_groups_about_stops_no_post_once_the_group_is_private_anyway() {
+    let mut dev = Dev::start();
+    let (mo, owner) = dev.members();
+    let group = &owner.found_with(&[&mo]);
+    owner.ok(&["role", "create", group, "mod", "--permissions", "profile"]);
+    owner.ok(&["role", "give", group, "mod", &mo.did()]);
+    mo.fresh(&["members", group]);
+    dev.go_offline("home-a");
+    let about = mo.queue(&["group", "set", group, "--about", "Mondays"]);
+    let closing = mo.queue(&["group", "set", group, "--public", "false"]);
+    let post = mo.queue(&["post", group, "general", "between us"]);
+    owner.ok(&["group", "set", group, "--public", "false"]);
+
+    dev.go_online("home-a");
+    assert_eq!(mo.verdict(&post)["status"], "saved");
+    for change in [about, closing] {
+        assert_eq!(mo.verdict(&change)["status"], "rejected");
+    }
+}

@@ -542,3 +542,35 @@ fn a_stopped_post_that_a_carrier_had_already_is_listed_as_saved_once_it_is() {
     scene.dev.restart("home-b");
     eventually("it is saved", || phone.edit(&post)["status"] == "saved");
 }
+
+#[test]
+fn a_post_is_not_sent_on_the_word_of_a_view_that_is_fresh_but_lacks_the_change_to_public() {
+    let Scene {
+        dev,
+        mo,
+        bob,
+        group,
+        ..
+    } = &mut Scene::new(Cli::found_private_with);
+    let me = &mo.did();
+    let (address, [up, down]) = dev.thin_link();
+    dev.reroute("home-a", address);
+    mo.fresh(&["members", group]);
+    up.is_broken.store(true, Relaxed);
+    down.is_broken.store(true, Relaxed);
+    let about = mo.queue(&["group", "set", group, "--about", "Mondays"]);
+    let post = mo.queue(&["post", group, "general", "between us"]);
+    // Once the link is back, the verdict overtakes the frames of these.
+    let api = bob.api();
+    for _ in 0..150 {
+        let noise = String::from_iter((0..7_000).map(|_| rand::random_range('a'..='z')));
+        api.call(&crate::harness::post(group, &noise)).unwrap();
+    }
+    bob.ok(&["role", "take", group, "mod", me]);
+    bob.ok(&["group", "set", group, "--public", "true"]);
+    down.bytes_s.store(500_000, Relaxed);
+    down.is_broken.store(false, Relaxed);
+    up.is_broken.store(false, Relaxed);
+    assert_eq!(mo.verdict(&about)["reason"], "not_permitted");
+    assert_eq!(mo.verdict(&post)["reason"], "refused");
+}
