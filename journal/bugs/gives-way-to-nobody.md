@@ -8,7 +8,5 @@
 - **Cost.** A measured trip includes up to 100 ms of waiting for a heartbeat. So where the others' real trips take over 100 to 200 ms, a slow leader stays, as it did before that fix.
 - **What failed.** The limit was first 300 ms, but in the simulator an election over such trips took 7 s. The first test slowed all lines together, so the leader resigned while the others' were still quick. It now slows theirs first.
 - **Not chosen.** Adding the trip to a term's length, which would change every election.
-- **Left.** Elections over slow lines are still slow. That follows a leader's death, or a resignation just before the others' lines slow down too.
 
-The slow elections are the expected failure `failover::a_shard_keeps_a_leader_while_all_lines_slow_down_together`. A later tester showed the price of the 200 ms limit in the story `slow-leader-stays-across-regions`:
-with the sound nodes 160 to 300 ms apart, the slow leader stays and nothing is saved. Elections whose waits follow the measured trips would mend both.
+The limit of 200 ms has since been replaced by [elections whose waits follow the measured trips](slow-leader-stays-across-regions.md).

@@ -10,4 +10,4 @@
   On real nodes: `lagging::a_slow_zone_stops_no_group_*`. In the case that first showed it, each post is now saved within 0.1 s.
 - **Cost.** About 8 bytes in each packet between nodes, which extends the unreleased links 5. A shard whose traffic fills any leader's line has an election about every half minute.
 - **Not chosen.** Raft's hand-over, which needs an answer within 400 ms.
-- **Left.** A slow leader stays while one of the nodes that a quicker majority needs is unfit or has a flawed copy, or is [cut off from it](slow-and-cut-leader-stays.md).
+- **Left.** A slow leader stays while one of the nodes that a quicker majority needs is unfit. Later fixes cover [longer trips and flawed copies](slow-leader-stays-across-regions.md), and a node that is [cut off from it](slow-and-cut-leader-stays.md).

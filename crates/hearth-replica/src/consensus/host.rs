@@ -85,6 +85,12 @@ impl Host {
         node == self.node || self.peers.is_present(node, self.now_ms)
     }
 
+    /// How long a round trip to `node` takes, if it is present.
+    pub(super) fn trip_ms(&self, node: NodeId) -> Option<u64> {
+        let trip = self.peers.trip(node, self.now_ms);
+        (trip.map(|it| it.took_ms)).or((node == self.node).then_some(0))
+    }
+
     /// What a peer last said to be wrong with its copy of `shard`.
     pub(super) fn ailment(&self, peer: NodeId, shard: ShardId) -> Option<Ailment> {
         self.peers.all.get(&peer)?.ailments.get(&shard).copied()

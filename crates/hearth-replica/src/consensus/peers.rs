@@ -120,13 +120,14 @@ impl Peers {
         self.is_present(node, now_ms).then_some(&peer.trip)
     }
 
-    /// How long the trip to each present peer takes. Nobody is told while none is slow.
+    /// How long the trip to each present and fit peer takes. Nobody is told while none is slow.
     pub(super) fn trips_if_any_is_slow(&self, now_ms: u64) -> Vec<(NodeId, u64)> {
         if !self.all.values().any(|peer| peer.trip.is_slow()) {
             return Vec::new();
         }
         let trip = |node: &NodeId| Some((*node, self.trip(*node, now_ms)?.took_ms));
-        self.all.keys().filter_map(trip).collect()
+        let is_fit = |node: &&NodeId| self.fitness(**node, now_ms) > Fitness::Unfit;
+        self.all.keys().filter(is_fit).filter_map(trip).collect()
     }
 
     pub(super) fn linked(&self) -> Vec<NodeId> {

@@ -6,19 +6,28 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::config::BEAT_MS;
 use crate::NodeId;
 
 /// A trip that takes this long is slow. A follower's read takes two, and is then refused.
 pub(super) const SLOW_MS: u64 = 1_000;
 /// A line that has been slow for that long is remembered so for this long.
 const MEMORY_MS: u64 = 10_000;
+/// No answer is awaited longer for a line's sake. A longer trip may show that the peer hears nothing.
+const LONGEST_MS: u64 = 10_000;
+
+/// How much longer to wait for an answer over a line with this trip. A quick line's trip is all
+/// waiting for a heartbeat, and adds nothing.
+pub(super) fn delay_ms(trip_ms: u64) -> u64 {
+    trip_ms.saturating_sub(BEAT_MS).min(LONGEST_MS)
+}
 
 /// A packet's part in measuring.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Timing {
     sent_ms: u64,
     echo_ms: Option<u64>,
-    /// The sender's trips to the peers that it hears. They are told only over a slow line.
+    /// The sender's trips to the fit peers that it hears. They are told only over a slow line.
     trips: Vec<(NodeId, u64)>,
 }
 

@@ -1,5 +1,7 @@
 //! Leaders that die, freeze, are cut off, stall or leave. Times are virtual, so they are exact.
 
+use hearth_replica::consensus::Report;
+
 use super::*;
 
 fn led_by(cluster: &Cluster, id: NodeId) -> usize {
@@ -214,8 +216,9 @@ fn a_leader_behind_a_slow_line_gives_way_once_and_leads_again_when_that_is_mende
 
 #[test]
 fn a_slow_leader_stays_if_no_other_would_do_better() {
-    let lags: [fn(NodeId, NodeId) -> u64; 3] = [
+    let lags: [fn(NodeId, NodeId) -> u64; 4] = [
         |_, _| 2_000,
+        |from, to| if from == A || to == A { 1_200 } else { 300 },
         |from, to| if from == A || to == A { 1_500 } else { 1_000 },
         |from, to| if from == C || to == C { 3_000 } else { 0 },
     ];
@@ -231,6 +234,19 @@ fn a_slow_leader_stays_if_no_other_would_do_better() {
 }
 
 #[test]
+fn a_leader_gives_way_to_no_rival_that_is_slow_itself() {
+    with_3_and_5(|cluster| {
+        cluster.wait(3_000);
+        let term = status(cluster, A).term;
+        slow_down(cluster, |_, _| 600);
+        let far_ms = |from, to| 4_000 * u64::from(from == A || to == A);
+        slow_down_from(cluster, 600, far_ms, |_| {});
+        cluster.wait(60_000);
+        assert_eq!(status(cluster, B).term, term);
+    });
+}
+
+#[test]
 fn a_slow_leader_gives_way_only_to_those_who_can_soon_elect_another() {
     for near_ms in [25, 50, 75, 90, 100, 125, 150, 300, 800, 1_100] {
         with_3_and_5(|cluster| {
@@ -242,19 +258,26 @@ fn a_slow_leader_gives_way_only_to_those_who_can_soon_elect_another() {
             slow_down_from(cluster, 0, |_, _| near_ms, &mut count);
             let far_ms = |from, to| 2_300 * u64::from(from == A || to == A);
             slow_down_from(cluster, near_ms, far_ms, &mut count);
-            // Only over the quicker lines is there an election.
-            let allowed_ms = if near_ms < 100 { 1_000 } else { 0 };
+            for _ in 0..80 {
+                cluster.wait(100);
+                count(cluster);
+            }
+            // There is an election only over lines that are not slow themselves.
+            let allowed_ms = match near_ms {
+                ..=150 => 1_000,
+                300 => 2_000,
+                _ => 0,
+            };
             assert!(leaderless_ms <= allowed_ms, "at {near_ms} ms");
             assert!(is_led_for_a_minute(cluster), "at {near_ms} ms");
-            assert!(near_ms > 50 || leader(cluster, B, SHARD) != Some(A));
+            assert!(near_ms > 300 || leader(cluster, B, SHARD) != Some(A));
             write(cluster, B);
         });
     }
 }
 
-/// It resigns while the others' lines are still quick, and their election then takes over 5 s.
+/// It resigns while the others' lines are still growing slower.
 #[test]
-#[should_panic = "known issue"]
 fn a_shard_keeps_a_leader_while_all_lines_slow_down_together() {
     with_3_and_5(|cluster| {
         cluster.wait(3_000);
@@ -262,8 +285,129 @@ fn a_shard_keeps_a_leader_while_all_lines_slow_down_together() {
             true => 2_300,
             false => 150,
         });
-        assert!(is_led_for_a_minute(cluster), "known issue");
+        assert!(is_led_for_a_minute(cluster));
     });
+}
+
+#[test]
+fn an_election_over_slow_lines_takes_a_few_round_trips() {
+    for lag_ms in [90, 150, 400, 800, 2_000] {
+        for seed in 0..12 {
+            let mut cluster = Cluster::new(Settings::small(3 + 2 * (seed % 2) as u16), seed);
+            cluster.wait(3_000);
+            slow_down(&mut cluster, |_, _| lag_ms);
+            cluster.wait(5_000 + 17 * seed);
+            match seed % 4 {
+                ..2 => cluster.kill(A),
+                _ => cluster.isolate(A),
+            }
+            let is_replaced = |it: &mut Cluster| leader(it, B, SHARD).is_some_and(|id| id != A);
+            let took_ms = cluster.wait_until("another leads", is_replaced);
+            // Half a trip to notice, two to be elected, and half a trip to tell the others.
+            assert!(took_ms <= 400 + 6 * lag_ms, "{took_ms} ms at {lag_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_line_that_is_mended_holds_up_no_election() {
+    with_3_and_5(|cluster| {
+        cluster.wait(3_000);
+        // B still hears the others, so its trips to them grow for as long as this lasts.
+        cluster.kill(A);
+        cluster.ids().into_iter().for_each(|id| cluster.cut(B, id));
+        cluster.wait(20_000);
+        cluster.mend_cuts();
+        let since_ms = cluster.now_ms();
+        write(cluster, B);
+        assert!(cluster.now_ms() - since_ms <= 700);
+    });
+}
+
+/// Cuts A off from half of the others, and slows its lines to the rest, which B is among.
+fn slow_and_cut(cluster: &mut Cluster, lag_ms: u64) {
+    cluster.wait(3_000);
+    for id in cluster.ids().into_iter().skip(2).step_by(2) {
+        cluster.cut(A, id);
+        cluster.cut(id, A);
+    }
+    slow_down(cluster, |from, to| lag_ms * u64::from(from == A || to == A));
+}
+
+#[test]
+fn a_slow_leader_gives_way_to_a_majority_that_it_hears_only_in_part() {
+    with_3_and_5(|cluster| {
+        slow_and_cut(cluster, 3_000);
+        cluster.wait(8_000);
+        let term = status(cluster, B).term;
+        for _ in 0..8 {
+            let since_ms = cluster.now_ms();
+            write(cluster, B);
+            assert!(cluster.now_ms() - since_ms <= 100);
+            cluster.wait(8_000);
+        }
+        assert_eq!(status(cluster, B).term, term);
+    });
+}
+
+#[test]
+fn a_slow_leader_stays_if_the_node_that_it_does_not_hear_is_unfit() {
+    let mut cluster = cluster(3);
+    cluster.wait(3_000);
+    let term = status(&cluster, A).term;
+    cluster.set_free_bytes(C, Some(1));
+    write(&mut cluster, A);
+    slow_and_cut(&mut cluster, 1_000);
+    cluster.wait(60_000);
+    assert_eq!(status(&cluster, B).term, term);
+}
+
+#[test]
+fn a_shard_soon_has_a_leader_again_if_the_node_that_was_not_heard_has_lost_its_vote() {
+    for lag_ms in [600, 1_500, 3_000] {
+        let mut cluster = cluster(3);
+        cluster.wait(3_000);
+        cluster.kill(C);
+        slow_and_cut(&mut cluster, lag_ms);
+        cluster.swap_disk(C, Default::default());
+        cluster.start(C);
+        cluster.wait_until("it resigns", |it| leader(it, B, SHARD).is_none());
+        let took_ms = cluster.wait_until("one leads", |it| leader(it, B, SHARD).is_some());
+        assert!(took_ms <= 400 + 4 * lag_ms, "{took_ms} ms at {lag_ms} ms");
+        assert!(is_led_for_a_minute(&mut cluster));
+        write(&mut cluster, B);
+    }
+}
+
+#[test]
+fn a_slow_leader_gives_way_to_a_sound_rival_whose_majority_has_a_flawed_copy() {
+    for (flawed, sound) in [(B, C), (C, B)] {
+        let mut cluster = cluster(3);
+        cluster.wait(3_000);
+        (cluster.consensus(flawed).unwrap()).report(SHARD, Report::Flawed(true));
+        slow_down(&mut cluster, |from, to| {
+            3_000 * u64::from(from == A || to == A)
+        });
+        cluster.wait(8_000);
+        let term = status(&cluster, sound).term;
+        cluster.wait(60_000);
+        assert_eq!(leader(&cluster, flawed, SHARD), Some(sound));
+        assert_eq!(status(&cluster, sound).term, term);
+    }
+}
+
+#[test]
+fn a_shard_is_resumed_by_a_survey_over_slow_lines() {
+    let mut cluster = cluster(3);
+    let index = write(&mut cluster, A);
+    slow_down(&mut cluster, |_, _| 800);
+    for id in cluster.ids() {
+        cluster.kill(id);
+        cluster.swap_disk(id, cluster.disk(id).copy());
+        cluster.start(id);
+    }
+    cluster.accept_moves();
+    assert!(write(&mut cluster, B) > index);
 }
 
 fn is_led_for_a_minute(cluster: &mut Cluster) -> bool {

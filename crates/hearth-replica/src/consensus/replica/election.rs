@@ -3,15 +3,21 @@
 //! A follower drops its leader when their link closes, or after a silence. Until it does, it
 //! ignores candidates, and every campaign opens with a pre-vote, so one node's doubt deposes
 //! nobody. Successors stand in the order of the placement, so that they seldom split the vote.
+//!
+//! Over slow lines each wait also lasts some round trips, or candidates would give up before their
+//! votes came back. Those are measured while it lasts, so a line that is mended costs no more time.
 
+use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use rand::Rng;
 
 use super::Replica;
 use crate::NodeId;
-use crate::consensus::config::SILENCE_MS;
+use crate::consensus::config::{BEAT_MS, SILENCE_MS};
 use crate::consensus::host::Host;
+use crate::consensus::members::ReplicaId;
 use crate::consensus::packet::Fitness;
+use crate::consensus::trips::delay_ms;
 
 /// The first successor waits this long, for the others to notice too.
 const FIRST_TURN_MS: u64 = 10;
@@ -38,12 +44,20 @@ pub(super) struct Election {
     pub(super) leader_last: u64,
     /// Since when there has been no leader.
     pub(super) vacant_since_ms: Option<u64>,
-    /// When to campaign. Set exactly while there is no leader.
+    /// When to campaign over quick lines. Set exactly while there is no leader.
     campaign_ms: Option<u64>,
+    /// How many round trips to a majority it waits beyond that, in hundredths.
+    trips_percent: u64,
+    /// The node whose pre-vote made this replica a candidate. A nearer one may be unable to vote.
+    pub(super) backer: Option<NodeId>,
     /// The terms that have begun since there was one.
     terms: u64,
     /// The term and leader as last seen.
     seen: (u64, u64),
+}
+
+fn request_wake(host: &mut Host, at_ms: u64) {
+    host.campaign_ms = Some(host.campaign_ms.map_or(at_ms, |other| other.min(at_ms)));
 }
 
 impl Replica {
@@ -65,14 +79,15 @@ impl Replica {
         }
     }
 
-    /// Leaves time for an election that is under way: more on slow disks, and after failures.
+    /// Leaves time for an election that is under way: more on slow disks or lines, and after failures.
     pub(super) fn await_election(&mut self, host: &mut Host) {
         if self.leader().is_none() {
             let wait_ms = TERM_MS * (1 + self.election.terms.min(16) / 2)
                 + 3 * host.writer.took_ms.min(SILENCE_MS);
             self.election.terms += 1;
-            let wait_ms = wait_ms + host.rng.random_range(0..wait_ms);
-            self.campaign_in(host, wait_ms);
+            let extra_ms = host.rng.random_range(0..wait_ms);
+            // The votes take one trip. After a split vote, the next candidates must be half a trip apart.
+            self.campaign_in(host, wait_ms + extra_ms, 150 + 300 * extra_ms / wait_ms);
         }
     }
 
@@ -113,36 +128,51 @@ impl Replica {
             let nodes = self.members.placement.nodes.iter();
             let before = nodes.take_while(|node| **node != host.node);
             let turn = before.filter(|node| Some(**node) != gone).count() as u64;
-            self.campaign_in(host, FIRST_TURN_MS + turn * TURN_MS);
+            self.campaign_in(host, FIRST_TURN_MS + turn * TURN_MS, 100 * turn);
         }
     }
 
-    fn campaign_in(&mut self, host: &mut Host, mut wait_ms: u64) {
+    fn campaign_in(&mut self, host: &mut Host, mut wait_ms: u64, trips_percent: u64) {
         if host.fitness == Fitness::Unfit || self.ailment().is_some() {
             wait_ms += UNFIT_DELAY_MS;
         } else if self.feed.lags {
             wait_ms += LAGGING_DELAY_MS;
         }
         self.election.campaign_ms = Some(host.now_ms + wait_ms);
-        self.request_wake(host);
+        self.election.trips_percent = trips_percent;
+        request_wake(host, host.now_ms + wait_ms);
     }
 
-    fn request_wake(&self, host: &mut Host) {
-        host.campaign_ms = host
-            .campaign_ms
-            .into_iter()
-            .chain(self.election.campaign_ms)
-            .min();
+    /// The round trip within which this replica hears from a majority, if one is present.
+    pub(super) fn majority_trip_ms(&self, host: &Host) -> Option<u64> {
+        let took_ms = |id: ReplicaId| host.trip_ms(id.node());
+        let is_enough = |limit_ms: &u64| {
+            (self.members).has_majority(|id| took_ms(id).is_some_and(|ms| ms <= *limit_ms))
+        };
+        let trips_ms = self.members.all_voters().filter_map(took_ms);
+        trips_ms.filter(is_enough).min()
+    }
+
+    /// How much longer the lines make the present wait.
+    fn line_wait_ms(&self, host: &Host) -> u64 {
+        let backer = (self.election.backer).filter(|_| self.raft.state == StateRole::Candidate);
+        let trip_ms = (self.majority_trip_ms(host)).max(backer.and_then(|it| host.trip_ms(it)));
+        delay_ms(trip_ms.unwrap_or(0)) * self.election.trips_percent / 100
     }
 
     /// Campaigns if it is time, and says whether it was.
     pub(in crate::consensus) fn campaign_if_due(&mut self, host: &mut Host) -> bool {
-        if self.election.campaign_ms.is_none_or(|at| at > host.now_ms) {
-            self.request_wake(host);
+        let Some(soonest_ms) = self.election.campaign_ms else {
+            return false;
+        };
+        let due_ms = soonest_ms + self.line_wait_ms(host);
+        if due_ms > host.now_ms {
+            request_wake(host, due_ms.min(soonest_ms.max(host.now_ms + BEAT_MS)));
             return false;
         }
+        // An answer to an earlier pre-vote counts for this one too, so the line does not matter.
         let wait_ms = RETRY_MS + host.rng.random_range(0..RETRY_MS);
-        self.campaign_in(host, wait_ms);
+        self.campaign_in(host, wait_ms, 0);
         if self.may_campaign(host) && self.members.has_majority(|id| host.is_present(id.node())) {
             self.step_locally(MessageType::MsgHup, self.raft.id);
             self.settle(host);

@@ -1,5 +1,6 @@
 //! Taking in Raft's messages and the leader's notices, and checking them before Raft sees them.
 
+use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
@@ -33,6 +34,12 @@ impl Replica {
                 message.index <= self.log().last()
             }
             MessageType::MsgTimeoutNow => self.may_campaign(host) && host.fitness > Fitness::Unfit,
+            MessageType::MsgRequestPreVoteResponse
+                if self.raft.state == StateRole::PreCandidate =>
+            {
+                self.election.backer = Some(from);
+                true
+            }
             _ => true,
         };
         if is_wanted {

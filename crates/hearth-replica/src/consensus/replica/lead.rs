@@ -13,7 +13,7 @@ use crate::NodeId;
 use crate::consensus::host::Host;
 use crate::consensus::members::{ReplicaId, wanted_nodes};
 use crate::consensus::packet::{Ailment, Body, Fitness, Need, Notice, Standing};
-use crate::consensus::trips::Trip;
+use crate::consensus::trips::{SLOW_MS, Trip};
 
 /// A hand-over, during which proposals wait, is called off after this long.
 const HAND_OVER_MS: u64 = 400;
@@ -28,9 +28,9 @@ const OUTDONE_BEATS: u64 = 30;
 /// The same, if a line was slow as it took over. The shard's own traffic may be what fills a leader's
 /// line, and would fill the next one's.
 const OUTDONE_AGAIN_BEATS: u64 = 300;
-/// It gives way only to nodes whose trips are this short. Over longer ones, an election's first terms
-/// would end before their votes came back.
-const RIVAL_TRIP_MS: u64 = 200;
+/// It gives way only to nodes whose trips are this many times shorter, and not slow themselves. So an
+/// overload, which slows all lines, is no cause.
+const RIVAL_SPEEDUP: u64 = 5;
 
 /// What only a leader keeps. It lasts for one term.
 pub(super) struct Lead {
@@ -216,22 +216,27 @@ impl Replica {
         is_due
     }
 
-    /// Whether this leader needs a slow line for a majority, while another voter reaches a sound
-    /// majority without it on lines that are quick enough for an election.
+    /// Whether this leader needs a slow line for a majority, while a sound voter reaches a majority
+    /// without it on far quicker lines.
     fn is_outdone(&self, host: &Host) -> bool {
         let members = &self.members;
-        let is_quick = |id| id == self.id() || Self::trip(host, id).is_some_and(|it| !it.is_slow());
-        if members.has_majority(is_quick) {
+        let Some(own_ms) = self.majority_trip_ms(host).filter(|ms| *ms >= SLOW_MS) else {
             return false;
-        }
-        let is_able = |id: ReplicaId| {
-            host.peers.fitness(id.node(), host.now_ms) > Fitness::Unfit && self.is_sound(host, id)
+        };
+        let within_ms = (own_ms / RIVAL_SPEEDUP).min(SLOW_MS - 1);
+        let is_fit = |id: ReplicaId| host.peers.fitness(id.node(), host.now_ms) > Fitness::Unfit;
+        // A rival tells only of fit peers, and its word stands for one that is not heard here.
+        let can_follow = |id: ReplicaId| {
+            let is_well =
+                is_fit(id) && host.ailment(id.node(), self.shard) <= Some(Ailment::Flawed);
+            !self.is_given_up(id) && (is_well || !host.is_present(id.node()))
         };
         members.all_voters().any(|rival| {
-            let trip = Self::trip(host, rival).filter(|_| is_able(rival));
+            let trip =
+                Self::trip(host, rival).filter(|_| is_fit(rival) && self.is_sound(host, rival));
             trip.is_some_and(|trip| {
-                let is_near = |id: ReplicaId| id == rival || trip.reaches(id.node(), RIVAL_TRIP_MS);
-                members.has_majority(|id| is_able(id) && is_near(id))
+                let is_near = |id: ReplicaId| id == rival || trip.reaches(id.node(), within_ms);
+                members.has_majority(|id| can_follow(id) && is_near(id))
             })
         })
     }

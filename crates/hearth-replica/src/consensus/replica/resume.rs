@@ -25,6 +25,7 @@ use crate::consensus::members::{Members, ReplicaId};
 use crate::consensus::packet::{Body, Claim, MAX_NUMBER};
 use crate::consensus::start::AFTER_COPIES;
 use crate::consensus::term::{epoch_of, first_of};
+use crate::consensus::trips::delay_ms;
 use crate::consensus::writer::encode;
 
 /// A shard is surveyed once it has had no leader for this long, and again as often.
@@ -150,10 +151,17 @@ impl Replica {
     }
 
     pub(super) fn beat_survey(&mut self, host: &mut Host) {
-        let limit_ms = SURVEY_MS + 4 * host.writer.took_ms;
-        self.survey
-            .round
-            .take_if(|round| host.now_ms - round.since_ms >= limit_ms + round.extra_ms);
+        if let Some(round) = &self.survey.round {
+            let trips_ms = self
+                .voting_nodes()
+                .into_iter()
+                .filter_map(|it| host.trip_ms(it));
+            let limit_ms =
+                SURVEY_MS + 4 * host.writer.took_ms + delay_ms(trips_ms.max().unwrap_or(0));
+            if host.now_ms - round.since_ms >= limit_ms + round.extra_ms {
+                self.survey.round = None;
+            }
+        }
         if self.vacant_ms(host) >= SURVEY_MS && !self.survey.is_open() && host.vouched {
             let nodes = self.voting_nodes();
             if nodes.contains(&host.node) && nodes.iter().all(|node| host.is_present(*node)) {
