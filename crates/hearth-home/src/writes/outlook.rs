@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use hearth_core::page::{Channel, Core, Role};
-use hearth_core::{Action, Effect, Entry, GroupId, Page, PageKey, Seq};
+use hearth_core::{Action, EditId, Effect, Entry, GroupId, Page, PageKey, Seq};
 
 use crate::Error;
 use crate::home::Home;
@@ -75,18 +75,17 @@ fn expected(core: &Core, stored: &Stored) -> Option<Effect> {
         Action::SetProfile { replaces, profile } if core.profile_version?.id == replaces => {
             Effect::Profile { profile }
         }
-        Action::CreateChannel { name } if core.channel(&id).is_none() => {
-            let taken = core
-                .channel_named(&name)
-                .is_some_and(|(_, it)| it.closed.is_none());
-            let channel = core.channels.len().try_into().ok().filter(|_| !taken)?;
+        Action::CreateChannel { name }
+            if core.channel(&id).is_none() && is_free_for_channel(core, &name, id) =>
+        {
+            let channel = core.channels.len().try_into().ok()?;
             Effect::Channel { channel, name }
         }
         Action::RenameChannel {
             channel,
             replaces,
             name,
-        } => {
+        } if is_free_for_channel(core, &name, channel) => {
             let (channel, _) = core
                 .channel(&channel)
                 .filter(|(_, it)| it.version.id == replaces)?;
@@ -115,7 +114,7 @@ fn expected(core: &Core, stored: &Stored) -> Option<Effect> {
             joins_per_minute: joins_per_minute.unwrap_or(core.door.joins_per_minute),
         },
         Action::CreateRole { spec }
-            if core.role(&id).is_none() && core.role_named(&spec.name).is_none() =>
+            if core.role(&id).is_none() && is_free_for_role(core, &spec.name, id) =>
         {
             Effect::Role {
                 role: core.roles.len().try_into().ok()?,
@@ -127,7 +126,7 @@ fn expected(core: &Core, stored: &Stored) -> Option<Effect> {
             role,
             replaces,
             spec,
-        } => {
+        } if is_free_for_role(core, &spec.name, role) => {
             let (role, _) = core
                 .role(&role)
                 .filter(|(_, it)| it.version.id == replaces)?;
@@ -139,6 +138,16 @@ fn expected(core: &Core, stored: &Stored) -> Option<Effect> {
         }
         _ => return None,
     })
+}
+
+/// Whether no open channel but the one with this id has the name.
+fn is_free_for_channel(core: &Core, name: &str, id: EditId) -> bool {
+    (core.channel_named(name)).is_none_or(|(_, it)| it.closed.is_some() || it.id == id)
+}
+
+/// The same for roles.
+fn is_free_for_role(core: &Core, name: &str, id: EditId) -> bool {
+    core.role_named(name).is_none_or(|it| it.id == id)
 }
 
 /// The channel that a member means by an id or a name.

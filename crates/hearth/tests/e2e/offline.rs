@@ -56,6 +56,33 @@ fn offline_edits_build_on_each_other() {
 }
 
 #[test]
+fn a_queued_rename_to_a_name_in_use_does_not_take_that_name() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    a.ok(&["channel", "create", group, "staff"]);
+    a.ok(&["role", "create", group, "admin"]);
+    a.ok(&["role", "create", group, "helper"]);
+    a.fresh(&["members", group]);
+    dev.go_offline("home-a");
+    let renames = [
+        a.queue(&["channel", "rename", group, "staff", "general"]),
+        a.queue(&["role", "change", group, "admin", "--name", "helper"]),
+    ];
+    a.queue(&["post", group, "general", "hello"]);
+    a.queue(&["role", "give", group, "helper", &b.did()]);
+
+    dev.go_online("home-a");
+    eventually("the outbox drains", || a.ok(&["status"])["pending"] == 0);
+    for rename in &renames {
+        assert_eq!(a.edit(rename)["reason"], "name_taken");
+    }
+    assert_eq!(a.texts(group), ["hello"]);
+    let roles = a.fresh(&["members", group]).column("members", "roles");
+    assert_eq!(roles[1], serde_json::json!(["helper"]));
+}
+
+#[test]
 fn a_late_edit_is_rejected_with_its_reason_and_its_text_is_kept() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
