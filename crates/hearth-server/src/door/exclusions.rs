@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{Did, Effect, Entry, Seq, Standing};
+use hearth_core::{Did, Effect, Entry, PublicKey, Seq, Standing};
 
 /// An entry after which some reader may have lost access.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,6 +15,8 @@ pub(crate) struct Exclusion {
     seq: Seq,
     /// The member who went or revoked a key, or whom a seal lists as having done so. If absent, the group became private.
     member: Option<Did>,
+    /// The key, if the entry is its revocation.
+    revoked: Option<PublicKey>,
 }
 
 /// A reader must be judged again, because of this entry or of ones that are forgotten.
@@ -60,6 +62,15 @@ impl Exclusions {
     /// Takes the next entry.
     pub(crate) fn note(&mut self, entry: &Entry) {
         self.head = entry.seq;
+        let revoked = match entry.effect {
+            Effect::RevokeKey { key } => Some(key),
+            _ => None,
+        };
+        let of = |member| Exclusion {
+            seq: entry.seq,
+            member,
+            revoked,
+        };
         let member = match &entry.effect {
             Effect::Profile { profile } => {
                 let was_public = std::mem::replace(&mut self.public, profile.public);
@@ -75,13 +86,9 @@ impl Exclusions {
                 ..
             } => Some(*did),
             Effect::RevokeKey { .. } => Some(entry.author),
-            _ => {
-                let (seq, listed) = (entry.seq, entry.lists_as_out().map(|(did, _)| Some(did)));
-                return (self.list).extend(listed.map(|member| Exclusion { seq, member }));
-            }
+            _ => return (self.list).extend(entry.lists_as_out().map(|(did, _)| of(Some(did)))),
         };
-        let seq = entry.seq;
-        self.list.push_back(Exclusion { seq, member });
+        self.list.push_back(of(member));
     }
 
     /// Lets go of those up to entry `seq`.
@@ -111,10 +118,23 @@ impl Exclusion {
         self.seq
     }
 
-    /// What a reader whom it shut out may still be sent. A member gets the entry itself, so that
-    /// their view can say why. The entry that makes a group private is itself private.
-    pub(crate) fn parting(self) -> Admitted {
-        Admitted(self.seq - Seq::from(self.member.is_none()))
+    /// What a reader at `cursor` may still be sent, who met this entry and got `refusal` for `key`.
+    ///
+    /// A member gets the entry itself, so that their view can say why. But their key may have been
+    /// revoked in another group before any of the entries that they lack. Only a refusal that tells
+    /// their standing rules that out, so without one a key gets at most its own revocation.
+    /// The entry that makes a group private is itself private.
+    pub(crate) fn parting(
+        self,
+        cursor: Seq,
+        key: Option<PublicKey>,
+        refusal: &Problem,
+    ) -> Option<Admitted> {
+        if self.member.is_none() {
+            return Some(Admitted(self.seq - 1));
+        }
+        let is_own_revocation = key.is_some() && key == self.revoked && self.seq == cursor + 1;
+        (refusal.asker.is_some() || is_own_revocation).then_some(Admitted(self.seq))
     }
 }
 

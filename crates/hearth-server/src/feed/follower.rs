@@ -173,7 +173,8 @@ impl Follower {
                 Step::Check(exclusion) => {
                     if let Err(problem) = Box::pin(self.check_again(exclusion)).await {
                         self.shut_out = Some(problem.clone());
-                        return Box::pin(self.last_frame(exclusion)).await.ok_or(problem);
+                        let last = Box::pin(self.last_frame(exclusion, &problem)).await;
+                        return last.ok_or(problem);
                     }
                 }
             }
@@ -279,8 +280,13 @@ impl Follower {
     }
 
     /// A reader who keeps up gets what came before they were shut out.
-    async fn last_frame(&mut self, exclusion: Option<Exclusion>) -> Option<Outgoing> {
-        let parting = exclusion?.parting();
+    async fn last_frame(
+        &mut self,
+        exclusion: Option<Exclusion>,
+        refusal: &Problem,
+    ) -> Option<Outgoing> {
+        let key = self.pass.as_ref().map(|pass| pass.key);
+        let parting = exclusion?.parting(self.cursor, key, refusal)?;
         let last = parting.until();
         if !(1..=FRAME_ENTRIES.into()).contains(&last.saturating_sub(self.cursor)) {
             return None;

@@ -213,13 +213,15 @@ impl Caller {
         let is_own = super::access::is_own(&call, &asker);
         count!("view_calls", is_view.into());
         let reply = self.reads.source.call(call, &asker, line).await;
+        // A node that was away may hear of this device's revocation only now.
+        let is_revoked_now = matches!(&asker, Asker::Member(pass) if self.is_revoked(pass));
         let mut reply = reply.map_err(|problem| match problem.error {
             ProblemCode::AuthRequired if is_revoked => ProblemCode::Forbidden
                 .because("this device's key is revoked, so it reads only what anyone may; use another device"),
+            _ if is_revoked_now => Problem { asker: None, ..problem },
             _ => problem,
         })?;
-        // A node that was away may hear of this device's revocation only now.
-        if matches!(&asker, Asker::Member(pass) if self.is_revoked(pass)) {
+        if is_revoked_now {
             return Err(ProblemCode::Unavailable
                 .because("this server has only now heard that this device is revoked; ask again"));
         }

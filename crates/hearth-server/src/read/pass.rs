@@ -306,17 +306,19 @@ impl super::Reads {
         }
     }
 
-    /// Whether a device that was revoked after the first `seen` may still be a member's by the log of
+    /// Whether a device that was revoked after the first `seen` may be of someone who ever joined
     /// `group`, which this node holds. It brings `seen` up to date.
+    ///
+    /// That the log has put them out too is no help: readers may be any number of frames short of that.
     pub(crate) fn has_revoked_member(&self, group: GroupId, seen: &mut usize) -> bool {
         let Orders::Node(node) = &self.passes.orders else {
             return false;
         };
-        node.revocations.since(seen).iter().any(|(did, key)| {
+        node.revocations.since(seen).iter().any(|(did, _)| {
             let shard = node.catalog().shard_of(&group);
             let reader = shard.and_then(|it| node.machine().group(it, group).ok());
-            let is_member = reader.and_then(|it| it.is_member(did, *key).ok());
-            is_member.is_none_or(|(_, is_member)| is_member)
+            let number = reader.and_then(|it| it.member(did).ok());
+            number.is_none_or(|number| number.is_some())
         })
     }
 }

@@ -52,7 +52,7 @@ impl Paths {
     }
 
     /// A reader on each path that has been let in.
-    async fn readers(&self, member: &Member) -> Vec<Reader> {
+    pub(crate) async fn readers(&self, member: &Member) -> Vec<Reader> {
         let mut readers = Vec::new();
         for address in self.addresses {
             let mut reader = Reader::as_member(address, after(self.group, 0), member).await;

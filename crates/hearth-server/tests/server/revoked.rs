@@ -2,7 +2,7 @@
 
 use hearth_core::wire::call::{GetBodies, GetGroup, GetMembers, Method};
 use hearth_core::wire::{ClientMessage, Pass, Problem, ProblemCode, Request, ServerMessage};
-use hearth_core::{Action, GroupId, Reason, Rejection, Verdict};
+use hearth_core::{Action, GroupId, Reason, Rejection, Verdict, limits};
 use hearth_replica::catalog::Order;
 use serde_json::Value;
 use tokio::io::copy_bidirectional;
@@ -180,6 +180,47 @@ async fn a_revocation_in_another_group_ends_a_feed_that_is_open_at_a_relay() {
     other.reach(seq).await;
     assert_eq!(reader.end().await.error, ProblemCode::Forbidden);
     assert!(reader.cursor < seq);
+}
+
+/// A phone is revoked elsewhere. The group then saves `posts` together with the `ending` of its access.
+async fn nothing_follows_a_revocation_elsewhere(posts: usize, ending: impl Fn(&Member) -> Action) {
+    let mut paths = Paths::private().await;
+    let (group, devices) = (paths.group, paths.join_with_device().await);
+    let readers = paths.readers(&devices[1]).await;
+    let staying = paths.readers(&paths.owner).await;
+    let head = readers[0].cursor;
+    paths.revoke_elsewhere(&devices).await;
+    let mut actions = vec![group.post(TEXT); posts];
+    actions.push(ending(&devices[1]));
+    let run = |actions: &[Action]| devices[0].run(Some(group.id), actions.to_vec()).1;
+    let runs = Vec::from_iter(actions.chunks(limits::RUN_EDITS).map(run));
+    paths.writer.save(&runs).await;
+    for mut reader in readers {
+        assert_eq!(reader.end().await.error, ProblemCode::Forbidden);
+        assert_eq!(reader.cursor, head);
+    }
+    for mut reader in staying {
+        reader.reach(head + actions.len() as u64).await;
+    }
+}
+
+fn revocation_of(lost: &Member) -> Action {
+    let key = lost.device.key.public();
+    Action::RevokeKey { key, sig: None }
+}
+
+#[tokio::test]
+async fn a_device_that_is_revoked_elsewhere_gets_no_last_frame() {
+    nothing_follows_a_revocation_elsewhere(20, revocation_of).await;
+    nothing_follows_a_revocation_elsewhere(20, |_| Action::Leave {}).await;
+}
+
+/// The replica may have the ending already while the feed is a frame short of it.
+#[tokio::test]
+async fn a_device_that_is_revoked_elsewhere_gets_no_frame_of_a_burst_that_ends_its_access() {
+    for _ in 0..4 {
+        nothing_follows_a_revocation_elsewhere(5 * limits::RUN_EDITS - 1, revocation_of).await;
+    }
 }
 
 /// To a node and to a client, whoever passes bytes on is the same as the operator's own proxy.

@@ -3,7 +3,7 @@ use std::ops::RangeInclusive;
 use hearth_core::log::compact::{CompactFrame, Told};
 use hearth_core::log::entry::Posted;
 use hearth_core::log::frame::Outgoing;
-use hearth_core::wire::ServerMessage;
+use hearth_core::wire::{Outsider, ProblemCode, ServerMessage};
 use hearth_core::{Cid, Effect, Entry, GroupId, PostAt, PublicKey, SecretKey, Standing, cbor};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -204,7 +204,14 @@ fn a_reader_who_slept_through_a_ban_is_checked_again_even_after_it_is_forgotten(
     push(&mut buffer, &[post(), ban(7), post()], 1..=3).unwrap();
     let admit = |buffer: &Buffer, checked, who| buffer.exclusions().admit(checked, Some(&did(who)));
     let ban = admit(&buffer, 1, 7).unwrap_err().0.unwrap();
-    assert_eq!((ban.seq(), ban.parting()), (2, admitted_until(2)));
+    let mut refusal = ProblemCode::Forbidden.because("no member");
+    assert_eq!((ban.seq(), ban.parting(1, None, &refusal)), (2, None));
+    refusal.asker = Some(Box::new(Outsider {
+        did: did(7),
+        standing: Standing::Banned,
+        since: 2,
+    }));
+    assert_eq!(ban.parting(1, None, &refusal), Some(admitted_until(2)));
     assert_eq!(admit(&buffer, 1, 8), Ok(admitted_until(3)));
 
     buffer.trim(0, Instant::now() + KEEP);
