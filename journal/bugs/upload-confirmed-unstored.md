@@ -9,4 +9,4 @@
   and `bodies::an_offer_ends_though_one_replica_is_dead_and_the_others_have_no_room`, which guards against endless tries. No test brings about the stale reply itself.
 - **Cost.** A call for nothing but one's own bodies waits up to 2 s for a replica that is behind, as it did for a frozen one, and longer while no other replica has stored them. The message changed, within links 5. Edits do not pass this way.
 - **Not chosen.** To require every live replica. An uploader stops at the first stale reply, so one slow disk would have kept all files out of all caches.
-- **Left.** A third replica that is away, or over 8 s behind, gets the bodies only when a reader asks there, or when its shard moves. A stored body reaches the disk up to half a second after the reply.
+- **Left.** A third replica that is away, or over 8 s behind, gets the bodies only when a reader asks there, or when its shard moves.

@@ -215,6 +215,7 @@ impl Bodies {
         // Whatever is saved after this comes with its body.
         self.confirm(shard).await?;
         self.node.confirm(ShardId::CATALOG).await.ok()?;
+        let losses = self.shelves(shard).ok()?.map(|shelf| shelf.losses());
         let mut filled = Vec::new();
         for peer in self.lenders(shard) {
             if self.ask_lender(peer, &IsFilled(shard)).await == Some(true) {
@@ -229,8 +230,8 @@ impl Bodies {
         let conclude = move |this: &Self| {
             let mut is_whole = true;
             this.with_shelves(shard, |shelves| {
-                for shelf in shelves {
-                    is_whole &= shelf.persist()?;
+                for (shelf, losses) in shelves.into_iter().zip(losses) {
+                    is_whole &= shelf.persist(losses)?;
                 }
                 Ok(())
             });

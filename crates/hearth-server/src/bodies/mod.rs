@@ -21,6 +21,7 @@ mod leaving;
 mod lending;
 mod owners;
 mod parts;
+mod persist;
 mod purge;
 mod recipients;
 mod repeats;
@@ -58,6 +59,7 @@ pub(crate) use self::holders::Holders;
 use self::inherit::Arrears;
 pub(crate) use self::inherit::Inheritance;
 use self::lending::IsFilled;
+use self::persist::Persisting;
 use self::recipients::Recipients;
 use self::repeats::Repeats;
 pub(crate) use self::transit::Shipment;
@@ -85,6 +87,7 @@ pub(crate) struct Bodies {
     repeats: Mutex<Repeats>,
     flights: Flights,
     turns: Turns,
+    persisting: Persisting,
     caught_up: CaughtUp,
     /// How many of the operator's orders the disk has been brought in line with.
     orders_done: AtomicU64,
@@ -127,6 +130,7 @@ impl Bodies {
             repeats: Mutex::default(),
             flights: Flights::default(),
             turns,
+            persisting: Persisting::new(),
             caught_up: CaughtUp::default(),
             orders_done: AtomicU64::new(0),
             debts: Debts::open(node.data().folder("bodies")?, &*parts)?,
@@ -167,6 +171,9 @@ impl Bodies {
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, share| this.clone().take_share(share));
+        let this = bodies.clone();
+        node.peers()
+            .on_request(move |_, receipt| this.clone().persist(receipt));
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, leave| this.clone().leave(leave));

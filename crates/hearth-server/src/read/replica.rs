@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures_util::future::BoxFuture;
 use hearth_client::{Address, Dial, Network, Stream, now_ms};
 use hearth_core::wire::{Call, Problem, ProblemCode, Reply};
@@ -218,8 +218,8 @@ impl Replica {
         (self.epoch() == epoch).then_some(Confirmed { epoch, seq })
     }
 
-    /// A search for bodies can take seconds, in which any post may be withdrawn or the asker shut
-    /// out. So the reply is made again after each, and meanwhile the call holds none of the cache's.
+    /// A search for bodies can take seconds, and so can storing an offer. In that time any post may be
+    /// withdrawn or the asker shut out. So a reply with bodies is made again after each.
     pub(super) async fn answer(
         &self,
         call: Call,
@@ -231,6 +231,8 @@ impl Replica {
         let origin = self.all.bodies.origin(self.shard, self.group);
         // Records are sought once, and so are the parts that one of them pins.
         let (mut seeks_records, mut seeks_parts) = (true, true);
+        // Once an offer has been shared: the bodies that the replicas have stored, unless that failed.
+        let mut shared: Option<Option<HashSet<_>>> = None;
         loop {
             let is_indexed = self.all.bodies.is_indexed(self.shard);
             let Answer {
@@ -242,10 +244,24 @@ impl Replica {
             if !is_indexed && !missing.is_empty() {
                 reply.mark_stale();
             }
+            let offered = HashSet::from_iter(warmed.iter().map(|it| it.0.reference));
+            if let Some(stored) = shared {
+                if !stored.is_some_and(|it| it.is_superset(&offered)) {
+                    reply.mark_stale();
+                }
+                return Ok(reply);
+            }
             missing.retain(|it| it.part.map_or(seeks_records, |_| seeks_parts));
             let Some(first) = missing.first() else {
-                if !(warmed.is_empty() || self.all.bodies.share(origin, self.head()?, warmed).await)
-                {
+                if warmed.is_empty() {
+                    return Ok(reply);
+                }
+                let is_stored = self.all.bodies.share(origin, self.head()?, warmed).await;
+                if matches!(*call, Call::GetBodies(_)) {
+                    (shared, line) = (Some(is_stored.then_some(offered)), Line::Bodies);
+                    continue;
+                }
+                if !is_stored {
                     reply.mark_stale();
                 }
                 return Ok(reply);

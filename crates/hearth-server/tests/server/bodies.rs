@@ -823,6 +823,18 @@ async fn a_text_that_is_offered_again_just_after_a_hiding_and_an_unhiding_is_cac
 }
 
 #[tokio::test]
+async fn an_offer_is_in_the_files_of_two_replicas_by_the_time_that_it_is_confirmed() {
+    let (cluster, mut writer, owner, group) = setting().await;
+    for _ in 0..3 {
+        let (reference, bare) = post(&owner, group);
+        writer.save(&[bare]).await;
+        offer(&cluster, 1, &owner, group, reference).await;
+        let has_it = |node: &usize| cluster.copies_on(*node, &reference.uri.post.0) > 0;
+        assert!((1..=3).filter(has_it).count() >= 2);
+    }
+}
+
+#[tokio::test]
 async fn an_offer_ends_though_one_replica_is_dead_and_the_others_have_no_room() {
     let mut cluster = Cluster::write(3, |_| {});
     for node in 1..=3 {

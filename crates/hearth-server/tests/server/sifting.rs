@@ -44,7 +44,7 @@ impl Cluster {
         let cache = BodyCache::new(Arc::new(disk), u64::MAX);
         let shelf = cache.shelf(ShardId(shard)).unwrap();
         shelf.put(&EditId([7; _]), text);
-        assert!(shelf.persist().unwrap());
+        assert!(shelf.persist(0).unwrap());
     }
 
     /// Writes until these nodes have compacted all that their short logs of shard 0 hold now.

@@ -86,8 +86,10 @@ impl Index {
         std::mem::take(&mut self.replaced)
     }
 
-    pub(super) fn remove_segment(&mut self, number: u32) {
-        let stays = |place: &Place| place.segment() != number;
+    /// Forgets the places in file `number` from `offset` on.
+    pub(super) fn cut(&mut self, number: u32, offset: usize) {
+        let stays = |place: &Place| !place.is_cut_off(number, offset);
+        self.replaced.retain(stays);
         for part in &mut self.parts {
             part.new.retain(|_, place| stays(place));
             part.sorted.retain(|row| row.1.as_ref().is_some_and(stays));
@@ -154,7 +156,7 @@ mod tests {
                 };
                 assert_eq!(index.set(key, place), old);
                 if step == 40_000 {
-                    index.remove_segment(1);
+                    index.cut(1, 0);
                     model.retain(|_, place| place.segment() != 1);
                 }
                 assert_eq!(index.len(), model.len());

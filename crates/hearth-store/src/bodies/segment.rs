@@ -38,6 +38,11 @@ impl Place {
     pub(super) fn len(self) -> usize {
         self.0.get() as usize & 0x1_ffff
     }
+
+    /// Whether it goes when file `segment` is cut at `offset`.
+    pub(super) fn is_cut_off(self, segment: u32, offset: usize) -> bool {
+        self.segment() == segment && self.offset() >= offset
+    }
 }
 
 /// The number of the file called `name`, if it is one of these.

@@ -67,8 +67,8 @@ struct State {
     /// Those of them that are not yet in the file of debts, and whether there may be such a file.
     new_debts: Vec<u64>,
     has_debts: bool,
-    /// Whether a write has failed since the last [`Shelf::persist`].
-    has_failed: bool,
+    /// See [`Shelf::losses`].
+    losses: u64,
     /// The last keys erased, and how many ever were.
     recent: VecDeque<u64>,
     erasures: u64,
@@ -79,6 +79,8 @@ struct Segment {
     file: Option<Arc<dyn File>>,
     /// The length that is in the file.
     written: usize,
+    /// How much of that is known to outlast a power cut.
+    synced: usize,
     /// The records that follow it, while they are being written.
     writing: Bytes,
     /// The records that follow those.
@@ -285,15 +287,35 @@ impl Shelf {
         self.sync_erasures(&mut unsynced)
     }
 
-    /// Writes and syncs every body. Says whether all that were stored since the last call are safe.
-    pub fn persist(&self) -> io::Result<bool> {
+    /// How often the disk's faults have cost bodies since the start.
+    pub fn losses(&self) -> u64 {
+        self.state.lock().losses
+    }
+
+    /// Writes and syncs every body. Says whether the [losses](Self::losses) are still `losses`. If
+    /// so, each body that was stored or found here since is safe, or was erased or evicted.
+    pub fn persist(&self, losses: u64) -> io::Result<bool> {
         self.tend()?;
         let state = self.state.lock();
-        let files = Vec::from_iter(state.segments.values().filter_map(|it| it.file.clone()));
+        let behind = (state.segments.iter()).filter(|(_, it)| it.synced < it.written);
+        let behind = Vec::from_iter(behind.map(|(number, it)| (*number, it.synced, it.written)));
         drop(state);
-        let is_synced = files.is_empty()
-            || files.iter().all(|file| file.sync().is_ok()) && self.disk.sync().is_ok();
-        Ok(!mem::take(&mut self.state.lock().has_failed) && is_synced)
+        let has_new_file = behind.iter().any(|(_, synced, _)| *synced == 0);
+        if has_new_file && self.disk.sync().is_err() {
+            return Ok(false);
+        }
+        for (number, _, written) in behind {
+            // Without the `files` lock, which a checkpoint needs.
+            if self.file(number).is_some_and(|file| file.sync().is_err()) {
+                let _files = self.files.lock();
+                self.lose(number)?;
+            } else if let Some(segment) = self.state.lock().segments.get_mut(&number) {
+                segment.synced = written.max(segment.synced);
+            }
+        }
+        // Whoever holds it may be about to count a loss.
+        let _files = self.files.lock();
+        Ok(self.losses() == losses)
     }
 
     /// Takes every body that was erased so far out of the files, durably.
@@ -308,7 +330,7 @@ impl Shelf {
         self.zero_erased(unsynced)?;
         for number in mem::take(unsynced) {
             if self.file(number).is_some_and(|file| file.sync().is_err()) {
-                self.remove(number)?;
+                self.lose(number)?;
             }
         }
         let mut state = self.state.lock();
@@ -328,6 +350,7 @@ impl Shelf {
         *state = State {
             newest: state.newest + 1,
             erasures: state.erasures + 1,
+            losses: state.losses,
             spent: mem::take(&mut state.spent),
             ..State::default()
         };
@@ -364,8 +387,7 @@ impl Shelf {
         drop(state);
         for number in numbers {
             if self.write_out(number).is_err() {
-                self.state.lock().has_failed = true;
-                self.remove(number)?;
+                self.drop_unwritten(number, &mut unsynced)?;
             }
         }
         // A checkpoint may be waiting, and the next call may follow at once.
@@ -396,7 +418,7 @@ impl Shelf {
         };
         // What the last run zeroed may not have been synced.
         unsynced.insert(number);
-        self.read_old(number).or_else(|_| self.remove(number))?;
+        self.read_old(number).or_else(|_| self.lose(number))?;
         let mut state = self.state.lock();
         state.unread.pop();
         if state.unread.is_empty() {
@@ -416,7 +438,7 @@ impl Shelf {
             unsynced.insert(place.segment());
             let zeros = vec![0; place.len() - LENGTH_BYTES];
             file.write_at((place.offset() + LENGTH_BYTES) as u64, &zeros)
-                .or_else(|_| self.remove(place.segment()))?;
+                .or_else(|_| self.lose(place.segment()))?;
         }
         Ok(())
     }
@@ -471,10 +493,33 @@ impl Shelf {
         Ok(())
     }
 
+    /// Gives up what a failed write was to add to a file. What the file held before stays, since
+    /// its owners may have been told that it is stored.
+    fn drop_unwritten(&self, number: u32, unsynced: &mut BTreeSet<u32>) -> io::Result<()> {
+        let Some(file) = self.file(number) else {
+            return self.lose(number);
+        };
+        let written = self.state.lock().drop_unwritten(number) as u64;
+        unsynced.insert(number);
+        let cut = || {
+            // As with a file that is destroyed, the room is freed even if this fails.
+            spent::zero(&*file, written..file.size_bytes()?).ok();
+            file.truncate(written)
+        };
+        cut().or_else(|_| self.lose(number))
+    }
+
     fn with_segment<T>(&self, number: u32, work: impl FnOnce(&mut Segment) -> T) -> T {
         let segments = &mut self.state.lock().segments;
         let segment = segments.get_mut(&number);
         work(segment.expect("only a holder of the files lock removes"))
+    }
+
+    /// Removes a file that has failed. That is counted once its bodies can no longer be found.
+    fn lose(&self, number: u32) -> io::Result<()> {
+        let removed = self.remove(number);
+        self.state.lock().losses += 1;
+        removed
     }
 
     /// Gives up a file, durably, and takes its records from the index.
@@ -496,7 +541,7 @@ impl Shelf {
                     }
                 }
             }
-            _ => self.state.lock().index.remove_segment(number),
+            _ => self.state.lock().index.cut(number, 0),
         }
         self.give_up(number)?;
         self.disk.sync()
@@ -559,6 +604,18 @@ impl State {
         let offset = segment.len();
         let length = segment::write(&mut segment.unwritten, post, body);
         Some(Place::new(self.newest, offset, length))
+    }
+
+    /// Forgets a file's records that are not in it, and returns the length of the rest. New records
+    /// take their places, so nothing may point there any more.
+    fn drop_unwritten(&mut self, number: u32) -> usize {
+        let segment = self.segments.entry(number).or_default();
+        (segment.writing, segment.unwritten) = Default::default();
+        let written = segment.written;
+        self.index.cut(number, written);
+        self.erased.retain(|it| !it.is_cut_off(number, written));
+        self.losses += 1;
+        written
     }
 
     /// Takes the records that are to be zeroed in their files.

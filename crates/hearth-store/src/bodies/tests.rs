@@ -213,6 +213,66 @@ fn a_full_disk_costs_bodies_but_no_erasure() {
 }
 
 #[test]
+fn a_failed_write_costs_only_the_bodies_that_it_was_to_add() {
+    let disk = MemoryDisk::default();
+    let (cache, shelf) = open(&disk, u64::MAX);
+    shelf.put(&post(1), b"confirmed");
+    cache.tend().unwrap();
+    let file = disk.open("0/0").unwrap();
+    let size_bytes = file.size_bytes().unwrap();
+
+    disk.set_capacity_bytes(50_000);
+    (2..4).for_each(|number| shelf.put(&post(number), &[7; 40_000]));
+    cache.tend().unwrap();
+    assert!(shelf.get(&post(1)).is_some() && !shelf.has(&post(2)) && !shelf.has(&post(3)));
+    assert_eq!(file.size_bytes().unwrap(), size_bytes);
+
+    // It takes the place of one that was dropped, whose erasure must not reach it.
+    shelf.put(&post(4), b"small enough");
+    shelf.erase(&post(2));
+    drop((cache, shelf));
+    let (_cache, shelf) = open(&disk, u64::MAX);
+    shelf.settle().unwrap();
+    assert!(shelf.get(&post(1)).is_some() && shelf.get(&post(4)).is_some());
+}
+
+#[test]
+fn a_body_is_not_called_safe_after_a_failed_write_whoever_made_that() {
+    let disk = MemoryDisk::default();
+    let (cache, shelf) = open(&disk, u64::MAX);
+    // The first write begins a file, and the second adds to one.
+    for number in 0..2 {
+        let losses = shelf.losses();
+        disk.set_capacity_bytes(100);
+        shelf.put(&post(number), &[7; 10_000]);
+        cache.tend().unwrap();
+        disk.set_capacity_bytes(u64::MAX);
+        assert!(!shelf.persist(losses).unwrap());
+
+        let losses = shelf.losses();
+        shelf.put(&post(number), &[7; 10_000]);
+        assert!(shelf.persist(losses).unwrap());
+    }
+}
+
+#[test]
+fn a_body_that_is_called_safe_outlasts_a_power_cut() {
+    for seed in 0..20 {
+        let disk = MemoryDisk::default();
+        let (cache, shelf) = open(&disk, u64::MAX);
+        for number in 0..3 {
+            shelf.put(&post(number), &[7; 10_000]);
+            assert!(shelf.persist(0).unwrap());
+        }
+        std::mem::forget(cache);
+        disk.lose_power(&mut StdRng::seed_from_u64(seed));
+        let (_cache, shelf) = open(&disk, u64::MAX);
+        shelf.settle().unwrap();
+        assert!((0..3).all(|it| shelf.has(&post(it))), "seed {seed}");
+    }
+}
+
+#[test]
 fn no_settled_erasure_is_undone_by_power_loss_or_damage() {
     for seed in 0..200 {
         let (mut rng, disk) = (StdRng::seed_from_u64(seed), MemoryDisk::default());
