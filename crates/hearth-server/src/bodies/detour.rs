@@ -1,15 +1,18 @@
-//! Asking a node by way of a third, so that one broken link hides no owner.
+//! Asking a node by way of a third, so that one broken link hides no owner and no leaving node.
 
+use std::future::ready;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use hearth_core::wire::call::Body;
 use hearth_core::{Did, PublicKey};
 use hearth_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::fetch::Ask;
+use super::leaving::Leave;
 use super::owners::Vet;
-use crate::node::{Peers, Request};
+use crate::node::{Node, Peers, Request};
 
 /// The node whose flight it is, as a node that was asked can reach it.
 #[derive(Clone, Copy)]
@@ -43,6 +46,39 @@ impl Request for VetOnward {
     type Reply = Vec<(Did, PublicKey)>;
 }
 
+/// Has the receiver tell the node `to` to erase its bodies.
+#[derive(Serialize, Deserialize)]
+pub(super) struct LeaveOnward {
+    pub(super) to: NodeId,
+    pub(super) leave: Leave,
+}
+
+impl Request for LeaveOnward {
+    const NAME: &'static str = "erase bodies onward";
+    type Reply = bool;
+}
+
+/// Whether the receiver has a link to a node, however quiet.
+#[derive(Serialize, Deserialize)]
+struct Reaches(NodeId);
+
+impl Request for Reaches {
+    const NAME: &'static str = "reaches node";
+    type Reply = bool;
+}
+
+/// Those of this node and its peers that may have a link to `node`. One that does not say may.
+pub(super) async fn ways_to(this: &Node, node: NodeId) -> Vec<NodeId> {
+    let peers = this.peers();
+    let way = async |via| {
+        let reaches = peers.ask(via, &Reaches(node)).await;
+        reaches.unwrap_or(true).then_some(via)
+    };
+    let asked = peers.linked().into_iter().filter(|it| *it != node);
+    let ways = join_all(asked.chain([this.id()]).map(way)).await;
+    ways.into_iter().flatten().collect()
+}
+
 impl Seeker {
     /// The devices that it finds good.
     pub(super) async fn vet(self, peers: &Peers, vet: Vet) -> Vec<(Did, PublicKey)> {
@@ -67,6 +103,15 @@ pub(super) fn serve(peers: &std::sync::Arc<Peers>) {
     peers.on_request(move |_, VetOnward { to, vet }| {
         let peers = own.clone();
         async move { peers.ask(to, &vet).await.unwrap_or_default() }
+    });
+    let own = peers.clone();
+    peers.on_request(move |_, LeaveOnward { to, leave }| {
+        let peers = own.clone();
+        async move { peers.ask(to, &leave).await.unwrap_or(false) }
+    });
+    let own = peers.clone();
+    peers.on_request(move |_, Reaches(node)| {
+        ready(own.is_heard(node) || own.linked().contains(&node))
     });
 }
 

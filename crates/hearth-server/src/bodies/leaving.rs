@@ -4,6 +4,9 @@
 //! first. So it is not removed until it has erased them all, unless it is away. One that was away
 //! erases them as soon as it learns of its removal. Nor is a node called drained before that, as it
 //! may be stopped and never started again.
+//!
+//! A node is away only if no node has a link to it. One that is merely quiet, or that only others can
+//! reach, is running.
 
 use std::io;
 use std::sync::Arc;
@@ -13,11 +16,11 @@ use hearth_replica::NodeId;
 use hearth_replica::catalog::Duty;
 use serde::{Deserialize, Serialize};
 
-use super::Bodies;
+use super::{Bodies, detour};
 use crate::node::Request;
 
 /// Tells a node that holds no shard any more to erase its bodies.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Leave {
     /// The catalog's revision that says so.
     revision: u64,
@@ -33,12 +36,22 @@ impl Bodies {
     /// Has a leaving node erase its bodies. Says whether it has, or is away and so cannot.
     pub(crate) async fn dismiss(&self, node: NodeId, revision: u64) -> bool {
         let (peers, leave) = (self.node.peers(), Leave { revision });
-        let is_other = node != self.node.id();
-        tokio::select! {
-            biased;
-            () = peers.until_quiet(node), if is_other => true,
-            erased = peers.ask(node, &leave) => erased.unwrap_or(false),
+        if let Ok(is_erased) = peers.ask(node, &leave).await {
+            return is_erased;
         }
+        let ways = detour::ways_to(&self.node, node).await;
+        for via in &ways {
+            let onward = detour::LeaveOnward { to: node, leave };
+            if peers.ask(*via, &onward).await.unwrap_or(false) {
+                return true;
+            }
+        }
+        ways.is_empty()
+    }
+
+    /// Whether no node has a link to `node`.
+    pub(crate) async fn is_away(&self, node: NodeId) -> bool {
+        detour::ways_to(&self.node, node).await.is_empty()
     }
 
     pub(super) async fn leave(self: Arc<Self>, Leave { revision }: Leave) -> bool {

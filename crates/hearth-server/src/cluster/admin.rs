@@ -189,7 +189,7 @@ async fn drained(State(Admin { steward, .. }): State<Admin>, Json(node): Json<u1
     // One that has not answered may be just back, with the only cache of a shard that is given up.
     let lends = (catalog.given_up().iter()).any(|it| catalog.lenders(*it).contains(&node));
     if let Some(away_s) = away_s.filter(|_| lends) {
-        return Json(is_drained && away_s > 0);
+        return Json(is_drained && away_s > 0 && steward.bodies.is_away(node).await);
     }
     Json(is_drained && steward.bodies.dismiss(node, catalog.revision()).await)
 }
