@@ -171,9 +171,9 @@ that the excuses are wide enough when much is lost; only a product that passes c
 | With the fix of the report too | 43000 to 43069 | None |
 | `b244734`, twenty at a time | 44000 to 44199 | 44099, [a second wait](bugs/pending-and-never-lost.md). The other 199 held. |
 | `af0483b` | 50001 to 50100 | 50028 and 50036, [a wrong check](bugs/stale-at-one-look.md). 50099, [another](bugs/unheard-limit-is-new.md). |
-| With the fix of a peer's frames | 51001 to 51200 | 51154, [an open bug](bugs/own-device-outranks-lifting.md) |
+| With the fix of a peer's frames | 51001 to 51200 | 51154, [a sibling's limit](bugs/own-device-outranks-lifting.md) |
 | With the carrier's wider hold too | 52001 to 52200 | 52174, [a late proof](bugs/first-edit-has-no-proof.md) |
-| With that fixed too | 53001 to 53200 | None. The bug of 51154 is still open. |
+| With that fixed too | 53001 to 53200 | None. The bug of 51154 was fixed later. |
 
 Seed 33118 of an earlier batch left a member's view stale. Its record was not kept, but it fits the wrong check of seeds 50028 and 50036.
 

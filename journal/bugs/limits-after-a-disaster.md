@@ -14,7 +14,7 @@ only a synchronous copy off the site would tell them apart. It can wait for whoe
 | Whoever could read at the backup can read what survived, and sees who posted when. | They had what survived already. Until someone proves that edit, the past without it looks the same, so only stopping every reader would stop them. Once a private group's seal lists it, [they are refused](listed-ban-still-reads.md). A public group stays public while its change to private is listed. Closing it is possible and was not built: whether a group is public is read from its profile by every feed, relay and personal server, those of earlier releases too, and would have to flip back at a waiver. No lost text is given meanwhile. |
 | A post whose retraction is away. | No fix is possible while the retracting device and [all witnesses](restore-revives-text.md) are away. The host and the author's other device then hold just what they would if the first device had broken before retracting anything, and in that past the text must return. Waiting for all of an author's devices would blank their posts for as long as one is broken, and would miss a device that was paired after the backup. |
 | An edit with no valid proof is decided anew. | The host cannot tell it from one that was never saved, and a [replaced key](replaced-key-attests.md) must admit nothing. [Claims](seal-ends-before-ban.md), also of [a revoked device's closings](revoked-ban-lost.md), and [their order](unproven-undo-overtakes.md) keep that from leaking. A revoked device's retraction is signed again, which was [tried and undone](revoked-ban-returns-without-unban.md) for its unban, a [carrier waits for the author](carried-limit-outranks-lifting.md), and a peer's log [settles nothing](saved-with-no-proof.md). |
-| A ban or limit takes effect again after its lifting, if a device that never heard its verdict sends it first. | The host gets the same bytes as in a past where that edit was written after the lifting and never delivered, and it must then [hold](unheard-limit-is-new.md). Ranking it anew once a sibling's proof comes is possible with new rules, and [was not built](own-device-outranks-lifting.md). It fails closed. |
+| A ban or limit takes effect again after its lifting, if a device that never heard its verdict sends it first. | The host gets the same bytes as in a past where that edit was written after the lifting and never delivered, and it must then [hold](unheard-limit-is-new.md). A sibling with both proofs [has its lifting placed after it](own-device-outranks-lifting.md). Doing so for a ban was built, and leaked. It fails closed. |
 | A pin that returns late can change its list's order. | See [pending-and-never-lost](pending-and-never-lost.md). |
 | After a seal is ended early, new posts can reach someone whom an absent moderator had banned. | No fix is possible. While that moderator and all who saw the ban are away, the past without it looks the same. The default is to wait, so this takes the owner's or the operator's own command. |
 | A seal needs a waiver if a door with no proof shut after a newcomer got a role. | See [seal-ends-before-ban](seal-ends-before-ban.md). With no proofs, the host cannot tell the newcomer's lost join from a stranger's new one, so it must let both in or neither. No order of the present edits helps. Without the claim strangers get in, and with the profile first the join, the role and the newcomer's own bans all fail, so those need the waiver. A claim could name the joins that it spares, which gives its maker no new power. That is a new version of the rules and of the claim. It was not built, since the cost now is one waiver, and nothing leaks. |

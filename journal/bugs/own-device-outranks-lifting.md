@@ -1,4 +1,4 @@
-# Open: a device's pending limit outranks the lifting that its sibling saved
+# A device's pending limit outranked the lifting that its sibling saved
 
 **Found by** the random test of disasters (seed 51154).
 
@@ -7,11 +7,25 @@ and the channel ended read-only, though the laptop brought both proofs.
 
 **Cause.** The phone never heard the verdict, so its copy passed the seal as a new edit. Against a new edit the stricter prevails, and the lifting returned void.
 
-**Fix.** None. These were worked through, and none was written:
+**Fix.** Before the laptop sends the lifting, it shows the host both proofs. The host searches its log since the loss. If everything there that sets the same thing is proved to have come earlier, it attests
+the lifting again, with a `base` at the last of those entries. The rules already put an edit after whatever is at or before its base, and beside whatever comes later. So a new limit still holds, whenever it comes.
+This covers limits, hidings, timeouts, roles, pins, names and hand-overs.
 
-- Holding the edit until the member's other devices have reported, on the device or at the host. The last of those reports can end the seal, and the edit would then race an earlier
-  loosening that has no proof, [as edits once did](unproven-undo-overtakes.md). That fails open, where this bug fails closed. If each device reported only after sending its own, two would wait for each other.
-- Signing the lifting again. It could lift a later limit, [as an unban did](revoked-ban-returns-without-unban.md).
-- Having the host rank an edit anew when its proof comes after it was saved as new. That would be right, and takes a new version of the rules and new evidence for audits.
+**Tests.** `returning::a_devices_pending_limit_does_not_outrank_the_lifting_that_its_sibling_saved`, and the five in `rules/overtaken.rs`. Seed 51154 holds.
 
-**Test.** The story `own-device-outranks-lifting`, among the known issues. The random test's check is unchanged for this case, so a seed that meets it still fails.
+**Cost.** `getAttestations` has one more optional field each way, which earlier releases ignore. No stored format changes. After a loss, each returning edit that sets what an earlier one of its member's set takes one more call,
+and waits for the answers to the edits before it. Nothing changes without a loss.
+
+**What failed.** We placed unbans in the same way, and that leaked. Take a ban, an unban and a second ban. The first comes back as a new edit, so the seal counts the second as met, and stops waiting for it. The unban
+then lifts the first, and the member joins. `an_unban_does_not_lift_a_ban_that_stands_in_for_a_later_one` fails with that version, whose [patch](../experiments/losses/place-unbans.patch) is kept. Looking for such a step
+in the log would not do, since a recall can come between the search and the unban. So nothing that a closing can set is placed.
+
+**Wrong guesses.** We had thought that any fix needs a new version of the rules. Holding the phone's edit for its siblings' reports would let it race an earlier loosening, [as edits once did](unproven-undo-overtakes.md).
+Signing the lifting again could lift a later limit, [as an unban did](revoked-ban-returns-without-unban.md).
+
+**Left.** All of these fail closed, and a moderator can lift the edit again. The story `pending-edit-outranks-lifting` shows the first, and a seed of the random test that meets one still fails.
+
+- A ban, a change to private or a door that needs approval, for the reason above.
+- A lifting by another member, who has no proof of the limit. Its attestation could name the limit too, but the phone may then come after the lifting, when its edit is just like one that was never delivered.
+- A limit that lands between the search and the lifting. That takes a limit which waited for something else that was lost, since the laptop sends its own copy first.
+- A search of over 262,144 entries, or of over 4,096 that are not posts, reactions or changes of standing, is given up.

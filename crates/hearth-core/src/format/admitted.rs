@@ -169,7 +169,7 @@ impl Grounds {
     }
 
     /// The attestations whose keys are not replaced, or `None` if one is not of an earlier epoch.
-    fn genuine(
+    pub(crate) fn genuine(
         all: &[Signed<Attestation>],
         trust: Trust,
     ) -> Result<Option<Vec<Attestation>>, Invalid> {

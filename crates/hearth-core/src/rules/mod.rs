@@ -30,6 +30,7 @@ use self::decide::{Case, Halt};
 pub use self::ledger::{Author, Barred, Decided, Ledger, Made, Tombstone};
 pub use self::memo::{Memo, MemoKey};
 pub use self::memory::MemoryLedger;
+pub use self::returning::overtaken;
 pub use self::returning::tightened::Needless;
 pub use self::terms::{RULES_VERSION, Terms, Upgrades};
 use crate::{

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-pub use super::attest::{Attestations, GetAttestations, Proof, Readers};
+pub use super::attest::{Attestations, GetAttestations, Proof, Readers, Returning};
 pub use super::own::{GetOwnPosts, OwnPost, OwnPosts, PostList};
 use super::{PostView, Problem};
 use crate::page::{Core, Member};

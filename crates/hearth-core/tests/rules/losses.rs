@@ -1,9 +1,11 @@
 //! A group whose host keeps losing the end of its log, and members who keep their attestations.
 
+use std::convert::Infallible;
 use std::ops::{Deref, DerefMut};
 
 use hearth_core::format::admitted::Trust;
 use hearth_core::page::{Member, SealStep, Waiver};
+use hearth_core::rules::overtaken::History;
 use hearth_core::rules::seal::{self, LineageOf};
 use hearth_core::rules::{Ledger, Memo, MemoryLedger, Terms, admit, reset};
 use hearth_core::*;
@@ -214,6 +216,23 @@ impl Host {
         }
         take_hosts(&mut ledger);
         assert_eq!(ledger.entries, self.ledger.entries);
+    }
+}
+
+impl History for Host {
+    type Error = Infallible;
+
+    fn memo<M: Memo>(&self, name: &M) -> Result<Option<M::Value>, Infallible> {
+        name.get(&mut self.ledger.clone())
+    }
+
+    fn entries(&self, after: Seq) -> Result<Vec<Entry>, Infallible> {
+        Ok(vec![self.entry(after + 1).clone()])
+    }
+
+    fn run_of(&self, entry: &Entry) -> Result<Option<OpenRun>, Infallible> {
+        let mut runs = self.evidence.iter().flat_map(|it| Run::open_admitted(it));
+        Ok(runs.find(|it| it.edits[0].0 == entry.id))
     }
 }
 

@@ -6,6 +6,7 @@ mod losses;
 mod managing;
 mod moderating;
 mod names;
+mod overtaken;
 mod random_losses;
 mod reactions;
 mod resetting;

@@ -35,7 +35,7 @@ impl Host {
         self.attempt(name, Action::Report { epoch, devices })
     }
 
-    fn report_moderators(&mut self) {
+    pub(crate) fn report_moderators(&mut self) {
         self.report("owner");
         self.report("mod");
     }
@@ -47,7 +47,7 @@ impl Host {
     }
 
     /// The recall of a closing that was just saved.
-    fn word_on(&self, closing: &Kept) -> Action {
+    pub(crate) fn word_on(&self, closing: &Kept) -> Action {
         let (id, closes) = (closing.written.id, self.entry(self.head()).closes());
         let closes = closes.expect("it is a closing");
         let word = Closings {

@@ -52,6 +52,7 @@ impl Link {
             group,
             ids: Vec::new(),
             closings_after: 0,
+            returning: None,
         };
         self.connection.peek().is_too_old_for(&question.into_call())
     }
@@ -175,6 +176,7 @@ impl Home {
                     group,
                     ids: ids.to_vec(),
                     closings_after: 0,
+                    returning: None,
                 };
                 let found = self.call(&device, question).await.into_iter();
                 let found = found.flat_map(|it| it.verdicts);
@@ -245,6 +247,7 @@ impl Home {
             group,
             ids,
             closings_after: listed,
+            returning: None,
         };
         let is_old = self.link.lock().lacks_attestations(group);
         let reply = match epoch.filter(|_| is_old) {
@@ -298,6 +301,7 @@ impl Home {
             )
             .await?;
         Ok(Attestations {
+            placed: None,
             stale: found.stale,
             epoch,
             verdicts: found.verdicts,

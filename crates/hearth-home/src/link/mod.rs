@@ -14,6 +14,7 @@ mod exposed;
 mod files;
 mod following;
 mod news;
+mod overtaken;
 mod reporting;
 mod returning;
 mod saving;

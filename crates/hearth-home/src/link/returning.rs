@@ -12,12 +12,14 @@ use std::time::Duration;
 
 use hearth_client::Applied;
 use hearth_core::wire::call::Body;
-use hearth_core::{Action, Class, Did, EditId, Effect, Grounds, GroupId, Verdict, Wait};
+use hearth_core::{
+    Action, Attestation, Class, Did, EditId, Effect, Grounds, GroupId, Signed, Verdict, Wait,
+};
 use rusqlite::Connection;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::{Link, Note};
+use super::{Link, Note, overtaken};
 use crate::Error;
 use crate::home::Home;
 use crate::store::attestations;
@@ -66,6 +68,8 @@ pub(super) struct Parcel {
     pub(super) grounds: Option<Grounds>,
     /// Whether it is a lost text that is known to come before its author's undecided closings.
     pub(super) precedes_closings: bool,
+    /// The proofs of earlier edits that may have [overtaken](super::overtaken) it.
+    pub(super) rivals: Vec<Signed<Attestation>>,
 }
 
 impl Returns {
@@ -228,6 +232,7 @@ impl Parcel {
             precedes_closings: is_lost_text && returning::precedes_closings(db, &stored)?,
             record: stored.record(db)?,
             grounds: (!attested.is_empty()).then_some(Grounds::Attested(attested)),
+            rivals: Vec::new(),
             stored,
         }))
     }
@@ -378,7 +383,10 @@ impl Home {
             let load =
                 |it: &Returning| Ok(Parcel::load(db, it.id, epoch)?.map(|of| (of, it.place)));
             let each = page.iter().map(load).filter_map(Result::transpose);
-            each.collect::<Result<Vec<_>, Error>>()
+            let mut parcels = each.collect::<Result<Vec<_>, Error>>()?;
+            let each = parcels.iter_mut().map(|it| &mut it.0);
+            overtaken::find_rivals(db, (group, author), epoch, each)?;
+            Ok(parcels)
         });
         let mut parcels = parcels.await?;
         parcels.retain(|(it, _)| with_posts || it.wave() <= 1 && it.stored.uri().is_none());
@@ -392,7 +400,9 @@ impl Home {
             _ => it.wave(),
         };
         parcels.sort_by_key(wave);
-        for wave in parcels.chunk_by(|a, b| wave(a) == wave(b)) {
+        // An edit's rivals have their answers before the host is asked to place it.
+        for wave in parcels.chunk_by_mut(|a, b| wave(a) == wave(b) && b.0.rivals.is_empty()) {
+            (self.place_after_rivals((group, author), epoch, &mut wave[0].0)).await?;
             self.send_wave((group, author), epoch, wave).await?;
         }
         Ok(())
@@ -414,6 +424,7 @@ impl Home {
                     record,
                     grounds,
                     precedes_closings,
+                    ..
                 } = parcel;
                 if link.exposed.contains(&stored.id()) {
                     continue;

@@ -283,6 +283,7 @@ impl Home {
                 record,
                 grounds,
                 precedes_closings,
+                ..
             } = parcel;
             if !is_wanted {
                 link.waits.end(Instant::now(), stored.group, stored.id());

@@ -153,7 +153,9 @@ impl Answerer<'_> {
         let readers = readers.map(vouched).transpose()?;
 
         let attested = self.attested(&verdicts, Some(pass.author))?;
+        let placed = get.returning.as_ref().map(|it| self.place(pass.author, it));
         Ok(Attestations {
+            placed: placed.transpose()?.flatten(),
             stale: self.stale,
             epoch: self.epoch,
             verdicts,

@@ -11,6 +11,7 @@ mod caller;
 mod fresh;
 mod limits;
 mod listing;
+mod overtaken;
 mod pass;
 mod replica;
 mod rounds;

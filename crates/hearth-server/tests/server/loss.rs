@@ -447,6 +447,7 @@ async fn a_needless_ban_that_a_seal_saves_is_attested_to_whoever_asks() {
         group: group.id,
         ids: vec![id],
         closings_after: 0,
+        returning: None,
     };
     let found = client.call(get, Some(&owner)).await.unwrap();
     assert_eq!(found.attestations.len(), 1);

@@ -35,7 +35,7 @@ pub(crate) fn replace_key(dev: &Dev) -> String {
 }
 
 /// The serial of the key that last attested an edit. A copy that is torn by a write gives none.
-fn attested_serial(dev: &Dev, member: &Cli, edit: &Value) -> Option<u32> {
+pub(crate) fn attested_serial(dev: &Dev, member: &Cli, edit: &Value) -> Option<u32> {
     let (id, copy) = (edit.text("id"), dev.dir().join("copy.db"));
     let id: EditId = id.parse().unwrap();
     fs::copy(member.home.join("home.db"), &copy).unwrap();

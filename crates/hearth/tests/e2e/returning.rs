@@ -13,6 +13,7 @@ use serde_json::Value;
 use crate::disasters::{restore, start_restored};
 use crate::false_peers::Lies;
 use crate::harness::{Cli, Dev, Fields, MockPeer, NODES, Question, eventually};
+use crate::host_keys::attested_serial;
 use crate::keeping::recovered;
 
 impl Dev {
@@ -439,6 +440,41 @@ fn a_carriers_copy_of_a_limit_does_not_outrank_its_lifting() {
     });
     eventually("nothing is left to carry", || carrier.carrying() == 0);
     carrier.post(group, "the channel takes posts");
+}
+
+#[test]
+fn a_devices_pending_limit_does_not_outrank_the_lifting_that_its_sibling_saved() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let group = &owner.found_with(&[&member]);
+    let phone = dev.add_paired(&owner, "phone");
+    phone.fresh(&["members", group]);
+    dev.back_up_host();
+    ["home-a", "phone"].iter().for_each(|it| dev.go_offline(it));
+    let limit = |on| ["channel", "limit", group, "general", "--read-only", on];
+    let pending = phone.queue(&limit("true"));
+    eventually("they have synced", || {
+        phone.run(&["peer", "sync"]).code == 0
+    });
+    dev.kill("phone");
+    dev.go_online("home-a");
+    until(&owner, &pending, "status", "saved");
+    let lifting = owner.ok(&limit("false"));
+    eventually("both proofs are on the disk", || {
+        [&pending, &lifting].map(|it| attested_serial(&dev, &owner, it).is_some()) == [true; 2]
+    });
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+
+    dev.restart_offline("phone");
+    dev.go_online("phone");
+    until(&phone, &pending, "status", "saved");
+    dev.restart("home-a");
+    eventually("all is back", || {
+        dev.seals(group).contains("Nothing is sealed")
+    });
+    member.post(group, "the channel takes posts");
+    assert_eq!(member.fresh(&["audit", group])["sound"], true);
 }
 
 #[test]

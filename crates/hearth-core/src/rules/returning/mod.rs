@@ -10,6 +10,7 @@ pub(super) mod abandoned;
 mod effects;
 mod invites;
 mod met;
+pub mod overtaken;
 mod reactions;
 mod standing;
 pub(super) mod tightened;
@@ -67,12 +68,8 @@ impl<L: Ledger> Case<'_, L> {
             }
             false => Since::Time,
         };
-        let rank = Rank {
-            since,
-            first: (precedent.first_epoch, precedent.first_seq),
-            latest: (precedent.epoch, seq),
-            time_ms: precedent.time,
-        };
+        let rank = Rank::of(&precedent).expect("it was saved");
+        let rank = Rank { since, ..rank };
         self.returned_ms = Some(self.now_ms);
         self.now_ms = self.now_ms.min(precedent.first_time);
         let mut effect = match self.effect_again(&edit.action, rank) {

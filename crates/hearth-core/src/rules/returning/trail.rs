@@ -12,7 +12,7 @@ use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use super::tightened;
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Ledger, Memo, seal};
-use crate::{Action, Did, Edit, EditId, Reason, Seq, text};
+use crate::{Action, Did, Edit, EditId, Precedent, Reason, Seq, Verdict, text};
 
 /// Where an edit stood in the logs that were lost.
 #[derive(Clone, Copy, Debug, Serialize_tuple, Deserialize_tuple)]
@@ -39,9 +39,22 @@ pub(super) enum Since {
 }
 
 impl Rank {
+    /// The rank of an edit that was saved, with nothing known of what it came after.
+    pub(super) fn of(precedent: &Precedent) -> Option<Self> {
+        let Verdict::Saved(seq) = precedent.verdict else {
+            return None;
+        };
+        Some(Self {
+            first: (precedent.first_epoch, precedent.first_seq),
+            latest: (precedent.epoch, seq),
+            time_ms: precedent.time,
+            since: Since::Entry(0),
+        })
+    }
+
     /// The order of two edits, if some log held both. Edits return in any order, so the first log
     /// outweighs a later one.
-    fn order(&self, other: &Self) -> Option<Ordering> {
+    pub(super) fn order(&self, other: &Self) -> Option<Ordering> {
         let logs = [(self.first, other.first), (self.latest, other.latest)];
         let shared = logs.into_iter().find(|(ours, theirs)| ours.0 == theirs.0);
         shared.map(|(ours, theirs)| ours.1.cmp(&theirs.1))
@@ -49,7 +62,7 @@ impl Rank {
 }
 
 /// Something that edits can set, and set back.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub(super) enum Subject {
     Profile,
     Owner,
@@ -118,6 +131,11 @@ impl Trail {
         self.anew && self.placed > after
     }
 
+    /// The number of the last of these edits, if that is so.
+    pub(super) fn last_if_new_after(&self, after: Seq) -> Option<Seq> {
+        self.is_new_after(after).then_some(self.placed)
+    }
+
     /// Whether the edit that prevails was taken back, and is not known to have come before an invite,
     /// which is entry `seq` and has this trail.
     pub(super) fn may_follow(&self, invite: &Self, seq: Seq) -> bool {
@@ -141,7 +159,7 @@ impl Subject {
     }
 
     /// What an edit sets. Reactions are too many to mark each, and nobody but their author contests one.
-    fn all_of(action: &Action, author: Did) -> [Option<Self>; 2] {
+    pub(super) fn all_of(action: &Action, author: Did) -> [Option<Self>; 2] {
         let only = match *action {
             Action::SetDoor {
                 approval,

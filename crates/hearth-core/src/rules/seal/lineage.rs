@@ -74,7 +74,7 @@ impl Lineage {
         self.latest().is_some_and(|it| it.epoch >= epoch)
     }
 
-    pub(super) fn latest(&self) -> Option<Place> {
+    pub(in crate::rules) fn latest(&self) -> Option<Place> {
         self.seals.last().copied()
     }
 
