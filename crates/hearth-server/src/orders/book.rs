@@ -15,6 +15,7 @@ use crate::{files, format};
 pub(crate) const FILE: &str = "orders.json";
 /// The earliest format that reads it, so that an upgrade can be undone by a restore.
 const FORMAT: u32 = 2;
+const DAMAGED: &str = "it is damaged; put a copy in its place, or move it away";
 /// The most orders in one message, which keeps it under every limit.
 pub(super) const PART_ORDERS: usize = 2048;
 
@@ -27,10 +28,14 @@ pub(crate) struct Addressed {
     /// They stand apart, where the release that cannot read them does not look.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     removals: Vec<Given>,
+    /// The [`digest`] of both lists. Nothing undoes an order, so damage must not pass for one.
+    /// Earlier releases write none.
+    digest: Option<Hash>,
 }
 
 impl Addressed {
     pub(crate) fn new(host: PublicKey, orders: OrderBook) -> Self {
+        let digest = Some(digest(&orders));
         let (removals, orders) = orders
             .iter()
             .partition(|it| matches!(it.order, Order::RemoveNode(..)));
@@ -39,6 +44,7 @@ impl Addressed {
             host,
             orders,
             removals,
+            digest,
         }
     }
 
@@ -46,7 +52,9 @@ impl Addressed {
     pub(crate) fn open(self, host: PublicKey) -> Result<OrderBook> {
         format::check(self.format)?;
         ensure!(self.host == host, "these are another cluster's orders");
-        Ok([self.orders, self.removals].concat().into())
+        let book = [self.orders, self.removals].concat().into();
+        ensure!(self.digest.is_none_or(|it| it == digest(&book)), DAMAGED);
+        Ok(book)
     }
 }
 
@@ -55,7 +63,7 @@ pub(crate) fn load(path: &Path, host: PublicKey) -> Result<OrderBook> {
     let load = || match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(OrderBook::default()),
         bytes => (serde_json::from_slice::<Addressed>(&bytes?))
-            .context("it is damaged; put a copy in its place, or move it away")?
+            .context(DAMAGED)?
             .open(host),
     };
     load().with_context(|| format!("cannot use the orders in {}", path.display()))
@@ -96,6 +104,24 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn no_flipped_bit_in_the_file_makes_another_order() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(FILE);
+        let host = SecretKey::from_seed(&[1; 32]).public();
+        let removal = Given::removing(Hash([2; 32]), NodeId(2));
+        let book = OrderBook::from(vec![Given::replacing_keys(7), removal]);
+        save(&path, host, book.clone()).unwrap();
+        assert_eq!(load(&path, host).unwrap(), book);
+        let whole = fs::read(&path).unwrap();
+        for bit in 0..8 * whole.len() {
+            let mut bytes = whole.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, bytes).unwrap();
+            assert!(load(&path, host).ok().is_none_or(|it| it == book), "{bit}");
+        }
+    }
 
     #[test]
     fn the_last_release_can_read_all_but_the_removals() {
