@@ -44,7 +44,7 @@ const PAUSE: Backoff = Backoff::new(20, 1_000);
 /// How long the catalog gets to take a halt, before the proof is judged again.
 const HALT_WAIT: Duration = Duration::from_secs(5);
 
-/// From a node that has no replica of the group. The reply says whether the proof was judged.
+/// From a node that has no current replica of the group. The reply says whether the proof was judged.
 #[derive(Serialize, Deserialize)]
 struct Judge(Seen);
 
@@ -153,9 +153,10 @@ impl Lookout {
         }
         if let Some(shard) = node.shard_of(&group) {
             let route = node.route(shard);
-            if !route.answers {
-                let leader = route.leader.filter(|it| may_pass_on && *it != node.id())?;
-                let judged = node.peers().ask(leader, &Judge(proof.seen.clone())).await;
+            let leader = route.leader.filter(|it| may_pass_on && *it != node.id());
+            // A replica that lags for want of room may never come as far as the proof.
+            if !route.answers || route.lags && leader.is_some() {
+                let judged = node.peers().ask(leader?, &Judge(proof.seen.clone())).await;
                 return judged.ok()?.then_some(());
             }
             if compare::is_dear(&proof.statement) && !proof.is_genuine(node)

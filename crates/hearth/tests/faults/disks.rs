@@ -114,6 +114,11 @@ fn one_nearly_full_disk_keeps_no_client_waiting(replicas: usize) {
         let read = scene.read(full, group, None);
         !read.stale && read.seq >= saved
     });
+    let line = Line::default();
+    line.lead_only_to(scene.address(full));
+    let confined = scene.member(&line, full);
+    confined.return_with_a_proof(group);
+    confined.await_saved(&confined.post(group));
     let founded_since = scene.found(1)[0];
     member.save(founded_since.id, Action::Join { invitation: None });
     drop(filler);

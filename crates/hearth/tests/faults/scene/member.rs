@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use hearth_client::{Config, Connection, Event, Network, Queued, Writing};
 use hearth_core::wire::Submission;
+use hearth_core::wire::call::Proof;
 use hearth_core::{
     Action, Answer, Blob, Content, Device, EditId, GroupId, Salt, SecretKey, Seq, Verdict, Wait,
 };
@@ -32,6 +33,7 @@ struct State {
     /// The highest number that was acknowledged in each group.
     saved: HashMap<GroupId, Seq>,
     refusal: Option<String>,
+    proof: Option<Box<Proof>>,
 }
 
 /// Ends a task when it is dropped.
@@ -63,6 +65,7 @@ impl Member {
             waits: HashMap::new(),
             saved: HashMap::new(),
             refusal: None,
+            proof: None,
         }));
         let (shared, its_book) = (state.clone(), book.clone());
         let task = runtime.spawn(async move {
@@ -106,6 +109,19 @@ impl Member {
         ));
         client.push(device, queued.clone()).unwrap();
         queued
+    }
+
+    /// Saves a post, and connects anew. It then shows the host's proof of that post.
+    pub(crate) fn return_with_a_proof(&self, group: Group) {
+        let state = || self.state.lock().unwrap();
+        state().connection.client().set_epoch(Some(1));
+        self.await_saved(&self.post(group));
+        let proof = wait_for("a proof", || state().proof.take());
+        let mut state = state();
+        let client = state.connection.client();
+        proof.attestations.iter().for_each(|it| client.remember(it));
+        client.disconnect();
+        client.connect();
     }
 
     /// Puts a post in the outbox.
@@ -223,6 +239,7 @@ impl State {
                     }
                 }
             }
+            Event::Attested { proof, .. } => self.proof = Some(proof),
             Event::Unchained { group, edit } => book.add(Record::unchained(group, edit)),
             Event::Refused { problem, .. } => self.refusal = Some(problem.to_string()),
             _ => {}
