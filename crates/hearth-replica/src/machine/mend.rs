@@ -1,8 +1,9 @@
 //! Mending flawed copies. The driver asks other nodes for each bad block that a pass stops at.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use hearth_store::state::{Gap, Mend};
+use hearth_store::state::{DeadEnds, Gap, Mend};
 
 use super::{Error, Machine};
 use crate::ShardId;
@@ -43,6 +44,11 @@ impl Machine {
         }
         replica.is_mended = replica.shard.damage().is_some() && replica.shard.flaw().is_none();
         replica.report_damage(&*self.listener);
+    }
+
+    /// What must not be proposed for a shard, if anything. It never waits for the disk.
+    pub fn dead_ends(&self, id: ShardId) -> Option<Arc<DeadEnds>> {
+        self.store.dead_ends(id)
     }
 
     /// Names the bad blocks of a shard that the last pass could not mend.

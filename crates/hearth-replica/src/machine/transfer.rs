@@ -136,6 +136,10 @@ impl Machine {
     ) -> Result<(), Error> {
         self.listener.before_replace(id)?;
         let new = Replica::new(id, new(&self.shard(id))?);
+        // The old copy is gone, so no error here can be waited out.
+        new.shard
+            .review_dead_ends()
+            .map_err(std::io::Error::other)?;
         *self.replica(id).lock() = new;
         worker.exports.retain(|&(exported, _), _| exported != id);
         worker.discards.remove(&id);

@@ -1,7 +1,7 @@
 //! Bad blocks are mended from any copy that has them, or carried over if none has.
 
 use hearth_replica::consensus::{Report, Task};
-use hearth_replica::machine::Mending;
+use hearth_replica::machine::{Command, Mending};
 
 use crate::damage::{file, flip};
 use crate::model::Model;
@@ -118,4 +118,33 @@ fn a_copy_that_a_bad_block_has_stopped_goes_on_once_that_is_mended() {
     ahead.catch_up(&model);
     ahead.flush().unwrap();
     model.check(&ahead.crash(0).machine);
+}
+
+#[test]
+fn dead_ends_are_known_after_a_start_and_a_snapshot_and_end_with_their_block() {
+    let (mut model, ahead, mut behind) = ahead_and_behind(1);
+    let sound = ahead_and_behind(1).1;
+    let log = file(&ahead, ".blocks");
+    flip(&*log, log.size_bytes().unwrap() - 1);
+    log.sync().unwrap();
+    assert_eq!(mend(&ahead, &behind, true), 1);
+    copy(&ahead, &behind, usize::MAX).unwrap();
+    behind.applied = ahead.applied;
+    model.grow(5);
+    for mut node in [ahead.crash(0), behind] {
+        let dead_ends = node.machine.dead_ends(SHARD).unwrap();
+        let commands = model.commands[node.applied..].iter();
+        let runs = commands.flat_map(|(command, _)| Command::decode(command).unwrap().runs());
+        let (stopped, others): (Vec<_>, Vec<_>) = runs.partition(|run| dead_ends.stop(run));
+        assert!(!stopped.is_empty() && !others.is_empty());
+        node.apply(
+            2 * node.applied as u64 + 1,
+            Command::encode(1_000, 0, true, others),
+        );
+        node.applied += 1;
+        node.flush().unwrap();
+
+        assert_eq!(mend(&node, &sound, false), 0);
+        assert!(node.machine.dead_ends(SHARD).is_none() && node.files(".holes").is_empty());
+    }
 }

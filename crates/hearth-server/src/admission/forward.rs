@@ -277,7 +277,7 @@ impl<'a> Forwarder<'a> {
                     Some(answers) if answers.len() == ticket.size.edits => {
                         Outcome::Answers(answers)
                     }
-                    // The leader runs another version, which cannot read this run.
+                    // The leader runs a version that cannot read this run, or lacks a block that it needs.
                     _ => retry(Wait::Busy, DISK_FULL_DELAY_MS),
                 });
             }

@@ -162,12 +162,15 @@ impl Driver {
             }
             let size_bytes = proposal.runs.iter().map(|run| run.len()).sum();
             let grant = self.strangers.grant(shard, size_bytes);
+            // A run that this copy could not apply is left empty, and so gets no answers.
+            let dead_ends = self.node.machine.dead_ends(shard);
+            let is_stopped = |run: &[u8]| dead_ends.as_ref().is_some_and(|it| it.stop(run));
             let command = Command::encode_in(
                 self.consensus.catalog().epoch() as u32,
                 self.consensus.stamp(shard),
                 grant.rejections,
                 proposal.live,
-                proposal.runs.iter().map(|run| &run[..]),
+                (proposal.runs.iter()).map(|run| if is_stopped(run) { &[] } else { &run[..] }),
             );
             let token = self.token_for(Waiter::Proposal(origin, grant));
             if self.consensus.propose(shard, command, token) {

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use hearth_core::wire::call::GetLog;
+use hearth_core::{Action, Verdict};
 
 use crate::bodies::{FILE, post_with_file, setting};
 use crate::reader::connect;
@@ -108,4 +109,45 @@ async fn a_node_that_has_lost_only_its_attachments_copies_them_again() {
     cluster.start_node(3);
     let has_file = async || (cluster.copies_on(3, FILE) == 1).then_some(());
     eventually("the file is back", has_file).await;
+}
+
+#[tokio::test]
+async fn a_post_that_needs_a_block_that_no_node_has_waits_and_stops_nothing_else() {
+    let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let (damaged, sound) = (client.found(&owner).await, client.found(&owner).await);
+    let state = |cluster: &Cluster, node| cluster.configs[&node].data.join("state");
+    let log = |cluster: &Cluster, node| only_file(&state(cluster, node), "blocks");
+    for group in [damaged, sound] {
+        cluster.until_checkpoint(1, group, 2).await;
+    }
+    let start = fs::metadata(log(&cluster, 1)).unwrap().len() as usize;
+    let (post, run) = owner.edit(damaged.id, damaged.post(b"in the block"));
+    client.save(&[run]).await;
+    for node in 1..=3 {
+        cluster.until_checkpoint(node, damaged, 3).await;
+    }
+    (1..=3).for_each(|node| cluster.stop(node));
+    for node in 1..=3 {
+        let mut bytes = fs::read(log(&cluster, node)).unwrap();
+        bytes[start + 20] ^= 1;
+        fs::write(log(&cluster, node), bytes).unwrap();
+    }
+    (1..=3).for_each(|node| cluster.start_node(node));
+    let is_marked = |node| state(&cluster, node).join("0.holes").exists();
+    let have_all_noticed = async || (1..=3).all(is_marked).then_some(());
+    eventually("every node has noticed", have_all_noticed).await;
+
+    let (mut client, waiting) = (cluster.connect(2).await, owner.posts(damaged, 1));
+    client.save(&owner.posts(sound, 1)).await;
+    assert_eq!(verdicts(&client.submit(&waiting).await), None);
+    client.save(&owner.posts(sound, 1)).await;
+    let channel = damaged.channel;
+    for action in [Action::Retract { post }, Action::CloseChannel { channel }] {
+        client.save(&[owner.edit(damaged.id, action).1]).await;
+    }
+    assert!(matches!(
+        client.decide(&waiting).await[..],
+        [Verdict::Rejected(_)]
+    ));
 }

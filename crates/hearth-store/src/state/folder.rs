@@ -9,6 +9,7 @@
 //! | `SHARD.part`, `SHARD-AFTER-INDEX-CHECKSUM.part` | What has come of a snapshot's log and layers |
 //! | `SHARD-SPACE.items.damaged` | The replicated log's items that followed a copy that is set aside |
 //! | any of them, with `.damaged` added | A copy that is set aside, and kept for the operator |
+//! | `SHARD.holes` | Nothing. It marks a shard that has [dead ends](super::DeadEnds). |
 
 use std::io::{self, ErrorKind};
 
@@ -100,6 +101,10 @@ pub(super) fn log(shard: ShardId, space: SpaceNo) -> String {
 
 pub(super) fn items(shard: ShardId, space: SpaceNo) -> String {
     format!("{}-{space}.{ITEMS}.{DAMAGED}", shard.0)
+}
+
+pub(super) fn dead_ends(shard: ShardId) -> String {
+    format!("{}.holes", shard.0)
 }
 
 /// The name of a layer, or of its draft.

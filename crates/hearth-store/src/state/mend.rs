@@ -96,6 +96,7 @@ pub enum Mending {
 pub struct Mend {
     shard: Arc<Shard>,
     scrub: Scrub,
+    has_begun: bool,
     has_patched: bool,
     holes: Vec<Gap>,
 }
@@ -106,6 +107,7 @@ impl Mend {
         Self {
             scrub: Scrub::new(shard.clone()),
             shard,
+            has_begun: false,
             has_patched: false,
             holes: Vec::new(),
         }
@@ -114,6 +116,10 @@ impl Mend {
     /// Reads about `limit_bytes` more. A copy whose bad blocks were all patched has no flaw after
     /// the last step.
     pub fn step(&mut self, limit_bytes: usize) -> Result<Mending, Error> {
+        // The pass may take long, and the next post may come at once.
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.shard.review_dead_ends()?;
+        }
         match self.scrub.read(limit_bytes) {
             Ok(true) => return Ok(Mending::Reading),
             Ok(false) => {}
@@ -126,6 +132,9 @@ impl Mend {
             space.flaw.lock().take_if(|_| self.has_patched);
         }
         space.holes.lock().clone_from(&self.holes);
+        if self.has_patched {
+            self.shard.review_dead_ends()?;
+        }
         Ok(Mending::Done)
     }
 

@@ -10,6 +10,7 @@
 
 mod ahead;
 mod cache;
+mod dead_ends;
 mod desk;
 mod flush;
 mod folder;
@@ -33,6 +34,7 @@ mod transfer;
 mod verdicts;
 
 pub use self::ahead::Ahead;
+pub use self::dead_ends::DeadEnds;
 pub use self::flush::{Flush, Flushed};
 pub use self::folder::is_set_aside;
 pub use self::mend::{Gap, Mend, Mending};

@@ -8,6 +8,7 @@ use hearth_core::{Did, GroupId, Page, PageKey};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
+use super::dead_ends::AllDeadEnds;
 use super::folder::{self, Name};
 use super::keys::{self, GroupKeys, GroupNo, SpaceNo};
 use super::mend::Gap;
@@ -39,6 +40,7 @@ pub(super) struct Commons {
     /// Layers that were merged away. Closing a large one is slow, so no reader should be the last
     /// to hold it.
     pub(super) retired: Mutex<Vec<Arc<Layer>>>,
+    pub(super) dead_ends: Mutex<AllDeadEnds>,
 }
 
 impl Commons {
@@ -50,6 +52,7 @@ impl Commons {
             timelines: Cache::new(CACHED_TIMELINES),
             authors: Cache::new(CACHED_SHELVES),
             retired: Mutex::default(),
+            dead_ends: Mutex::default(),
         }
     }
 }

@@ -35,6 +35,7 @@ impl Store {
             commons: Arc::new(Commons::new(disk.clone())),
         };
         let shards = recovery::recover(&store.commons, &names)?;
+        shards.values().try_for_each(Shard::review_dead_ends)?;
         Ok((store, shards))
     }
 

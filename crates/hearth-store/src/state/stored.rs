@@ -43,6 +43,15 @@ pub(super) fn page_row(page: &Page, bytes: &mut Vec<u8>) {
     }
 }
 
+/// The entries' numbers in a timeline's row.
+fn timeline_seqs(row: &[u8]) -> Result<Vec<Seq>, Error> {
+    let (mut numbers, mut seqs) = (Take(row), Vec::new());
+    while !numbers.is_empty() {
+        seqs.push(seqs.last().unwrap_or(&0) + numbers.number::<Seq>()?);
+    }
+    Ok(seqs)
+}
+
 /// The row that says where a block lies.
 pub(super) fn block_row(place: &Range<u64>) -> (u64, u32) {
     (place.start, (place.end - place.start) as u32)
@@ -101,15 +110,24 @@ impl<'a> Stored<'a> {
     }
 
     fn timeline(&self, key: PageKey, numbers: &[u8]) -> Result<Arc<Page>, Error> {
-        let (mut numbers, mut seqs) = (Take(numbers), Vec::new());
-        while !numbers.is_empty() {
-            seqs.push(seqs.last().unwrap_or(&0) + numbers.number::<Seq>()?);
-        }
+        let seqs = timeline_seqs(numbers)?;
         // A timeline only grows, so its length names its version.
         let (cache, name) = (&self.space.commons.timelines, (self.keys, key, seqs.len()));
         if let Some(page) = cache.get(&name) {
             return Ok(page);
         }
+        let page = Arc::new(self.read_timeline(key, seqs)?);
+        cache.insert(name, page.clone());
+        Ok(page)
+    }
+
+    /// Fails unless a timeline page can be made from the files, whatever the cache has.
+    pub(super) fn check_timeline(&self, key: PageKey) -> Result<(), Error> {
+        let numbers = self.get(&self.keys.page(key))?.unwrap_or_default();
+        self.read_timeline(key, timeline_seqs(&numbers)?).map(drop)
+    }
+
+    fn read_timeline(&self, key: PageKey, seqs: Vec<Seq>) -> Result<Page, Error> {
         let mut page = Page::Timeline(Vec::with_capacity(seqs.len() + 1));
         let mut seqs = seqs.into_iter().peekable();
         while let Some(&first) = seqs.peek() {
@@ -128,8 +146,6 @@ impl<'a> Stored<'a> {
                 }
             })?;
         }
-        let page = Arc::new(page);
-        cache.insert(name, page.clone());
         Ok(page)
     }
 

@@ -1,0 +1,142 @@
+//! Edits that a copy could not apply, because they need a bad block of the log.
+//!
+//! A command is committed before it is applied, and no replica may then pass over it. If all have
+//! the same bad block, such an edit would stop the whole shard, so a leader must not propose it.
+//! Only two things are read from the log while applying: the timeline page that a post is added to,
+//! and the last entry's time in a group whose row is of format 1.
+//!
+//! The sender of such an edit keeps trying. So a shard with dead ends has a mark in the folder, and
+//! they are found again before it is used after a start.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use hearth_core::page::PAGE_ROWS;
+use hearth_core::{Action, EditId, GroupId, PageKey, Run};
+
+use super::{Shard, Store, folder};
+use crate::{Error, ShardId};
+
+/// What one copy cannot apply, in each group.
+#[derive(Debug)]
+pub struct DeadEnds(BTreeSet<(GroupId, DeadEnd)>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum DeadEnd {
+    EveryEdit,
+    PostsTo(EditId),
+    /// The channel is closed. A new post is rejected, but one that the host had lost is taken back.
+    ReturningPostsTo(EditId),
+}
+
+/// Those of each shard that has any.
+pub(super) type AllDeadEnds = BTreeMap<ShardId, Arc<DeadEnds>>;
+
+impl DeadEnds {
+    /// Whether an encoded run has an edit that leads into one.
+    pub fn stop(&self, run: &[u8]) -> bool {
+        Run::open_admitted(run).is_ok_and(|run| {
+            let has = |end| self.0.contains(&(run.group, end));
+            let is_stopped = |action: &Action| match *action {
+                Action::Post { channel, .. } => {
+                    has(DeadEnd::PostsTo(channel))
+                        || run.precedent.is_some() && has(DeadEnd::ReturningPostsTo(channel))
+                }
+                _ => false,
+            };
+            has(DeadEnd::EveryEdit) || run.edits.iter().any(|(_, edit)| is_stopped(&edit.action))
+        })
+    }
+}
+
+impl Store {
+    /// A shard's dead ends, if it is known to have any. This never waits for the disk.
+    pub fn dead_ends(&self, shard: ShardId) -> Option<Arc<DeadEnds>> {
+        self.commons.dead_ends.lock().get(&shard).cloned()
+    }
+}
+
+impl Shard {
+    /// Looks for dead ends, if this copy has a flaw or its shard had some. That reads the last page of
+    /// every channel.
+    pub fn review_dead_ends(&self) -> io::Result<()> {
+        let (commons, id) = (&self.space.commons, self.space.shard);
+        let (disk, mark) = (&*commons.disk, folder::dead_ends(id));
+        let is_marked = match disk.open(&mark) {
+            Err(error) if error.kind() == ErrorKind::NotFound => false,
+            opened => opened.map(|_| true)?,
+        };
+        let had_some = commons.dead_ends.lock().contains_key(&id);
+        if !is_marked && !had_some && self.flaw().is_none() {
+            return Ok(());
+        }
+        let found = match self.find_dead_ends() {
+            Ok(found) => Arc::new(found),
+            Err(Error::Damaged(_)) => return Ok(()),
+            Err(Error::Io(error)) => return Err(error),
+        };
+        let mut all = commons.dead_ends.lock();
+        // A copy that is being replaced must not overrule the next.
+        if self.damage().is_some() {
+            return Ok(());
+        }
+        let before = match found.0.is_empty() {
+            true => all.remove(&id),
+            false => all.insert(id, found.clone()),
+        };
+        drop(all);
+        let is_new = |end: &&_| before.as_ref().is_none_or(|it| !it.0.contains(end));
+        for (group, what) in found.0.iter().filter(is_new) {
+            tracing::error!(shard = %id, %group, ?what, "edits that need a bad block wait while this node leads; if no node has the block, close their channel");
+        }
+        match (is_marked, found.0.is_empty()) {
+            (true, true) => folder::remove(disk, &mark),
+            // With no room, the next pass of mending tries again.
+            (false, false) if disk.create(&mark).is_ok() => disk.sync(),
+            _ => Ok(()),
+        }
+    }
+
+    /// It goes by the files alone, since what is in memory here may not be on a peer, or after a start.
+    fn find_dead_ends(&self) -> Result<DeadEnds, Error> {
+        let mut found = BTreeSet::new();
+        for group in self.groups()? {
+            match self.space.read(|| self.dead_ends_of(group)) {
+                Ok(ends) => found.extend(ends.into_iter().map(|it| (group, it))),
+                // Its rows are in a bad layer, of which other replicas have their own.
+                Err(Error::Damaged(_)) => self.space.check()?,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(DeadEnds(found))
+    }
+
+    fn dead_ends_of(&self, group: GroupId) -> Result<Vec<DeadEnd>, Error> {
+        let space = &self.space;
+        let Some(row) = space.group(&space.rows(), &group)? else {
+            return Ok(Vec::new());
+        };
+        let stored = space.stored(row.number);
+        let fails = |read: &dyn Fn() -> Result<(), Error>| match space.read(read) {
+            Err(Error::Damaged(_)) => space.check().map(|()| true),
+            read => read.map(|()| false),
+        };
+        if row.time_ms == 0 && fails(&|| stored.last_time_ms(row.log.seq()).map(drop))? {
+            return Ok(vec![DeadEnd::EveryEdit]);
+        }
+        let (core, mut found) = (stored.page(PageKey::Core)?, Vec::new());
+        let channels = (0..).zip(core.core().into_iter().flat_map(|it| &it.channels));
+        for (number, channel) in channels {
+            let posts = stored.page(PageKey::Count(number))?.count().unwrap_or(0);
+            let key = PageKey::Timeline(number, posts / PAGE_ROWS);
+            if fails(&|| stored.check_timeline(key))? {
+                found.push(match channel.closed {
+                    None => DeadEnd::PostsTo(channel.id),
+                    Some(_) => DeadEnd::ReturningPostsTo(channel.id),
+                });
+            }
+        }
+        Ok(found)
+    }
+}
