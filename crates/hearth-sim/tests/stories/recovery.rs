@@ -250,6 +250,54 @@ fn a_log_with_no_state_passes_its_items_to_a_copy_that_lags() {
 /// Moves, writes and an absence; lost disks; a recovery that a power cut interrupts; a whole one; and
 /// then the old disks. `SEEDS=40..1000` runs others.
 #[test]
+fn no_shard_begins_again_on_folders_that_stand_in_for_the_disks_of_a_lost_one() {
+    for (nodes, replicas) in [(3, 1), (5, 3)] {
+        let (shards, small) = (15, Settings::small(nodes));
+        let mut cluster = Cluster::new(
+            Settings {
+                shards,
+                replicas,
+                ..small
+            },
+            1,
+        );
+        change(&mut cluster, A, Change::AddGroup(GroupId([1; 20])));
+        let index = write(&mut cluster, A);
+        let placements = |it: &Cluster| it.view(A).unwrap().catalog().placements().clone();
+        let victims = placements(&cluster)[&SHARD].nodes.clone();
+        let is_on_victims = |it: &&Placement| it.nodes.iter().all(|id| victims.contains(id));
+        assert!(placements(&cluster).values().filter(is_on_victims).count() > 1);
+        let disks = Vec::from_iter(victims.iter().map(|id| lose_disks(&mut cluster, [*id])));
+        cluster.wait(3_000);
+        let keeper = NodeId(nodes);
+        cluster.start_epoch(keeper);
+        cluster.wait(3_000);
+        assert_eq!(
+            placements(&cluster).values().filter(is_on_victims).count(),
+            1
+        );
+
+        // The steward must keep shards away too, also after a restart.
+        for id in &victims {
+            cluster.kill(*id);
+            cluster.start(*id);
+            cluster.wait(3_000);
+            assert!(cluster.view(*id).unwrap().has_left_a_folder());
+        }
+        for (id, [disk]) in victims.iter().zip(disks) {
+            cluster.swap_disk(*id, disk);
+            cluster.start(*id);
+        }
+        cluster.wait(3_000);
+        cluster.start_epoch(keeper);
+        assert!(write(&mut cluster, A) > index);
+        converge(&mut cluster);
+        change(&mut cluster, A, Change::AddGroup(GroupId([2; 20])));
+        assert!(!cluster.view(victims[0]).unwrap().has_left_a_folder());
+    }
+}
+
+#[test]
 fn random_disasters_and_interrupted_recoveries_keep_one_log() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..40".into());
     let (first, end) = seeds.split_once("..").unwrap();

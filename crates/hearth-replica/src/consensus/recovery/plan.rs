@@ -21,7 +21,7 @@ pub struct Recovery {
     pub(super) resumption: Resumption,
     /// The copy that each shard with no majority goes on from.
     pub(super) sources: BTreeMap<ShardId, Source>,
-    /// The shards that have groups, and of which no node has a copy.
+    /// The shards of which no node has a copy, and that have groups or no safe place to begin again.
     pub lost: BTreeSet<ShardId>,
 }
 
@@ -124,6 +124,11 @@ impl Stock<'_> {
             ..Resumption::default()
         };
         let (mut sources, mut lost) = (BTreeMap::new(), BTreeSet::new());
+        // A new catalog does not know where shards were.
+        let stand_ins = match founding {
+            Some(_) => BTreeSet::new(),
+            None => self.stand_ins(&catalog),
+        };
         for (&shard, listed) in catalog.placements() {
             let best = self.best(shard);
             if let Some(fork) = best.and_then(|best| self.fork(shard, best)) {
@@ -139,8 +144,18 @@ impl Stock<'_> {
             let may_stay =
                 |node: &NodeId| self.running.contains_key(node) || is_sound && is_member(node);
             let mut placement = self.place(own.unwrap_or(listed), &catalog, may_stay, is_member);
-            let has_log = self.copies(shard).any(|(_, it)| !it.extent.is_empty());
-            if best.is_none() && (has_log || catalog.has_groups_in(shard)) {
+            let is_lost = self.is_lost(shard, &catalog);
+            // The shard would be left behind in those folders, when the real disks return.
+            let is_at_risk = |it: &Placement| {
+                it.nodes.iter().all(|node| stand_ins.contains(node))
+                    && best.is_none_or(|(node, _)| !it.nodes.contains(&node))
+            };
+            if !is_sound && !is_lost && is_at_risk(&placement) {
+                let others = self.spare(&catalog).filter(|it| !stand_ins.contains(it));
+                (placement.nodes.iter_mut().zip(others)).for_each(|(node, other)| *node = other);
+                placement.version += 1;
+            }
+            if is_lost || best.is_none() && is_at_risk(&placement) {
                 lost.insert(shard);
                 // Its disks may come back, to the nodes that they were on.
                 if listed.nodes.iter().all(is_member) {
@@ -169,6 +184,32 @@ impl Stock<'_> {
             sources,
             lost,
         })
+    }
+
+    /// Whether no copy is left of a shard that may have had groups.
+    fn is_lost(&self, shard: ShardId, catalog: &Catalog) -> bool {
+        let has_log = self.copies(shard).any(|(_, it)| !it.extent.is_empty());
+        self.best(shard).is_none() && (has_log || catalog.has_groups_in(shard))
+    }
+
+    /// The nodes that have nothing of a lost shard of theirs. Its disks may take the place of their folders.
+    fn stand_ins(&self, catalog: &Catalog) -> BTreeSet<NodeId> {
+        let mut nodes = BTreeSet::new();
+        for (&shard, placement) in catalog.placements() {
+            if self.is_lost(shard, catalog) {
+                let has_log =
+                    |node| (self.copies(shard)).any(|(at, it)| at == node && !it.extent.is_empty());
+                nodes.extend(placement.nodes.iter().filter(|node| !has_log(**node)));
+            }
+        }
+        nodes
+    }
+
+    /// The running nodes, with those that serve first.
+    fn spare(&self, catalog: &Catalog) -> impl Iterator<Item = NodeId> {
+        let mut spare = Vec::from_iter(self.running.keys().copied());
+        spare.sort_by_key(|node| catalog.duty(*node).unwrap_or_default() != Duty::Serving);
+        spare.into_iter()
     }
 
     /// A shard that has never had a group needs no `best` copy, and begins again with an empty one.
@@ -236,10 +277,8 @@ impl Stock<'_> {
         if gone.is_empty() {
             return old.clone();
         }
-        let mut spare = Vec::from_iter(self.running.keys().copied());
-        spare.sort_by_key(|node| catalog.duty(*node).unwrap_or_default() != Duty::Serving);
         let members = gone.into_iter().chain(catalog.nodes().keys().copied());
-        for node in spare.into_iter().chain(members.filter(is_member)) {
+        for node in self.spare(catalog).chain(members.filter(is_member)) {
             if nodes.len() < old.nodes.len() && !nodes.contains(&node) {
                 nodes.push(node);
             }
