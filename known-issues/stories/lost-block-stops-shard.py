@@ -1,5 +1,5 @@
 """The same block of a shard's log goes bad on all three nodes. It holds one group's newest posts. docs/storage.md says that reads which need it fail, and that the rest of the shard goes on.
-A member then posts to that group. Another group of the shard must still save edits. CONTROL=1: nobody posts to the damaged group."""
+A member posts to that group before any node has noticed. Another group of the shard must still save edits. CONTROL=1: the post comes once the nodes have noticed."""
 from rig import *
 from wire import Client, content, edit, someone
 with Rig(shards=1) as rig:
@@ -16,11 +16,7 @@ with Rig(shards=1) as rig:
     start = store()
     client.post(me, group, channel, [mark() for _ in range(5)]), store()
     [node.kill() for node in rig.nodes]
-    for log in rig.base.glob("node-*/data/state/*.blocks"):
-        with open(log, "r+b") as file:
-            file.seek(start + 20), file.write(bytes(16))
     rig.boot()
-    until(lambda: all("no node has these blocks" in (rig.dir / f"{n.name}.log").read_text() for n in rig.nodes), 90, "the block is given up")
     def saves(group, channel):
         """Sends a post once."""
         with contextlib.suppress(OSError):
@@ -28,8 +24,12 @@ with Rig(shards=1) as rig:
             link.send("submit", {"runs": [{"token": 1, "run": me.seal(group, [post]), "bodies": []}]})
             return "saved" in link.wait("answers")["runs"][0]["outcome"].get("answers", [{}])[0]
     until(lambda: saves(other, chat), 90, "the sound group goes on")
-    if not os.environ.get("CONTROL"):
-        until(lambda: saves(group, channel), 5)
+    for log in rig.base.glob("node-*/data/state/*.blocks"):
+        with open(log, "r+b") as file:
+            file.seek(start + 20), file.write(bytes(16))
+    if os.environ.get("CONTROL"):
+        until(lambda: all("no node has these blocks" in (rig.dir / f"{n.name}.log").read_text() for n in rig.nodes), 90, "the block is given up")
+    until(lambda: saves(group, channel), 5)
     goes_on = until(lambda: saves(other, chat), 20)
     stopped = sum("a shard is damaged" in (rig.dir / f"{n.name}.log").read_text() for n in rig.nodes)
     finding(bool(goes_on), f"the sound group {'saves' if goes_on else 'saves nothing'}, and {stopped} of 3 replicas have stopped the shard")
