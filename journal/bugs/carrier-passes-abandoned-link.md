@@ -8,5 +8,6 @@
 - **Cost.** A carrier takes two round trips for every two edits of a chain of moderation.
 - **Not chosen.** To have the host keep an abandoned edit in its turn. For a client of an earlier release, abandoning is the only way out of a chain whose start is missing.
 - **Limit.** A carrier of an earlier release, or one that lacks part of the chain, does not wait.
-- **Seen again** in one of 2,880 further seeds of the client's `order::random` (652), whose carriers take any part of a chain. A hiding passed three earlier edits once the link before it was abandoned. Whether a carrier or the author sent it was not traced.
+  Client `order::random::no_edit_passes_another_by_way_of_a_carrier_that_lacks_part_of_their_chain` shows the second, as an expected failure.
   To make a carrier wait for all of an author's earlier edits when it lacks a link would hold edits behind any that is jammed, so that was not done.
+- **The author's own server** had [the same mistake](author-passes-abandoned-link.md).

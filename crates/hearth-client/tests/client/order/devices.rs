@@ -3,7 +3,7 @@
 use hearth_client::*;
 use hearth_core::*;
 
-use super::{MISSING, alone, assert_saved_in_order, ban, hold, slow_down, store};
+use super::{MISSING, alone, assert_saved_in_order, ban, channel, hold, slow_down, store};
 use crate::host::{device, key, react};
 use crate::world::World;
 
@@ -115,4 +115,16 @@ fn leaving_waits_for_a_slow_post_though_another_device_has_unchained_the_link_be
     world.client.connect();
     world.drain();
     assert_saved_in_order(&world, &[link, post, leaving].map(|it| it.draft.id));
+}
+
+#[test]
+fn moderation_passes_nothing_by_way_of_a_link_that_another_device_has_abandoned() {
+    let (mut world, owner) = (World::offline(), device("owner"));
+    let actions = [channel("first"), ban("cat", false), ban("bob", true)];
+    let [first, link, last] =
+        actions.map(|it| store(&mut world, &owner, Writing::new(it, 1)).draft.id);
+    world.host.write("owner", Action::Abandon { edit: link });
+    world.client.connect();
+    world.drain();
+    assert_saved_in_order(&world, &[first, last]);
 }

@@ -4,6 +4,7 @@ mod devices;
 mod random;
 mod script;
 mod sealed;
+mod state;
 
 use hearth_client::*;
 use hearth_core::*;

@@ -7,13 +7,23 @@ use hearth_core::rules::Ledger;
 use hearth_core::*;
 use rand::prelude::*;
 
-use super::script::{CAST, Script, stage};
+use super::script::{FIRST_WITH_SLIPS, Script, stage};
+use super::state::state;
 use super::{MISSING, alone, entrust, hold};
 use crate::host::{Host, device, key};
 use crate::world::{Health, World, config};
 
 const SEEDS: u64 = 240;
 const EDITS: usize = 40;
+
+/// What the carriers hold of a chain.
+#[derive(Clone, Copy, PartialEq)]
+enum Carrier {
+    /// Single edits, which they send at once.
+    LacksLinks,
+    /// All that comes before an edit too, so that they can wait as `peer::cargo` does.
+    HasLinks,
+}
 
 /// Ann's two devices, of which one is in use at a time and holds all the pending edits.
 struct Desk {
@@ -26,6 +36,7 @@ struct Desk {
     /// The other device's edits that this one has yet to send.
     errands: Vec<usize>,
     view: Vec<u8>,
+    carrier: Carrier,
 }
 
 impl Desk {
@@ -41,6 +52,7 @@ impl Desk {
             in_use: 0,
             stored: Vec::new(),
             errands: Vec::new(),
+            carrier: Carrier::LacksLinks,
         }
     }
 
@@ -109,6 +121,16 @@ impl Desk {
         }
     }
 
+    /// Whether an edit's chain has an undecided one, other than its `after`.
+    fn rests_on_link(&self, edit: usize) -> bool {
+        let after = |edit: &usize| {
+            let edit: Edit = cbor::decode(&self.stored[*edit].1.draft.bytes).unwrap();
+            self.script.number(edit.after?)
+        };
+        let mut chain = std::iter::successors(Some(edit), after).skip(2);
+        chain.any(|it| self.turn(it).is_none())
+    }
+
     fn upset(&mut self, rng: &mut SmallRng) {
         let all = [Health::Dead, Health::CutOff, Health::Busy, Health::Queueing];
         match rng.random_range(0..16) {
@@ -119,8 +141,11 @@ impl Desk {
             7 => self.run_errands(),
             8 => (self.world.credit, self.world.delay_ms) = (rng.random_range(1..4), 50),
             9..11 => {
-                for (signer, queued) in self.stored.iter().rev().filter(|_| rng.random()) {
-                    entrust(&mut self.world, &self.devices[*signer], queued);
+                for edit in (0..self.stored.len()).rev().filter(|_| rng.random()) {
+                    if self.carrier == Carrier::LacksLinks || !self.rests_on_link(edit) {
+                        let (signer, queued) = &self.stored[edit];
+                        entrust(&mut self.world, &self.devices[*signer], queued);
+                    }
                 }
             }
             _ => {}
@@ -183,25 +208,6 @@ impl Desk {
         }
         Some(readers)
     }
-
-    /// The profile, the door, the channels, the roles, and where each of the cast stands.
-    fn state(&self) -> impl PartialEq + std::fmt::Debug {
-        let pages = &self.world.host.ledger.pages;
-        let core = pages[&PageKey::Core].core().unwrap();
-        let rows = (0..2 + CAST.len() as MemberNo).map(|number| {
-            let row = pages[&PageKey::member(number)].member(number).unwrap();
-            (row.standing, row.roles.clone(), row.timeout.is_some())
-        });
-        let channels = (core.channels.iter())
-            .map(|it| (it.name.clone(), it.closed.is_some(), it.read_only.is_some()));
-        (
-            core.profile.clone(),
-            core.door.approval,
-            Vec::from_iter(channels),
-            Vec::from_iter(core.roles.iter().map(|it| it.spec.clone())),
-            Vec::from_iter(rows),
-        )
-    }
 }
 
 fn calm(seed: u64) -> Desk {
@@ -213,8 +219,9 @@ fn calm(seed: u64) -> Desk {
     desk
 }
 
-fn troubled(seed: u64) -> Desk {
+fn troubled(seed: u64, carrier: Carrier) -> Desk {
     let (mut desk, rng) = (Desk::new(seed), &mut SmallRng::seed_from_u64(!seed));
+    desk.carrier = carrier;
     for _ in 0..EDITS {
         desk.write(rng.random_bool(0.1));
         desk.upset(rng);
@@ -223,8 +230,8 @@ fn troubled(seed: u64) -> Desk {
     desk
 }
 
-fn check(seed: u64) {
-    let (mut calm, mut desk) = (calm(seed), troubled(seed));
+fn check(seed: u64, carrier: Carrier) {
+    let (mut calm, mut desk) = (calm(seed), troubled(seed, carrier));
     let script = &desk.script;
     let lost = desk.closure(|it| desk.names_missing(it), |a, b| script.needs(a, b));
     let is_stuck = |it| lost.contains(&it) || script.is_slow(it);
@@ -261,6 +268,9 @@ fn check(seed: u64) {
             {
                 unsure.extend([earlier, later]);
             }
+            // Nothing waits for a post that is being retracted, so what passes it may have it rejected.
+            let is_unsaved = desk.readers(earlier).is_none();
+            unsure.extend((is_unsaved && script.is_retracted(earlier)).then_some(earlier));
         }
     }
     let unsure = desk.closure(
@@ -280,16 +290,35 @@ fn check(seed: u64) {
             assert!(now.is_subset(&meant), "seed {seed}: {edit} gained a reader");
         }
     }
-    assert_eq!(desk.state(), calm.state(), "seed {seed}");
+    let [now, meant] = [&desk, &calm].map(|it| state(&it.world.host, &it.script, &unsure));
+    for part in now.keys().chain(meant.keys()) {
+        assert_eq!(now.get(part), meant.get(part), "seed {seed}: {part:?}");
+    }
 }
 
 #[test]
 fn edits_come_out_as_written_through_outages_restarts_slow_mode_carriers_and_a_paired_device() {
-    (0..SEEDS).for_each(check);
+    (0..SEEDS).for_each(|seed| check(seed, Carrier::LacksLinks));
+}
+
+#[test]
+fn so_they_do_when_many_name_a_missing_edit_and_are_abandoned() {
+    (0..SEEDS).for_each(|seed| check(FIRST_WITH_SLIPS + seed, Carrier::HasLinks));
+}
+
+#[test]
+fn no_edit_passes_another_where_a_link_of_their_chain_is_abandoned() {
+    check(652, Carrier::LacksLinks);
 }
 
 #[test]
 #[should_panic = "overtook"]
-fn no_edit_passes_another_where_a_link_of_their_chain_is_abandoned() {
-    check(652);
+fn no_edit_passes_another_by_way_of_a_carrier_that_lacks_part_of_their_chain() {
+    check(FIRST_WITH_SLIPS + 2658, Carrier::LacksLinks);
+}
+
+#[test]
+#[should_panic = "overtook"]
+fn no_edit_passes_one_that_is_chained_to_a_stuck_edit_by_way_of_an_abandoned_link() {
+    check(FIRST_WITH_SLIPS + 16_822, Carrier::HasLinks);
 }

@@ -13,6 +13,8 @@ pub(super) const SLOW: usize = 1;
 
 /// Scripts from this seed on have the rarer kinds of edit too, in place of some posts.
 const FIRST_WITH_RARER: u64 = 120;
+/// From this one on, they also have many edits that name a missing one, and abandon most of those.
+pub(super) const FIRST_WITH_SLIPS: u64 = 1 << 20;
 
 /// A group in which "ann" may do everything but skip slow mode. Gives a role that she may assign, too.
 pub(super) fn stage() -> (Host, EditId) {
@@ -53,6 +55,7 @@ pub(super) struct Script {
     channels: Vec<EditId>,
     others_post: EditId,
     has_rarer: bool,
+    has_slips: bool,
 }
 
 impl Script {
@@ -65,6 +68,7 @@ impl Script {
             channels: host.channels.clone(),
             others_post: host.post("owner", 0, "welcome"),
             has_rarer: seed >= FIRST_WITH_RARER,
+            has_slips: seed >= FIRST_WITH_SLIPS,
         }
     }
 
@@ -156,6 +160,9 @@ impl Script {
             (kind @ 49..58, ..) if self.has_rarer => {
                 (self.rarer(kind - 49, member, post)).unwrap_or(post_to(channel, None))
             }
+            (58..60, ..) if self.has_slips => Action::RevokeInvite { invite: MISSING },
+            (60, ..) if self.has_slips => post_to(channel, Some(MISSING)),
+            (61.., ..) if self.has_slips => self.abandon_slip().unwrap_or(post_to(channel, None)),
             _ => post_to(channel, None),
         }
     }
@@ -192,10 +199,19 @@ impl Script {
             4 => Action::HandOver { member },
             5 => JOIN,
             6 => Action::RequestJoin {},
-            _ => Action::Abandon {
-                edit: last(&|it| it.names().contains(&Some(MISSING)))?,
-            },
+            _ => self.abandon_slip()?,
         })
+    }
+
+    fn abandon_slip(&self) -> Option<Action> {
+        let is_slip = |it: &&(_, Action)| it.1.names().contains(&Some(MISSING));
+        let edit = self.edits.iter().rfind(is_slip)?.0;
+        Some(Action::Abandon { edit })
+    }
+
+    /// Which of the edits has this id.
+    pub(super) fn number(&self, id: EditId) -> Option<usize> {
+        self.edits.iter().position(|it| it.0 == id)
     }
 
     fn action(&self, edit: usize) -> &Action {
