@@ -1,8 +1,10 @@
-# The first connection after an upgrade drops posts that could be read offline
+# The first connection after an upgrade dropped posts that could be read offline
 
 - **Found by:** a model testing recent fixes. That of [upgraded-view-stays-wrong](upgraded-view-stays-wrong.md) brought it.
 - **How it showed:** A server of 56c5a26 held 700 posts with their texts. It was upgraded, was online for 15 s, and went offline. It then had 50 texts.
-- **Cause:** A view that an earlier release saved is loaded anew. That drops all its pages and bodies, and only the newest are fetched again unasked. The host still has the rest, and gives them to a read.
-- **Not fixed.** No code was tried. To keep the bodies, the reload would have to fetch every page that was held and check each body against it, since a post may have been retracted or hidden meanwhile.
-- **Not chosen:** To undo that fix, which would give wrong answers as fresh. To trust views of 56c5a26, which may have saved again what 0.1.0 got wrong.
-- **Test:** the story `upgrade-empties-offline-view`, which is expected to fail. It marks a view as an earlier release's, so that it need not build one.
+- **Cause:** A view that an earlier release saved is loaded anew. That dropped all its pages and bodies, and only the newest were fetched again unasked.
+- **Fix:** The view fetches every page that it held, whenever no other is wanted. Its bodies are set aside in memory, and each returns only if the new pages show it (`follow/regaining.rs`).
+- **Test:** `views::a_view_that_is_loaded_anew_after_an_upgrade_keeps_the_texts_that_still_stand`, which failed before. The story that showed the bug marked a view as an earlier release's, and now reads 700 of 700.
+- **Cost:** One call for each 48 pages that the view held, once. No text is fetched again.
+- **Left:** A server that is stopped during those calls, or whose view jumps then, holds the older posts only once they are read again.
+- **Not chosen:** To undo the earlier fix, which would give wrong answers as fresh. To trust views of 56c5a26, which may have saved again what 0.1.0 got wrong.

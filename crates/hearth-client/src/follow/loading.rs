@@ -13,6 +13,7 @@ use hearth_core::wire::{Call, Reply};
 use hearth_core::{Invalid, Page, PageKey, Seq, limits};
 
 use super::Follower;
+use super::regaining::Regaining;
 use crate::session::Session;
 use crate::{Event, Reload, count};
 
@@ -55,6 +56,8 @@ pub(super) struct Loading {
     wanted: Vec<PageKey>,
     /// Pages as of a number, which are not yet in the view.
     pub(super) arrived: Option<(Seq, Vec<(PageKey, Page)>)>,
+    /// What an earlier release's view held, and this one does not yet.
+    pub(super) regaining: Option<Regaining>,
     call: Option<Asked>,
     /// Whether the group waits in the connection's line for views.
     is_in_line: bool,
@@ -117,7 +120,7 @@ impl Follower {
         self.unsubscribe(session);
         self.freshness.revoke();
         self.view.clear();
-        self.missing = Default::default();
+        (self.missing, self.loading.regaining) = Default::default();
         (self.loading.reload, self.loading.arrived) = (Some(why), None);
         self.loading.restart();
     }
@@ -148,8 +151,15 @@ impl Follower {
             }
         }
         self.view.pages.trim(self.options.max_pages);
+        self.give_bodies_back();
         let group = self.view.group;
         session.events.push_back(Event::Loaded { group });
+    }
+
+    fn give_bodies_back(&mut self) {
+        if let Some(regaining) = &mut self.loading.regaining {
+            regaining.give_back(&mut self.view, self.options.max_body_bytes);
+        }
     }
 
     /// The group has left the line for views.
@@ -239,6 +249,14 @@ impl Follower {
     /// The pages to ask for now, if any.
     fn next_pages(&mut self) -> Option<(Purpose, Vec<PageKey>)> {
         let (loading, view) = (&mut self.loading, &self.view);
+        let is_idle =
+            loading.reload.is_none() && loading.arrived.is_none() && !loading.has_wishes();
+        if is_idle && let Some(regaining) = &mut loading.regaining {
+            // More would push out the newest.
+            let room = self.options.max_pages.saturating_sub(view.pages().count());
+            loading.wanted = regaining.next_pages(view, room.min(CALL_PAGES));
+            loading.regaining.take_if(|_| loading.wanted.is_empty());
+        }
         let wanted = loading.wanted.iter().copied().take(CALL_PAGES);
         if let Some(why) = loading.reload {
             let keys = [PageKey::Core].into_iter().chain(wanted);
@@ -362,6 +380,8 @@ impl Follower {
         };
         let channels = self.view.channels.as_deref();
         (proven.pages).retain(|(key, _)| !self.options.light && follows(channels, key.channel()));
+        let regains = self.view.is_suspect && why == Reload::Start && self.options.frames;
+        let regaining = (regains && !self.options.light).then(|| Regaining::from(&mut self.view));
         self.view.rebase(proven);
         self.view.seen = Some(reply.header.into());
         // Oldest first, since those give way first.
@@ -377,8 +397,10 @@ impl Follower {
         wanted.retain(|key| !asked.keys.contains(key));
         self.loading = Loading {
             wanted,
+            regaining,
             ..Loading::default()
         };
+        self.give_bodies_back();
         if !reply.stale {
             self.freshness.confirmed(asked.token, asked.sent_ms, seq);
             (self.live_after, self.unavailable) = (Some(seq), false);

@@ -11,6 +11,7 @@ mod loading;
 mod missing;
 mod offered;
 mod options;
+mod regaining;
 mod skim;
 
 use hearth_core::backoff::Backoff;
@@ -122,7 +123,7 @@ impl Follower {
     pub(crate) fn lighten(&mut self) {
         self.options.light = true;
         self.view.clear();
-        self.legend = Legend::default();
+        (self.legend, self.loading.regaining) = Default::default();
     }
 
     pub(crate) fn is_light(&self) -> bool {
@@ -281,7 +282,7 @@ impl Follower {
 
     fn refused(&mut self, session: &mut Session, problem: Problem) {
         if problem.error == ProblemCode::Forbidden {
-            (self.view.bodies, self.missing) = Default::default();
+            (self.view.bodies, self.missing, self.loading.regaining) = Default::default();
         }
         self.pause(session, problem.is_outage());
         if let Some(busy_ms) = session.busy_ms(&problem) {

@@ -188,10 +188,15 @@ impl Bodies {
     /// Begins anew once removed bodies take half as much as the others.
     fn close_gaps(&mut self) {
         if self.contents.len() + self.held.len() * OVERHEAD_BYTES > self.bytes + self.bytes / 2 {
-            let old = std::mem::take(self);
-            for held in old.held.iter().filter(|held| !held.is_removed) {
-                self.add(held.post, &old.copy(held), held.uncached);
-            }
+            self.put_behind(Self::default());
+        }
+    }
+
+    /// Takes in `older` bodies, of other posts, as if they had come first.
+    pub(crate) fn put_behind(&mut self, older: Self) {
+        let old = std::mem::replace(self, older);
+        for held in old.held.iter().filter(|held| !held.is_removed) {
+            self.add(held.post, &old.copy(held), held.uncached);
         }
     }
 }

@@ -8,7 +8,7 @@ mod saved;
 
 use std::ops::Range;
 
-use hearth_core::log::frame::Incoming;
+use hearth_core::log::frame::{Incoming, follows};
 use hearth_core::log::seen::Seen;
 use hearth_core::page::{Core, Mark, PAGE_ROWS, Reactor, Wrapper};
 use hearth_core::proof::Proven;
@@ -42,6 +42,8 @@ pub struct View {
     pub(crate) seq: Seq,
     /// Where it last began anew. It has applied every entry after this one.
     began: Seq,
+    /// The last entry that may have changed a hidden member's row in a reactors page.
+    recounted: Seq,
     /// Whether an earlier release kept it, which passed over what its rules lacked. It must then be loaded anew.
     pub(crate) is_suspect: bool,
     /// The channels that are followed; all, if `None`.
@@ -65,6 +67,7 @@ impl View {
             seen: None,
             seq: 0,
             began: 0,
+            recounted: 0,
             is_suspect: false,
             channels: None,
             history: Some(History::default()),
@@ -94,6 +97,11 @@ impl View {
     /// Whether `place` is of the view's epoch, and the view has skipped no entry after it.
     pub fn is_unbroken_since(&self, place: Option<Place>) -> bool {
         place.is_some_and(|place| Some(place.epoch) == self.epoch && place.seq >= self.began)
+    }
+
+    /// Whether no reaction that a ban hides was given or taken away after `place`.
+    pub fn keeps_hidden_reactions_since(&self, place: Option<Place>) -> bool {
+        self.is_unbroken_since(place) && place.is_some_and(|it| it.seq >= self.recounted)
     }
 
     /// The root of the log up to [`View::seq`], unless a channel has been left out.
@@ -130,8 +138,18 @@ impl View {
 
     /// A post, if it exists and both its pages are held.
     pub fn post(&self, at: PostAt) -> Option<PostView> {
+        self.post_with(at, |_| None)
+    }
+
+    /// The same, where `reactors` may stand in for the reactors pages that are not held.
+    pub fn post_with<'a>(
+        &'a self,
+        at: PostAt,
+        reactors: impl Fn(PageKey) -> Option<&'a Page>,
+    ) -> Option<PostView> {
+        let page = |key| self.page(key).or_else(|| reactors(key));
         let (wrapper, mark) = self.marked(at)?;
-        let mut post = PostView::new(at, wrapper, mark, self.core()?, |key| self.page(key));
+        let mut post = PostView::new(at, wrapper, mark, self.core()?, page);
         if let Some(body) = self.bodies.get(&wrapper.id) {
             post.fill(body);
         }
@@ -250,15 +268,46 @@ impl View {
             uncached,
         }: PlacedBody,
     ) {
-        let post = || {
-            let (wrapper, mark) = self.marked(at)?;
-            let content = wrapper.showable(mark, self.core()?)?;
-            let (owner, post) = (wrapper.owner, wrapper.id);
-            (content.matches(&bytes) && !self.is_barred(owner, post)).then_some(post)
-        };
-        if let Some(post) = post() {
+        if let Some(post) = self.shown_with(at, &bytes) {
             self.bodies.insert(post, &bytes, uncached);
         }
+    }
+
+    /// Moves here those of `earlier` that are of posts which may be shown. They are the first to give way.
+    pub(crate) fn take_bodies_from(&mut self, earlier: &mut Bodies) {
+        let mut taken = Bodies::default();
+        let mut pages = Vec::from_iter(self.pages().filter_map(|(key, _)| match key {
+            PageKey::Timeline(channel, n) => Some((n, channel)),
+            _ => None,
+        }));
+        pages.sort_unstable();
+        for (n, channel) in pages {
+            for index in n * PAGE_ROWS..(n + 1) * PAGE_ROWS {
+                let at = PostAt { channel, index };
+                if let Some((&Wrapper { id, .. }, _)) = self.marked(at)
+                    && let Some(bytes) = earlier.get(&id)
+                {
+                    earlier.remove(&id);
+                    if !self.bodies.has(&id) && self.shown_with(at, &bytes).is_some() {
+                        taken.add(id, &bytes, false);
+                    }
+                }
+            }
+        }
+        self.bodies.put_behind(taken);
+    }
+
+    /// The post at a place, if it may be shown with these bytes as its body.
+    fn shown_with(&self, at: PostAt, bytes: &[u8]) -> Option<EditId> {
+        let (wrapper, mark) = self.marked(at)?;
+        let content = wrapper.showable(mark, self.core()?)?;
+        let (owner, post) = (wrapper.owner, wrapper.id);
+        (content.matches(bytes) && !self.is_barred(owner, post)).then_some(post)
+    }
+
+    /// Whether a page is of what the view follows, and is not held.
+    pub(crate) fn lacks(&self, key: PageKey) -> bool {
+        self.page(key).is_none() && follows(self.channels.as_deref(), key.channel())
     }
 
     pub(crate) fn is_barred(&self, owner: Did, post: EditId) -> bool {
@@ -297,6 +346,14 @@ impl View {
                 self.bodies.remove(post);
             }
             (Effect::Found { host, .. }, ..) => self.host = Some(*host),
+            _ => {}
+        }
+        let is_hidden = || (self.core()).is_none_or(|core| core.hides(&entry.author).is_some());
+        match &entry.effect {
+            Effect::Hide {
+                clears: Some(_), ..
+            } => self.recounted = entry.seq,
+            Effect::React(it) if it.overflow && is_hidden() => self.recounted = entry.seq,
             _ => {}
         }
         if let Some(owner) = entry.hides_all() {

@@ -79,6 +79,7 @@ impl View {
             seen: saved.seen,
             seq: saved.seq,
             began: saved.began,
+            recounted: saved.seq,
             is_suspect: !saved.knows_seals,
             channels: saved.channels,
             history: saved.log.map(History::new),

@@ -2,7 +2,7 @@ use hearth_client::*;
 use hearth_core::wire::*;
 use hearth_core::*;
 
-use crate::host::{Host, key};
+use crate::host::{Host, key, react};
 use crate::world::{World, config};
 
 /// A group with 300 posts, all under its checkpoint.
@@ -453,7 +453,43 @@ fn is_loaded_anew_in(epoch: u32) {
     let mut host = busy_host().0;
     host.epoch = epoch;
     let mut world = World::following(host, Following::default());
-    let (posts, saved) = (world.read(0, None, 50), world.view().save());
+    let posts = world.read(0, None, 50);
+    let mut world = upgraded(world);
+    assert_eq!(world.read(0, None, 50), posts);
+    world.client.connect();
+    world.sync();
+    assert!(matches!(resets(&world)[..], [(_, Reload::Start)]));
+}
+
+#[test]
+fn a_view_that_is_loaded_anew_after_an_upgrade_keeps_the_texts_that_still_stand() {
+    let (host, posts) = busy_host();
+    let mut world = World::following(host, Following::default());
+    for before in [100, 200, 300] {
+        world.read(0, Some(before), 100);
+    }
+    let at = |index| PostAt { channel: 0, index };
+    let retracted = world.host.shown(at(77)).body.unwrap();
+    let mut world = upgraded(world);
+    world.host.write("ann", Action::Retract { post: posts[77] });
+    world.host.flush();
+    world.client.connect();
+    world.sync();
+    world.run(5_000);
+    for at in (0..300).map(at) {
+        assert_eq!(world.view().post(at), Some(world.host.shown(at)));
+    }
+    let saved = world.view().save();
+    assert!(
+        !saved
+            .windows(retracted.len())
+            .any(|it| it == &retracted[..])
+    );
+}
+
+/// A client that is offline, and takes the view for one that an earlier release has saved.
+fn upgraded(world: World) -> World {
+    let saved = world.view().save();
     let mut fields = saved[32..].to_vec();
     let name = b"knows_seals";
     let at = fields.windows(name.len()).position(|it| it == name);
@@ -467,10 +503,7 @@ fn is_loaded_anew_in(epoch: u32) {
         ..Following::default()
     };
     world.client.follow(world.host.group, following);
-    assert_eq!(world.read(0, None, 50), posts);
-    world.client.connect();
-    world.sync();
-    assert!(matches!(resets(&world)[..], [(_, Reload::Start)]));
+    world
 }
 
 #[test]
@@ -517,4 +550,22 @@ fn a_view_holds_a_bounded_number_of_pages() {
     assert!(world.view().pages().count() <= 64);
     assert_eq!(world.view().page(PageKey::Timeline(0, 0)), None);
     assert_eq!(world.read(0, Some(1), 1)[0].status, PostStatus::Retracted);
+}
+
+#[test]
+fn hidden_reactions_hold_through_others_reactions_but_not_through_a_clearing() {
+    let (host, posts) = busy_host();
+    let mut world = World::following(host, Following::default());
+    let (place, post, emoji) = (world.view().place(), posts[0], "🔥".into());
+    for (name, action, holds) in [
+        ("bob", react(post, true), true),
+        ("owner", Action::ClearReaction { post, emoji }, false),
+    ] {
+        world.host.write(name, action);
+        world.host.flush();
+        world.sync();
+        assert_eq!(world.view().keeps_hidden_reactions_since(place), holds);
+    }
+    let view = world.view();
+    assert!(view.keeps_hidden_reactions_since(view.place()));
 }
