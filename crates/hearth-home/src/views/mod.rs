@@ -18,6 +18,7 @@ pub(crate) mod names;
 mod naming;
 mod posts;
 mod standing;
+mod tallies;
 mod whole;
 
 use std::time::Duration;

@@ -112,14 +112,12 @@ impl Home {
             });
             // Every post comes before any count, since a list cannot be read in pages.
             let lists = Vec::from_iter(lists);
-            let is_counted = (lists.iter().flat_map(|it| &it.1)).all(|&at| needs.counts(at));
-            (lists, is_counted)
+            (lists.iter().flat_map(|it| &it.1)).for_each(|&at| needs.counts(at));
+            lists
         };
         let taken = self.take_whole(visit, PINS_BYTES, places).await?;
         let (mut lists, mut as_of) = (Vec::new(), taken.as_of);
-        let (named, is_counted) = taken.answer;
-        as_of.stale |= !is_counted;
-        for (name, places) in named {
+        for (name, places) in taken.answer {
             let posts = Vec::from_iter(places.iter().filter_map(|at| taken.posts.get(at).cloned()));
             let missing = places.len() - posts.len();
             as_of.stale |= missing > 0;

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Visit;
 use super::names::{Names, name_in};
+use super::tallies::Tallies;
 use crate::Error;
 use crate::api::AsOf;
 use crate::home::Home;
@@ -38,6 +39,7 @@ pub(super) struct Needs<'v> {
     posts: Vec<PostAt>,
     bodies: Vec<(PostUri, Content)>,
     room_bytes: usize,
+    tallies: &'v mut Tallies,
 }
 
 /// An answer, and the posts that it needs as far as they are held.
@@ -85,15 +87,13 @@ impl<'v> Needs<'v> {
         self.post_with(at, Vec::new())
     }
 
-    /// Adds those counts, if the read has room for them.
-    pub(super) fn counts(&mut self, at: PostAt) -> bool {
-        let mut keys = self.counting(at);
-        keys.retain(|key| !self.pages.contains(key));
-        let fits = keys.is_empty() || self.pages.len() + keys.len() <= PAGES;
-        if fits {
-            keys.into_iter().for_each(|key| _ = self.page(key));
+    /// Adds those counts. Their pages take no room, since the read keeps what it needs of each.
+    pub(super) fn counts(&mut self, at: PostAt) {
+        for key in self.counting(at) {
+            if !self.tallies.keep(self.view, key) && self.missing.len() < ASKED_PAGES {
+                self.missing.push(key);
+            }
         }
-        fits
     }
 
     /// The pages that say which givers of a post's popular reactions are hidden.
@@ -130,6 +130,7 @@ struct Reader<'a> {
     /// What the host said of a body before this does not count.
     ticket: u64,
     bodies: HashMap<BodyRef, Blob>,
+    tallies: Tallies,
 }
 
 /// What one look found.
@@ -149,6 +150,7 @@ impl Reader<'_> {
         read: impl Fn(&mut Needs) -> T,
     ) -> Result<Look<T>, Error> {
         let (group, (view, _)) = (self.visit.group, self.visit.view(link)?);
+        self.tallies.review(view);
         let mut needs = Needs {
             view,
             pages: HashSet::new(),
@@ -156,6 +158,7 @@ impl Reader<'_> {
             posts: Vec::new(),
             bodies: Vec::new(),
             room_bytes: self.body_bytes,
+            tallies: &mut self.tallies,
         };
         let answer = read(&mut needs);
         let Needs {
@@ -173,7 +176,7 @@ impl Reader<'_> {
             !self.bodies.contains_key(&version)
         });
         let mut keys = Vec::from_iter(pages.into_iter().filter(|key| view.page(*key).is_some()));
-        let held_pages = keys.len();
+        let held_pages = keys.len() + self.tallies.count();
         keys.extend(missing.iter().take(ASKED_PAGES));
 
         let client = link.client();
@@ -196,7 +199,7 @@ impl Reader<'_> {
         as_of.stale |= look.lacking > 0;
         let (mut posts, mut names) = (HashMap::new(), Names::new());
         for at in look.posts {
-            let Some(mut post) = view.post(at) else {
+            let Some(mut post) = view.post_with(at, |key| self.tallies.page(key)) else {
                 continue;
             };
             let (uri, cid) = (post.uri, post.cid);
@@ -230,6 +233,7 @@ impl Home {
             body_bytes,
             ticket,
             bodies: HashMap::new(),
+            tallies: Tallies::default(),
         };
         let (mut deadline, mut most_held) = (self.fetch_deadline(visit), 0);
         loop {

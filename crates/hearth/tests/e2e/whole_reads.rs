@@ -244,7 +244,7 @@ fn no_pin_is_left_out_for_the_counts_of_another() {
         writer.flush();
     }
     let posts = Vec::from_iter((0..400).map(|_| writer.post(&members[0], "popular", None)));
-    for fan in &members[..33] {
+    for fan in members[..33].iter().chain([&members[1500]]) {
         writer.flush();
         (posts.iter()).for_each(|&post| _ = writer.write(fan, thumb(post)));
     }
@@ -262,8 +262,8 @@ fn no_pin_is_left_out_for_the_counts_of_another() {
     eventually("all are shown", || {
         let pins = a.ok(&["pins", group]);
         let counts = pins["lists"][0].column("posts", "reactions");
-        assert!(pins["stale"] == true || !counts.contains(&json!([])));
-        counts.len() == 400
+        assert!(pins["stale"] == true || counts.iter().all(|it| it[0]["count"] == 33));
+        counts.len() == 400 && pins["stale"] == false
     });
 }
 
