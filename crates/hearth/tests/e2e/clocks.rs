@@ -9,7 +9,7 @@ use std::time::UNIX_EPOCH;
 use serde_json::Value;
 
 use crate::disasters::{restore, restoring, start_restored};
-use crate::harness::{Cli, Dev, Fields, NODES, agent, eventually};
+use crate::harness::{Cli, Dev, Fields, NODES, Tab, Writer, agent, eventually};
 
 const DAY_S: i64 = 86_400;
 const YEAR_S: i64 = 365 * DAY_S;
@@ -322,4 +322,21 @@ fn a_shard_that_is_a_year_ahead_recovers_by_itself_even_from_a_backup() {
     early.ok(&["join", &code]);
     late.ok(&["join", &invite("1h")]);
     assert_eq!(a.ok(&["audit", group])["sound"], true);
+}
+
+#[test]
+fn a_post_from_a_fast_clock_does_not_linger_below_the_newest() {
+    let mut dev = Dev::start();
+    let a = dev.add_home("ann");
+    let group = &a.found_with(&[]);
+    dev.restart_with_clock("ann", DAY_S);
+    a.ok(&["post", group, "general", "from tomorrow"]);
+    dev.set_clock("ann", 0);
+    let mut writer = Writer::new(&dev, &a, group);
+    let bob = writer.join();
+    (0..200).for_each(|_| _ = writer.post(&bob, "chatter", None));
+    writer.flush();
+    a.fresh(&["read", group]);
+    let (_, page) = Tab::open(&a).look(&format!("group={group}&from=end"));
+    assert!(page.contains("chatter") && !page.contains("from tomorrow"));
 }

@@ -270,7 +270,8 @@ impl Group<'_> {
         let (did, group, seq) = (self.look.me.did, self.id, self.as_of.seq);
         let both = move |db: &_| {
             let mut saved = web::saved_lately(db, &did, group)?;
-            saved.retain(|it| it.seq() > Some(seq) || it.id().created_us() + LINGER_US > now_us());
+            let is_recent = |id: EditId| now_us().abs_diff(id.created_us()) < LINGER_US;
+            saved.retain(|it| it.seq() > Some(seq) || is_recent(it.id()));
             Ok([saved, web::unsaved(db, &did, Some(group), LISTED)?].concat())
         };
         self.look.own(both).await
