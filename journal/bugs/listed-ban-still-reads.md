@@ -15,4 +15,4 @@ A refused server tries again after 2 seconds, and later once a minute, since a w
 
 **Wrong guess.** `Unavailable` would keep the view, but it makes a client change servers or slow all its calls, and a shared server would not try another member's pass.
 
-**Left.** A claimed closing refuses nobody, or any moderator could shut out the owner. A listed change to private does not close a public group, [as the list of limits says](limits-after-a-disaster.md).
+**Left.** A claimed closing refuses nobody, or any moderator could shut out the owner. A listed change to private [did not close a public group](listed-privacy-still-public.md) at first.

@@ -52,7 +52,7 @@ impl Duties {
                 let moves_door = |Applied { entry, .. }: &Applied| match entry.effect {
                     Effect::Standing { did, to, .. } => to == Standing::Active && lives_here(&did),
                     Effect::Found { .. } | Effect::Profile { .. } => true,
-                    _ => false,
+                    _ => entry.lists_as_private(),
                 };
                 duties.warm = Some(group);
                 duties.inquire = entries.iter().any(moves_door).then_some((group, None));

@@ -46,7 +46,7 @@ impl Seat {
 
     /// Whether the member seems to be in a private group, and only the host's word is missing.
     pub fn awaits_admission(&self, view: &View) -> bool {
-        let private = view.core().is_some_and(|core| !core.profile.public);
+        let private = view.core().is_some_and(|core| !core.is_public());
         private && self.seems_inside() && !self.is_admitted(view)
     }
 

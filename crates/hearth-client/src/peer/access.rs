@@ -170,7 +170,7 @@ impl<S: Site> Access<'_, S> {
         let Peer { did, key } = self.peer;
         let is_shut_out = self.site.with(|client, _| {
             let core = client.view(group).and_then(View::core);
-            let seal = core.and_then(|it| it.seal.as_ref().filter(|_| !it.profile.public));
+            let seal = core.and_then(|it| it.seal.as_ref().filter(|_| !it.is_public()));
             seal.is_some_and(|it| it.shuts_out(did, key))
         });
         if is_shut_out {
@@ -197,7 +197,7 @@ impl<S: Site> Access<'_, S> {
     pub(super) fn is_public(&self, group: GroupId) -> bool {
         self.site.with(|client, _| {
             let core = client.view(group).and_then(View::core);
-            core.is_some_and(|core| core.profile.public)
+            core.is_some_and(|core| core.is_public())
         })
     }
 

@@ -169,6 +169,11 @@ impl Core {
         Some(self.hidden_author(owner)?.seq)
     }
 
+    /// Whether anyone may read the group. A seal that lists a lost change to private stands in for that.
+    pub fn is_public(&self) -> bool {
+        self.profile.public && !self.seal.as_ref().is_some_and(|it| it.misses_privacy())
+    }
+
     /// Whether a seal withholds the body that entry `version` pins.
     pub fn withholds(&self, version: Seq) -> bool {
         self.seal.as_ref().is_some_and(|it| it.withholds(version))

@@ -165,6 +165,11 @@ impl Seal {
         self.missing.iter().any(|it| is_theirs(it.closes))
     }
 
+    /// Whether a missing closing left the group private.
+    pub fn misses_privacy(&self) -> bool {
+        self.missing.iter().any(is_privacy)
+    }
+
     /// Whether a missing closing took reading from this device.
     pub fn shuts_out(&self, did: Did, key: PublicKey) -> bool {
         self.misses_parting_of(did) || self.misses_revocation_of(did, key)
@@ -250,18 +255,39 @@ impl Entry {
         }
     }
 
+    /// Takes this entry's step, if it has one, in a group whose seal is `state`.
+    pub fn step_seal(&self, state: &mut Option<Box<Seal>>) {
+        if let Some(step) = self.seal_step() {
+            apply(state, self, step);
+        }
+    }
+
+    fn lists_as_missing(&self) -> &[NamedClosing] {
+        match self.seal_step() {
+            Some(SealStep::Waits { missing, .. }) => missing,
+            _ => &[],
+        }
+    }
+
+    /// Whether the seal [misses a change to private](Seal::misses_privacy) from this entry on.
+    pub fn lists_as_private(&self) -> bool {
+        self.lists_as_missing().iter().any(is_privacy)
+    }
+
     /// Whom the seal [shuts out](Seal::shuts_out) from this entry on: members, or only one key of theirs.
     pub fn lists_as_out(&self) -> impl Iterator<Item = (Did, Option<PublicKey>)> {
-        let missing = match self.seal_step() {
-            Some(SealStep::Waits { missing, .. }) => &missing[..],
-            _ => &[],
-        };
-        missing.iter().filter_map(|it| match it.closes {
-            Closes::Standing { did, .. } => Some((did, None)),
-            Closes::Key { did, key } => Some((did, Some(key))),
-            _ => None,
-        })
+        self.lists_as_missing()
+            .iter()
+            .filter_map(|it| match it.closes {
+                Closes::Standing { did, .. } => Some((did, None)),
+                Closes::Key { did, key } => Some((did, Some(key))),
+                _ => None,
+            })
     }
+}
+
+fn is_privacy(closing: &NamedClosing) -> bool {
+    matches!(closing.closes, Closes::Profile { .. })
 }
 
 pub(super) fn apply(state: &mut Option<Box<Seal>>, entry: &Entry, step: &SealStep) {

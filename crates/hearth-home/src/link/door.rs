@@ -32,7 +32,7 @@ impl Link {
         let (seat, alone) = (*self.seat(group, member)?, self.devices.len() == 1);
         let view = self.client().view(group)?;
         let inside = seat.is_admitted(view) || alone && seat.seems_inside();
-        (view.core()?.profile.public || inside).then_some(view)
+        (view.core()?.is_public() || inside).then_some(view)
     }
 
     /// The client, to read from a group's view and fetch what that lacks, if `member` may see it.
@@ -83,7 +83,7 @@ impl Link {
         let mut admitted = HashMap::new();
         for (&group, followed) in self.groups.iter().filter(|_| self.devices.len() > 1) {
             let view = self.connection.peek().view(group);
-            if let Some(view) = view.filter(|it| it.core().is_some_and(|it| !it.profile.public)) {
+            if let Some(view) = view.filter(|it| it.core().is_some_and(|it| !it.is_public())) {
                 let seats = followed.seats.iter().filter(|(_, it)| it.is_admitted(view));
                 admitted.extend(seats.map(|(did, _)| (*did, group)));
             }

@@ -1,5 +1,6 @@
 //! Who may read a group: anyone if it is public, and else its current members, by a key that they
-//! have not revoked. A seal that lists the loss of someone's ban, leaving or revocation stands in for it.
+//! have not revoked. A seal that lists the loss of a ban, a leaving, a revocation or a change to
+//! private stands in for it.
 
 use std::fmt::Display;
 
@@ -60,7 +61,7 @@ pub(crate) fn is_own(call: &Call, asker: &Asker) -> bool {
 /// may lack their joining, never says that.
 pub(crate) fn check(group: &GroupReader, asker: &Asker, stale: bool) -> Result<(), Problem> {
     let (_, pages) = group.pages(&[PageKey::Core]).map_err(unreadable)?;
-    let public = pages[0].core().is_some_and(|core| core.profile.public);
+    let public = pages[0].core().is_some_and(|core| core.is_public());
     let seal = pages[0].core().and_then(|core| core.seal.as_deref());
     match asker {
         _ if public => Ok(()),

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use hearth_core::page::Seal;
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{Did, Effect, Entry, PublicKey, Seq, Standing};
 
@@ -31,8 +32,10 @@ pub(crate) struct Admitted(Seq);
 pub(crate) struct Exclusions {
     /// The last entry noted.
     head: Seq,
-    /// Whether the group is public as of `head`.
+    /// Whether the profile is public as of `head`.
     public: bool,
+    /// The seal as of `head`, which may keep the group private all the same.
+    seal: Option<Box<Seal>>,
     /// Every exclusion after `forgotten`, in order.
     list: VecDeque<Exclusion>,
     /// The newest exclusion that may have been forgotten.
@@ -41,17 +44,18 @@ pub(crate) struct Exclusions {
 
 impl Exclusions {
     /// It goes on from entry `head`.
-    pub(crate) fn new(head: Seq, public: bool) -> Self {
+    pub(crate) fn new(head: Seq, public: bool, seal: Option<Box<Seal>>) -> Self {
         Self {
             head,
             public,
+            seal,
             list: VecDeque::new(),
             forgotten: head,
         }
     }
 
     pub(crate) fn is_public(&self) -> bool {
-        self.public
+        self.public && !self.seal.as_ref().is_some_and(|it| it.misses_privacy())
     }
 
     /// Whoever could read as of this entry or a later one is in no doubt.
@@ -71,15 +75,14 @@ impl Exclusions {
             member,
             revoked,
         };
+        let was_public = self.is_public();
+        entry.step_seal(&mut self.seal);
+        if let Effect::Profile { profile } = &entry.effect {
+            self.public = profile.public;
+        }
         let member = match &entry.effect {
-            Effect::Profile { profile } => {
-                let was_public = std::mem::replace(&mut self.public, profile.public);
-                if !was_public || profile.public {
-                    return;
-                }
-                None
-            }
-            _ if self.public => return,
+            _ if self.is_public() => return,
+            _ if was_public => None,
             Effect::Standing {
                 did,
                 from: Some(Standing::Active),

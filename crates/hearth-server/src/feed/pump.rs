@@ -151,7 +151,7 @@ impl Pump<'_> {
             self.feed.vouch.renew(asked_ms);
         }
         let contents = Contents {
-            buffer: Buffer::new(found.seq, found.core.profile.public),
+            buffer: Buffer::new(found.seq, found.core.profile.public, found.core.seal),
             checkpoint: None,
         };
         self.set(State::Open(contents.into()));
@@ -327,6 +327,7 @@ impl Pump<'_> {
         };
         for frame in frames {
             for it in frame.entries(&frame.header.unverified()?, None)? {
+                is_public &= !it.entry.lists_as_private();
                 if let Effect::Profile { profile } = it.entry.effect {
                     is_public &= profile.public;
                 }

@@ -402,6 +402,48 @@ fn whoever_is_reading_when_a_seal_lists_their_ban_is_stopped_until_it_is_waived(
 }
 
 #[test]
+fn a_group_is_private_while_its_seal_lists_a_lost_change_to_private() {
+    let mut dev = Dev::start();
+    let (owner, prover) = dev.members();
+    let (stranger, host) = (dev.add_home("stranger"), dev.add_home("shared"));
+    let relay = dev.add_relay("relay", &dev.process("node-1").address);
+    dev.reroute("stranger", relay.address.parse().unwrap());
+    host.did();
+    let housemate = host.housemate("housemate");
+    let group = &owner.found_with(&[&prover, &host]);
+    host.post(group, "survives");
+    dev.back_up_host();
+    dev.kill("shared");
+    owner.ok(&["group", "set", group, "--public", "false"]);
+    prover.post(group, "lost");
+    ["home-a", "home-b"].iter().for_each(|it| dev.kill(it));
+    dev.lose_all_since_the_backup();
+    dev.restart("shared");
+    for reader in [&stranger, &host, &housemate] {
+        eventually("they read", || {
+            can_read(reader, group) && reader.texts(group) == ["survives"]
+        });
+    }
+
+    dev.restart("home-b");
+    eventually("a member sees the post", || {
+        can_read(&host, group) && host.texts(group) == ["survives", "(unavailable)"]
+    });
+    dev.until_erased("stranger", "survives");
+    let newcomer = dev.add_home("newcomer");
+    for outsider in [&stranger, &housemate, &newcomer] {
+        eventually("they read nothing", || is_refused(outsider, group));
+    }
+
+    dev.waive_seal(group);
+    for reader in [&stranger, &housemate, &newcomer] {
+        eventually("they read again", || {
+            can_read(reader, group) && reader.texts(group) == ["survives", "lost"]
+        });
+    }
+}
+
+#[test]
 fn a_revoked_devices_retraction_with_no_proof_is_signed_again_and_its_unban_is_not() {
     let mut dev = Dev::start();
     let (owner, member) = dev.members();

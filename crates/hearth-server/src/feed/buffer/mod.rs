@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use hearth_core::log::compact::AuthorTable;
 use hearth_core::log::frame::Incoming;
+use hearth_core::page::Seal;
 use hearth_core::{ChannelNo, Did, EditId, Frame, FrameHeader, Invalid, Seq};
 
 use super::shared::SharedFrame;
@@ -51,14 +52,14 @@ pub(super) struct Buffer {
 
 impl Buffer {
     /// An empty buffer that goes on from entry `head`.
-    pub(super) fn new(head: Seq, public: bool) -> Self {
+    pub(super) fn new(head: Seq, public: bool, seal: Option<Box<Seal>>) -> Self {
         Self {
             base: head,
             head,
             frames: VecDeque::new(),
             size_bytes: 0,
             reviewed: Instant::now(),
-            exclusions: Exclusions::new(head, public),
+            exclusions: Exclusions::new(head, public, seal),
             bodies: HashMap::default(),
             authors: AuthorTable::default(),
         }

@@ -84,7 +84,7 @@ fn push(buffer: &mut Buffer, log: &[Effect], range: RangeInclusive<Seq>) -> Resu
 }
 
 fn admitted_until(seq: Seq) -> Admitted {
-    Exclusions::new(seq, true).admit(seq, None).unwrap()
+    Exclusions::new(seq, true, None).admit(seq, None).unwrap()
 }
 
 /// The frame that a reader of everything is sent.
@@ -138,7 +138,7 @@ fn bodies_after(buffer: &Buffer, mut cursor: Seq) -> Vec<Seq> {
 
 #[test]
 fn readers_with_the_same_filter_get_the_same_memory() {
-    let mut buffer = Buffer::new(0, true);
+    let mut buffer = Buffer::new(0, true, None);
     push(&mut buffer, &[post()], 1..=1).unwrap();
     let frame = buffer.after(0).unwrap();
     let memory = |channels: &[u16]| {
@@ -157,14 +157,14 @@ fn readers_with_the_same_filter_get_the_same_memory() {
 
 #[test]
 fn a_frame_that_leaves_a_gap_is_refused() {
-    let mut buffer = Buffer::new(0, true);
+    let mut buffer = Buffer::new(0, true, None);
     assert!(push(&mut buffer, &[post(), post()], 2..=2).is_err());
     assert_eq!(buffer.head(), 0);
 }
 
 #[test]
 fn a_retraction_of_a_post_that_is_not_the_signers_drops_nothing() {
-    let (mut buffer, post_id) = (Buffer::new(0, true), id(1));
+    let (mut buffer, post_id) = (Buffer::new(0, true, None), id(1));
     let idle = Effect::Retract {
         post: post_id,
         at: None,
@@ -176,7 +176,7 @@ fn a_retraction_of_a_post_that_is_not_the_signers_drops_nothing() {
 #[test]
 fn however_frames_overlap_each_live_body_is_sent_once_and_no_retracted_one() {
     for seed in 0..50 {
-        let (mut random, mut buffer) = (SmallRng::seed_from_u64(seed), Buffer::new(0, true));
+        let (mut random, mut buffer) = (SmallRng::seed_from_u64(seed), Buffer::new(0, true, None));
         let (mut log, mut live) = (Vec::new(), Vec::new());
         while log.len() < 60 {
             let first = random.random_range(log.len().saturating_sub(4)..=log.len()) as Seq + 1;
@@ -200,7 +200,7 @@ fn however_frames_overlap_each_live_body_is_sent_once_and_no_retracted_one() {
 
 #[test]
 fn a_reader_who_slept_through_a_ban_is_checked_again_even_after_it_is_forgotten() {
-    let mut buffer = Buffer::new(0, false);
+    let mut buffer = Buffer::new(0, false, None);
     push(&mut buffer, &[post(), ban(7), post()], 1..=3).unwrap();
     let admit = |buffer: &Buffer, checked, who| buffer.exclusions().admit(checked, Some(&did(who)));
     let ban = admit(&buffer, 1, 7).unwrap_err().0.unwrap();
@@ -221,7 +221,7 @@ fn a_reader_who_slept_through_a_ban_is_checked_again_even_after_it_is_forgotten(
 
 #[test]
 fn a_frame_is_not_encoded_for_a_reader_who_may_not_have_all_of_it() {
-    let mut buffer = Buffer::new(0, false);
+    let mut buffer = Buffer::new(0, false, None);
     push(&mut buffer, &[post(), post()], 1..=2).unwrap();
     let (frame, everything) = (buffer.after(0).unwrap(), Filter::new(None, true, true));
     let told = &mut Told::default();
@@ -231,7 +231,7 @@ fn a_frame_is_not_encoded_for_a_reader_who_may_not_have_all_of_it() {
 
 #[test]
 fn frames_stay_for_a_reader_who_is_behind_but_not_for_one_who_has_stopped() {
-    let (mut buffer, log) = (Buffer::new(0, true), [post(), post(), post()]);
+    let (mut buffer, log) = (Buffer::new(0, true, None), [post(), post(), post()]);
     (1..=3).for_each(|seq| push(&mut buffer, &log, seq..=seq).unwrap());
     let start = Instant::now();
     buffer.after(1);
