@@ -5,6 +5,7 @@
 //! | `index` | The cluster, and which files make up the backup. It is replaced in one step. |
 //! | `catalog-EPOCH` | Each group's shard. It is written before an index that needs it. |
 //! | `shard-N/` | A [mirror](hearth_store::state::Mirror) of a shard |
+//! | `given-up` | The shards that the index's time does not hold for, one number a line |
 //! | `orders.json` | The operator's [orders](crate::orders) |
 //! | `epoch-EPOCH/` | A folder like this one, with the backup of an epoch whose end was lost |
 //! | `before-damage/` | Another, with the backup from before a file came with blocks that no node can read |
@@ -12,7 +13,7 @@
 //!
 //! What the index names is synced before it, and is removed only after another has replaced it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, BufReader, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -36,6 +37,7 @@ use crate::orders::book;
 
 const INDEX: &str = "index";
 const CATALOG: &str = "catalog-";
+const GIVEN_UP: &str = "given-up";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Index {
@@ -56,6 +58,13 @@ pub(super) struct Whole {
     pub(super) copies: BTreeMap<ShardId, Mirrored>,
     /// The replicas that they came from.
     pub(super) sources: BTreeMap<ShardId, NodeId>,
+}
+
+/// How recent a backup is.
+pub(super) struct Recency {
+    pub(super) as_of: SystemTime,
+    /// The shards that were given up then. Their copies are older.
+    pub(super) given_up: BTreeSet<u16>,
 }
 
 /// The folder, which any number of processes may read while one writes.
@@ -131,6 +140,24 @@ impl Folder {
         self.write(&name, &Record::End(heritage))
     }
 
+    pub(super) fn given_up(&self) -> Result<BTreeSet<u16>> {
+        let bytes = match fs::read(self.0.join(GIVEN_UP)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            bytes => bytes.with_context(|| format!("cannot read its file {GIVEN_UP}"))?,
+        };
+        let text = String::from_utf8_lossy(&bytes);
+        Ok(text.lines().filter_map(|it| it.parse().ok()).collect())
+    }
+
+    pub(super) fn write_given_up(&self, shards: &BTreeSet<u16>) -> Result<()> {
+        if self.given_up()? == *shards {
+            return Ok(());
+        }
+        let text = String::from_iter(shards.iter().map(|it| format!("{it}\n")));
+        files::write_private(&self.0.join(GIVEN_UP), text.as_bytes())
+            .with_context(|| format!("cannot write its file {GIVEN_UP}"))
+    }
+
     /// Removes the catalogs of the epochs before `epoch`.
     pub(super) fn prune_catalogs(&self, epoch: u64) -> io::Result<()> {
         let disk = RealDisk::new(&self.0)?;
@@ -178,6 +205,7 @@ impl Folder {
             &aside.catalog_path(whole.epoch),
         )?;
         duplicate(&self.orders(), &aside.orders())?;
+        duplicate(&self.0.join(GIVEN_UP), &aside.0.join(GIVEN_UP))?;
         RealDisk::new(&aside.0)?.sync()?;
         files::write_private(&aside.index_path(), &index)?;
         Ok(aside.0)
@@ -217,7 +245,7 @@ impl Folder {
     }
 
     /// The backup as it is now, as the records of a backup's file, and how recent it is.
-    pub(super) fn records(&self) -> Result<(impl FnMut() -> Result<Record> + use<>, SystemTime)> {
+    pub(super) fn records(&self) -> Result<(impl FnMut() -> Result<Record> + use<>, Recency)> {
         let index = || self.index()?.context("it is not a backup");
         let (host, whole, mut readings, heritage) = loop {
             let before = index()?;
@@ -236,6 +264,7 @@ impl Folder {
                 Ok((readings, heritage)) => break (before.host, whole, readings, heritage),
             }
         };
+        let (as_of, given_up) = (whole.as_of, self.given_up()?);
         let (serial, shards) = (whole.serial, whole.shards);
         // It goes before all else.
         let mut due = Some(Record::Start {
@@ -263,7 +292,7 @@ impl Folder {
             let bytes = Blob(bytes);
             Ok(Record::Chunk { bytes, last })
         };
-        Ok((next, whole.as_of))
+        Ok((next, Recency { as_of, given_up }))
     }
 
     /// A backup that was set aside has the orders up to then, and the folder around it the rest.

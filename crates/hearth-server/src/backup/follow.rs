@@ -353,7 +353,11 @@ impl Follower {
         if let Some(old) = old.as_ref().filter(|_| !has_lost) {
             self.keep_sound_blocks(old, &new)?;
         }
+        // Whichever index a crash leaves, the shards that it leaves out are named.
+        let given_up = self.given_up.iter().map(|it| it.0).collect();
+        (self.folder).write_given_up(&(&self.folder.given_up()? | &given_up))?;
         self.records.put_whole(new.clone())?;
+        self.folder.write_given_up(&given_up)?;
         for (shard, track) in &self.tracks {
             let before = old.as_ref().and_then(|it| it.copies.get(shard));
             if before != track.copy.as_ref() && !track.is_busy {

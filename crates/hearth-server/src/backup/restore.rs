@@ -106,10 +106,10 @@ pub(crate) fn restore(
     mut layout: Layout,
     folder: &Path,
 ) -> Result<Vec<PathBuf>> {
-    let (mut next, as_of): (Box<dyn FnMut() -> Result<Record>>, _) = if backup.is_dir() {
+    let (mut next, recency): (Box<dyn FnMut() -> Result<Record>>, _) = if backup.is_dir() {
         crate::cli::raise_descriptor_limit();
-        let (next, as_of) = super::folder::Folder(backup.into()).records()?;
-        (Box::new(next), Some(as_of))
+        let (next, recency) = super::folder::Folder(backup.into()).records()?;
+        (Box::new(next), Some(recency))
     } else {
         let mut reader = Reader::new(BufReader::new(File::open(backup)?))?;
         (Box::new(move || reader.next()), None)
@@ -189,8 +189,16 @@ pub(crate) fn restore(
     paths
         .iter_mut()
         .for_each(|path| *path = folder.join(&*path));
-    if let Some(as_of) = as_of.map(humantime::format_rfc3339_seconds) {
-        println!("The backup holds every edit that was saved before {as_of}.");
+    if let Some(super::folder::Recency { as_of, given_up }) = recency {
+        let as_of = humantime::format_rfc3339_seconds(as_of);
+        match &Vec::from_iter(given_up.iter().map(u16::to_string)).join(", ")[..] {
+            "" => println!("The backup holds every edit that was saved before {as_of}."),
+            shards => println!(
+                "These shards were given up, so the backup has only an older copy of them, or none, \
+                 and their disks may hold more: {shards}. Of the others, it holds every edit that \
+                 was saved before {as_of}."
+            ),
+        }
     }
     Ok(paths)
 }

@@ -13,7 +13,7 @@ use hearth_server::Config;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::disasters::{restore, start_restored};
+use crate::disasters::{restore, restoring, start_restored};
 use crate::harness::{Cli, Dev, HEARTH, NODES, eventually, thin_link};
 
 /// A running `hearth cluster follow`. Dropping it is a `kill -9`.
@@ -653,6 +653,15 @@ fn once_dead_shards_are_given_up_foundings_and_backups_go_on_and_keep_their_last
             dev.dir().join("host.key"),
         )
         .unwrap();
+        if !from_file {
+            let ran = restoring(&dev, &folder(&dev), &dev.dir().join("host.key")).output();
+            let said = String::from_utf8(ran.unwrap().stdout).unwrap();
+            assert!(
+                said.contains(&format!("more: {}. Of the others", dead.join(", "))),
+                "{said}"
+            );
+            fs::remove_dir_all(dev.dir().join("restored")).unwrap();
+        }
         let source = if from_file { file } else { folder(&dev) };
         restore_from(&mut dev, &source);
         assert_eq!(posts_in(&mut dev, &[doomed, kept]), [1, 1]);
