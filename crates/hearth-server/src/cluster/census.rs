@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use hearth_replica::catalog::{Catalog, Health, Outlook, Progress};
@@ -17,6 +17,8 @@ use crate::node::Request;
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
 /// A node with less free space is given no more shards.
 const ROOM_BYTES: u64 = 512 << 20;
+/// How long moves wait for a node to hear of any of them.
+const HEARING_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Question;
@@ -68,6 +70,22 @@ pub(super) struct Census {
     pub(super) stranded: BTreeSet<(NodeId, ShardId)>,
 }
 
+/// The nodes that have yet to hear of some move: how many they have heard of, and since when.
+#[derive(Default)]
+pub(super) struct Laggards(BTreeMap<NodeId, (u64, Instant)>);
+
+impl Laggards {
+    /// Notes that `node` has heard of `heard` moves out of `all`. Says whether its catalog stands still,
+    /// as on a disk that is full or hangs.
+    fn is_stuck(&mut self, node: NodeId, heard: u64, all: u64, now: Instant) -> bool {
+        let known = self.0.remove(&node).filter(|it| it.0 == heard);
+        let since = known.map_or(now, |it| it.1);
+        self.0
+            .extend((heard < all).then_some((node, (heard, since))));
+        heard < all && now - since >= HEARING_WAIT
+    }
+}
+
 impl Steward {
     pub(super) async fn answer(self: Arc<Self>) -> Answer {
         let node = &self.node;
@@ -105,16 +123,27 @@ impl Steward {
             let answer = timeout(ANSWER_WAIT, self.node.peers().ask(*node, &Question)).await;
             (*node, answer.ok().and_then(Result::ok))
         };
-        let answers = join_all(catalog.nodes().keys().map(ask)).await;
+        let mut answers = join_all(catalog.nodes().keys().map(ask)).await;
+        // The caches of a node that is stuck count for no more than those of one that is away.
+        let (mut stuck, moves) = (Vec::new(), moves_in(&catalog));
+        for (node, answer) in &mut answers {
+            if let Some(answer) = answer
+                && (self.laggards.lock()).is_stuck(*node, answer.moves, moves, Instant::now())
+            {
+                (answer.unfilled, answer.filled, answer.inheritances) = Default::default();
+                stuck.push(*node);
+            }
+        }
         let answered = answers.iter().filter_map(|(_, answer)| answer.as_ref());
         let mut unfilled: Vec<_> = answered.flat_map(|it| it.unfilled.clone()).collect();
         // A node that has yet to hear of a move does not know what it is to copy.
         let is_behind = |(node, answer): &(NodeId, Option<Answer>)| {
-            (answer.as_ref()?.moves < moves_in(&catalog)).then_some(*node)
+            (answer.as_ref()?.moves < moves).then_some(*node)
         };
         let behind = Vec::from_iter(answers.iter().filter_map(is_behind));
         for (shard, placement) in catalog.placements() {
-            let is_unsure = placement.nodes.iter().any(|it| behind.contains(it));
+            let is_awaited = |node| behind.contains(node) && !stuck.contains(node);
+            let is_unsure = placement.nodes.iter().any(is_awaited);
             unfilled.extend((is_unsure && !catalog.lenders(*shard).is_empty()).then_some(*shard));
         }
         // Nor may it know of every shard that it has bodies of.
@@ -206,5 +235,21 @@ impl Census {
     /// How many shards have a leader, and just the voters that the catalog names.
     pub(super) fn settled(&self) -> usize {
         self.outlook.shards.values().filter(|it| it.settled).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_stuck_only_while_it_is_behind_and_hears_of_no_move() {
+        let (mut laggards, start) = (Laggards::default(), Instant::now());
+        let mut is_stuck = |waits: u32, heard, all| {
+            laggards.is_stuck(NodeId(1), heard, all, start + waits * HEARING_WAIT)
+        };
+        assert!(!is_stuck(0, 5, 5) && !is_stuck(1, 5, 6));
+        assert!(is_stuck(2, 5, 7));
+        assert!(!is_stuck(3, 6, 7) && !is_stuck(4, 7, 7) && !is_stuck(5, 7, 8));
     }
 }

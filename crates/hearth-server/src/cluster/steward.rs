@@ -11,7 +11,7 @@ use hearth_replica::{NodeId, ShardId};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::census::Question;
+use super::census::{Laggards, Question};
 use super::door::Door;
 use super::load::Meter;
 use crate::Config;
@@ -30,6 +30,7 @@ pub(crate) struct Steward {
     pub(super) meter: Arc<Meter>,
     /// For how long each node has had no link to this one.
     away_s: Mutex<BTreeMap<NodeId, u32>>,
+    pub(super) laggards: Mutex<Laggards>,
 }
 
 impl Steward {
@@ -45,6 +46,7 @@ impl Steward {
             door: Door::new(config),
             meter: Arc::new(Meter::new()),
             away_s: Mutex::default(),
+            laggards: Mutex::default(),
         });
         let this = steward.clone();
         (node.peers()).on_request(move |_, Question| this.clone().answer());
