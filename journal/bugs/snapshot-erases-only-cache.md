@@ -6,7 +6,7 @@
   no retraction, which weakened promise R10.
 - **Cause:** Whatever replaced a shard's state also discarded its cache, since the skipped entries might hold retractions.
 - **Fix:** Only leaving the shard discards the cache. After any other replacement it is marked on disk as unsifted, and no reader is given anything from it. Once the state has
-  reached its leader's log, the node lists the cache and goes through the timelines. A body stays only if it is the current version of a post that stands (`bodies/sift.rs`).
+  reached its leader's log, the node lists the cache and goes through the timelines. A body stays only if it is the current version of a post that stands (`bodies/sift/`).
   A lender takes snapshots again, so retractions reach it as they reach any replica.
 - **Tests:** `hearth-server/tests/server/sifting.rs`, `inheriting::a_lender_that_needs_a_snapshot_*`, and the simulator's `catalog::a_lender_that_is_far_behind_catches_up_*`. That replaces a test which demanded that a lender stay behind.
 - **Cost:** Node folders, backups and links are at version 5, since an earlier program would pass over the mark. A replica reads its timelines once after a snapshot, newest first

@@ -34,7 +34,7 @@ impl CaughtUp {
         self.0.read().contains_key(&shard)
     }
 
-    fn is_within(&self, shard: ShardId, span_ms: u64) -> bool {
+    pub(super) fn is_within(&self, shard: ShardId, span_ms: u64) -> bool {
         let asked_ms = self.0.read().get(&shard).copied().flatten();
         asked_ms.is_some_and(|asked_ms| now_ms() < asked_ms + span_ms)
     }

@@ -1,12 +1,17 @@
 //! Caches that are emptied, because a retraction could be lost or could never reach them.
 
+use std::path::PathBuf;
+use std::process::Command;
+
+use hearth_core::Action;
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
 
 use crate::bodies::{
     FILE, TEXT, attach, body, copies, post, post_with_file, setting, until_copies,
 };
-use crate::support::{Cluster, eventually};
+use crate::calls::newest;
+use crate::support::{Client, Cluster, Group, Member, eventually};
 use crate::wire::Wire;
 
 /// How many copies of the text and of the file a node's folder holds.
@@ -147,4 +152,86 @@ async fn a_silent_node_is_not_called_drained_until_every_link_to_it_is_given_up(
         let linked = &cluster.admin(node, "/status").await["linked"];
         assert!(!linked.as_array().unwrap().contains(&json!(4)));
     }
+}
+
+/// A small disk in memory, which only root can make.
+pub(crate) struct SmallDisk(pub(crate) PathBuf);
+
+impl SmallDisk {
+    pub(crate) fn mount(&self, options: &str) -> bool {
+        let mut mount = Command::new("mount");
+        mount
+            .args(["-t", "tmpfs", "-o", options, "none"])
+            .arg(&self.0);
+        mount.status().is_ok_and(|status| status.success())
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        Command::new("umount").arg("-l").arg(&self.0).status().ok();
+    }
+}
+
+/// Puts the third node on a disk that can be shrunk.
+async fn with_a_small_disk() -> Option<(Cluster, SmallDisk, Client, Member, Group)> {
+    let (mut cluster, _, owner, group) = setting().await;
+    let disk = SmallDisk(cluster.configs[&3].data.clone());
+    cluster.stop(3);
+    if !disk.mount("mode=700,size=2g") {
+        eprintln!("skipped: this user may not mount a small disk");
+        return None;
+    }
+    cluster.start_node(3);
+    cluster.ready().await;
+    cluster.until_at_rest(1).await;
+    let client = cluster.connect(1).await;
+    Some((cluster, disk, client, owner, group))
+}
+
+/// Shrinks the third node's disk, and writes until that node has noticed.
+async fn run_low(cluster: &Cluster, disk: &SmallDisk, owner: &Member, group: Group) {
+    assert!(disk.mount("remount,size=200m"));
+    let mut client = cluster.connect(1).await;
+    eventually("the node is low on disk", async || {
+        client.submit(&owner.posts(group, 1)).await;
+        (cluster.admin(3, "/status").await["ready"] == false).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_low_on_disk_is_drained() {
+    let Some((mut cluster, disk, mut client, owner, group)) = with_a_small_disk().await else {
+        return;
+    };
+    client.post(&owner, group, TEXT).await;
+    until_copies(&cluster, TEXT, 3).await;
+    run_low(&cluster, &disk, &owner, group).await;
+    let new = cluster.join(&cluster.token()).await.unwrap();
+    cluster.start_node(new);
+    cluster.drain(3);
+    let is_drained = async || post_to_first::<bool>(&cluster, "/cluster/drained", json!(3)).await;
+    eventually("it is drained", async || is_drained().await.then_some(())).await;
+    assert_eq!([3, new].map(|node| cluster.copies_on(node, TEXT)), [0, 1]);
+}
+
+#[tokio::test]
+async fn a_node_that_is_low_on_disk_erases_what_is_retracted_and_nothing_else() {
+    const OTHER: &[u8] = b"a text that stands";
+    let Some((cluster, disk, mut client, owner, group)) = with_a_small_disk().await else {
+        return;
+    };
+    client.post(&owner, group, TEXT).await;
+    post_with_file(&cluster, &mut client, &owner, group).await;
+    let posts = client.call(newest(group), None).await.unwrap().posts;
+    client.post(&owner, group, OTHER).await;
+    until_copies(&cluster, OTHER, 3).await;
+    run_low(&cluster, &disk, &owner, group).await;
+    for post in posts.iter().map(|it| it.uri.post) {
+        client.act(&owner, group, Action::Retract { post }).await;
+    }
+    let is_empty = async || (kept(&cluster, 3) == [0, 0]).then_some(());
+    eventually("both are erased", is_empty).await;
+    assert_eq!(cluster.copies_on(3, OTHER), 1);
 }

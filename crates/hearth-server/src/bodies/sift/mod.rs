@@ -11,6 +11,8 @@
 //! Safety: only what was cached before the state was read is erased, and only while that state is
 //! still the shard's.
 
+mod stalled;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -109,6 +111,7 @@ impl Bodies {
     }
 
     pub(super) async fn keep_sifting(self: Arc<Self>) {
+        tokio::spawn(self.clone().keep_erasing_while_stalled());
         let mut watches = BTreeMap::<ShardId, Watch>::new();
         loop {
             let unsifted = self.unsifted.all();

@@ -1,0 +1,221 @@
+//! Erasing withdrawn bodies from the cache of a replica whose log stands still.
+//!
+//! A replica on a full disk takes no commands, so it applies no retraction. But erasing needs no room.
+//! So it asks another replica what has been withdrawn or revised since its own heads.
+//!
+//! Safety: the other replica judges by a state that a majority has confirmed after the question. A body
+//! is erased only while this replica is no further than that state, so it cannot be of a later version.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures_util::future::join_all;
+use hearth_core::{EditId, Effect, Entry, GroupId, Seq};
+use hearth_replica::ShardId;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::bodies::caught_up::RENEWED_AFTER_MS;
+use crate::bodies::{Bodies, Shown, parts};
+use crate::node::Request;
+use crate::read::Line;
+
+/// A replica stands still if it applies nothing for so long, and its confirmation is overdue.
+const PERIOD: Duration = Duration::from_secs(2);
+const OVERDUE_MS: u64 = RENEWED_AFTER_MS + 2_000;
+const REPLY_WAIT: Duration = Duration::from_secs(5);
+/// The groups in one question, and the entries that are read for its reply.
+const GROUPS: usize = 1024;
+const ENTRIES: usize = 8192;
+
+/// Asks which posts of some groups have lost a body after these entries.
+#[derive(Serialize, Deserialize)]
+struct WhatIsOutdated {
+    shard: ShardId,
+    epoch: u32,
+    after: Vec<(GroupId, Seq)>,
+}
+
+impl Request for WhatIsOutdated {
+    const NAME: &'static str = "outdated bodies";
+    /// The groups that have gone further, and whether there is more. `None` if no majority confirms that.
+    type Reply = Option<(Vec<Outdated>, bool)>;
+}
+
+/// The answer for one group.
+#[derive(Serialize, Deserialize)]
+struct Outdated {
+    group: GroupId,
+    /// The last entry that was read.
+    read_to: Seq,
+    /// The posts were judged as of this entry, or a later one.
+    head: Seq,
+    /// Each with the only version that may be kept, if any.
+    posts: Vec<(EditId, Option<Shown>)>,
+}
+
+/// What is known of one replica here.
+#[derive(Default)]
+struct Watch {
+    /// What it had applied at the last look, which it cannot say while it waits for a snapshot.
+    applied: Option<Option<u64>>,
+    /// How far another's log of each group has been gone through.
+    read_to: HashMap<GroupId, Seq>,
+}
+
+impl Bodies {
+    /// It also answers other replicas.
+    pub(super) async fn keep_erasing_while_stalled(self: Arc<Self>) {
+        let this = self.clone();
+        (self.node.peers()).on_request(move |_, question| this.clone().list_outdated(question));
+        let mut watches = BTreeMap::<ShardId, Watch>::new();
+        loop {
+            sleep(PERIOD).await;
+            let mut shards = Vec::from_iter(self.node.watch_routes().borrow().keys().copied());
+            shards
+                .retain(|it| *it != ShardId::CATALOG && !self.caught_up.is_within(*it, OVERDUE_MS));
+            watches.retain(|shard, _| shards.contains(shard));
+            for shard in shards {
+                watches.entry(shard).or_default();
+            }
+            let rounds = watches.iter_mut();
+            join_all(rounds.map(|(shard, watch)| self.erase_if_stalled(*shard, watch))).await;
+        }
+    }
+
+    async fn erase_if_stalled(self: &Arc<Self>, shard: ShardId, watch: &mut Watch) -> Option<()> {
+        self.has_any(shard).then_some(())?;
+        let horizon = self.node.with_consensus(move |it| it.horizon(shard));
+        let applied = horizon.await?.map(|it| it.applied);
+        if watch.applied.replace(applied) != Some(applied) {
+            watch.read_to.clear();
+            return None;
+        }
+        let heads = move |this: &Self| {
+            let groups = this.node.machine().groups(shard).ok()?.into_iter();
+            let known = groups.filter_map(|id| Some((id, this.head_of(shard, id)?)));
+            Some(Vec::from_iter(known))
+        };
+        let epoch = self.node.epoch();
+        for heads in self.read(Line::Relays, heads).await.ok()??.chunks(GROUPS) {
+            let mut has_more = true;
+            while has_more {
+                let place = |&(id, head)| (id, *watch.read_to.get(&id).unwrap_or(&head));
+                let after = heads.iter().map(place).collect();
+                let news;
+                (news, has_more) = self
+                    .ask_around(WhatIsOutdated {
+                        shard,
+                        epoch,
+                        after,
+                    })
+                    .await?;
+                let read_to = Vec::from_iter(news.iter().map(|it| (it.group, it.read_to)));
+                let erase = move |this: &Self| this.erase_outdated(shard, epoch, news);
+                self.read(Line::Relays, erase).await.ok()??;
+                watch.read_to.extend(read_to);
+            }
+        }
+        Some(())
+    }
+
+    fn head_of(&self, shard: ShardId, group: GroupId) -> Option<Seq> {
+        self.node.machine().group(shard, group).ok()?.head().ok()
+    }
+
+    /// The first answer of another replica. This node's catalog may be too old to name the leader.
+    async fn ask_around(&self, question: WhatIsOutdated) -> Option<(Vec<Outdated>, bool)> {
+        let (peers, mut nodes) = (
+            self.node.peers(),
+            self.node.catalog().holders(question.shard),
+        );
+        let leader = self.node.route(question.shard).leader;
+        nodes.extend(leader.filter(|it| !nodes.contains(it)));
+        for node in nodes.into_iter().filter(|it| peers.is_heard(*it)) {
+            if let Ok(Ok(Some(answer))) = timeout(REPLY_WAIT, peers.ask(node, &question)).await {
+                return Some(answer);
+            }
+        }
+        None
+    }
+
+    fn erase_outdated(&self, shard: ShardId, epoch: u32, news: Vec<Outdated>) -> Option<()> {
+        let [records, files] = self.shelves(shard).ok()?;
+        // Until then a record that is not found may be the current one.
+        self.has_read_files(shard).then_some(())?;
+        for Outdated {
+            group, head, posts, ..
+        } in news
+        {
+            for (post, kept) in posts {
+                let record = kept.and_then(|it| records.get(&post).filter(|held| it.matches(held)));
+                let unpinned = parts::unpinned(&files, &post, record.as_deref());
+                (self.is_in(epoch) && self.head_of(shard, group)? <= head).then_some(())?;
+                if record.is_none() {
+                    records.erase(&post);
+                }
+                files.erase_as(&post, unpinned);
+            }
+        }
+        Some(())
+    }
+
+    async fn list_outdated(
+        self: Arc<Self>,
+        WhatIsOutdated {
+            shard,
+            epoch,
+            after,
+        }: WhatIsOutdated,
+    ) -> Option<(Vec<Outdated>, bool)> {
+        self.node.route(shard).answers.then_some(())?;
+        self.confirm(shard).await?;
+        let list = move |this: &Self| {
+            let (mut news, mut room) = (Vec::new(), ENTRIES);
+            for (group, after) in after {
+                // A group that cannot be read here holds up no other.
+                if let Some(outdated) = this.outdated_in(shard, group, after, room) {
+                    room = room.saturating_sub((outdated.read_to - after) as usize);
+                    let is_cut = room == 0 || outdated.read_to < outdated.head;
+                    news.push(outdated);
+                    if is_cut {
+                        return (news, true);
+                    }
+                }
+            }
+            (news, false)
+        };
+        let answer = self.read(Line::Relays, list).await.ok()?;
+        (self.is_in(epoch) && self.node.route(shard).answers).then_some(answer)
+    }
+
+    /// Goes through up to `count` entries of a group, if it has any after `after`.
+    fn outdated_in(
+        &self,
+        shard: ShardId,
+        group: GroupId,
+        after: Seq,
+        count: usize,
+    ) -> Option<Outdated> {
+        let head = self.head_of(shard, group).filter(|head| *head > after)?;
+        let reader = self.node.machine().group(shard, group).ok()?;
+        let (_, log) = reader.log(after, count).ok()?;
+        let touched = |entry: &Entry| match &entry.effect {
+            Effect::Revise(revised) => Some(revised.post),
+            _ => entry.withdraws(),
+        };
+        let posts = Vec::from_iter(log.entries().iter().filter_map(touched));
+        let kept = self.door(shard, group).ok()?.kept(&posts)?;
+        let mut posts = Vec::from_iter(posts.into_iter().zip(kept));
+        // A post that was only hidden for a while has lost nothing.
+        posts.retain(|(post, kept)| kept.is_none_or(|it| it.version != *post));
+        Some(Outdated {
+            group,
+            read_to: log.entries().last()?.seq,
+            head,
+            posts,
+        })
+    }
+}
