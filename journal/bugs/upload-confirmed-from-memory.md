@@ -21,4 +21,4 @@
 - **Cost.** Each portion of an upload, and each call for nothing but one's own bodies, takes one more round trip between nodes and a sync of the cache. The second kind is answered twice over.
   While no replica can write, an upload stays at the first portion that does not fit, and its readers get it from its owner. Edits do not pass this way.
   No version changes: a share says whether its sender takes receipts, and uploads went through both kinds of node in a cluster with one node of 8ead677.
-- **Left.** A file whose sync fails is dropped whole, since what it holds is unknown. With one replica dead and another's disk hung, each portion takes 5 s.
+- **Left.** With one replica dead and another's disk hung, each portion takes 5 s.

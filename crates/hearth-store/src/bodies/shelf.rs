@@ -81,6 +81,8 @@ struct Segment {
     written: usize,
     /// How much of that is known to outlast a power cut.
     synced: usize,
+    /// Whether a sync has failed, and the file has not been written again since.
+    is_in_doubt: bool,
     /// The records that follow it, while they are being written.
     writing: Bytes,
     /// The records that follow those.
@@ -287,7 +289,7 @@ impl Shelf {
         self.sync_erasures(&mut unsynced)
     }
 
-    /// How often the disk's faults have cost bodies since the start.
+    /// How often the disk's faults may have cost bodies since the start.
     pub fn losses(&self) -> u64 {
         self.state.lock().losses
     }
@@ -305,12 +307,16 @@ impl Shelf {
             return Ok(false);
         }
         for (number, _, written) in behind {
+            let is_ready = self.rewrite_if_in_doubt(number, &mut self.files.lock())?;
             // Without the `files` lock, which a checkpoint needs.
-            if self.file(number).is_some_and(|file| file.sync().is_err()) {
-                let _files = self.files.lock();
-                self.lose(number)?;
-            } else if let Some(segment) = self.state.lock().segments.get_mut(&number) {
-                segment.synced = written.max(segment.synced);
+            let is_synced = is_ready && self.file(number).is_none_or(|file| file.sync().is_ok());
+            let state = &mut *self.state.lock();
+            state.losses += u64::from(!is_synced);
+            if let Some(segment) = state.segments.get_mut(&number) {
+                segment.is_in_doubt |= !is_synced;
+                if state.losses == losses {
+                    segment.synced = written.max(segment.synced);
+                }
             }
         }
         // Whoever holds it may be about to count a loss.
@@ -329,7 +335,8 @@ impl Shelf {
     fn sync_erasures(&self, unsynced: &mut BTreeSet<u32>) -> io::Result<()> {
         self.zero_erased(unsynced)?;
         for number in mem::take(unsynced) {
-            if self.file(number).is_some_and(|file| file.sync().is_err()) {
+            let is_ready = self.rewrite_if_in_doubt(number, &mut BTreeSet::new())?;
+            if !is_ready || self.file(number).is_some_and(|file| file.sync().is_err()) {
                 self.lose(number)?;
             }
         }
@@ -387,7 +394,8 @@ impl Shelf {
         drop(state);
         for number in numbers {
             if self.write_out(number).is_err() {
-                self.drop_unwritten(number, &mut unsynced)?;
+                let written = self.with_segment(number, |it| it.written);
+                self.cut(number, written, &mut unsynced)?;
             }
         }
         // A checkpoint may be waiting, and the next call may follow at once.
@@ -480,12 +488,7 @@ impl Shelf {
             segment.writing = mem::take(&mut segment.unwritten).into();
             (segment.written, segment.writing.clone())
         });
-        for (piece, at) in records
-            .chunks(WRITE_BYTES)
-            .zip((offset..).step_by(WRITE_BYTES))
-        {
-            file.write_at(at as u64, piece)?;
-        }
+        write(&*file, offset, &records)?;
         self.with_segment(number, |segment| {
             segment.file = Some(file);
             segment.written += mem::take(&mut segment.writing).len();
@@ -493,20 +496,49 @@ impl Shelf {
         Ok(())
     }
 
-    /// Gives up what a failed write was to add to a file. What the file held before stays, since
-    /// its owners may have been told that it is stored.
-    fn drop_unwritten(&self, number: u32, unsynced: &mut BTreeSet<u32>) -> io::Result<()> {
+    /// Gives up a file's records from `length` on, with all that wait to follow. The rest stay, since
+    /// their owners may have been told that they are stored.
+    fn cut(&self, number: u32, length: usize, unsynced: &mut BTreeSet<u32>) -> io::Result<()> {
         let Some(file) = self.file(number) else {
             return self.lose(number);
         };
-        let written = self.state.lock().drop_unwritten(number) as u64;
+        self.state.lock().cut(number, length);
         unsynced.insert(number);
         let cut = || {
             // As with a file that is destroyed, the room is freed even if this fails.
-            spent::zero(&*file, written..file.size_bytes()?).ok();
-            file.truncate(written)
+            let has_failed = spent::zero(&*file, length as u64..file.size_bytes()?).is_err();
+            self.with_segment(number, |it| it.is_in_doubt |= has_failed);
+            file.truncate(length as u64)
         };
         cut().or_else(|_| self.lose(number))
+    }
+
+    /// Writes all of a file again if its sync has failed, since the next would not retry what that
+    /// left out. Says whether a sync can now be believed.
+    fn rewrite_if_in_doubt(&self, number: u32, unsynced: &mut BTreeSet<u32>) -> io::Result<bool> {
+        let is_in_doubt = |it: &Segment| it.is_in_doubt;
+        let is_in_doubt = (self.state.lock().segments.get(&number)).is_some_and(is_in_doubt);
+        let Some(file) = self.file(number).filter(|_| is_in_doubt) else {
+            return Ok(true);
+        };
+        let Ok(mut bytes) = read(&*file) else {
+            return self.lose(number).map(|()| true);
+        };
+        // What was not written may have left the system's cache, be that a record or its erasure.
+        let (live, sound) = segment::walk(number, &bytes);
+        for (post, place) in live {
+            if self.state.lock().index.get(key(&post)) != Some(place) {
+                bytes[place.offset()..][LENGTH_BYTES..place.len()].fill(0);
+            }
+        }
+        if sound < self.with_segment(number, |it| it.written) {
+            self.cut(number, sound, unsynced)?;
+        }
+        let is_written = self.file(number).is_none() || write(&*file, 0, &bytes[..sound]).is_ok();
+        if let Some(segment) = self.state.lock().segments.get_mut(&number) {
+            segment.is_in_doubt = !is_written;
+        }
+        Ok(is_written)
     }
 
     fn with_segment<T>(&self, number: u32, work: impl FnOnce(&mut Segment) -> T) -> T {
@@ -563,9 +595,20 @@ impl Shelf {
 }
 
 fn walk(number: u32, file: &dyn File) -> io::Result<(Vec<(EditId, Place)>, usize)> {
+    Ok(segment::walk(number, &read(file)?))
+}
+
+fn read(file: &dyn File) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; file.size_bytes()?.min(2 * SEGMENT_BYTES as u64) as usize];
     file.read_at(0, &mut bytes)?;
-    Ok(segment::walk(number, &bytes))
+    Ok(bytes)
+}
+
+fn write(file: &dyn File, offset: usize, records: &[u8]) -> io::Result<()> {
+    let mut pieces = records
+        .chunks(WRITE_BYTES)
+        .zip((offset..).step_by(WRITE_BYTES));
+    pieces.try_for_each(|(piece, at)| file.write_at(at as u64, piece))
 }
 
 impl State {
@@ -606,16 +649,15 @@ impl State {
         Some(Place::new(self.newest, offset, length))
     }
 
-    /// Forgets a file's records that are not in it, and returns the length of the rest. New records
-    /// take their places, so nothing may point there any more.
-    fn drop_unwritten(&mut self, number: u32) -> usize {
+    /// Forgets a file's records from `length` on. New records take their places, so nothing may point
+    /// there any more.
+    fn cut(&mut self, number: u32, length: usize) {
         let segment = self.segments.entry(number).or_default();
         (segment.writing, segment.unwritten) = Default::default();
-        let written = segment.written;
-        self.index.cut(number, written);
-        self.erased.retain(|it| !it.is_cut_off(number, written));
+        (segment.written, segment.synced) = (length, length.min(segment.synced));
+        self.index.cut(number, length);
+        self.erased.retain(|it| !it.is_cut_off(number, length));
         self.losses += 1;
-        written
     }
 
     /// Takes the records that are to be zeroed in their files.

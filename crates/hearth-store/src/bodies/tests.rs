@@ -256,6 +256,36 @@ fn a_body_is_not_called_safe_after_a_failed_write_whoever_made_that() {
 }
 
 #[test]
+fn a_failed_sync_costs_no_confirmed_body_and_undoes_no_erasure() {
+    let disk = MemoryDisk::default();
+    let (cache, shelf) = open(&disk, u64::MAX);
+    shelf.put(&post(1), b"confirmed");
+    shelf.put(&post(2), b"retracted");
+    assert!(shelf.persist(0).unwrap());
+    let durable = raw(&disk);
+    shelf.erase(&post(2));
+    shelf.put(&post(3), b"never reached the disk");
+    cache.tend().unwrap();
+    disk.fail_after(Some(0));
+    assert!(!shelf.persist(0).unwrap_or(false));
+    disk.fail_after(None);
+    assert!(shelf.get(&post(1)).is_some());
+
+    // The system forgets the pages that it could not write.
+    let unwritten = vec![0; raw(&disk).len() - durable.len()];
+    let file = disk.open("0/0").unwrap();
+    file.write_at(0, &[durable, unwritten].concat()).unwrap();
+    shelf.secure().unwrap();
+    assert!(!holds(&raw(&disk), b"retracted") && !shelf.has(&post(3)));
+    shelf.put(&post(4), b"later");
+    assert!(shelf.persist(shelf.losses()).unwrap());
+    drop((cache, shelf));
+    let (_cache, shelf) = open(&disk, u64::MAX);
+    shelf.settle().unwrap();
+    assert!(shelf.get(&post(1)).is_some() && shelf.get(&post(4)).is_some());
+}
+
+#[test]
 fn a_body_that_is_called_safe_outlasts_a_power_cut() {
     for seed in 0..20 {
         let disk = MemoryDisk::default();

@@ -1,0 +1,10 @@
+# One failed sync of an upload destroyed files that had been confirmed
+
+- **Found by** a model testing the fix of [upload-confirmed-from-memory](upload-confirmed-from-memory.md), which caused it.
+- **How it showed.** The attachments were on a thin pool that was full for 3 s, so a write was taken and its sync failed. Five files of another member, confirmed earlier, were then on no disk.
+- **Cause.** The fix gave up a whole file of the cache when its sync failed. The wrong guess was that only a dying disk fails a sync.
+- **Fix.** The upload is not confirmed, and the file is kept in doubt. Before its next sync it is read, cut where it is unsound, and written again with every erased record zeroed (`Shelf::rewrite_if_in_doubt`).
+  Cutting it back to its synced length was not chosen: a file of texts is seldom synced, and would have lost them all.
+- **Test.** `a_failed_sync_costs_no_confirmed_body_and_undoes_no_erasure` in `hearth-store`. The tester's story passed with one replica and with three.
+- **Cost.** While syncs fail, each try of an upload writes up to 8 MiB again.
+- **Left.** As before, a file is given up if an erasure in it cannot be synced at a checkpoint. A replica with a file that can never be synced confirms no upload of that shard until it restarts.
