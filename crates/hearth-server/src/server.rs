@@ -210,6 +210,8 @@ impl Running {
         if node.is_removed(node.id()) {
             let erased = self.host.bodies.leave_for_good();
             erased.context("this node was removed, and cannot erase its cached bodies")?;
+        } else if served.is_ok() {
+            self.host.bodies.cache_waiting();
         }
         served
     }

@@ -1,8 +1,8 @@
 //! Sending a run's bodies to the replicas, and again if they may have been lost.
 //!
 //! A run is proposed again after a link has broken, and may be decided after the replicas have stopped
-//! waiting for it. Its sender is then told that it is saved, and sends it no more. So its bodies stay
-//! with its ticket until it is answered.
+//! waiting for it, or its shard has moved. Its sender is then told that it is saved, and sends it no
+//! more. So its bodies stay with its ticket until it is answered.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -24,6 +24,8 @@ pub(super) struct Shipped {
     at: Instant,
     /// How many links had been opened before.
     openings: u64,
+    /// The version of the shard's placement.
+    placed: Option<u64>,
 }
 
 pub(super) struct Shipper<'a> {
@@ -49,7 +51,13 @@ impl<'a> Shipper<'a> {
             shard,
             at,
             openings,
+            placed: self.placed(shard),
         }
+    }
+
+    fn placed(&self, shard: ShardId) -> Option<u64> {
+        let catalog = self.admission.node.catalog();
+        catalog.placements().get(&shard).map(|it| it.version)
     }
 
     /// Sends again the bodies of those `saved` runs that the replicas may lack.
@@ -61,6 +69,7 @@ impl<'a> Shipper<'a> {
             let shipment = match shipped.openings == openings {
                 false => &mut relinked,
                 true if now - shipped.at > Shipment::KEPT => &mut late,
+                true if shipped.placed != self.placed(shipped.shard) => &mut late,
                 true => continue,
             };
             if let Ok(run) = Run::open(&submission.run) {

@@ -357,7 +357,11 @@ impl Bodies {
         Some(here)
     }
 
-    async fn ask_lender<R: Request>(&self, peer: NodeId, request: &R) -> Option<R::Reply> {
+    pub(super) async fn ask_lender<R: Request>(
+        &self,
+        peer: NodeId,
+        request: &R,
+    ) -> Option<R::Reply> {
         let peers = self.node.peers();
         tokio::select! {
             reply = peers.ask(peer, request) => reply.ok(),

@@ -35,7 +35,6 @@ mod unsifted;
 mod wants;
 
 use std::collections::BTreeMap;
-use std::future::ready;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -58,7 +57,6 @@ use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
 use self::inherit::Arrears;
 pub(crate) use self::inherit::Inheritance;
-use self::lending::IsFilled;
 use self::persist::Persisting;
 use self::recipients::Recipients;
 use self::repeats::Repeats;
@@ -88,6 +86,7 @@ pub(crate) struct Bodies {
     flights: Flights,
     turns: Turns,
     persisting: Persisting,
+    unreached: share::Unreached,
     caught_up: CaughtUp,
     /// How many of the operator's orders the disk has been brought in line with.
     orders_done: AtomicU64,
@@ -131,6 +130,7 @@ impl Bodies {
             flights: Flights::default(),
             turns,
             persisting: Persisting::new(),
+            unreached: Default::default(),
             caught_up: CaughtUp::default(),
             orders_done: AtomicU64::new(0),
             debts: Debts::open(node.data().folder("bodies")?, &*parts)?,
@@ -161,7 +161,7 @@ impl Bodies {
             .on_request(move |_, borrow| this.clone().lend(borrow));
         let this = bodies.clone();
         node.peers()
-            .on_request(move |_, IsFilled(shard)| ready(this.debts.is_filled(shard)));
+            .on_request(move |_, ask| this.clone().is_filled(ask));
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, ask| this.clone().has_post(ask));
@@ -222,7 +222,7 @@ impl Bodies {
     fn way_in(&self, cache: &BodyCache, origin: Origin) -> Option<(Arc<Shelf>, Ticket, Door<'_>)> {
         let shelf = cache.shelf(origin.shard).ok()?;
         let ticket = shelf.ticket();
-        let door = self.door(origin.shard, origin.group).ok()?;
+        let door = self.inward_door(origin.shard, origin.group).ok()?;
         (self.is_in(origin.epoch) && !self.has_left()).then_some((shelf, ticket, door))
     }
 
@@ -344,6 +344,7 @@ impl Observer for Bodies {
     }
 
     fn before_leave(&self, shard: ShardId) -> io::Result<()> {
+        self.caught_up.remove(shard);
         self.give_up(shard)
     }
 

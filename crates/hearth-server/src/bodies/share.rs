@@ -5,14 +5,16 @@
 //! is then asked to [persist](super::persist) them. This one queues them whatever a
 //! [flight](super::fetch) did with them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use hearth_core::{Blob, Seq};
-use hearth_replica::NodeId;
+use hearth_core::{Blob, GroupId, Seq};
+use hearth_replica::{NodeId, ShardId};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -37,6 +39,11 @@ pub(super) struct Share {
     #[serde(default)]
     takes_receipt: bool,
 }
+
+/// For each replica that has held a share in vain, the entry that it waited for. Until it has that, it
+/// holds no other, so that a replica that is stuck does not slow every upload.
+#[derive(Default)]
+pub(super) struct Unreached(Mutex<BTreeMap<ShardId, (GroupId, Seq)>>);
 
 /// What has become of a share.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,18 +123,24 @@ impl Bodies {
 
     pub(super) async fn take_share(self: Arc<Self>, share: Share) -> Taken {
         let (Origin { shard, group, .. }, began) = (share.origin, Instant::now());
-        let head = || self.node.machine().group(shard, group).ok()?.head().ok();
+        let head = |group| self.node.machine().group(shard, group).ok()?.head().ok();
         loop {
             if !self.node.route(shard).answers || self.has_left() {
                 return Taken::Away;
             }
-            if head() >= Some(share.seq) {
+            if head(group) >= Some(share.seq) {
+                self.unreached.0.lock().remove(&shard);
                 return match self.queue(Line::Relays, share.origin, share.bodies).await {
                     Taken::Queued(receipt) if !share.takes_receipt => self.persist(receipt).await,
                     taken => taken,
                 };
             }
+            let unreached = self.unreached.0.lock().get(&shard).copied();
+            if unreached.is_some_and(|(group, seq)| head(group) < Some(seq)) {
+                return Taken::Missed;
+            }
             if began.elapsed() > BEHIND_WAIT {
+                self.unreached.0.lock().insert(shard, (group, share.seq));
                 return Taken::Missed;
             }
             sleep(BEHIND_PERIOD).await;

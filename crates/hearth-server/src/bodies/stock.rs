@@ -22,8 +22,24 @@ struct OfShard<'a> {
 impl Bodies {
     /// A group's door as it is now, unless this replica may not answer.
     pub(crate) fn door(&self, shard: ShardId, id: GroupId) -> Result<Door<'_>, Problem> {
+        self.door_if(shard, id, || self.node.route(shard).answers)
+    }
+
+    /// The same for a body on its way into the cache. A lender may not answer, but may be sent the only
+    /// copy. It applies every entry, so its state will do until that is replaced or leaves.
+    pub(super) fn inward_door(&self, shard: ShardId, id: GroupId) -> Result<Door<'_>, Problem> {
+        let is_sound = || self.node.route(shard).answers || self.caught_up.has(shard);
+        self.door_if(shard, id, is_sound)
+    }
+
+    fn door_if(
+        &self,
+        shard: ShardId,
+        id: GroupId,
+        is_sound: impl FnOnce() -> bool,
+    ) -> Result<Door<'_>, Problem> {
         let group = self.node.machine().group(shard, id).map_err(unreadable)?;
-        if !self.node.route(shard).answers {
+        if !is_sound() {
             return Err(unreadable("it is being rebuilt"));
         }
         let catalog = self.node.catalog();

@@ -69,6 +69,9 @@ struct Load {
     count: usize,
 }
 
+/// Edits whose bodies wait, each with its post, by group.
+type Due = HashMap<(ShardId, GroupId), Vec<(EditId, EditId)>>;
+
 #[derive(Default)]
 pub(super) struct Transit(Mutex<Waiting>);
 
@@ -170,30 +173,39 @@ impl Waiting {
 
     /// If a review is due, drops what has stayed too long and gives the edits to look at. One look
     /// at each is enough: if it has no verdict yet, its entry will find its body here.
-    fn review(&mut self) -> HashMap<(ShardId, GroupId), Vec<(EditId, EditId)>> {
-        let (now, mut due) = (Instant::now(), HashMap::<_, Vec<_>>::default());
+    fn review(&mut self) -> Due {
+        let (now, mut due) = (Instant::now(), Due::default());
         let before = self.reviewed;
         if before.is_some_and(|at| now - at < REVIEW_PERIOD) {
             return due;
         }
         self.reviewed = Some(now);
         self.by_edit.retain(|edit, Held { body, label, came }| {
-            if now - *came > STAY {
+            let late_at = *came + LATE;
+            let is_due = late_at <= now && before.is_none_or(|at| at < late_at);
+            // Even after a pause of the node, one that may be cached has its look first.
+            if now - *came > STAY && (label.uncached || !is_due) {
                 self.size_bytes -= HELD_BYTES + body.len();
                 return false;
             }
-            let late_at = *came + LATE;
-            if late_at <= now && before.is_none_or(|at| at < late_at) {
+            if is_due {
                 // It must not keep the bodies that came with it in memory.
                 *body = Bytes::copy_from_slice(body);
-                if !label.uncached {
-                    let edits = due.entry((label.shard, label.group)).or_default();
-                    edits.push((*edit, label.post));
-                }
+                label.list(*edit, &mut due);
             }
             true
         });
         due
+    }
+}
+
+impl Label {
+    /// Adds its edit to `due`, unless the body is uncached.
+    fn list(&self, edit: EditId, due: &mut Due) {
+        if !self.uncached {
+            let edits = due.entry((self.shard, self.group)).or_default();
+            edits.push((edit, self.post));
+        }
     }
 }
 
@@ -242,6 +254,20 @@ impl Bodies {
     /// Lets go of the bodies whose edits have verdicts, caching those that are current.
     pub(super) fn cache_latecomers(&self) {
         let due = self.transit.lock().review();
+        self.cache_decided(due);
+    }
+
+    /// The same for a node that is stopping, and so cannot wait for them to be late.
+    pub(crate) fn cache_waiting(&self) {
+        let mut due = Due::default();
+        for (edit, held) in &self.transit.lock().by_edit {
+            held.label.list(*edit, &mut due);
+        }
+        self.cache_decided(due);
+    }
+
+    /// A body leaves only once it is on the shelf, so that a lender always finds it in one of the two.
+    fn cache_decided(&self, due: Due) {
         for ((shard, group), parcels) in due {
             let origin = self.origin(shard, group);
             let edits: Vec<_> = parcels.iter().map(|(edit, _)| *edit).collect();
@@ -249,15 +275,17 @@ impl Bodies {
             let Ok((_, verdicts)) = reader.and_then(|reader| reader.decided(&edits)) else {
                 continue;
             };
-            let (mut saved, mut waiting) = (Vec::new(), self.transit.lock());
-            for ((edit, post), verdict) in parcels.into_iter().zip(verdicts) {
-                let body = verdict.and_then(|_| waiting.take_cacheable(&edit));
-                if let (Some(Decided::Saved { .. }), Some(body)) = (verdict, body) {
+            let (mut saved, bodies) = (Vec::new(), self.transit.peek(edits.iter()));
+            for (((_, post), verdict), body) in parcels.into_iter().zip(&verdicts).zip(bodies) {
+                if let (Some(Decided::Saved { .. }), Some((body, false))) = (verdict, body) {
                     saved.push((post, body));
                 }
             }
-            drop(waiting);
             self.refill(origin, &saved);
+            let mut waiting = self.transit.lock();
+            for (edit, _) in edits.iter().zip(verdicts).filter(|it| it.1.is_some()) {
+                waiting.take_cacheable(edit);
+            }
         }
     }
 }

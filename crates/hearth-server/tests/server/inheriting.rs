@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::Command;
+use std::time::{Duration, Instant};
 
 use hearth_core::wire::{PostStatus, Submission};
 use hearth_core::{Action, Content, EditId, Seq};
@@ -10,12 +10,16 @@ use hearth_replica::catalog::Order;
 use hearth_server::Config;
 use hearth_server::admin::AdminArgs;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
-use crate::bodies::{FILE, TEXT, attach, copies, post, post_with_file, setting, until_copies};
+use crate::bodies::{
+    FILE, TEXT, attach, copies, offer, post, post_with_file, setting, until_copies,
+};
 use crate::calls::newest;
 use crate::damage::only_file;
+use crate::dropping::SmallDisk;
 use crate::loss::copy_folder;
-use crate::support::{Cluster, Group, Member, eventually, verdicts};
+use crate::support::{Client, Cluster, Group, Member, eventually, verdicts};
 
 impl Cluster {
     pub(crate) async fn until_at_rest(&self, node: usize) {
@@ -320,15 +324,58 @@ async fn a_dead_node_is_not_waited_for_though_all_that_took_the_caches_have_rest
 
 const POSTS: usize = 700;
 
-/// A lone node with more cached bodies than a shelf buffers, which is being drained to node 2.
-/// Node 3 has joined, and has yet to start.
-async fn moving_host(adjust: fn(&mut Config)) -> (Cluster, Member, Group) {
-    let mut cluster = Cluster::start_with(1, |layout| layout.shards = 1).await;
+/// One node with one shard, which will have one replica however many nodes join.
+async fn lone_host() -> Cluster {
+    let cluster = Cluster::start_with(1, |layout| layout.shards = 1).await;
     let alone = json!({"replicas": 1});
     (cluster
         .admin_client(1)
         .post::<Value>("/cluster/policy", &alone))
     .unwrap();
+    cluster
+}
+
+/// Saves a post, and only then sends its text.
+async fn post_with_late_text(client: &mut Client, owner: &Member, group: Group) {
+    let bare = post(owner, group).1;
+    client.save(std::slice::from_ref(&bare)).await;
+    client.save(&[attach(bare, TEXT, false)]).await;
+}
+
+#[tokio::test]
+async fn a_text_that_came_behind_its_entry_outlasts_a_stop() {
+    let mut cluster = lone_host().await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    post_with_late_text(&mut client, &owner, group).await;
+    cluster.stop(1);
+    assert_eq!(cluster.copies_on(1, TEXT), 1);
+}
+
+#[tokio::test]
+async fn texts_that_came_behind_their_entries_move_with_a_lone_replica() {
+    let mut cluster = lone_host().await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    assert_eq!(cluster.join(&cluster.token()).await, Ok(2));
+    cluster.start_node(2);
+    cluster.drain(1);
+    let (place, mut posts) = (format!("/groups/{}", group.id), 0);
+    eventually("the shard has moved", async || {
+        post_with_late_text(&mut client, &owner, group).await;
+        posts += 1;
+        (cluster.admin(1, &place).await["leader"] == 2).then_some(())
+    })
+    .await;
+    cluster.until_drained(1).await;
+    let has_all = async || (cluster.copies_on(2, TEXT) == posts).then_some(());
+    eventually("the new replica has every text", has_all).await;
+}
+
+/// A lone node with more cached bodies than a shelf buffers. Nodes 2 and 3 have joined, and have yet
+/// to start.
+async fn stocked_host() -> (Cluster, Member, Group) {
+    let mut cluster = lone_host().await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
     let group = client.found(&owner).await;
     let body = [TEXT, &[b'.'; 60_000]].concat();
@@ -342,21 +389,55 @@ async fn moving_host(adjust: fn(&mut Config)) -> (Cluster, Member, Group) {
     for node in [2, 3] {
         assert_eq!(cluster.join(&cluster.token()).await, Ok(node));
     }
+    (cluster, owner, group)
+}
+
+/// The same, being drained to node 2.
+async fn moving_host(adjust: fn(&mut Config)) -> (Cluster, Member, Group) {
+    let (mut cluster, owner, group) = stocked_host().await;
     adjust(cluster.configs.get_mut(&2).unwrap());
     cluster.start_node(2);
     cluster.drain(1);
     (cluster, owner, group)
 }
 
-/// Kills node 1 as soon as it only lends.
-async fn kill_the_lender(cluster: &mut Cluster) {
+async fn until_lending(cluster: &Cluster) {
     eventually("the new node has the only vote", async || {
         let shards = cluster.admin(2, "/status").await["shards"].take();
         let has_moved = |it: &Value| it["leader"] == 2 && it["replica"]["settled"] == true;
         (shards.as_array()?.iter().filter(|it| has_moved(it)).count() == 2).then_some(())
     })
     .await;
+}
+
+/// Kills node 1 as soon as it only lends.
+async fn kill_the_lender(cluster: &mut Cluster) {
+    until_lending(cluster).await;
     cluster.kill(1);
+}
+
+#[tokio::test]
+async fn a_lender_caches_a_text_that_comes_behind_its_entry() {
+    const LATE: &[u8] = b"a text that came late";
+    for _ in 0..10 {
+        let (mut cluster, owner, group) = stocked_host().await;
+        let bare = owner.edit(group.id, group.post(LATE)).1;
+        let mut client = cluster.connect(1).await;
+        client.save(std::slice::from_ref(&bare)).await;
+        cluster.start_node(2);
+        cluster.drain(1);
+        until_lending(&cluster).await;
+        let run = [attach(bare, LATE, false)];
+        cluster.connect(1).await.save(&run).await;
+        cluster.kill(2);
+        // The copying may end before the kill, and leave no need for a lender.
+        if cluster.copies_on(2, TEXT) == POSTS {
+            continue;
+        }
+        let is_cached = async || (cluster.copies_on(1, LATE) > 0).then_some(());
+        return eventually("the lender has cached it", is_cached).await;
+    }
+    panic!("node 1 was never caught as a lender");
 }
 
 #[tokio::test]
@@ -529,25 +610,6 @@ async fn a_block_that_no_node_has_keeps_no_other_body_from_moving() {
     assert_eq!(cluster.copies_on(new, TEXT), 1);
 }
 
-/// A small disk in memory, which only root can make.
-struct SmallDisk(PathBuf);
-
-impl SmallDisk {
-    fn mount(&self, options: &str) -> bool {
-        let mut mount = Command::new("mount");
-        mount
-            .args(["-t", "tmpfs", "-o", options, "none"])
-            .arg(&self.0);
-        mount.status().is_ok_and(|status| status.success())
-    }
-}
-
-impl Drop for SmallDisk {
-    fn drop(&mut self) {
-        Command::new("umount").arg("-l").arg(&self.0).status().ok();
-    }
-}
-
 #[tokio::test]
 async fn copying_leaves_the_log_its_room_and_goes_on_once_there_is_more() {
     let (mut cluster, mut client, owner, group) = setting().await;
@@ -564,4 +626,32 @@ async fn copying_leaves_the_log_its_room_and_goes_on_once_there_is_more() {
     assert_eq!(cluster.copies_on(3, TEXT), 0);
     assert!(disk.mount("remount,size=900m"));
     until_copies(&cluster, TEXT, 3).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_is_low_on_disk_does_not_hold_up_every_upload() {
+    /// How long an upload waits for a replica that holds its share.
+    const HELD: Duration = Duration::from_secs(2);
+    let (mut cluster, _, owner, group) = setting().await;
+    let disk = SmallDisk(cluster.configs[&3].data.clone());
+    cluster.stop(3);
+    if !disk.mount("mode=700,size=900m") {
+        return eprintln!("skipped: this user may not mount a small disk");
+    }
+    cluster.start_node(3);
+    cluster.ready().await;
+    cluster.until_at_rest(3).await;
+    assert!(disk.mount("remount,size=200m"));
+    let mut client = cluster.connect(1).await;
+    let is_quick_though_stuck = async || {
+        let (reference, bare) = post(&owner, group);
+        client.save(&[bare]).await;
+        let began = Instant::now();
+        offer(&cluster, 1, &owner, group, reference).await;
+        let is_quick = began.elapsed() < HELD;
+        // A replica that still had room would write the text within this time.
+        sleep(HELD).await;
+        (is_quick && cluster.copies_on(3, &reference.uri.post.0) == 0).then_some(())
+    };
+    eventually("an upload is not held up", is_quick_though_stuck).await;
 }
