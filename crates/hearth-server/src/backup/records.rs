@@ -28,7 +28,7 @@ impl Records {
         stamps.note(folder.index_path());
         stamps.note(folder.orders());
         let index = folder.index()?;
-        let load = |index: &Index| book::load(&folder.orders(), index.host);
+        let load = |index: &Index| book::take_over(&folder.orders(), index.host);
         let orders = index.as_ref().map(load).transpose()?.unwrap_or_default();
         let whole = index.as_ref().and_then(|it| it.whole.as_ref());
         let catalog = whole.and_then(|whole| {

@@ -60,20 +60,36 @@ impl Addressed {
 
 /// The orders at `path`, which are none if there is no such file.
 pub(crate) fn load(path: &Path, host: PublicKey) -> Result<OrderBook> {
-    let load = || match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(OrderBook::default()),
-        bytes => (serde_json::from_slice::<Addressed>(&bytes?))
-            .context(DAMAGED)?
-            .open(host),
+    Ok(read(path, host)?.0)
+}
+
+/// The same, for whoever writes that file. It gives one of an earlier release its digest, if it can.
+pub(crate) fn take_over(path: &Path, host: PublicKey) -> Result<OrderBook> {
+    let (book, lacks_digest) = read(path, host)?;
+    if lacks_digest && let Err(error) = save(path, host, book.clone()) {
+        tracing::warn!("{error:#}");
+    }
+    Ok(book)
+}
+
+/// The orders, and whether their file lacks a digest.
+fn read(path: &Path, host: PublicKey) -> Result<(OrderBook, bool)> {
+    let read = || match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Default::default()),
+        bytes => {
+            let file: Addressed = serde_json::from_slice(&bytes?).context(DAMAGED)?;
+            let lacks_digest = file.digest.is_none();
+            file.open(host).map(|book| (book, lacks_digest))
+        }
     };
-    load().with_context(|| format!("cannot use the orders in {}", path.display()))
+    read().with_context(|| format!("cannot use the orders in {}", path.display()))
 }
 
 /// Adds `book` to the orders at `path`, durably. Several processes may do so at once.
 pub(crate) fn add(path: &Path, host: PublicKey, book: &OrderBook) -> Result<()> {
     let unwritten = || format!("cannot write {}", path.display());
     let _lock = files::lock_folder_of(path).with_context(unwritten)?;
-    let mut kept = load(path, host)?;
+    let mut kept = take_over(path, host)?;
     if kept.merge(book.iter()) {
         save(path, host, kept)?;
     }
@@ -112,7 +128,12 @@ mod tests {
         let host = SecretKey::from_seed(&[1; 32]).public();
         let removal = Given::removing(Hash([2; 32]), NodeId(2));
         let book = OrderBook::from(vec![Given::replacing_keys(7), removal]);
-        save(&path, host, book.clone()).unwrap();
+        let released = Addressed {
+            digest: None,
+            ..Addressed::new(host, book.clone())
+        };
+        fs::write(&path, json!(released).to_string()).unwrap();
+        assert_eq!(take_over(&path, host).unwrap(), book);
         assert_eq!(load(&path, host).unwrap(), book);
         let whole = fs::read(&path).unwrap();
         for bit in 0..8 * whole.len() {

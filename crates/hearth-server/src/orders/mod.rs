@@ -75,7 +75,7 @@ impl Orders {
         catalog: Arc<Catalog>,
     ) -> Self {
         let path = credentials.join(book::FILE);
-        let book = book::load(&path, host).unwrap_or_else(|error| {
+        let book = book::take_over(&path, host).unwrap_or_else(|error| {
             tracing::error!("{error:#}; going by the catalog's");
             OrderBook::default()
         });
