@@ -5,4 +5,6 @@
 - **Cause.** The outlook that finds ids for queued edits left out a creation whose name was taken, but not such a rename. It then had two of one name.
 - **Fix.** One check of the name, for creations and renames (`writes/outlook.rs`).
 - **Test.** `offline::a_queued_rename_to_a_name_in_use_does_not_take_that_name`.
-- **Cost.** None. If someone else has freed the name unseen, the rename is saved, and the later edits still go to what had the name in the member's view.
+- **A regression,** found by a model testing this fix (`saved-rename-left-out`). The check also left out a rename that was saved already, if a view that was behind still gave the name to another. Later posts went to that one.
+  A saved edit now takes the name from it: `only_a_saved_rename_takes_a_name_that_the_view_gives_to_another`.
+- **Cost.** If someone else has freed the name unseen, edits that are written while the rename is pending go to what has the name in the member's view.

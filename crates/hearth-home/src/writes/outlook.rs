@@ -7,12 +7,12 @@
 use std::time::Duration;
 
 use hearth_core::page::{Channel, Core, Role};
-use hearth_core::{Action, EditId, Effect, Entry, GroupId, Page, PageKey, Seq};
+use hearth_core::{Action, Did, EditId, Effect, Entry, GroupId, Page, PageKey, Seq};
 
 use crate::Error;
 use crate::home::Home;
 use crate::members::Member;
-use crate::store::edits::{self, Stored};
+use crate::store::edits;
 
 impl Home {
     /// A member's outlook, after waiting up to `patience` for the view to be confirmed.
@@ -46,19 +46,13 @@ impl Home {
             .read(move |db| edits::shaping(db, &did, group, seq))
             .await?;
         for stored in own {
-            if let Some(effect) = page.core().and_then(|core| expected(core, &stored)) {
-                let (seq, id) = (stored.seq().unwrap_or(Seq::MAX), stored.id());
-                page.apply(
-                    PageKey::Core,
-                    &Entry {
-                        seq,
-                        time_ms: 0,
-                        id,
-                        author: did,
-                        effect,
-                    },
-                );
-            }
+            foresee(
+                &mut page,
+                did,
+                stored.id(),
+                stored.seq(),
+                &stored.edit.action,
+            );
         }
         Ok(match page {
             Page::Core(core) if core.host.is_some() => Some(*core),
@@ -67,10 +61,48 @@ impl Home {
     }
 }
 
+/// Applies one of the member's edits, which has a number if it is saved.
+fn foresee(page: &mut Page, author: Did, id: EditId, seq: Option<Seq>, action: &Action) {
+    let Page::Core(core) = page else { return };
+    if seq.is_some() {
+        vacate_name(core, action);
+    }
+    if let Some(effect) = expected(core, id, action) {
+        let entry = Entry {
+            seq: seq.unwrap_or(Seq::MAX),
+            time_ms: 0,
+            id,
+            author,
+            effect,
+        };
+        page.apply(PageKey::Core, &entry);
+    }
+}
+
+/// A saved edit has the name that it gives. So whatever has that name in a view that is behind has lost it since.
+fn vacate_name(core: &mut Core, action: &Action) {
+    match action {
+        Action::RenameChannel { channel, name, .. }
+            if is_free_for_channel(core, name, *channel) => {}
+        Action::ChangeRole { role, spec, .. } if is_free_for_role(core, &spec.name, *role) => {}
+        Action::CreateChannel { name } | Action::RenameChannel { name, .. } => {
+            if let Some((number, _)) = core.channel_named(name) {
+                core.channels[usize::from(number)].name.clear();
+            }
+        }
+        Action::CreateRole { spec } | Action::ChangeRole { spec, .. } => {
+            if let Some((number, _)) = core.role_named(&spec.name).and_then(|it| core.role(&it.id))
+            {
+                core.roles[usize::from(number)].spec.name.clear();
+            }
+        }
+        _ => {}
+    }
+}
+
 /// The effect that an edit will have if it is saved. The view may show it before its verdict comes.
-fn expected(core: &Core, stored: &Stored) -> Option<Effect> {
-    let id = stored.id();
-    Some(match stored.edit.action.clone() {
+fn expected(core: &Core, id: EditId, action: &Action) -> Option<Effect> {
+    Some(match action.clone() {
         Action::Found { host, profile } if core.host.is_none() => Effect::Found { host, profile },
         Action::SetProfile { replaces, profile } if core.profile_version?.id == replaces => {
             Effect::Profile { profile }
@@ -170,4 +202,33 @@ pub(super) fn role_in<'a>(core: &'a Core, text: &str) -> Result<&'a Role, Error>
             "the group has no role called \"{text}\"; see `hearth role list GROUP`"
         ))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{ChannelNo, PublicKey};
+
+    use super::*;
+
+    /// Which of two channels "general" means, once the second is renamed to that.
+    fn general_after_a_rename(seq: Option<Seq>) -> ChannelNo {
+        let (mut page, author) = (Page::empty(PageKey::Core), Did::of(&PublicKey([1; 32])));
+        let [general, staff, rename] = [1, 2, 3].map(|it| EditId([it; 28]));
+        for (id, name) in [(general, "general"), (staff, "staff")] {
+            let name = name.into();
+            foresee(&mut page, author, id, None, &Action::CreateChannel { name });
+        }
+        let action = Action::RenameChannel {
+            channel: staff,
+            replaces: staff,
+            name: "General".into(),
+        };
+        foresee(&mut page, author, rename, seq, &action);
+        page.core().unwrap().channel_named("general").unwrap().0
+    }
+
+    #[test]
+    fn only_a_saved_rename_takes_a_name_that_the_view_gives_to_another() {
+        assert_eq!([None, Some(9)].map(general_after_a_rename), [0, 1]);
+    }
 }
