@@ -12,6 +12,17 @@ use crate::Error;
 const IS_PLACED: &str =
     "EXISTS (SELECT 1 FROM edits AS made WHERE made.id = edits.post AND made.grp = edits.grp)";
 
+/// What the check of one has found.
+#[derive(Clone, Copy)]
+pub(crate) enum Finding {
+    /// There is nothing to follow up.
+    Sound,
+    /// It has missed its post, and every other group has answered, or one has the post.
+    Missed,
+    /// It has missed its post, and a group that may have it has yet to answer.
+    Sought,
+}
+
 /// Adds a retraction that is stored, unless its post is here.
 pub(crate) fn add(db: &Connection, id: EditId) -> Result<(), Error> {
     let sql = format!(
@@ -28,18 +39,20 @@ pub(crate) fn forget_placed(db: &Connection) -> Result<(), Error> {
     execute(db, &sql, []).map(drop)
 }
 
-/// Notes whether one has `missed` its post. One that has not is forgotten.
-pub(crate) fn settle(db: &Connection, id: EditId, missed: bool) -> Result<(), Error> {
-    let sql = match missed {
-        true => "UPDATE guesses SET missed = 1 WHERE id = ?",
-        false => "DELETE FROM guesses WHERE id = ?",
+/// Notes what was found of one. One that is sound is forgotten.
+pub(crate) fn settle(db: &Connection, id: EditId, finding: Finding) -> Result<(), Error> {
+    let sql = match finding {
+        Finding::Sound => "DELETE FROM guesses WHERE id = ?",
+        Finding::Missed => "UPDATE guesses SET missed = 1 WHERE id = ?",
+        Finding::Sought => "UPDATE guesses SET missed = 2 WHERE id = ? AND missed = 0",
     };
     execute(db, sql, [id.0]).map(drop)
 }
 
-/// Those that have verdicts, and have yet to be checked.
+/// Those that have verdicts, and have yet to be checked or are still sought.
 pub(crate) fn due(db: &Connection) -> Result<Vec<EditId>, Error> {
-    let sql = "SELECT id FROM guesses CROSS JOIN edits USING (id) WHERE NOT (pending OR missed)";
+    let sql =
+        "SELECT id FROM guesses CROSS JOIN edits USING (id) WHERE NOT pending AND missed != 1";
     rows(db, sql, [], |row| Ok(EditId(row.get(0)?)))
 }
 

@@ -1,6 +1,7 @@
 //! Finding a post from its address, which names its owner but not its group or channel.
 
 use std::collections::HashSet;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -41,6 +42,43 @@ impl Home {
         })?;
         self.check_owner(member, group, uri).await?;
         Ok(group)
+    }
+
+    /// The same once that is certain: `Ready(None)` if it is in none, and `Pending` while a group
+    /// that may have it gives no fresh answer within `patience`.
+    pub(crate) async fn certain_group_of(
+        &self,
+        member: &Member,
+        uri: PostUri,
+        patience: Duration,
+    ) -> Result<Poll<Option<GroupId>>, Error> {
+        let groups = self.groups_of(member);
+        let (mut found, mut is_certain) = (self.known_group(member, &groups, uri).await?, true);
+        if found.is_none() {
+            let ask = |&group| timeout(patience, self.verdict_on(member, group, uri.post));
+            for (group, reply) in groups.iter().zip(join_all(groups.iter().map(ask)).await) {
+                is_certain &= match reply {
+                    Ok(Ok(reply)) if saved_at(&reply).is_some() => {
+                        found = Some(*group);
+                        break;
+                    }
+                    Ok(Ok(reply)) => !reply.stale,
+                    Ok(Err(problem)) => matches!(
+                        problem.error,
+                        ProblemCode::NotFound | ProblemCode::Forbidden
+                    ),
+                    Err(_) => false,
+                };
+            }
+        }
+        match found {
+            Some(group) => match self.check_owner(member, group, uri).await {
+                Err(Error::NotFound(_)) => Ok(Poll::Ready(None)),
+                checked => checked.map(|()| Poll::Ready(found)),
+            },
+            None if is_certain => Ok(Poll::Ready(None)),
+            None => Ok(Poll::Pending),
+        }
     }
 
     /// Refuses a post that is in another group than the one named. An edit that went to the named one
@@ -290,11 +328,7 @@ impl Home {
     }
 
     async fn seq_of(&self, member: &Member, group: GroupId, edit: EditId) -> Option<Seq> {
-        let reply = self.verdict_on(member, group, edit).await.ok()?;
-        match reply.verdicts.first()?.verdict {
-            Verdict::Saved(seq) => Some(seq),
-            Verdict::Rejected(_) => None,
-        }
+        saved_at(&self.verdict_on(member, group, edit).await.ok()?)
     }
 
     pub(crate) async fn verdict_on(
@@ -310,6 +344,14 @@ impl Home {
             signed: false,
         };
         self.call(&member.device, request).await
+    }
+}
+
+/// The number of the one edit that was asked about, if it is saved.
+fn saved_at(reply: &Verdicts) -> Option<Seq> {
+    match reply.verdicts.first()?.verdict {
+        Verdict::Saved(seq) => Some(seq),
+        Verdict::Rejected(_) => None,
     }
 }
 

@@ -3,9 +3,11 @@
 //! With no host in reach, a server that holds neither a post nor its page must take the member's word
 //! for its group. Any group of theirs saves that retraction, since the post may be on its way there.
 //! So once it is saved the host is asked. If the group has no such post, the outbox says so, and the
-//! post is retracted in whichever of the member's groups has it.
+//! post is retracted in whichever of the member's groups has it. The search goes on for as long as
+//! one of them gives no answer.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use hearth_core::wire::ProblemCode;
@@ -16,7 +18,8 @@ use super::writing;
 use crate::Error;
 use crate::api::{Outbox, Status};
 use crate::home::Home;
-use crate::store::{edits, guesses};
+use crate::store::edits;
+use crate::store::guesses::{self, Finding};
 use crate::views::CONFIRM_PATIENCE;
 
 /// The pause between two rounds.
@@ -54,23 +57,30 @@ impl Home {
     }
 
     async fn check_guess(&self, id: EditId) -> Result<(), Error> {
-        let settle = |missed| (self.db).write_urgently(move |db| guesses::settle(db, id, missed));
+        let settle = |found| (self.db).write_urgently(move |db| guesses::settle(db, id, found));
         let stored = self.db.read(move |db| edits::get(db, id)).await?;
         let saved = stored.filter(|stored| stored.seq().is_some());
         let Some((group, uri)) = saved.and_then(|it| Some((it.group, it.retracts()?))) else {
-            return settle(false).await;
+            return settle(Finding::Sound).await;
         };
         let member = self.member(Some(uri.owner.as_str())).await?;
         match timeout(CONFIRM_PATIENCE, self.verdict_on(&member, group, uri.post)).await {
-            Ok(Ok(reply)) if !reply.verdicts.is_empty() => return settle(false).await,
+            Ok(Ok(reply)) if !reply.verdicts.is_empty() => return settle(Finding::Sound).await,
             Ok(Ok(reply)) if !reply.stale => {}
             // The retraction of someone who is outside a group is saved only if its post is there.
             Ok(Err(problem)) if problem.error == ProblemCode::Forbidden => {
-                return settle(false).await;
+                return settle(Finding::Sound).await;
             }
             _ => return Ok(()),
         }
-        let right = self.group_of(&member, uri).await.ok();
+        let right = self.certain_group_of(&member, uri, CONFIRM_PATIENCE);
+        let Poll::Ready(right) = right.await? else {
+            if self.db.read(guesses::all).await?.get(&id) == Some(&false) {
+                settle(Finding::Sought).await?;
+                self.changed.notify_waiters();
+            }
+            return Ok(());
+        };
         let _turn = member.turn.lock().await;
         if !self.db.read(guesses::due).await?.contains(&id) {
             return Ok(());
@@ -79,7 +89,7 @@ impl Home {
             let again = writing(Action::Retract { post: uri.post });
             self.submit(&member, right, (again, Vec::new())).await?;
         }
-        settle(true).await?;
+        settle(Finding::Missed).await?;
         self.changed.notify_waiters();
         Ok(())
     }

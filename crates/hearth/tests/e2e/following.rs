@@ -542,7 +542,12 @@ fn leaders(dev: &Dev, node: &str) -> Vec<(String, Option<&'static str>)> {
         .collect()
 }
 
-fn keep_one_replica(dev: &Dev) {
+/// The node that leads the catalog.
+pub(crate) fn catalog_keeper(dev: &Dev) -> &'static str {
+    leaders(dev, "node-1").last().unwrap().1.unwrap()
+}
+
+pub(crate) fn keep_one_replica(dev: &Dev) {
     dev.order("node-1", &["policy", "--replicas=1"]);
     eventually("each shard has one replica", || {
         let overview: Value =

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 
+use crate::following::{catalog_keeper, keep_one_replica};
 use crate::harness::{Cli, Dev, Fields, NODES, eventually};
 use crate::keys::add_device;
 
@@ -56,6 +57,40 @@ fn a_retraction_that_is_queued_offline_for_the_wrong_group_says_so_and_finds_its
     eventually("both posts are down", || {
         b.texts(right) == ["(retracted)"; 2]
     });
+}
+
+#[test]
+fn a_retraction_for_the_wrong_group_finds_its_post_once_the_right_one_is_in_reach() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    keep_one_replica(&dev);
+    let keeper = catalog_keeper(&dev);
+    let found_on = |is_keepers: bool| {
+        let mut groups = std::iter::repeat_with(|| a.found_with(&[]));
+        groups.find(|it| (dev.leader(it) == keeper) == is_keepers)
+    };
+    let (right, wrong) = (&found_on(false).unwrap(), &found_on(true).unwrap());
+    let (away, laptop) = (dev.leader(right), dev.add_home("laptop"));
+    add_device(&a, &laptop);
+    for group in [right, wrong] {
+        laptop.texts(group);
+    }
+    dev.kill("laptop");
+    let uri = &a.post(right, "misplaced");
+    // No peer is left that could tell it where the post is.
+    dev.kill("home-a");
+    dev.restart_offline("laptop");
+    let missed = laptop.queue(&["retract", uri, "--group", wrong]);
+
+    dev.kill(away);
+    dev.reroute("laptop", dev.process(keeper).address.parse().unwrap());
+    eventually("it is told", || {
+        laptop.edit(&missed)["why"] == "no_such_post"
+    });
+    dev.go_offline("laptop");
+    dev.restart(away);
+    dev.go_online("laptop");
+    eventually("the post goes", || laptop.texts(right) == ["(retracted)"]);
 }
 
 #[track_caller]
