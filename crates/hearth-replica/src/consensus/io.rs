@@ -168,6 +168,13 @@ pub enum Failure {
         wal::TRACE_NAME
     )]
     OtherCluster,
+    /// The data folder is another node's, though the trace shows that this one has had its own.
+    #[error(
+        "the data folder is node {0}'s; bring back this node's own or give it an empty one, or if \
+         this node is to take the folder over, remove {name} from the credentials",
+        name = wal::TRACE_NAME
+    )]
+    OtherNode(NodeId),
 }
 
 /// Where a shard's requests can go. Every node knows this of every shard.

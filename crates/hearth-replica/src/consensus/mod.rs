@@ -58,6 +58,8 @@ pub struct Consensus {
     host: Host,
     record: start::Record,
     past: trace::Past,
+    /// The node whose folder this was until this start, unless it is known to be a copy.
+    taken_from: Option<NodeId>,
     /// The job that puts the present run on disk. No packet leaves before it is synced.
     run_job: u64,
     replicas: BTreeMap<ShardId, Replica>,

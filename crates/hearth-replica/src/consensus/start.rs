@@ -65,6 +65,7 @@ impl Consensus {
         });
         record.is_copy |= condition == Condition::Copied;
         host.is_copy = record.is_copy;
+        let taken_from = (is_anothers && condition != Condition::Copied).then_some(record.node);
         if is_anothers {
             tracing::warn!("this data folder was node {}'s", record.node);
             (record.node, record.witness) = (node, Witness::default());
@@ -129,6 +130,7 @@ impl Consensus {
             clocks: Default::default(),
             upkeep: Upkeep::default(),
             past: Default::default(),
+            taken_from,
             plan: None,
             heritage: None,
             entered_epoch: 0,

@@ -93,6 +93,10 @@ impl Consensus {
                 false => Ok(()),
             };
         }
+        // Nothing is written yet. Going on would cost the owner its votes, even once it is put back.
+        if let Some(owner) = self.taken_from {
+            return Err(Failure::OtherNode(owner));
+        }
         self.past = Past {
             had_cluster: true,
             ..stored.past

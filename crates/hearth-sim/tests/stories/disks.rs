@@ -145,6 +145,14 @@ fn a_node_with_the_only_copy_stops_rather_than_erase_it() {
 fn a_node_started_on_another_nodes_folder_catches_up_as_itself() {
     with_3_and_5(|cluster| {
         write(cluster, A);
+        cluster.swap_disk(C, cluster.disk(B).copy());
+        cluster.start(C);
+        write(cluster, C);
+    });
+    // What may be the folder itself is taken only by a node that has no trace of its own.
+    with_3_and_5(|cluster| {
+        write(cluster, A);
+        cluster.lose_trace(C);
         cluster.swap_disk(C, cluster.disk(B).image());
         cluster.start(C);
         write(cluster, C);

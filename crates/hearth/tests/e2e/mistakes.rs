@@ -93,6 +93,39 @@ fn a_retraction_for_the_wrong_group_finds_its_post_once_the_right_one_is_in_reac
     eventually("the post goes", || laptop.texts(right) == ["(retracted)"]);
 }
 
+#[test]
+fn volumes_that_were_swapped_by_mistake_work_again_when_they_are_put_back() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    a.post(group, "before");
+    let swapped = ["node-2", "node-3"];
+    let swap = |dev: &Dev| {
+        let [one, other] = swapped.map(|node| dev.process(node).dir.join("data"));
+        let aside = dev.dir().join("aside");
+        for (from, to) in [(&one, &aside), (&other, &one), (&aside, &other)] {
+            std::fs::rename(from, to).unwrap();
+        }
+    };
+    NODES.iter().for_each(|node| dev.until_ready(node));
+    swapped.iter().for_each(|node| dev.kill(node));
+    swap(&dev);
+    for (node, owner) in swapped.into_iter().zip([3, 2]) {
+        dev.restart(node);
+        let refusal = format!("the data folder is node {owner}'s");
+        let log = dev.dir().join(format!("logs/{node}.log"));
+        eventually(&refusal, || {
+            std::fs::read_to_string(&log).unwrap().contains(&refusal)
+        });
+        dev.kill(node);
+    }
+    swap(&dev);
+    swapped.iter().for_each(|node| dev.restart(node));
+    NODES.iter().for_each(|node| dev.until_ready(node));
+    a.post(group, "after");
+    assert_eq!(a.texts(group), ["before", "after"]);
+}
+
 #[track_caller]
 fn check_has_no_group(member: &Cli) {
     eventually("nothing is left of the group", || {
