@@ -47,6 +47,9 @@ pub(super) struct Sealed {
 pub(super) struct Seals {
     pub(super) groups: Vec<Sealed>,
     pub(super) unknown: Vec<ShardId>,
+    /// Those that are given up, which are not in `unknown` unless one of their groups was named.
+    #[serde(default)]
+    pub(super) given_up: Vec<ShardId>,
 }
 
 /// Ends one group's seal.
@@ -118,6 +121,7 @@ pub(super) async fn list(
             .ok()?
             .ok()
     };
+    let is_spared = |shard: &ShardId| question.0.is_none() && catalog.given_up().contains(shard);
     // Just after a restore, shards are being handed from one leader to another.
     let (began, mut groups) = (Instant::now(), Vec::new());
     loop {
@@ -125,14 +129,18 @@ pub(super) async fn list(
         let shards = replies.into_iter().flatten().flatten();
         let shards = shards.filter(|(shard, _)| unknown.remove(shard));
         groups.extend(shards.flat_map(|(_, groups)| groups));
-        if unknown.is_empty() || began.elapsed() > LEADER_WAIT {
+        if unknown.iter().all(is_spared) || began.elapsed() > LEADER_WAIT {
             break;
         }
         sleep(LEADER_PAUSE).await;
     }
     groups.sort_by_key(|it| it.group);
-    let unknown = unknown.into_iter().collect();
-    Ok(Json(Seals { groups, unknown }))
+    let (given_up, unknown) = unknown.into_iter().partition(is_spared);
+    Ok(Json(Seals {
+        groups,
+        unknown,
+        given_up,
+    }))
 }
 
 /// Submits the edit that ends a seal, under the nodes' signing key. Says whether that changed anything.

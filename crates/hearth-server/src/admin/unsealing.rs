@@ -78,7 +78,11 @@ fn end_all(
 }
 
 fn show(client: &AdminClient, only: Option<GroupId>) -> Result<()> {
-    let Seals { groups, unknown } = client.post("/seals", &Question(only))?;
+    let Seals {
+        groups,
+        unknown,
+        given_up,
+    } = client.post("/seals", &Question(only))?;
     for Sealed { group, seal } in &groups {
         let Some(seal) = seal else {
             println!("{group}: sealed. None of its members has been back yet.");
@@ -92,13 +96,22 @@ fn show(client: &AdminClient, only: Option<GroupId>) -> Result<()> {
             println!("  {name}  {what}");
         }
     }
-    let unknown = Vec::from_iter(unknown.iter().map(ToString::to_string)).join(", ");
+    let [unknown, given_up] = [unknown, given_up]
+        .map(|shards| Vec::from_iter(shards.iter().map(ToString::to_string)).join(", "));
+    if !given_up.is_empty() {
+        println!("These shards are given up, and were not asked: {given_up}.");
+    }
     ensure!(
         unknown.is_empty(),
         "these shards have no leader that answers: {unknown}"
     );
     if groups.is_empty() {
-        println!("Nothing is sealed.");
+        let rest = if given_up.is_empty() {
+            ""
+        } else {
+            " on the others"
+        };
+        println!("Nothing is sealed{rest}.");
     }
     Ok(())
 }

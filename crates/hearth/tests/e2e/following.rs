@@ -648,6 +648,12 @@ fn once_dead_shards_are_given_up_foundings_and_backups_go_on_and_keep_their_last
             "{ran:?}"
         );
         assert!(ran.out.contains("keeps its last copy"), "{ran:?}");
+        for args in [&["seals"][..], &["unseal", "--all"]] {
+            let ran = dev.operate(keeper, args);
+            let named = format!("given up, and were not asked: {}.", dead.join(", "));
+            assert!(ran.code == 0 && ran.out.contains(&named), "{ran:?}");
+        }
+        assert_ne!(dev.operate(keeper, &["unseal", doomed]).code, 0);
 
         drop(backup);
         for name in NODES.into_iter().chain(["home-a", "home-b"]) {
