@@ -4,6 +4,9 @@
 //! shares and requests for bodies work as if the relay were not there. The relay keeps nothing: if
 //! that connection fails it tells the client to reconnect, and the client's outbox sends again.
 //! The client's own pings end at the relay, so the relay must watch that connection for it.
+//!
+//! Its `#seen` goes the same way, ahead of its runs, since a node holds back only the runs of the
+//! connection that showed it. One that never writes needs no connection for that.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -32,6 +35,8 @@ use crate::upstream::{Lane, Routes, Upstream};
 
 /// The client is not read while this many bytes wait to go upstream.
 const UNSENT_BYTES: usize = limits::CLIENT_MESSAGE_BYTES;
+/// A client that has shown this many bytes of `#seen` gets its connection, though it has not written.
+const SEEN_BYTES: usize = 64 << 10;
 /// An upstream that was sent something and says nothing for this long is given up.
 const SILENCE: Duration = Duration::from_secs(5);
 /// The same if it owes no answer, the relay's own links find it silent too, and another is not. A
@@ -78,6 +83,18 @@ impl Forwarder {
             unsent: Vec::new(),
             unsent_bytes: 0,
             unanswered_runs: 0,
+        }
+    }
+
+    fn queue(&mut self, message: &ClientMessage) {
+        let bytes = message.encode();
+        self.unsent_bytes += bytes.len();
+        self.unsent.push(bytes);
+    }
+
+    fn connect(&mut self) {
+        if let Stage::Idle = self.stage {
+            self.stage = Stage::Connecting(Pipe::open(self.upstreams.clone()).boxed());
         }
     }
 
@@ -133,21 +150,24 @@ impl Part for Forwarder {
                 self.unsent.push(message.encode());
                 return Some(message);
             }
+            ClientMessage::Seen(_) => {
+                self.queue(&message);
+                if self.unsent_bytes >= SEEN_BYTES {
+                    self.connect();
+                }
+                return Some(message);
+            }
             _ => return Some(message),
         };
         if let Err(problem) = checked {
             self.stage = Stage::Failed(problem);
             return None;
         }
-        if let Stage::Idle = self.stage {
-            self.stage = Stage::Connecting(Pipe::open(self.upstreams.clone()).boxed());
-        }
+        self.connect();
         if let ClientMessage::Submit(submit) = &message {
             self.unanswered_runs += submit.runs.len();
         }
-        let bytes = message.encode();
-        self.unsent_bytes += bytes.len();
-        self.unsent.push(bytes);
+        self.queue(&message);
         None
     }
 

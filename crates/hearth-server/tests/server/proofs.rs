@@ -8,7 +8,7 @@ use hearth_core::{
 };
 
 use crate::loss::{assert_refused, back_up, header_after, key_with_serial, restore, until_halted};
-use crate::reader::{Reader, after};
+use crate::reader::{Reader, after, connect};
 use crate::support::{Cluster, Group, Member, eventually};
 
 async fn view_of(cluster: &Cluster, node: usize, group: Group) -> View {
@@ -143,6 +143,29 @@ async fn a_backlog_cannot_pass_the_proof_that_went_before_it_on_any_node() {
         let outcomes = writer.submit(&backlog).await;
         assert!(outcomes.iter().all(|it| matches!(it, Outcome::Retry(_))));
         until_halted(&cluster, node, &[group]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_backlog_cannot_pass_the_proof_that_went_before_it_through_relays() {
+    for has_written in [false, true] {
+        let (mut cluster, owner) = (Cluster::start(3).await, Member::new());
+        let [group, other] = found(&cluster, &owner).await;
+        back_up(&mut cluster);
+        let [proof, ..] = post_with_proofs(&cluster, &owner, group).await;
+        restore(&mut cluster).await;
+        let near = cluster.relay(&[cluster.address(1)]);
+        let far = cluster.relay(&[near.address()]);
+        let (mut writer, backlog) = (connect(far.address()).await, owner.posts(group, 3));
+        let sound = header_after(&cluster, other, 0).await;
+        writer.send(ClientMessage::Seen(sound.into())).await;
+        if has_written {
+            writer.save(&owner.posts(other, 1)).await;
+        }
+        writer.send(ClientMessage::Seen(proof)).await;
+        let outcomes = writer.submit(&backlog).await;
+        assert!(outcomes.iter().all(|it| matches!(it, Outcome::Retry(_))));
+        until_halted(&cluster, 1, &[group]).await;
     }
 }
 
