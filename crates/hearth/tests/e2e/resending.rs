@@ -4,7 +4,7 @@ use hearth_home::api::{Change, Write, WriteOnce};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, REJECTED, eventually};
+use crate::harness::{Cli, Dev, Fields, REJECTED, Tab, eventually};
 
 /// A post of `b`'s that is rejected, sent again and rejected, and sent again and saved.
 fn saved_at_last(a: &Cli, b: &Cli, group: &str, text: &str) -> [Value; 3] {
@@ -45,6 +45,27 @@ fn a_rejected_post_is_sent_again_once_and_its_copies_are_erased_with_it() {
             dev.files_holding(device, text).is_empty()
         });
     }
+}
+
+#[test]
+fn the_web_app_offers_to_retract_only_the_sending_of_a_post_that_stands() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    b.texts(group);
+    dev.go_offline("home-b");
+    a.ok(&["timeout", group, &b.did(), "1h"]);
+    let first = b.queue(&["post", group, "general", "a draft"]);
+    let revision = b.queue(&["revise", &first.text("uri"), "second thoughts"]);
+    dev.go_online("home-b");
+    assert_eq!(b.verdict(&revision)["status"], "rejected");
+    a.ok(&["timeout", group, &b.did(), "0"]);
+    let again = b.ok(&["resend", &first.text("id")]);
+
+    let (_, page) = Tab::open(&b).look("page=records");
+    assert!(page.contains("second thoughts"), "{page}");
+    assert!(page.contains(&again.text("uri")), "{page}");
+    assert!(!page.contains(&first.text("uri")), "{page}");
 }
 
 #[test]

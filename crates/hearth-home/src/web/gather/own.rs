@@ -31,6 +31,8 @@ pub(in crate::web) struct OwnEdit {
     pub(in crate::web) intent: Option<String>,
     /// Whether the member has sent it again, or chosen not to.
     pub(in crate::web) is_dismissed: bool,
+    /// Whether it is a version of a post that has failed and was sent again.
+    pub(in crate::web) is_copy: bool,
     /// Whether it is a post to a channel that is closed.
     pub(in crate::web) is_shut_out: bool,
     /// Where else a rejected post can go, if its own channel takes none.
@@ -185,7 +187,13 @@ impl Look<'_> {
     ) -> Result<Vec<OwnEdit>, Error> {
         let found = self.home.db.read(move |db| {
             let with_record = |stored: Stored| {
+                let resent = match stored.uri() {
+                    Some(uri) if uri.post == stored.id() => stored.resent,
+                    Some(uri) => edits::get(db, uri.post)?.and_then(|post| post.resent),
+                    None => None,
+                };
                 Ok((
+                    resent.is_some(),
                     stored.record(db)?,
                     web::is_dismissed(db, stored.id())?,
                     stored,
@@ -197,7 +205,7 @@ impl Look<'_> {
                 .collect::<Result<Vec<_>, _>>()
         });
         let (found, mut cores) = (found.await?, HashMap::new());
-        let edits = found.into_iter().map(|(record, is_dismissed, stored)| {
+        let edits = found.into_iter().map(|(is_copy, record, is_dismissed, stored)| {
             let (group, action) = (stored.group, &stored.edit.action);
             // A post that stands needs no names, and most edits are such.
             let core = (record.is_none() || !stored.stands()).then(|| {
@@ -218,6 +226,7 @@ impl Look<'_> {
                 action: stored.edit.action,
                 intent,
                 is_dismissed,
+                is_copy,
                 elsewhere,
             }
         });

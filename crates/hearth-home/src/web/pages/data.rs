@@ -1,6 +1,6 @@
 //! "My data": records, devices, peers, export and retract-all.
 
-use hearth_core::{Action, GroupId};
+use hearth_core::GroupId;
 use maud::{Markup, html};
 
 use super::{Pane, group_name, pager};
@@ -45,8 +45,7 @@ pub(super) async fn records(look: &Look<'_>, groups: &[GroupSummary]) -> Result<
         div {
             @for edit in &found {
                 // Retracting a copy would leave the post that was sent in its place.
-                @let is_copy = edit.state.resent.is_some() && matches!(edit.action, Action::Post { .. });
-                @let retract = edit.state.uri.filter(|_| !is_copy).map(|post| Call::write(edit.state.group, Change::Retract { post })
+                @let retract = edit.state.uri.filter(|_| !edit.is_copy).map(|post| Call::write(edit.state.group, Change::Retract { post })
                     .confirm(RETRACT)
                     .button("button small danger", "Retract"));
                 (unsent::record(edit, group_name(groups, edit.state.group), retract.unwrap_or_default()))
