@@ -9,6 +9,7 @@ use hearth_core::wire::{AttachedBody, Beat, CatchUp, ClientMessage, Hold, Pass, 
 use hearth_core::wire::{PostStatus, ProblemCode, ServerMessage, Submission, Supply, Want};
 use hearth_core::{Action, Attachment, Blob, Cid, Content, PostUri, Record, Salt};
 
+use crate::offers::while_supplying;
 use crate::reader::{Reader, after};
 use crate::support::{Client, Cluster, Group, Member, eventually};
 
@@ -782,25 +783,8 @@ pub(crate) async fn offer(
             .ok()?;
         (!reply.stale && reply.bodies.len() == 1).then_some(())
     };
-    let supplying = async {
-        loop {
-            let mut holder = cluster.connect(node).await;
-            let hold = Hold {
-                passes: vec![pass(&holder, owner)],
-                ..Hold::default()
-            };
-            holder.send(ClientMessage::Hold(hold)).await;
-            while let Some(message) = holder.receive().await {
-                if let ServerMessage::Want(want) = message {
-                    supply(&mut holder, want, TEXT, false).await;
-                }
-            }
-        }
-    };
-    tokio::select! {
-        () = eventually("the host has taken it", is_taken) => {}
-        () = supplying => {}
-    }
+    let tries = eventually("the host has taken it", is_taken);
+    while_supplying(cluster, node, owner, TEXT, tries).await;
 }
 
 #[tokio::test]
@@ -820,18 +804,6 @@ async fn a_text_that_is_offered_again_just_after_a_hiding_and_an_unhiding_is_cac
     writer.post(&owner, group, REVISED).await;
     until_copies(&cluster, REVISED, 1).await;
     until_copies(&cluster, TEXT, 1).await;
-}
-
-#[tokio::test]
-async fn an_offer_is_in_the_files_of_two_replicas_by_the_time_that_it_is_confirmed() {
-    let (cluster, mut writer, owner, group) = setting().await;
-    for _ in 0..3 {
-        let (reference, bare) = post(&owner, group);
-        writer.save(&[bare]).await;
-        offer(&cluster, 1, &owner, group, reference).await;
-        let has_it = |node: &usize| cluster.copies_on(*node, &reference.uri.post.0) > 0;
-        assert!((1..=3).filter(has_it).count() >= 2);
-    }
 }
 
 #[tokio::test]

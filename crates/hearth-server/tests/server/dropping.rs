@@ -5,12 +5,13 @@ use std::process::Command;
 
 use hearth_core::Action;
 use serde_json::{Value, json};
-use tokio::task::spawn_blocking;
+use tokio::sync::watch;
 
 use crate::bodies::{
     FILE, TEXT, attach, body, copies, post, post_with_file, setting, until_copies,
 };
 use crate::calls::newest;
+use crate::lines::own_runtime;
 use crate::support::{Client, Cluster, Group, Member, eventually};
 use crate::wire::Wire;
 
@@ -103,10 +104,14 @@ async fn a_node_has_no_body_once_it_is_drained_or_removed_or_once_it_learns_that
 }
 
 /// Four nodes, and the wires by which the last dials the others. It has no shard left, but a text.
-async fn with_a_leaver() -> (Cluster, Vec<Wire>) {
+/// The wires run until the sender is dropped.
+async fn with_a_leaver() -> (Cluster, Vec<Wire>, watch::Sender<()>) {
+    let running = watch::Sender::new(());
+    let runtime = own_runtime(running.subscribe());
     let (mut cluster, mut wires) = (Cluster::write(4, |_| {}), Vec::new());
     for node in 1..=3 {
-        let wire = Wire::to(cluster.configs[&node].peer_listen).await;
+        let wire = runtime.spawn(Wire::to(cluster.configs[&node].peer_listen));
+        let wire = wire.await.unwrap();
         let peers = &mut cluster.configs.get_mut(&4).unwrap().peers;
         peers.insert(node as u16, wire.address.to_string());
         wires.push(wire);
@@ -114,30 +119,21 @@ async fn with_a_leaver() -> (Cluster, Vec<Wire>) {
     (1..=4).for_each(|node| cluster.start_node(node));
     cluster.ready().await;
     let drain = json!({"node": 4, "duty": "draining"});
-    post_to_first::<()>(&cluster, "/cluster/node", drain).await;
+    (cluster.admin_client(1).post::<()>("/cluster/node", &drain)).unwrap();
     cluster.until_drained(4).await;
     leave_a_stray_file(&cluster, 4);
-    (cluster, wires)
-}
-
-/// It leaves the test's thread to the wires.
-async fn post_to_first<T>(cluster: &Cluster, path: &'static str, body: Value) -> T
-where
-    T: serde::de::DeserializeOwned + Send + 'static,
-{
-    let admin = cluster.admin_client(1);
-    let posted = spawn_blocking(move || admin.post(path, &body).unwrap());
-    posted.await.unwrap()
+    (cluster, wires, running)
 }
 
 async fn until_called_drained(cluster: &Cluster) {
-    let is_drained = async || post_to_first::<bool>(cluster, "/cluster/drained", json!(4)).await;
-    eventually("it is drained", async || is_drained().await.then_some(())).await;
+    let admin = cluster.admin_client(1);
+    let is_drained = || admin.post::<bool>("/cluster/drained", &4).unwrap();
+    eventually("it is drained", async || is_drained().then_some(())).await;
 }
 
 #[tokio::test]
 async fn a_node_behind_a_broken_link_has_no_body_once_it_is_drained() {
-    let (cluster, wires) = with_a_leaver().await;
+    let (cluster, wires, _running) = with_a_leaver().await;
     wires[0].carries.send_replace(false);
     until_called_drained(&cluster).await;
     assert_eq!(kept(&cluster, 4), [0, 0]);
@@ -145,7 +141,7 @@ async fn a_node_behind_a_broken_link_has_no_body_once_it_is_drained() {
 
 #[tokio::test]
 async fn a_silent_node_is_not_called_drained_until_every_link_to_it_is_given_up() {
-    let (cluster, wires) = with_a_leaver().await;
+    let (cluster, wires, _running) = with_a_leaver().await;
     (wires.iter()).for_each(|wire| _ = wire.carries.send_replace(false));
     until_called_drained(&cluster).await;
     for node in 1..=3 {
@@ -211,8 +207,9 @@ async fn a_node_that_is_low_on_disk_is_drained() {
     let new = cluster.join(&cluster.token()).await.unwrap();
     cluster.start_node(new);
     cluster.drain(3);
-    let is_drained = async || post_to_first::<bool>(&cluster, "/cluster/drained", json!(3)).await;
-    eventually("it is drained", async || is_drained().await.then_some(())).await;
+    let admin = cluster.admin_client(1);
+    let is_drained = || admin.post::<bool>("/cluster/drained", &3).unwrap();
+    eventually("it is drained", async || is_drained().then_some(())).await;
     assert_eq!([3, new].map(|node| cluster.copies_on(node, TEXT)), [0, 1]);
 }
 

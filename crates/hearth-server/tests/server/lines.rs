@@ -123,8 +123,8 @@ impl Lines {
     }
 }
 
-/// A runtime that lasts as long as the lines, on a thread of its own, so that a test's work adds no lag.
-fn own_runtime(mut state: watch::Receiver<State>) -> Handle {
+/// A runtime that lasts as long as the sender of `state`, on a thread of its own, so that a test's work adds no lag.
+pub(crate) fn own_runtime<T: Send + Sync + 'static>(mut state: watch::Receiver<T>) -> Handle {
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
     let handle = runtime.handle().clone();
     thread::spawn(move || runtime.block_on(async { while state.changed().await.is_ok() {} }));

@@ -22,6 +22,7 @@ mod lines;
 mod links;
 mod loss;
 mod moves;
+mod offers;
 mod overload;
 mod own_posts;
 mod proofs;
