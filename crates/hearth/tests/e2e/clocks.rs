@@ -337,6 +337,10 @@ fn a_post_from_a_fast_clock_does_not_linger_below_the_newest() {
     (0..200).for_each(|_| _ = writer.post(&bob, "chatter", None));
     writer.flush();
     a.fresh(&["read", group]);
-    let (_, page) = Tab::open(&a).look(&format!("group={group}&from=end"));
-    assert!(page.contains("chatter") && !page.contains("from tomorrow"));
+    let (mut tab, mut page) = (Tab::open(&a), String::new());
+    eventually("the page has loaded", || {
+        (_, page) = tab.look(&format!("group={group}&from=end"));
+        page.contains("chatter")
+    });
+    assert!(!page.contains("from tomorrow"));
 }

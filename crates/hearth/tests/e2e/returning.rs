@@ -110,7 +110,11 @@ fn a_private_post_is_withheld_until_the_edit_that_made_it_private_is_back() {
     dev.restart("home-b");
     until(&member, &post, "why", "withheld");
     let stranger = dev.add_home("stranger");
-    assert!(stranger.run(&["read", group]).err.contains("is private"));
+    eventually("a stranger is refused", || {
+        let read = stranger.run(&["read", group]);
+        assert!(!read.out.contains("between us"));
+        read.err.contains("is private")
+    });
     assert_eq!(member.records(group), ["between us"]);
 
     dev.restart("home-a");

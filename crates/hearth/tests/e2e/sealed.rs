@@ -403,6 +403,7 @@ fn whoever_is_reading_when_a_seal_lists_their_ban_is_stopped_until_it_is_waived(
 
 #[test]
 fn a_group_is_private_while_its_seal_lists_a_lost_change_to_private() {
+    const LOST: &str = "written for members alone";
     let mut dev = Dev::start();
     let (owner, prover) = dev.members();
     let (stranger, host) = (dev.add_home("stranger"), dev.add_home("shared"));
@@ -415,7 +416,7 @@ fn a_group_is_private_while_its_seal_lists_a_lost_change_to_private() {
     dev.back_up_host();
     dev.kill("shared");
     owner.ok(&["group", "set", group, "--public", "false"]);
-    prover.post(group, "lost");
+    prover.post(group, LOST);
     ["home-a", "home-b"].iter().for_each(|it| dev.kill(it));
     dev.lose_all_since_the_backup();
     dev.restart("shared");
@@ -434,13 +435,19 @@ fn a_group_is_private_while_its_seal_lists_a_lost_change_to_private() {
     for outsider in [&stranger, &housemate, &newcomer] {
         eventually("they read nothing", || is_refused(outsider, group));
     }
+    for folder in ["stranger", "newcomer"] {
+        assert!(dev.files_holding(folder, LOST).is_empty(), "{folder}");
+    }
 
     dev.waive_seal(group);
     for reader in [&stranger, &housemate, &newcomer] {
         eventually("they read again", || {
-            can_read(reader, group) && reader.texts(group) == ["survives", "lost"]
+            can_read(reader, group) && reader.texts(group) == ["survives", LOST]
         });
     }
+    eventually("its files would have shown it", || {
+        !dev.files_holding("stranger", LOST).is_empty()
+    });
 }
 
 #[test]

@@ -27,6 +27,8 @@ pub(crate) struct Narrows {
     pub(crate) bytes: AtomicUsize,
     /// While this is set, a connection that sends anything is closed.
     pub(crate) is_broken: AtomicBool,
+    /// How many connections have been made.
+    pub(crate) connections: AtomicUsize,
     turn: Mutex<()>,
 }
 
@@ -54,6 +56,7 @@ pub(crate) fn thin_link(target: SocketAddr) -> (SocketAddr, [Arc<Narrows>; 2]) {
 }
 
 fn squeeze(mut from: TcpStream, mut to: TcpStream, way: Arc<Narrows>) {
+    way.connections.fetch_add(1, Ordering::Relaxed);
     thread::spawn(move || {
         let (_, mut packet) = (to.set_nodelay(true), [0; 1400]);
         while let Ok(read @ 1..) = from.read(&mut packet)
