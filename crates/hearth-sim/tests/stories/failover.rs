@@ -251,14 +251,15 @@ fn a_slow_leader_gives_way_only_to_those_who_can_soon_elect_another() {
     for near_ms in [25, 50, 75, 90, 100, 125, 150, 300, 800, 1_100] {
         with_3_and_5(|cluster| {
             cluster.wait(3_000);
-            let mut leaderless_ms = 0;
+            let (term, mut leaderless_ms) = (status(cluster, B).term, 0);
             let mut count = |it: &Cluster| {
                 leaderless_ms += 100 * u64::from(leader(it, B, SHARD).is_none());
             };
             slow_down_from(cluster, 0, |_, _| near_ms, &mut count);
             let far_ms = |from, to| 2_300 * u64::from(from == A || to == A);
             slow_down_from(cluster, near_ms, far_ms, &mut count);
-            for _ in 0..80 {
+            // Over these lines it gives way only after the last step.
+            for _ in 0..if matches!(near_ms, 150 | 300) { 80 } else { 0 } {
                 cluster.wait(100);
                 count(cluster);
             }
@@ -271,6 +272,8 @@ fn a_slow_leader_gives_way_only_to_those_who_can_soon_elect_another() {
             assert!(leaderless_ms <= allowed_ms, "at {near_ms} ms");
             assert!(is_led_for_a_minute(cluster), "at {near_ms} ms");
             assert!(near_ms > 300 || leader(cluster, B, SHARD) != Some(A));
+            let elections = status(cluster, B).term - term;
+            assert_eq!(elections, u64::from(near_ms <= 300), "at {near_ms} ms");
             write(cluster, B);
         });
     }

@@ -247,8 +247,6 @@ fn a_log_with_no_state_passes_its_items_to_a_copy_that_lags() {
     converge(&mut cluster);
 }
 
-/// Moves, writes and an absence; lost disks; a recovery that a power cut interrupts; a whole one; and
-/// then the old disks. `SEEDS=40..1000` runs others.
 #[test]
 fn no_shard_begins_again_on_folders_that_stand_in_for_the_disks_of_a_lost_one() {
     for (nodes, replicas) in [(3, 1), (5, 3)] {
@@ -297,6 +295,8 @@ fn no_shard_begins_again_on_folders_that_stand_in_for_the_disks_of_a_lost_one() 
     }
 }
 
+/// Moves, writes and an absence; lost disks; a recovery that a power cut interrupts; a whole one; and
+/// then the old disks. `SEEDS=40..1000` runs others.
 #[test]
 fn random_disasters_and_interrupted_recoveries_keep_one_log() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..40".into());

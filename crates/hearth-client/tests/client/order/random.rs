@@ -236,7 +236,7 @@ fn check(seed: u64, carrier: Carrier) {
     let lost = desk.closure(|it| desk.names_missing(it), |a, b| script.needs(a, b));
     let is_stuck = |it| lost.contains(&it) || script.is_slow(it);
     let jammed = desk.closure(is_stuck, |a, b| script.needs(a, b));
-    let mut unsure = BTreeSet::new();
+    let (mut unsure, mut forsaken) = (BTreeSet::new(), BTreeSet::new());
     for later in 0..EDITS {
         let what = |edit: usize| format!("{edit} ({:?})", script.edits[edit].1);
         let Some(turn) = desk.turn(later) else {
@@ -254,7 +254,7 @@ fn check(seed: u64, carrier: Carrier) {
             let passes_jam = jammed.contains(&earlier) && !is_needed;
             assert!(
                 is_void || passes_jam || script.may_pass(later, earlier),
-                "seed {seed}: {} overtook {}",
+                "seed {seed}: {later} overtook {earlier}: {}, {}",
                 what(later),
                 what(earlier)
             );
@@ -270,16 +270,17 @@ fn check(seed: u64, carrier: Carrier) {
             }
             // Nothing waits for a post that is being retracted, so what passes it may have it rejected.
             let is_unsaved = desk.readers(earlier).is_none();
-            unsure.extend((is_unsaved && script.is_retracted(earlier)).then_some(earlier));
+            if seed >= FIRST_WITH_SLIPS && is_unsaved && script.is_retracted(earlier) {
+                forsaken.insert(earlier);
+            }
         }
     }
-    let unsure = desk.closure(
-        |it| unsure.contains(&it) || lost.contains(&it),
-        |a, b| script.names(a, b) || script.set_the_same(a, b),
-    );
+    let follows = |a, b| script.names(a, b) || script.set_the_same(a, b);
+    let unsure = desk.closure(|it| unsure.contains(&it) || lost.contains(&it), follows);
+    let may_differ = desk.closure(|it| unsure.contains(&it) || forsaken.contains(&it), follows);
     for edit in (0..EDITS).filter(|it| !unsure.contains(it)) {
         let action = desk.script.edits[edit].1.clone();
-        if action.class() != Class::Withdrawal {
+        if action.class() != Class::Withdrawal && !may_differ.contains(&edit) {
             let verdicts = [&mut desk, &mut calm].map(|it| it.verdict(edit));
             assert_eq!(verdicts[0], verdicts[1], "seed {seed}: {edit} ({action:?})");
         }
@@ -290,7 +291,7 @@ fn check(seed: u64, carrier: Carrier) {
             assert!(now.is_subset(&meant), "seed {seed}: {edit} gained a reader");
         }
     }
-    let [now, meant] = [&desk, &calm].map(|it| state(&it.world.host, &it.script, &unsure));
+    let [now, meant] = [&desk, &calm].map(|it| state(&it.world.host, &it.script, &may_differ));
     for part in now.keys().chain(meant.keys()) {
         assert_eq!(now.get(part), meant.get(part), "seed {seed}: {part:?}");
     }
@@ -312,13 +313,13 @@ fn no_edit_passes_another_where_a_link_of_their_chain_is_abandoned() {
 }
 
 #[test]
-#[should_panic = "overtook"]
+#[should_panic = ": 11 overtook 7:"]
 fn no_edit_passes_another_by_way_of_a_carrier_that_lacks_part_of_their_chain() {
     check(FIRST_WITH_SLIPS + 2658, Carrier::LacksLinks);
 }
 
 #[test]
-#[should_panic = "overtook"]
+#[should_panic = ": 3 overtook 1:"]
 fn no_edit_passes_one_that_is_chained_to_a_stuck_edit_by_way_of_an_abandoned_link() {
     check(FIRST_WITH_SLIPS + 16_822, Carrier::HasLinks);
 }
