@@ -6,5 +6,5 @@
 - **Fix:** Before it takes in such a rejection, the server asks the host where that person stands. The posts go if a reply that is not stale says banned, or for a removal, no member.
 - **Test:** `failed_closings::even_if_the_host_gives_another_reason`.
 - **Cost:** One call for each rejected ban or removal that has texts behind it, one after another.
-- **Limit:** If the host is out of reach when the rejection comes, the posts are stopped, since nothing shows that they are safe.
+- **Limit:** If the host is out of reach when the rejection comes, the posts are stopped, since nothing shows that they are safe. That is [a known issue](rejected-about-stops-posts.md).
 - **A second try.** At first the server gave up after 15 s without a confirmed answer, or if the link dropped, so an outage stopped the posts for good. A model reviewing the tests saw that. Now the posts wait until the host answers: `failed_closings::and_however_long_the_host_takes_to_confirm_that`.

@@ -15,8 +15,8 @@
   | A hung cache disk on another replica slowed every upload to 30 kB/s. | The pace is set by the receipts, which need no disk. |
   | One lock for all shelves held an owner's read, which then gave a text that had been retracted meanwhile. | Each shelf has its own turn, the wait has an end, and the reply is made again. |
 
-- **Tests.** `bodies::an_offer_is_in_the_files_of_two_replicas_by_the_time_that_it_is_confirmed`, and in `hearth-store` `a_failed_write_costs_only_*`, `a_body_is_not_called_safe_*` and `a_body_that_is_called_safe_*`.
-  Each failed with its part of the fix taken out. The stories `killed-after-upload` and `full-disk-confirms-upload` passed, and are removed.
+- **Tests.** `offers::an_offer_is_in_the_files_of_two_replicas_by_the_time_that_it_is_confirmed`, and in `hearth-store` `a_failed_write_costs_only_*`, `a_body_is_not_called_safe_*` and `a_body_that_is_called_safe_*`.
+  Each failed with its part of the fix taken out. The stories `killed-after-upload` and `full-disk-confirms-upload` passed, and are removed. The other two tests of `offers` have their cases.
   Making the reply again was checked only by a story with a hung disk, which needs a preloaded library and is not in the suite.
 - **Cost.** Each portion of an upload, and each call for nothing but one's own bodies, takes one more round trip between nodes and a sync of the cache. The second kind is answered twice over.
   While no replica can write, an upload stays at the first portion that does not fit, and its readers get it from its owner. Edits do not pass this way.
