@@ -49,6 +49,8 @@ async fn a_stored_purge_erases_whatever_group_it_names() {
         .unwrap();
     let wrong = Order::Purge(hearth_core::GroupId([7; 20]), post);
     book["orders"][0]["order"] = serde_json::to_value(wrong).unwrap();
+    // The releases that stored such orders wrote no digest.
+    book["digest"] = Value::Null;
     (cluster.admin_client(1).post::<Value>("/orders/book", &book)).unwrap();
     until_copies(&cluster, TEXT, 0).await;
 }
