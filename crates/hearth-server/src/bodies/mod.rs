@@ -241,6 +241,10 @@ impl Bodies {
         self.cache_latecomers();
         self.erase_purged()?;
         self.settle_due_doubts()?;
+        for shard in [self.cache.take_damaged(), self.parts.take_damaged()].concat() {
+            // The other replicas may have what was lost. If this fails, a reader's call fetches it.
+            self.debts.incur(shard).ok();
+        }
         self.tend_caches()
     }
 

@@ -54,6 +54,27 @@ async fn each_new_disk_has_the_bodies_and_files_once_the_cluster_is_at_rest() {
 }
 
 #[tokio::test]
+async fn what_damage_took_from_a_cache_is_copied_again() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    client.post(&owner, group, TEXT).await;
+    until_copies(&cluster, TEXT, 3).await;
+    cluster.until_at_rest(3).await;
+    cluster.stop(3);
+    let shelves = fs::read_dir(cluster.configs[&3].data.join("bodies")).unwrap();
+    let files = shelves
+        .flatten()
+        .flat_map(|it| fs::read_dir(it.path()))
+        .flatten();
+    for file in files.flatten().filter(|it| copies(&it.path(), TEXT) > 0) {
+        let damaged = fs::read(file.path()).unwrap().into_iter().map(|it| !it);
+        fs::write(file.path(), Vec::from_iter(damaged)).unwrap();
+    }
+    assert_eq!(cluster.copies_on(3, TEXT), 0);
+    cluster.start_node(3);
+    until_copies(&cluster, TEXT, 3).await;
+}
+
+#[tokio::test]
 async fn bodies_that_are_only_held_back_are_copied_too() {
     const BANNED: &[u8] = b"from somebody whose posts a ban hides";
     let (mut cluster, mut client, owner, group) = setting().await;

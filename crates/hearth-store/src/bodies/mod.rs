@@ -2,7 +2,7 @@
 //!
 //! Each shard has a [`Shelf`]: append-only files, and an index in memory. A post has at most one
 //! body there, its current one. A write is synced only by [`Shelf::persist`], a full
-//! buffer drops the body, and damage only costs what follows it in the file. An *erasure* is
+//! buffer drops the body, and damage costs its record, or the rest of the file if it is in a length. An *erasure* is
 //! different: it overwrites the bytes in place, and [`Shelf::secure`] makes it durable.
 
 mod debts;
@@ -93,6 +93,13 @@ impl BodyCache {
             has_more |= shelf.destroy_spent()?;
         }
         Ok(has_more)
+    }
+
+    /// The shards whose files were found damaged since the last call.
+    pub fn take_damaged(&self) -> Vec<ShardId> {
+        let shelves = self.shelves.read();
+        let damaged = shelves.iter().filter(|(_, shelf)| shelf.take_damage());
+        damaged.map(|(shard, _)| *shard).collect()
     }
 
     /// [Discards](Shelf::discard) every shelf, also those that nobody has asked for since the start.

@@ -70,10 +70,20 @@ pub(super) fn read(record: &[u8]) -> Option<(EditId, &[u8])> {
     (crc32fast::hash(rest) == u32::from_le_bytes(*checksum)).then_some((EditId(*post), body))
 }
 
-/// The live records of file `segment`, and the length of its sound part. What follows cannot be
-/// indexed, and so could never be erased: it must be cut off.
-pub(super) fn walk(segment: u32, file: &[u8]) -> (Vec<(EditId, Place)>, usize) {
-    let (mut live, mut offset) = (Vec::new(), 0);
+/// What a file holds.
+#[derive(Default)]
+pub(super) struct Contents {
+    pub(super) live: Vec<(EditId, Place)>,
+    /// Records that are damaged, or only partly erased. They must be zeroed.
+    pub(super) torn: Vec<Place>,
+    /// The length of the part that can be walked. What follows cannot be indexed, and so could never
+    /// be erased: it must be cut off.
+    pub(super) sound: usize,
+}
+
+/// Goes through file `segment`.
+pub(super) fn walk(segment: u32, file: &[u8]) -> Contents {
+    let (mut contents, mut offset) = (Contents::default(), 0);
     while let Some(len) = file[offset..]
         .first_chunk()
         .map(|len| u32::from_le_bytes(*len) as usize)
@@ -81,12 +91,14 @@ pub(super) fn walk(segment: u32, file: &[u8]) -> (Vec<(EditId, Place)>, usize) {
         && (BODY_START..=BODY_START + limits::BODY_BYTES).contains(&len)
         && let Some(record) = file.get(offset..offset + len)
     {
+        let place = Place::new(segment, offset, len);
         match read(record) {
-            Some((post, _)) => live.push((post, Place::new(segment, offset, len))),
+            Some((post, _)) => contents.live.push((post, place)),
             None if record[LENGTH_BYTES..].iter().all(|&byte| byte == 0) => {}
-            None => break,
+            None => contents.torn.push(place),
         }
         offset += len;
     }
-    (live, offset)
+    contents.sound = offset;
+    contents
 }

@@ -17,7 +17,7 @@ use hearth_core::EditId;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::index::{self, Index};
-use super::segment::{self, LENGTH_BYTES, Place, SEGMENT_BYTES};
+use super::segment::{self, Contents, LENGTH_BYTES, Place, SEGMENT_BYTES};
 use super::{Inventory, debts, spent};
 use crate::disk::{Disk, File};
 
@@ -67,6 +67,8 @@ struct State {
     /// Those of them that are not yet in the file of debts, and whether there may be such a file.
     new_debts: Vec<u64>,
     has_debts: bool,
+    /// See [`Shelf::take_damage`].
+    is_damaged: bool,
     /// See [`Shelf::losses`].
     losses: u64,
     /// The last keys erased, and how many ever were.
@@ -294,6 +296,11 @@ impl Shelf {
         self.state.lock().losses
     }
 
+    /// Whether a file from before the start was found damaged since the last call.
+    pub(super) fn take_damage(&self) -> bool {
+        mem::take(&mut self.state.lock().is_damaged)
+    }
+
     /// Writes and syncs every body. Says whether the [losses](Self::losses) are still `losses`. If
     /// so, each body that was stored or found here since is safe, or was erased or evicted.
     pub fn persist(&self, losses: u64) -> io::Result<bool> {
@@ -426,8 +433,9 @@ impl Shelf {
         };
         // What the last run zeroed may not have been synced.
         unsynced.insert(number);
-        self.read_old(number).or_else(|_| self.lose(number))?;
+        let is_whole = (self.read_old(number)).or_else(|_| self.lose(number).map(|()| false))?;
         let mut state = self.state.lock();
+        state.is_damaged |= !is_whole;
         state.unread.pop();
         if state.unread.is_empty() {
             (state.erased_unread, state.new_debts) = Default::default();
@@ -451,10 +459,12 @@ impl Shelf {
         Ok(())
     }
 
-    fn read_old(&self, number: u32) -> io::Result<()> {
+    /// Indexes a file, and says whether all of it could be read.
+    fn read_old(&self, number: u32) -> io::Result<bool> {
         let file: Arc<dyn File> = self.disk.open(&number.to_string())?.into();
-        let (live, sound) = walk(number, &*file)?;
+        let Contents { live, torn, sound } = walk(number, &*file)?;
         let unsound = sound as u64..file.size_bytes()?;
+        let is_whole = unsound.is_empty() && torn.is_empty();
         if !unsound.is_empty() {
             spent::zero(&*file, unsound)?;
             file.truncate(sound as u64)?;
@@ -465,6 +475,7 @@ impl Shelf {
             ..Segment::default()
         };
         self.state.lock().segments.insert(number, segment);
+        self.state.lock().erased.extend(torn);
         // Newest first, so that of two records for one post the later stays.
         for batch in live.rchunks(1024) {
             let mut state = self.state.lock();
@@ -476,7 +487,7 @@ impl Shelf {
                 }
             }
         }
-        Ok(())
+        Ok(is_whole)
     }
 
     fn write_out(&self, number: u32) -> io::Result<()> {
@@ -525,11 +536,11 @@ impl Shelf {
             return self.lose(number).map(|()| true);
         };
         // What was not written may have left the system's cache, be that a record or its erasure.
-        let (live, sound) = segment::walk(number, &bytes);
-        for (post, place) in live {
-            if self.state.lock().index.get(key(&post)) != Some(place) {
-                bytes[place.offset()..][LENGTH_BYTES..place.len()].fill(0);
-            }
+        let Contents { live, torn, sound } = segment::walk(number, &bytes);
+        let is_erased =
+            |(post, place): &(_, _)| self.state.lock().index.get(key(post)) != Some(*place);
+        for place in (live.into_iter().filter(is_erased).map(|it| it.1)).chain(torn) {
+            bytes[place.offset()..][LENGTH_BYTES..place.len()].fill(0);
         }
         if sound < self.with_segment(number, |it| it.written) {
             self.cut(number, sound, unsynced)?;
@@ -563,7 +574,7 @@ impl Shelf {
         let size_bytes = segment.len();
         // The file says which rows are its own, which spares a scan of the whole index.
         match segment.file.and_then(|file| walk(number, &*file).ok()) {
-            Some((live, sound)) if sound == size_bytes => {
+            Some(Contents { live, torn, sound }) if sound == size_bytes && torn.is_empty() => {
                 for batch in live.chunks(1024) {
                     let index = &mut self.state.lock().index;
                     for (post, place) in batch {
@@ -594,7 +605,7 @@ impl Shelf {
     }
 }
 
-fn walk(number: u32, file: &dyn File) -> io::Result<(Vec<(EditId, Place)>, usize)> {
+fn walk(number: u32, file: &dyn File) -> io::Result<Contents> {
     Ok(segment::walk(number, &read(file)?))
 }
 

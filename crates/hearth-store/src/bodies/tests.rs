@@ -177,6 +177,21 @@ fn a_file_is_overwritten_before_it_is_removed_or_cut_even_across_a_restart() {
 }
 
 #[test]
+fn an_erasure_that_a_power_cut_tore_is_finished_and_costs_no_other_body() {
+    let disk = MemoryDisk::default();
+    let (cache, shelf) = open(&disk, u64::MAX);
+    shelf.put(&post(1), b"a regret");
+    shelf.put(&post(2), b"confirmed");
+    drop((cache, shelf));
+    disk.open("0/0").unwrap().write_at(4, &[0; 16]).unwrap();
+
+    let (_cache, shelf) = open(&disk, u64::MAX);
+    shelf.settle().unwrap();
+    assert!(!holds(&raw(&disk), b"a regret"));
+    assert_eq!(shelf.get(&post(2)).unwrap(), &b"confirmed"[..]);
+}
+
+#[test]
 fn a_file_that_is_not_the_caches_own_is_left_alone() {
     let disk = MemoryDisk::default();
     disk.folder("0").unwrap().create("notes.txt").unwrap();
