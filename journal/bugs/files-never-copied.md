@@ -18,4 +18,4 @@
   unless a seal withholds it. A device that has a post's files uploads them for another device's revision.
 - **Tests:** the last four in `e2e/refilling.rs`.
 - **Cost:** After a jump a server offers all its member's posts in that group, at the usual pace, and each record comes down its line once. Posts that were queued when it met a carrier are offered too. This was not measured under load.
-- **Limit:** An owner who has left a private group for good is not told of an unhiding. Their post is fetched when somebody reads it while they are online.
+- **Limit:** An owner who has left a private group for good is not told of an unhiding, so [the host fetches their post](leaver-misses-unhiding.md).

@@ -25,6 +25,7 @@ mod persist;
 mod purge;
 mod recipients;
 mod repeats;
+mod reshown;
 mod revised;
 mod share;
 mod sift;
@@ -86,6 +87,7 @@ pub(crate) struct Bodies {
     flights: Flights,
     turns: Turns,
     persisting: Persisting,
+    recalls: reshown::Recalls,
     unreached: share::Unreached,
     caught_up: CaughtUp,
     /// How many of the operator's orders the disk has been brought in line with.
@@ -130,6 +132,7 @@ impl Bodies {
             flights: Flights::default(),
             turns,
             persisting: Persisting::new(),
+            recalls: Default::default(),
             unreached: Default::default(),
             caught_up: CaughtUp::default(),
             orders_done: AtomicU64::new(0),

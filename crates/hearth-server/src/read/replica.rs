@@ -229,6 +229,9 @@ impl Replica {
         let stale = !self.all.confirm(self.shard).await;
         let (call, mut fetched) = (Arc::new(call), Fetched::default());
         let origin = self.all.bodies.origin(self.shard, self.group);
+        if matches!(*call, Call::GetOwnPosts(_)) && !stale {
+            self.all.bodies.recall(origin, asker);
+        }
         // Records are sought once, and so are the parts that one of them pins.
         let (mut seeks_records, mut seeks_parts) = (true, true);
         // Once an offer has been shared: the bodies that the replicas have stored, unless that failed.

@@ -156,6 +156,26 @@ fn a_post_that_was_unhidden_while_its_owner_was_out_of_the_group_is_offered_agai
 }
 
 #[test]
+fn a_post_that_was_unhidden_after_its_owner_left_for_good_is_fetched_again() {
+    let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let (owner, author) = dev.members();
+    let (group, plans) = (
+        &owner.found_private_with(&[&author]),
+        &file(&folder, "plans", 100),
+    );
+    let post = author.ok(&["post", group, "general", "", "--attach", plans]);
+    until_cached(&dev, "plans 0");
+    author.ok(&["leave", group]);
+    dev.kill("home-b");
+    owner.ok(&["hide", &post.text("uri")]);
+    (NODES.iter()).for_each(|node| dev.until_erased(node, "plans 0"));
+    owner.ok(&["unhide", &post.text("uri")]);
+    dev.kill("home-a");
+    dev.restart("home-b");
+    until_cached(&dev, "plans 0");
+}
+
+#[test]
 fn the_files_of_another_devices_revision_are_copied_though_that_device_is_gone() {
     let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
     let (a, b) = dev.members();
