@@ -12,6 +12,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use futures_util::future::join_all;
 use hearth_replica::NodeId;
 use hearth_replica::catalog::Duty;
 use serde::{Deserialize, Serialize};
@@ -46,18 +47,30 @@ impl Bodies {
                 return true;
             }
         }
-        ways.is_empty()
+        ways.is_empty() && self.is_away(node).await
     }
 
-    /// Whether no node has a link to `node`.
+    /// Whether no node has a link to `node`. One that runs but cannot be asked from here may have.
     pub(crate) async fn is_away(&self, node: NodeId) -> bool {
-        detour::ways_to(&self.node, node).await.is_empty()
+        let (catalog, linked) = (self.node.catalog(), self.node.peers().linked());
+        let is_unasked = |it: &NodeId| *it != self.node.id() && *it != node && !linked.contains(it);
+        let unasked = catalog.nodes().keys().copied().filter(is_unasked);
+        let ways = unasked
+            .chain([node])
+            .map(|it| detour::ways_to(&self.node, it));
+        join_all(ways).await.iter().all(Vec::is_empty)
     }
 
     pub(super) async fn leave(self: Arc<Self>, Leave { revision }: Leave) -> bool {
-        self.left_at.fetch_max(revision, SeqCst);
-        let erase = move || self.erase_all().map_err(|error| self.fail(error));
-        matches!(tokio::task::spawn_blocking(erase).await, Ok(Ok(())))
+        let erase = move || {
+            // The order may be late, and this node have shards again. If it still holds, it is repeated.
+            if self.node.catalog().revision() > revision {
+                return false;
+            }
+            self.left_at.fetch_max(revision, SeqCst);
+            self.erase_all().map_err(|error| self.fail(error)).is_ok()
+        };
+        tokio::task::spawn_blocking(erase).await.unwrap_or(false)
     }
 
     /// Whether the node was told to erase its bodies, and has not been given another duty since. It
