@@ -487,6 +487,29 @@ fn a_view_that_is_loaded_anew_after_an_upgrade_keeps_the_texts_that_still_stand(
     );
 }
 
+#[test]
+#[should_panic = "known issue"]
+fn a_view_that_is_stopped_while_an_upgrade_loads_it_anew_gets_its_older_posts_back() {
+    let mut world = World::following(busy_host().0, Following::default());
+    world.read(0, Some(100), 100);
+    let mut world = upgraded(world);
+    world.client.connect();
+    world.until(|world| !resets(world).is_empty());
+    let saved = world.view().save();
+    let start = Start::Saved(Box::new(View::restore(&saved).unwrap()));
+    let following = Following {
+        start,
+        ..Following::default()
+    };
+    let mut world = starting(world.host, following);
+    world.run(5_000);
+    let first = world.view().post(PostAt {
+        channel: 0,
+        index: 0,
+    });
+    assert!(first.is_some(), "known issue: the older posts are gone");
+}
+
 /// A client that is offline, and takes the view for one that an earlier release has saved.
 fn upgraded(world: World) -> World {
     let saved = world.view().save();
