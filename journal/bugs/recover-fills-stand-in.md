@@ -8,4 +8,6 @@
   The trace remembers a left folder through new epochs, until the node lacks nothing. That is one more byte at its end, which earlier releases do not read.
 - **Test.** `recovery::no_shard_begins_again_on_folders_that_stand_in_for_the_disks_of_a_lost_one`, in the simulator. It fails without either half. The tester's story then kept all 12 groups.
 - **Cost.** The empty shards all go to the first other node. If the disk is really gone, the node takes no shards after `recover` either, until it is removed and joined anew.
-- **Left.** If the node had no group at all, `recover` succeeds and asks for no disk. The empty folder is then the real one, and putting the old disk in its place loses what was saved in it.
+- **Left.** If the node had no group at all, `recover` succeeds and asks for no disk. The empty folder is then the real one, and putting the old disk in its place loses what was saved in it: `groupless-stand-in-loses-groups`, by a model testing this fix.
+- **Tried for that.** Counting a node as standing in for a shard with no groups too. The story's cluster was then not ready 90 s after the volume's return, twice, so it was undone. The likely reason is that the node
+  lacks nothing once its shards have gone elsewhere, and so is given others. Refusing every copy from before a shard's last recovery was not built: it would also refuse the only copy left after a second disaster.
