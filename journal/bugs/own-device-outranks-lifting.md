@@ -13,8 +13,8 @@ This covers limits, hidings, timeouts, roles, pins, names and hand-overs.
 
 **Tests.** `returning::a_devices_pending_limit_does_not_outrank_the_lifting_that_its_sibling_saved`, and the five in `rules/overtaken.rs`. Seed 51154 holds.
 
-**Cost.** `getAttestations` has one more optional field each way, which earlier releases ignore. No stored format changes. After a loss, each returning edit that sets what an earlier one of its member's set takes one more call,
-and waits for the answers to the edits before it. Nothing changes without a loss.
+**Cost.** `getAttestations` has one more optional field each way, which earlier releases ignore. No stored format changes. After a loss, a wave of returning edits takes up to a second and one call more,
+and each edit that is placed takes a call. At first it [took far longer](placing-serialises-return.md). Nothing changes without a loss.
 
 **What failed.** We placed unbans in the same way, and that leaked. Take a ban, an unban and a second ban. The first comes back as a new edit, so the seal counts the second as met, and stops waiting for it. The unban
 then lifts the first, and the member joins. `an_unban_does_not_lift_a_ban_that_stands_in_for_a_later_one` fails with that version, whose [patch](../experiments/losses/place-unbans.patch) is kept. Looking for such a step
@@ -26,6 +26,6 @@ Signing the lifting again could lift a later limit, [as an unban did](revoked-ba
 **Left.** All of these fail closed, and a moderator can lift the edit again. The story `pending-edit-outranks-lifting` shows the first, and a seed of the random test that meets one still fails.
 
 - A ban, a change to private or a door that needs approval, for the reason above.
-- A lifting by another member, who has no proof of the limit. Its attestation could name the limit too, but the phone may then come after the lifting, when its edit is just like one that was never delivered.
-- A limit that lands between the search and the lifting. That takes a limit which waited for something else that was lost, since the laptop sends its own copy first.
+- A lifting by another member, or by a device that never synced with the phone (`unsynced-limit-outranks-lifting`). Neither has a proof of the limit. Its attestation could name the limit too, but the phone may then come after the lifting, when its edit is just like one that was never delivered.
+- A limit that lands between the search and the lifting. The laptop sends its own copy first, so that takes a long return, or a hiding that waited for a lost post (`waiting-lifting-not-placed`).
 - A search of over 262,144 entries, or of over 4,096 that are not posts, reactions or changes of standing, is given up.

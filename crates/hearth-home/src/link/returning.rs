@@ -12,9 +12,7 @@ use std::time::Duration;
 
 use hearth_client::Applied;
 use hearth_core::wire::call::Body;
-use hearth_core::{
-    Action, Attestation, Class, Did, EditId, Effect, Grounds, GroupId, Signed, Verdict, Wait,
-};
+use hearth_core::{Action, Class, Did, EditId, Effect, Grounds, GroupId, Verdict, Wait};
 use rusqlite::Connection;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -33,6 +31,8 @@ pub(super) type Pair = (GroupId, Did);
 const AT_ONCE: usize = 32;
 /// How long the next edits wait for the answers to those before them.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
+/// For how long in all the edits of a wave wait for the answers to their rivals.
+const RIVALS_PATIENCE: Duration = Duration::from_secs(1);
 /// The first rest, which doubles up to the longest.
 const REST: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(600);
@@ -68,8 +68,26 @@ pub(super) struct Parcel {
     pub(super) grounds: Option<Grounds>,
     /// Whether it is a lost text that is known to come before its author's undecided closings.
     pub(super) precedes_closings: bool,
-    /// The proofs of earlier edits that may have [overtaken](super::overtaken) it.
-    pub(super) rivals: Vec<Signed<Attestation>>,
+    /// The earlier edits that may have [overtaken](super::overtaken) it.
+    pub(super) rivals: Vec<Arc<overtaken::Rival>>,
+}
+
+/// The edits of a wave that may lack their answers, and the joins among them that have no verdict.
+#[derive(Default)]
+struct Sent {
+    edits: Vec<EditId>,
+    joins: Vec<EditId>,
+}
+
+impl Sent {
+    fn is_answered(&mut self, link: &mut Link, (group, author): Pair) -> bool {
+        while self.edits.pop_if(|id| link.has_answered(id)).is_some() {}
+        (self.joins).retain(|id| link.moves.contains_key(id) && !link.meets_seal(id));
+        let is_over = |id: &EditId| {
+            link.has_answered(id) || link.client().held_for(group, author, *id).is_some()
+        };
+        self.edits.iter().all(is_over) && self.joins.is_empty()
+    }
 }
 
 impl Returns {
@@ -400,78 +418,85 @@ impl Home {
             _ => it.wave(),
         };
         parcels.sort_by_key(wave);
-        // An edit's rivals have their answers before the host is asked to place it.
-        for wave in parcels.chunk_by_mut(|a, b| wave(a) == wave(b) && b.0.rivals.is_empty()) {
-            (self.place_after_rivals((group, author), epoch, &mut wave[0].0)).await?;
+        for wave in parcels.chunk_by_mut(|a, b| wave(a) == wave(b)) {
             self.send_wave((group, author), epoch, wave).await?;
         }
         Ok(())
     }
 
-    /// Sends edits, each of which comes with its place among this server's.
+    /// Sends edits, each of which comes with its place among this server's, and waits for their answers.
     async fn send_wave(
         &self,
         pair: Pair,
         epoch: Option<u32>,
-        wave: &[(Parcel, u64)],
+        mut wave: &mut [(Parcel, u64)],
     ) -> Result<(), Error> {
-        let (mut sent, mut joins) = (Vec::new(), Vec::new());
-        {
-            let mut link = self.link_in(epoch)?;
-            for (parcel, place) in wave {
-                let Parcel {
-                    stored,
-                    record,
-                    grounds,
-                    precedes_closings,
-                    ..
-                } = parcel;
-                if link.exposed.contains(&stored.id()) {
-                    continue;
-                }
-                // It has had its turn, and returns in its wave.
-                (link.client()).settle(stored.group, stored.author, stored.id(), None);
-                // Without its attestation it would be judged as new, though its member was told no.
-                if matches!(stored.fate, Fate::Decided(_)) && grounds.is_none() {
-                    link.notes.push(Note::Returned(stored.id()));
-                    continue;
-                }
-                // Only the host knows whether a proof still counts. Without one, nothing but their
-                // order says which of two edits was the last word.
-                let is_pending = !matches!(stored.fate, Fate::Decided(_));
-                let is_text = stored.edit.action.content().is_some();
-                if is_text && stored.is_stranded() && grounds.is_none() && !precedes_closings {
-                    // It may never have been saved, so it also follows a new change to private.
-                    (link.client()).expect(pair.0, pair.1, stored.key, stored.id(), &stored.edit);
-                } else if is_pending && stored.edit.action.class() != Class::Withdrawal {
-                    let edit = (stored.id(), &stored.edit);
-                    link.client().expect_again(pair, stored.key, edit, *place);
-                    // It was never saved, so if it is rejected no later text may follow it.
-                    if stored.is_stranded()
-                        && matches!(stored.edit.action, Action::SetProfile { .. })
-                    {
-                        link.client().strand(pair.0, pair.1, stored.id());
-                    }
-                }
-                link.note_withdrawal(stored);
-                link.note_move(stored, grounds.is_some());
-                link.carry(stored, record.clone(), true, grounds.clone())?;
-                link.errands.unanswered.insert(stored.id());
-                sent.push(stored.id());
-                let is_join = matches!(stored.edit.action, Action::Join { .. });
-                joins.extend((is_join && stored.fate == Fate::Pending).then_some(stored.id()));
-            }
+        let (haste, mut sent) = (Instant::now() + RIVALS_PATIENCE, Sent::default());
+        while !wave.is_empty() {
+            // Another device may be sending an edit's rivals right now, so they go first while there is time.
+            let contested = (1..wave.len()).find(|&at| !wave[at].0.rivals.is_empty());
+            let end = contested.filter(|_| Instant::now() < haste);
+            let (ahead, rest) = wave.split_at_mut(end.unwrap_or(wave.len()));
+            self.place_after_rivals(pair, epoch, ahead).await?;
+            self.send_parcels(pair, epoch, ahead, &mut sent)?;
+            let deadline = end.map_or(Instant::now() + PATIENCE, |_| haste);
+            self.until(deadline, |link| sent.is_answered(link, pair).then_some(()))
+                .await;
+            wave = rest;
         }
-        self.until(Instant::now() + PATIENCE, |link| {
-            while sent.pop_if(|id| link.has_answered(id)).is_some() {}
-            joins.retain(|id| link.moves.contains_key(id) && !link.meets_seal(id));
-            let is_held =
-                |link: &mut Link, id| link.client().held_for(pair.0, pair.1, id).is_some();
-            let is_over = (sent.iter()).all(|id| link.has_answered(id) || is_held(link, *id));
-            (is_over && joins.is_empty()).then_some(())
-        })
-        .await;
         self.unsaved.notify_one();
+        Ok(())
+    }
+
+    fn send_parcels(
+        &self,
+        pair: Pair,
+        epoch: Option<u32>,
+        wave: &[(Parcel, u64)],
+        Sent { edits: sent, joins }: &mut Sent,
+    ) -> Result<(), Error> {
+        let mut link = self.link_in(epoch)?;
+        for (parcel, place) in wave {
+            let Parcel {
+                stored,
+                record,
+                grounds,
+                precedes_closings,
+                ..
+            } = parcel;
+            if link.exposed.contains(&stored.id()) {
+                continue;
+            }
+            // It has had its turn, and returns in its wave.
+            (link.client()).settle(stored.group, stored.author, stored.id(), None);
+            // Without its attestation it would be judged as new, though its member was told no.
+            if matches!(stored.fate, Fate::Decided(_)) && grounds.is_none() {
+                link.notes.push(Note::Returned(stored.id()));
+                continue;
+            }
+            // Only the host knows whether a proof still counts. Without one, nothing but their
+            // order says which of two edits was the last word.
+            let is_pending = !matches!(stored.fate, Fate::Decided(_));
+            let is_text = stored.edit.action.content().is_some();
+            if is_text && stored.is_stranded() && grounds.is_none() && !precedes_closings {
+                // It may never have been saved, so it also follows a new change to private.
+                (link.client()).expect(pair.0, pair.1, stored.key, stored.id(), &stored.edit);
+            } else if is_pending && stored.edit.action.class() != Class::Withdrawal {
+                let edit = (stored.id(), &stored.edit);
+                link.client().expect_again(pair, stored.key, edit, *place);
+                // It was never saved, so if it is rejected no later text may follow it.
+                if stored.is_stranded() && matches!(stored.edit.action, Action::SetProfile { .. }) {
+                    link.client().strand(pair.0, pair.1, stored.id());
+                }
+            }
+            link.note_withdrawal(stored);
+            link.note_move(stored, grounds.is_some());
+            link.carry(stored, record.clone(), true, grounds.clone())?;
+            link.errands.unanswered.insert(stored.id());
+            sent.push(stored.id());
+            let is_join = matches!(stored.edit.action, Action::Join { .. });
+            joins.extend((is_join && stored.fate == Fate::Pending).then_some(stored.id()));
+        }
         Ok(())
     }
 

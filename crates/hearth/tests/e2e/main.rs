@@ -53,6 +53,7 @@ mod status_page;
 mod stranded;
 mod thieves;
 mod thin_lines;
+mod undone;
 mod upgrading;
 mod whole_reads;
 mod withheld;

@@ -8,8 +8,8 @@
 
 use super::trail::{Rank, Subject};
 use crate::format::admitted::Trust;
-use crate::rules::Memo;
 use crate::rules::seal::LineageOf;
+use crate::rules::{Memo, MemoKey};
 use crate::{
     Action, Attestation, Attested, Did, Effect, Entry, FORMAT_VERSION, Grounds, Invalid, OpenRun,
     Place, Precedent, Seq, Signed,
@@ -60,8 +60,13 @@ impl Contest {
         (!sets.is_empty() && !sets.iter().any(closes)).then_some(Self { sets, rests_on })
     }
 
-    /// Whether another edit sets any of that.
-    pub fn is_entered_by(&self, action: &Action, author: Did) -> bool {
+    /// Names each thing that the edit sets.
+    pub fn things(&self) -> Vec<MemoKey> {
+        self.sets.iter().map(Memo::key).collect()
+    }
+
+    /// Whether another edit sets any of that, or what it rests on.
+    fn is_entered_by(&self, action: &Action, author: Did) -> bool {
         let theirs = Subject::all_of(action, author);
         theirs.iter().flatten().any(|it| self.covers(it))
     }
