@@ -2,10 +2,13 @@
 
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use hearth_core::Action;
 use serde_json::{Value, json};
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use crate::bodies::{
     FILE, TEXT, attach, body, copies, post, post_with_file, setting, until_copies,
@@ -106,23 +109,37 @@ async fn a_node_has_no_body_once_it_is_drained_or_removed_or_once_it_learns_that
 /// Four nodes, and the wires by which the last dials the others. It has no shard left, but a text.
 /// The wires run until the sender is dropped.
 async fn with_a_leaver() -> (Cluster, Vec<Wire>, watch::Sender<()>) {
+    with_leavers(4, &[(4, 1), (4, 2), (4, 3)]).await
+}
+
+/// The same with any number of nodes past the third, and a wire for each of `links`.
+async fn with_leavers(
+    nodes: usize,
+    links: &[(usize, usize)],
+) -> (Cluster, Vec<Wire>, watch::Sender<()>) {
     let running = watch::Sender::new(());
     let runtime = own_runtime(running.subscribe());
-    let (mut cluster, mut wires) = (Cluster::write(4, |_| {}), Vec::new());
-    for node in 1..=3 {
-        let wire = runtime.spawn(Wire::to(cluster.configs[&node].peer_listen));
+    let (mut cluster, mut wires) = (Cluster::write(nodes, |_| {}), Vec::new());
+    for (from, to) in links {
+        let wire = runtime.spawn(Wire::to(cluster.configs[to].peer_listen));
         let wire = wire.await.unwrap();
-        let peers = &mut cluster.configs.get_mut(&4).unwrap().peers;
-        peers.insert(node as u16, wire.address.to_string());
+        let peers = &mut cluster.configs.get_mut(from).unwrap().peers;
+        peers.insert(*to as u16, wire.address.to_string());
         wires.push(wire);
     }
-    (1..=4).for_each(|node| cluster.start_node(node));
+    (1..=nodes).for_each(|node| cluster.start_node(node));
     cluster.ready().await;
-    let drain = json!({"node": 4, "duty": "draining"});
-    (cluster.admin_client(1).post::<()>("/cluster/node", &drain)).unwrap();
-    cluster.until_drained(4).await;
-    leave_a_stray_file(&cluster, 4);
+    for node in 4..=nodes {
+        cluster.drain(node);
+        cluster.until_drained(node).await;
+    }
+    leave_a_stray_file(&cluster, nodes);
     (cluster, wires, running)
+}
+
+async fn is_linked(cluster: &Cluster, node: usize, other: usize) -> bool {
+    let linked = &cluster.admin(node, "/status").await["linked"];
+    linked.as_array().unwrap().contains(&json!(other))
 }
 
 async fn until_called_drained(cluster: &Cluster) {
@@ -145,9 +162,43 @@ async fn a_silent_node_is_not_called_drained_until_every_link_to_it_is_given_up(
     (wires.iter()).for_each(|wire| _ = wire.carries.send_replace(false));
     until_called_drained(&cluster).await;
     for node in 1..=3 {
-        let linked = &cluster.admin(node, "/status").await["linked"];
-        assert!(!linked.as_array().unwrap().contains(&json!(4)));
+        assert!(!is_linked(&cluster, node, 4).await);
     }
+}
+
+#[tokio::test]
+async fn a_node_whose_only_neighbour_cannot_be_asked_is_not_called_drained() {
+    let links = [(5, 1), (5, 2), (5, 3), (4, 1)];
+    let (cluster, wires, _running) = with_leavers(5, &links).await;
+    (wires.iter()).for_each(|wire| _ = wire.carries.send_replace(false));
+    for (node, other) in links {
+        let is_down = async || (!is_linked(&cluster, other, node).await).then_some(());
+        eventually("the link is down", is_down).await;
+    }
+    let is_drained: bool = (cluster.admin_client(1).post("/cluster/drained", &5)).unwrap();
+    // A crowded machine can cost the neighbour its other links for a while.
+    assert!(!is_drained || !is_linked(&cluster, 2, 4).await);
+}
+
+#[tokio::test]
+async fn an_order_to_erase_that_comes_after_an_undrain_is_refused() {
+    let (cluster, wires, _running) = with_a_leaver().await;
+    let status = cluster.admin(1, "/status").await;
+    let leads_catalog = status["shards"].as_array().unwrap().last().unwrap()["leader"] == 1;
+    let asked = if leads_catalog { 2 } else { 1 };
+    // Its order goes by another node once it has given this link up.
+    wires[asked - 1].carries.send_replace(false);
+    let admin = cluster.admin_client(asked);
+    let drained = spawn_blocking(move || admin.post::<bool>("/cluster/drained", &4).unwrap());
+    sleep(Duration::from_millis(300)).await;
+    let serve = json!({"node": 4, "duty": "serving"});
+    let undone = cluster.admin_client(3).post::<()>("/cluster/node", &serve);
+    let has_heard =
+        undone.is_ok() && cluster.admin(4, "/cluster").await["nodes"][3]["duty"] == "serving";
+    // A crowded machine may be too slow for that, and the order then comes in time.
+    let is_late = has_heard && is_linked(&cluster, asked, 4).await;
+    let is_drained = drained.await.unwrap();
+    assert!(!is_late || !is_drained && kept(&cluster, 4) == [1, 0]);
 }
 
 /// A small disk in memory, which only root can make.
