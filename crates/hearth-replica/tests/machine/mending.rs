@@ -135,7 +135,8 @@ fn dead_ends_are_known_after_a_start_and_a_snapshot_and_end_with_their_block() {
         let dead_ends = node.machine.dead_ends(SHARD).unwrap();
         let commands = model.commands[node.applied..].iter();
         let runs = commands.flat_map(|(command, _)| Command::decode(command).unwrap().runs());
-        let (stopped, others): (Vec<_>, Vec<_>) = runs.partition(|run| dead_ends.stop(run));
+        let open = |group| node.machine.group(SHARD, group).ok();
+        let (stopped, others): (Vec<_>, Vec<_>) = runs.partition(|run| dead_ends.stop(run, open));
         assert!(!stopped.is_empty() && !others.is_empty());
         node.apply(
             2 * node.applied as u64 + 1,

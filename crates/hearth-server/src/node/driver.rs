@@ -164,7 +164,8 @@ impl Driver {
             let grant = self.strangers.grant(shard, size_bytes);
             // A run that this copy could not apply is left empty, and so gets no answers.
             let dead_ends = self.node.machine.dead_ends(shard);
-            let is_stopped = |run: &[u8]| dead_ends.as_ref().is_some_and(|it| it.stop(run));
+            let open = |group| self.node.machine.group(shard, group).ok();
+            let is_stopped = |run: &[u8]| dead_ends.as_ref().is_some_and(|it| it.stop(run, open));
             let command = Command::encode_in(
                 self.consensus.catalog().epoch() as u32,
                 self.consensus.stamp(shard),

@@ -123,7 +123,8 @@ async fn a_post_that_needs_a_block_that_no_node_has_waits_and_stops_nothing_else
     }
     let start = fs::metadata(log(&cluster, 1)).unwrap().len() as usize;
     let (post, run) = owner.edit(damaged.id, damaged.post(b"in the block"));
-    client.save(&[run]).await;
+    let saved = [run];
+    client.save(&saved).await;
     for node in 1..=3 {
         cluster.until_checkpoint(node, damaged, 3).await;
     }
@@ -142,6 +143,26 @@ async fn a_post_that_needs_a_block_that_no_node_has_waits_and_stops_nothing_else
     client.save(&owner.posts(sound, 1)).await;
     assert_eq!(verdicts(&client.submit(&waiting).await), None);
     client.save(&owner.posts(sound, 1)).await;
+
+    // These need no page.
+    assert_eq!(client.decide(&saved).await, [Verdict::Saved(3)]);
+    let withdrawals: [fn(_) -> _; 2] = [
+        |edit| Action::Abandon { edit },
+        |post| Action::Retract { post },
+    ];
+    for withdraw in withdrawals {
+        let (id, run) = owner.edit(damaged.id, damaged.post(b"taken back"));
+        let run = [run];
+        assert_eq!(verdicts(&client.submit(&run).await), None);
+        client
+            .decide(&[owner.edit(damaged.id, withdraw(id)).1])
+            .await;
+        assert!(matches!(
+            client.decide(&run).await[..],
+            [Verdict::Rejected(_)]
+        ));
+    }
+
     let channel = damaged.channel;
     for action in [Action::Retract { post }, Action::CloseChannel { channel }] {
         client.save(&[owner.edit(damaged.id, action).1]).await;

@@ -13,9 +13,10 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use hearth_core::page::PAGE_ROWS;
-use hearth_core::{Action, EditId, GroupId, PageKey, Run};
+use hearth_core::rules::{Barred, Decided};
+use hearth_core::{Action, Edit, EditId, GroupId, OpenRun, PageKey, Run};
 
-use super::{Shard, Store, folder};
+use super::{GroupReader, Shard, Store, folder};
 use crate::{Error, ShardId};
 
 /// What one copy cannot apply, in each group.
@@ -34,20 +35,35 @@ enum DeadEnd {
 pub(super) type AllDeadEnds = BTreeMap<ShardId, Arc<DeadEnds>>;
 
 impl DeadEnds {
-    /// Whether an encoded run has an edit that leads into one.
-    pub fn stop(&self, run: &[u8]) -> bool {
+    /// Whether an encoded run has an edit that leads into one. Only for a post that would is the group
+    /// opened, and its rows read.
+    pub fn stop(&self, run: &[u8], open: impl Fn(GroupId) -> Option<GroupReader>) -> bool {
         Run::open_admitted(run).is_ok_and(|run| {
             let has = |end| self.0.contains(&(run.group, end));
-            let is_stopped = |action: &Action| match *action {
-                Action::Post { channel, .. } => {
-                    has(DeadEnd::PostsTo(channel))
-                        || run.precedent.is_some() && has(DeadEnd::ReturningPostsTo(channel))
+            let is_stopped = |(id, edit): &(EditId, Edit)| match edit.action {
+                Action::Post { channel, .. }
+                    if has(DeadEnd::PostsTo(channel))
+                        || run.precedent.is_some() && has(DeadEnd::ReturningPostsTo(channel)) =>
+                {
+                    !open(run.group).is_some_and(|it| is_settled(&it, &run, *id).unwrap_or(false))
                 }
                 _ => false,
             };
-            has(DeadEnd::EveryEdit) || run.edits.iter().any(|(_, edit)| is_stopped(&edit.action))
+            has(DeadEnd::EveryEdit) || run.edits.iter().any(is_stopped)
         })
     }
+}
+
+/// Whether a post will never be added to a page, since it has its verdict or is barred. Neither is
+/// undone, so a copy that is behind may say so.
+fn is_settled(group: &GroupReader, run: &OpenRun, id: EditId) -> Result<bool, Error> {
+    let is_barred = |barred| group.is_barred(&run.run.author, barred);
+    let is_decided = match group.decided(&[id])?.1[0] {
+        // A precedent may overrule it.
+        Some(Decided::Rejected(_)) => run.precedent.is_none(),
+        decided => decided.is_some(),
+    };
+    Ok(is_decided || is_barred(Barred::Edit(id))? || is_barred(Barred::Post(id))?)
 }
 
 impl Store {
