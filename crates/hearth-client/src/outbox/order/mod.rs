@@ -62,9 +62,6 @@ pub(super) enum Gate {
     Unchained,
     /// Not before this edit has a verdict, nor may it be given to a carrier.
     Held(EditId),
-    /// Not before this edit has a verdict, since a link between them may have been abandoned. A carrier
-    /// may have it, and waits likewise.
-    Behind(EditId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,8 +104,6 @@ struct Entry {
     jam: Option<Jam>,
     /// The nearest edit in its chain that others do not pass.
     ahead: Option<Place>,
-    /// Its `after`, if it may reach the host ahead of that.
-    outruns: Option<Place>,
     /// The start of its *strand*: a stretch of a chain that has no branch, cut or doomed link.
     strand: Place,
     ends_strand: bool,
@@ -256,7 +251,6 @@ impl Order {
             gate: Gate::Open,
             jam: None,
             ahead: None,
-            outruns: None,
             strand: place,
             ends_strand: true,
             is_awaited: false,

@@ -1,0 +1,10 @@
+# Moderation that a paired device sent went two edits to a round trip
+
+- **Found by** a model testing the day's fixes to the outbox. [An earlier fix](author-passes-abandoned-link.md) caused it.
+- **How it showed.** A laptop queued 400 hidings, and its paired phone reached the host first, over a round trip of 300 ms. After 10 s, 340 were left, and a new ban on the phone waited behind them.
+- **Cause.** Every link of another device's chain counted as one that may come early. So each edit waited for the verdict on the second before it, and each verdict had the order planned anew.
+- **Fix.** The earlier fix is undone.
+- **Test:** client `order::devices::another_devices_chain_of_moderation_takes_few_round_trips`.
+- **Cost.** The earlier bug is open again.
+- **Tried first.** Not to count a link that is queued behind its `after`, in a queue of the same kind. The 400 hidings then took 2.2 s, and the property test of order passed. But by then the earlier fix was suspected of
+  leaving an edit unsent, which this was not shown to mend. `experiments/client/wait-behind-early-links.patch` has both.
