@@ -5,6 +5,9 @@
 - **Cause.** The fix gave up a whole file of the cache when its sync failed. The wrong guess was that only a dying disk fails a sync.
 - **Fix.** The upload is not confirmed, and the file is kept in doubt. Before its next sync it is read, cut where it is unsound, and written again with every erased record zeroed (`Shelf::rewrite_if_in_doubt`).
   Cutting it back to its synced length was not chosen: a file of texts is seldom synced, and would have lost them all.
-- **Test.** `a_failed_sync_costs_no_confirmed_body_and_undoes_no_erasure` in `hearth-store`. The tester's story passed with one replica and with three.
+- **A gap in that fix,** found by a second model: once the unwritten pages had left the system's cache, reading them failed, and the whole file was given up again.
+  Now only the readable start is kept. If a checkpoint cannot sync the file, it is cut back to what was synced or is from before the start, and tried once more.
+- **Tests.** `a_failed_sync_costs_no_confirmed_body_and_undoes_no_erasure` and `an_end_that_cannot_be_read_after_a_failed_sync_costs_no_confirmed_body` in `hearth-store`.
+  The checkpoint's second try has no test of its own. Both testers' stories passed with one replica and with three.
 - **Cost.** While syncs fail, each try of an upload writes up to 8 MiB again.
-- **Left.** As before, a file is given up if an erasure in it cannot be synced at a checkpoint. A replica with a file that can never be synced confirms no upload of that shard until it restarts.
+- **Left.** As before, a file is given up if even its confirmed part cannot be synced at a checkpoint that follows an erasure, a cut or a start. A replica with a file that can never be synced confirms no upload of that shard until it restarts.

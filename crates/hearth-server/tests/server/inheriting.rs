@@ -440,25 +440,25 @@ async fn kill_the_lender(cluster: &mut Cluster) {
 #[tokio::test]
 async fn a_lender_caches_a_text_that_comes_behind_its_entry() {
     const LATE: &[u8] = b"a text that came late";
-    for _ in 0..10 {
-        let (mut cluster, owner, group) = stocked_host().await;
-        let bare = owner.edit(group.id, group.post(LATE)).1;
-        let mut client = cluster.connect(1).await;
-        client.save(std::slice::from_ref(&bare)).await;
-        cluster.start_node(2);
-        cluster.drain(1);
-        until_lending(&cluster).await;
-        let run = [attach(bare, LATE, false)];
-        cluster.connect(1).await.save(&run).await;
-        cluster.kill(2);
-        // The copying may end before the kill, and leave no need for a lender.
-        if cluster.copies_on(2, TEXT) == POSTS {
-            continue;
-        }
-        let is_cached = async || (cluster.copies_on(1, LATE) > 0).then_some(());
-        return eventually("the lender has cached it", is_cached).await;
+    let (mut cluster, owner, group) = stocked_host().await;
+    // The new replica can never copy everything, so node 1 stays a lender.
+    let disk = SmallDisk(cluster.configs[&2].data.join("bodies"));
+    fs::create_dir_all(&disk.0).unwrap();
+    if !disk.mount("mode=700,size=1m") {
+        return eprintln!("skipped: this user may not mount a small disk");
     }
-    panic!("node 1 was never caught as a lender");
+    let bare = owner.edit(group.id, group.post(LATE)).1;
+    let mut client = cluster.connect(1).await;
+    client.save(std::slice::from_ref(&bare)).await;
+    cluster.start_node(2);
+    cluster.drain(1);
+    until_lending(&cluster).await;
+    let answers = async || cluster.admin(1, "/status").await["shards"][0]["answers"] == true;
+    eventually("it knows that", async || (!answers().await).then_some(())).await;
+    let run = [attach(bare, LATE, false)];
+    cluster.connect(1).await.save(&run).await;
+    let is_cached = async || (cluster.copies_on(1, LATE) > 0).then_some(());
+    eventually("the lender has cached it", is_cached).await;
 }
 
 #[tokio::test]

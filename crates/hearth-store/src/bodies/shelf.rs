@@ -25,6 +25,7 @@ use crate::disk::{Disk, File};
 const UNWRITTEN_BYTES: usize = 32 << 20;
 /// Linux caches a longer write as one larger page, and goes through all of it for each erasure.
 const WRITE_BYTES: usize = 32 << 10;
+const PAGE_BYTES: usize = 4 << 10;
 /// Once a shelf has this many files, a start goes on with the newest if that is short. So restarts
 /// do not multiply the files.
 const MANY_FILES: usize = 8;
@@ -83,6 +84,8 @@ struct Segment {
     written: usize,
     /// How much of that is known to outlast a power cut.
     synced: usize,
+    /// How much of it is from before the start.
+    old: usize,
     /// Whether a sync has failed, and the file has not been written again since.
     is_in_doubt: bool,
     /// The records that follow it, while they are being written.
@@ -342,10 +345,7 @@ impl Shelf {
     fn sync_erasures(&self, unsynced: &mut BTreeSet<u32>) -> io::Result<()> {
         self.zero_erased(unsynced)?;
         for number in mem::take(unsynced) {
-            let is_ready = self.rewrite_if_in_doubt(number, &mut BTreeSet::new())?;
-            if !is_ready || self.file(number).is_some_and(|file| file.sync().is_err()) {
-                self.lose(number)?;
-            }
+            self.sync_or_lose(number)?;
         }
         let mut state = self.state.lock();
         if state.unread.is_empty() && mem::take(&mut state.has_debts) {
@@ -354,6 +354,24 @@ impl Shelf {
             self.disk.remove(debts::NAME).ok();
         }
         Ok(())
+    }
+
+    /// Makes a file's erasures durable. If that fails, it may be only for want of room for the newest
+    /// records, so those are given up before the confirmed ones are.
+    fn sync_or_lose(&self, number: u32) -> io::Result<()> {
+        let sync = || {
+            let is_ready = self.rewrite_if_in_doubt(number, &mut BTreeSet::new())?;
+            io::Result::Ok(is_ready && self.file(number).is_none_or(|file| file.sync().is_ok()))
+        };
+        if sync()? {
+            return Ok(());
+        }
+        let confirmed = self.with_segment(number, |segment| {
+            segment.is_in_doubt = true;
+            segment.synced.max(segment.old).min(segment.written)
+        });
+        self.cut(number, confirmed, &mut BTreeSet::new())?;
+        if sync()? { Ok(()) } else { self.lose(number) }
     }
 
     /// Gives up every body, durably.
@@ -472,6 +490,7 @@ impl Shelf {
         let segment = Segment {
             file: Some(file),
             written: sound,
+            old: sound,
             ..Segment::default()
         };
         self.state.lock().segments.insert(number, segment);
@@ -532,9 +551,8 @@ impl Shelf {
         let Some(file) = self.file(number).filter(|_| is_in_doubt) else {
             return Ok(true);
         };
-        let Ok(mut bytes) = read(&*file) else {
-            return self.lose(number).map(|()| true);
-        };
+        let written = self.with_segment(number, |it| it.written);
+        let mut bytes = readable_start(&*file, written);
         // What was not written may have left the system's cache, be that a record or its erasure.
         let Contents { live, torn, sound } = segment::walk(number, &bytes);
         let is_erased =
@@ -542,7 +560,7 @@ impl Shelf {
         for place in (live.into_iter().filter(is_erased).map(|it| it.1)).chain(torn) {
             bytes[place.offset()..][LENGTH_BYTES..place.len()].fill(0);
         }
-        if sound < self.with_segment(number, |it| it.written) {
+        if sound < written {
             self.cut(number, sound, unsynced)?;
         }
         let is_written = self.file(number).is_none() || write(&*file, 0, &bytes[..sound]).is_ok();
@@ -606,13 +624,22 @@ impl Shelf {
 }
 
 fn walk(number: u32, file: &dyn File) -> io::Result<Contents> {
-    Ok(segment::walk(number, &read(file)?))
-}
-
-fn read(file: &dyn File) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; file.size_bytes()?.min(2 * SEGMENT_BYTES as u64) as usize];
     file.read_at(0, &mut bytes)?;
-    Ok(bytes)
+    Ok(segment::walk(number, &bytes))
+}
+
+/// A file's first `length` bytes, up to the first page that cannot be read.
+fn readable_start(file: &dyn File, length: usize) -> Vec<u8> {
+    let (mut bytes, mut count) = (vec![0; length], 0);
+    for page in bytes.chunks_mut(PAGE_BYTES) {
+        if file.read_at(count as u64, page).is_err() {
+            break;
+        }
+        count += page.len();
+    }
+    bytes.truncate(count);
+    bytes
 }
 
 fn write(file: &dyn File, offset: usize, records: &[u8]) -> io::Result<()> {
@@ -666,6 +693,7 @@ impl State {
         let segment = self.segments.entry(number).or_default();
         (segment.writing, segment.unwritten) = Default::default();
         (segment.written, segment.synced) = (length, length.min(segment.synced));
+        segment.old = length.min(segment.old);
         self.index.cut(number, length);
         self.erased.retain(|it| !it.is_cut_off(number, length));
         self.losses += 1;

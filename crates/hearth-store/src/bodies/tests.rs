@@ -301,6 +301,22 @@ fn a_failed_sync_costs_no_confirmed_body_and_undoes_no_erasure() {
 }
 
 #[test]
+fn an_end_that_cannot_be_read_after_a_failed_sync_costs_no_confirmed_body() {
+    let disk = MemoryDisk::default();
+    let (cache, shelf) = open(&disk, u64::MAX);
+    shelf.put(&post(1), b"confirmed");
+    assert!(shelf.persist(0).unwrap());
+    shelf.put(&post(2), &[7; 20_000]);
+    cache.tend().unwrap();
+    disk.fail_after(Some(0));
+    assert!(!shelf.persist(0).unwrap());
+    disk.fail_after(None);
+    disk.spoil_sector("0/0", 10_000);
+    shelf.persist(0).unwrap();
+    assert!(shelf.get(&post(1)).is_some() && !shelf.has(&post(2)));
+}
+
+#[test]
 fn a_body_that_is_called_safe_outlasts_a_power_cut() {
     for seed in 0..20 {
         let disk = MemoryDisk::default();
