@@ -7,8 +7,8 @@ Open. A fix was landed, and undone.
 - **Cause.** The host rejects an abandoned edit as it comes, which frees what follows it. The client allowed for that only if it had seen the abandonment pending, and so not after a restart or if another device had made it.
   It sends moderation first, and another device's edits one by one. So the link and the hiding reached the host ahead of the edits before them. A carrier had been suspected, wrongly.
 - **The fix that was undone.** A link that may reach the host ahead of its own `after` was still sent, but nothing behind it was, until that `after` had its verdict. That needed no knowledge of any abandonment.
-  It made [a paired device's moderation crawl](paired-moderation-crawls.md). It is also suspected of leaving an edit unsent: `hearth-load peers` ended with an edit that neither its author nor the host had a verdict for
-  in 2 of 36 runs with it, and in none of 36 with the release before. That cause was not found. Both are worse than this bug. The patch is `experiments/client/wait-behind-early-links.patch`.
+  It made [a paired device's moderation crawl](paired-moderation-crawls.md). It was undone because it was also blamed for edits that `hearth-load peers` leaves without a verdict.
+  That was a wrong guess: without it, 9 of 100 runs fail likewise. The patch is `experiments/client/wait-behind-early-links.patch`.
 - **Tests,** as expected failures: client `order::devices::moderation_passes_nothing_by_way_of_a_link_that_another_device_has_abandoned`, and seed 652 in `order::random::no_edit_passes_another_where_a_link_of_their_chain_is_abandoned`.
 - **Open even with that patch.** Edits that are sent in order can be told to wait, because their chain begins with a slow post or with one that names a missing edit. Until the client has unchained them, a later edit
   can pass them by way of an abandoned link. By reading, the edit that is passed may be a ban, though no text passes one. Of 20,000 scripts with many abandonments, 6 met this case.

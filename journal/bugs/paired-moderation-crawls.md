@@ -7,4 +7,4 @@
 - **Test:** client `order::devices::another_devices_chain_of_moderation_takes_few_round_trips`.
 - **Cost.** The earlier bug is open again.
 - **Tried first.** Not to count a link that is queued behind its `after`, in a queue of the same kind. The 400 hidings then took 2.2 s, and the property test of order passed. But by then the earlier fix was suspected of
-  leaving an edit unsent, which this was not shown to mend. `experiments/client/wait-behind-early-links.patch` has both.
+  leaving an edit unsent, wrongly as it turned out. `experiments/client/wait-behind-early-links.patch` has both.
