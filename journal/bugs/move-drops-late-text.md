@@ -16,4 +16,4 @@
 - **Tests** in `server/inheriting.rs`: `a_lender_caches_a_text_that_comes_behind_its_entry`, `texts_that_came_behind_their_entries_move_with_a_lone_replica` and `a_text_that_came_behind_its_entry_outlasts_a_stop`.
   The round trip, the second sending and the pause have no test of their own. The tester's story lost none of 56,000 texts in four runs.
 - **Cost.** A move takes one more round trip for each shard and lender. Each run with a text looks up its shard's placement twice, on the path of every post.
-- **Left.** A node that is killed still loses what waits. So does a move, if the sender's bulk link is down or its catalog lags by the whole move.
+- **Left.** A node that is killed still loses what waits, and [a stop](stop-drops-text-in-flight.md) what is on a link. A move loses it if the sender's bulk link is down, or [its catalog lags](low-node-ships-to-old.md).
