@@ -290,9 +290,12 @@ impl Site for Server {
 
     fn settle(&self, receipts: &[&hearth_core::Receipt]) {
         let mut state = self.state.lock();
-        receipts
-            .iter()
-            .for_each(|it| state.settle(it.id, it.verdict));
+        for it in receipts {
+            // Later edits may be held back for this one.
+            let client = state.connection.client();
+            client.settle(it.group, self.device.author, it.id, Some(it.verdict));
+            state.settle(it.id, it.verdict);
+        }
     }
 
     async fn save(&self) -> io::Result<()> {
