@@ -10,4 +10,4 @@
 - **Limit.** A carrier of an earlier release, or one that lacks part of the chain, does not wait.
   Client `order::random::no_edit_passes_another_by_way_of_a_carrier_that_lacks_part_of_their_chain` shows the second, as an expected failure.
   To make a carrier wait for all of an author's earlier edits when it lacks a link would hold edits behind any that is jammed, so that was not done.
-- **The author's own server** has [the same mistake](author-passes-abandoned-link.md).
+- **The author's own server** had [the same mistake](author-passes-abandoned-link.md).

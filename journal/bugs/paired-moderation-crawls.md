@@ -3,8 +3,6 @@
 - **Found by** a model testing the day's fixes to the outbox. [An earlier fix](author-passes-abandoned-link.md) caused it.
 - **How it showed.** A laptop queued 400 hidings, and its paired phone reached the host first, over a round trip of 300 ms. After 10 s, 340 were left, and a new ban on the phone waited behind them.
 - **Cause.** Every link of another device's chain counted as one that may come early. So each edit waited for the verdict on the second before it, and each verdict had the order planned anew.
-- **Fix.** The earlier fix is undone.
-- **Test:** client `order::devices::another_devices_chain_of_moderation_takes_few_round_trips`.
-- **Cost.** The earlier bug is open again.
-- **Tried first.** Not to count a link that is queued behind its `after`, in a queue of the same kind. The 400 hidings then took 2.2 s, and the property test of order passed. But by then the earlier fix was suspected of
-  leaving an edit unsent, wrongly as it turned out. `experiments/client/wait-behind-early-links.patch` has both.
+- **Fix.** A link does not count if it is queued behind its `after`, in a queue of the same kind and under the same key. The 400 hidings then took 2.2 s.
+- **Tests:** client `order::devices::another_devices_chain_of_moderation_takes_few_round_trips`, and `such_a_chain_keeps_its_order_past_an_abandoned_link_however_it_is_handed_in`.
+- **Cost.** A chain that changes its kind or key waits one round trip at each change.

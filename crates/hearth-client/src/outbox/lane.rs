@@ -134,7 +134,7 @@ impl Queue {
         while self.sendable() > 0 {
             let edit = &mut self.edits[self.cursor - self.base];
             match order.gate(&edit.draft.id) {
-                Some(Gate::Held(_)) => edit.state = State::Held,
+                Some(Gate::Held(_) | Gate::Behind(_)) => edit.state = State::Held,
                 _ => return,
             }
         }

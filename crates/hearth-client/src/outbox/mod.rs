@@ -284,6 +284,7 @@ impl Outbox {
                 backlog: submission.backlog,
             };
             self.add_edit(now_ms, (number, kind), queued, &edit.action);
+            self.with_order((key.group, key.author), |it| it.carry(*id, (number, kind)));
         }
         Ok(ids)
     }

@@ -65,7 +65,7 @@ impl Outbox {
         self.replan(pair);
         self.orders.get(&pair)?.gate(id).map(|gate| match gate {
             Gate::Held(awaited) => Some(awaited),
-            Gate::Open | Gate::Unchained => None,
+            Gate::Open | Gate::Unchained | Gate::Behind(_) => None,
         })
     }
 

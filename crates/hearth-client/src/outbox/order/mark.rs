@@ -33,6 +33,8 @@ pub(super) enum Move {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Mark {
     pub(super) rank: Rank,
+    /// Whether it is sent ahead of ordinary edits.
+    pub(super) is_urgent: bool,
     pub(super) after: Option<EditId>,
     pub(super) names: [Option<EditId>; 2],
     /// What it sets that can be set back, so that the order of two such edits decides the outcome.
@@ -77,6 +79,7 @@ impl Mark {
         let may_open = outlasts_a_closing(action, &Profile::default());
         Self {
             rank,
+            is_urgent: action.class() != Class::Ordinary,
             after: edit.after.filter(|_| rank != Rank::Withdrawal),
             names: action.names(),
             switch: switch(action),

@@ -31,6 +31,7 @@ use hearth_core::{Action, Did, Edit, EditId, PublicKey, Reason, Retry, Signature
 use self::mark::{Mark, Move, Rank};
 use self::plan::Plan;
 use super::Closing;
+use super::QueueId;
 use super::edit::subject;
 
 /// Rises with each edit.
@@ -62,6 +63,9 @@ pub(super) enum Gate {
     Unchained,
     /// Not before this edit has a verdict, nor may it be given to a carrier.
     Held(EditId),
+    /// Not before this edit has a verdict, since a link between them may have been abandoned. A carrier
+    /// may have it, and waits likewise.
+    Behind(EditId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,6 +86,10 @@ struct Entry {
     is_own: bool,
     /// If not, that key's signature which frees it from its `after`.
     unchaining: Option<Box<Signature>>,
+    /// The queue of the run that it is carried in, once it has one.
+    carried: Option<QueueId>,
+    /// Whether that run has been told to come again, other than for an edit that it waits for.
+    is_put_off: bool,
     prospect: Prospect,
     /// Whether it is withdrawn itself, and not only by way of its key.
     is_taken_back: bool,
@@ -104,6 +112,8 @@ struct Entry {
     jam: Option<Jam>,
     /// The nearest edit in its chain that others do not pass.
     ahead: Option<Place>,
+    /// Its `after`, if it may reach the host ahead of that.
+    outruns: Option<Place>,
     /// The start of its *strand*: a stretch of a chain that has no branch, cut or doomed link.
     strand: Place,
     ends_strand: bool,
@@ -116,6 +126,16 @@ struct Entry {
 impl Entry {
     fn is_passed(&self) -> bool {
         self.jam > Some(Jam::Sealed)
+    }
+
+    /// Whether it is sent after `earlier`, though each is carried in a run of its own. The lanes of one
+    /// kind are served by their numbers, and those of one key by their ids once they have been held.
+    fn is_carried_behind(&self, earlier: &Self) -> bool {
+        let queues = earlier.carried.zip(self.carried);
+        queues.is_some_and(|(first, next)| first.1 == next.1 && first.0 < next.0)
+            && earlier.signer == self.signer
+            && earlier.id < self.id
+            && (self.is_put_off || !earlier.is_put_off)
     }
 
     /// Whether this client can free it from its `after`.
@@ -239,6 +259,8 @@ impl Order {
             signer: subject(key),
             is_own,
             unchaining: None,
+            carried: None,
+            is_put_off: false,
             prospect: Prospect::Sound,
             is_taken_back: false,
             told: None,
@@ -251,6 +273,7 @@ impl Order {
             gate: Gate::Open,
             jam: None,
             ahead: None,
+            outruns: None,
             strand: place,
             ends_strand: true,
             is_awaited: false,
@@ -286,6 +309,15 @@ impl Order {
             let entry = self.entry_mut(place);
             entry.unchaining = Some(Box::new(unchaining));
             self.is_stale |= entry.jam.is_some();
+        }
+    }
+
+    /// An edit is queued in a run that was sealed already.
+    pub(super) fn carry(&mut self, id: EditId, queue: QueueId) {
+        if let Some(&place) = self.places.get(&id) {
+            let entry = self.entry_mut(place);
+            let is_again = entry.carried.replace(queue).is_some();
+            self.is_stale |= is_again || entry.outruns.is_some();
         }
     }
 
@@ -351,6 +383,9 @@ impl Order {
         let Some(&place) = self.places.get(&id) else {
             return;
         };
+        if retry.why != Wait::Waiting && self.entries[&place].carried.is_some() {
+            self.is_stale |= !std::mem::replace(&mut self.entry_mut(place).is_put_off, true);
+        }
         let Entry { mark, gate, .. } = *self.entries[&place];
         let can_sign = self.entries[&place].can_sign();
         let told = match (retry.why, retry.edit) {

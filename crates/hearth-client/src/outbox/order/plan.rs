@@ -219,6 +219,31 @@ impl Order {
         (tie, anchors.max())
     }
 
+    /// Whether an edit may reach the host ahead of its `after`, and must not be decided ahead of it.
+    /// Moderation is sent before the rest, and another device's edits as they are handed in.
+    fn may_outrun(&self, entry: &Entry, after: Place) -> bool {
+        let before = &self.entries[&after];
+        let are_light = [entry, before].iter().all(|it| it.mark.rank == Rank::Light);
+        let is_sent_apart = match entry.is_own && before.is_own {
+            true => entry.mark.is_urgent && !before.mark.is_urgent,
+            false => !entry.is_carried_behind(before),
+        };
+        !before.is_apart && before.jam.is_none() && is_sent_apart && !are_light
+    }
+
+    /// The edit that one which is chained to `link` would pass, if a link were abandoned.
+    ///
+    /// The host rejects an abandoned edit as it comes, and this client may not know of the abandonment.
+    /// So nothing is sent behind a link that may come early, until that link's `after` has its verdict.
+    fn passed_by_way_of(&self, link: Place) -> Option<Place> {
+        let link = &self.entries[&link];
+        let inherited = match link.gate {
+            Gate::Behind(id) => self.places.get(&id).copied(),
+            _ => None,
+        };
+        (link.outruns.filter(|it| self.entries.contains_key(it))).or(inherited)
+    }
+
     /// Whether the host keeps an edit behind the one at `earlier` with no chain.
     fn is_named(&self, mark: &Mark, earlier: Place) -> bool {
         let earlier = &self.entries[&earlier];
@@ -286,13 +311,15 @@ impl Order {
         };
         let unmet = unmet.or(anchor);
         let is_held = |it: &Place| matches!(self.entries[it].gate, Gate::Held(_));
+        let outruns = after.filter(|it| !is_free && self.may_outrun(entry, *it));
+        let behind = (after.filter(|_| !is_free)).and_then(|it| self.passed_by_way_of(it));
         let gate = match unmet.or(after.filter(|it| !is_free && is_held(it))) {
             Some(need) => Gate::Held(self.entries[&need].id),
             None if is_cut => Gate::Unchained,
-            None => Gate::Open,
+            None => behind.map_or(Gate::Open, |it| Gate::Behind(self.entries[&it].id)),
         };
 
-        if let Some(need) = unmet {
+        for need in unmet.into_iter().chain(behind) {
             self.entry_mut(need).is_awaited = true;
         }
         let strand = follows
@@ -303,7 +330,7 @@ impl Order {
             });
         let entry = self.entries.get_mut(&place).expect("a listed edit");
         (entry.gate, entry.jam, entry.ahead) = (gate, jam, ahead);
-        entry.tie = tie;
+        (entry.tie, entry.outruns) = (tie, outruns);
         (entry.strand, entry.ends_strand) = (strand.unwrap_or(place), true);
         if prospect == Prospect::Sound {
             self.plan.add(place, entry, follows, !entry.is_misplaced);

@@ -118,7 +118,6 @@ fn leaving_waits_for_a_slow_post_though_another_device_has_unchained_the_link_be
 }
 
 #[test]
-#[should_panic = "[8, 7]"]
 fn moderation_passes_nothing_by_way_of_a_link_that_another_device_has_abandoned() {
     let (mut world, owner) = (World::offline(), device("owner"));
     let actions = [channel("first"), ban("cat", false), ban("bob", true)];
@@ -152,4 +151,26 @@ fn another_devices_chain_of_moderation_takes_few_round_trips() {
     let took_ms = world.now_ms - began_ms;
     assert!(took_ms < 3_000, "{took_ms}");
     assert_saved_in_order(&world, &Vec::from_iter(bans.iter().map(|it| it.draft.id)));
+}
+
+#[test]
+fn such_a_chain_keeps_its_order_past_an_abandoned_link_however_it_is_handed_in() {
+    for turns in [
+        [0, 1, 2],
+        [0, 2, 1],
+        [1, 0, 2],
+        [1, 2, 0],
+        [2, 0, 1],
+        [2, 1, 0],
+    ] {
+        let mut world = World::online();
+        let bans = laptops_bans(&mut world, 3);
+        let [first, link, last] = [0, 1, 2].map(|it| bans[it].draft.id);
+        world.host.write("owner", Action::Abandon { edit: link });
+        for turn in turns {
+            world.client.carry(alone(&laptop(), &bans[turn])).unwrap();
+        }
+        world.drain();
+        assert_saved_in_order(&world, &[first, last]);
+    }
 }

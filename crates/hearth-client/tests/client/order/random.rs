@@ -308,7 +308,6 @@ fn so_they_do_when_many_name_a_missing_edit_and_are_abandoned() {
 }
 
 #[test]
-#[should_panic = ": 19 overtook 16:"]
 fn no_edit_passes_another_where_a_link_of_their_chain_is_abandoned() {
     check(652, Carrier::LacksLinks);
 }
