@@ -64,18 +64,18 @@ impl Home {
             return settle(Finding::Sound).await;
         };
         let member = self.member(Some(uri.owner.as_str())).await?;
-        match timeout(CONFIRM_PATIENCE, self.verdict_on(&member, group, uri.post)).await {
+        let reply = timeout(CONFIRM_PATIENCE, self.verdict_on(&member, group, uri.post));
+        let is_absent = match reply.await {
             Ok(Ok(reply)) if !reply.verdicts.is_empty() => return settle(Finding::Sound).await,
-            Ok(Ok(reply)) if !reply.stale => {}
-            // The retraction of someone who is outside a group is saved only if its post is there.
-            Ok(Err(problem)) if problem.error == ProblemCode::Forbidden => {
-                return settle(Finding::Sound).await;
-            }
+            Ok(Ok(reply)) if !reply.stale => true,
+            // They may have gone only since it was saved, so the other groups are asked all the same.
+            Ok(Err(problem)) if problem.error == ProblemCode::Forbidden => false,
             _ => return Ok(()),
-        }
+        };
+        let was_missed = self.db.read(guesses::all).await?.get(&id) == Some(&true);
         let right = self.certain_group_of(&member, uri, CONFIRM_PATIENCE);
         let Poll::Ready(right) = right.await? else {
-            if self.db.read(guesses::all).await?.get(&id) == Some(&false) {
+            if is_absent && !was_missed {
                 settle(Finding::Sought).await?;
                 self.changed.notify_waiters();
             }
@@ -85,7 +85,11 @@ impl Home {
         if !self.db.read(guesses::due).await?.contains(&id) {
             return Ok(());
         }
-        if let Some(right) = right.filter(|right| *right != group) {
+        let right = right.filter(|right| *right != group);
+        if right.is_none() && !is_absent && !was_missed {
+            return settle(Finding::Sound).await;
+        }
+        if let Some(right) = right {
             let again = writing(Action::Retract { post: uri.post });
             self.submit(&member, right, (again, Vec::new())).await?;
         }

@@ -60,6 +60,31 @@ fn a_retraction_that_is_queued_offline_for_the_wrong_group_says_so_and_finds_its
 }
 
 #[test]
+fn a_retraction_for_the_wrong_group_finds_its_post_though_its_author_has_left_that_group() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let (right, wrong) = (&b.found_with(&[&a]), &b.found_private_with(&[&a]));
+    let laptop = dev.add_home("laptop");
+    add_device(&a, &laptop);
+    for group in [right, wrong] {
+        laptop.texts(group);
+    }
+    dev.kill("laptop");
+    let uris = [a.post(right, "misplaced"), a.post(wrong, "well placed")];
+    // No peer is left that could tell it where the posts are.
+    ["home-a", "home-b"].iter().for_each(|it| dev.kill(it));
+    dev.restart_offline("laptop");
+    let [missed, hit] = uris.map(|uri| laptop.queue(&["retract", &uri, "--group", wrong]));
+    laptop.queue(&["leave", wrong]);
+
+    dev.go_online("laptop");
+    eventually("both are checked", || {
+        laptop.verdict(&missed)["why"] == "no_such_post" && laptop.verdict(&hit)["why"].is_null()
+    });
+    eventually("the post goes", || laptop.texts(right) == ["(retracted)"]);
+}
+
+#[test]
 fn a_retraction_for_the_wrong_group_finds_its_post_once_the_right_one_is_in_reach() {
     let mut dev = Dev::start();
     let (a, _) = dev.members();
