@@ -8,4 +8,4 @@
 - **Not chosen:** To have that server offer all its posts now and then. It would upload every evicted file again, for ever, and push out newer ones.
 - **Test:** `refilling::a_post_that_was_unhidden_after_its_owner_left_for_good_is_fetched_again`. The story passed, also with four nodes and a file of 3 MB, and is removed.
 - **Cost:** Each such call reads up to 256 audit pages in the background, and the cached parts of those posts. One that was evicted is fetched again.
-- **Left:** The copy can take ten minutes. An unhiding behind 256 later audit pages is missed. If a reader has brought the file to the answering replica first, the others are not given it.
+- **Left:** The copy can take ten minutes. An unhiding from before they went [was missed at first](unhiding-before-parting.md). An unhiding behind 256 later audit pages is missed. If a reader has brought the file to the answering replica first, the others are not given it.

@@ -2,13 +2,15 @@
 //!
 //! A member's server offers a post again when its view shows the unhiding. A former member may have no
 //! view, but asks for the list of their posts at each start and every ten minutes. The replica then
-//! looks for unhidings since they went, and fetches what it lacks of their posts.
+//! looks for unhidings, and fetches what it lacks of their posts. One from before they went counts
+//! too, since their server may have been away then.
 
 use std::sync::Arc;
 
 use foldhash::HashSet;
+use hearth_core::wire::Pass;
 use hearth_core::wire::call::Body;
-use hearth_core::{Did, EditId, Effect, GroupId, Page, PageKey, Seq};
+use hearth_core::{Did, EditId, Effect, GroupId, Page, PageKey, Seq, Standing};
 use hearth_replica::machine::GroupReader;
 use parking_lot::Mutex;
 
@@ -28,16 +30,16 @@ const AT_ONCE: usize = 64;
 pub(super) struct Recalls(Mutex<HashSet<(GroupId, Did)>>);
 
 impl Bodies {
-    /// Begins to fetch the asker's posts that were shown again after they went. Nothing waits for it.
+    /// Begins to fetch the asker's posts that were shown again, if they have gone. Nothing waits for it.
     pub(crate) fn recall(self: &Arc<Self>, origin: Origin, asker: &Asker) {
         let Asker::Member(pass) = asker else { return };
         let (key, mut recalls) = ((origin.group, pass.author), self.recalls.0.lock());
         if recalls.len() >= AT_ONCE || !recalls.insert(key) {
             return;
         }
-        let (this, asker) = (self.clone(), asker.clone());
+        let (this, pass) = (self.clone(), pass.clone());
         tokio::spawn(async move {
-            let find = move |this: &Self| this.reshown(origin, &asker);
+            let find = move |this: &Self| this.reshown(origin, &pass);
             let posts = this.read(Line::Bodies, find).await.ok().flatten();
             for post in posts.unwrap_or_default() {
                 this.recall_post(origin, post).await;
@@ -47,16 +49,16 @@ impl Bodies {
     }
 
     /// The current versions of those posts, if they may be shown.
-    fn reshown(&self, origin: Origin, asker: &Asker) -> Option<Vec<Shown>> {
+    fn reshown(&self, origin: Origin, pass: &Pass) -> Option<Vec<Shown>> {
         let group = self.node.machine().group(origin.shard, origin.group).ok()?;
-        let head = group.head().ok()?;
-        let (owner, end) = access::check_author(&group, asker, false).ok()?;
-        let posts = Vec::from_iter(unhidden(&group, (end < head).then_some(end)?, head)?);
+        let (head, member) = access::own_row(&group, pass).ok()??;
+        (member.standing != Standing::Active).then_some(())?;
+        let posts = Vec::from_iter(unhidden(&group, head)?);
         let versions = self.door(origin.shard, origin.group).ok()?.current(&posts);
         let versions = versions.into_iter().flatten();
         Some(
             versions
-                .filter(|it| it.reference.uri.owner == owner)
+                .filter(|it| it.reference.uri.owner == pass.author)
                 .collect(),
         )
     }
@@ -99,15 +101,14 @@ impl Bodies {
     }
 }
 
-/// The posts that the entries after `after` have shown again.
-fn unhidden(group: &GroupReader, after: Seq, head: Seq) -> Option<HashSet<EditId>> {
-    let [(first_page, first_index), (_, last_index)] = [after, head].map(PageKey::audit_numbers);
-    let indexes = Vec::from_iter((first_index..=last_index).map(PageKey::AuditIndex));
+/// The posts that the newest acts of moderation have shown again.
+fn unhidden(group: &GroupReader, head: Seq) -> Option<HashSet<EditId>> {
+    let (_, last_index) = PageKey::audit_numbers(head);
+    let indexes = Vec::from_iter((0..=last_index).map(PageKey::AuditIndex));
     let mut keys = Vec::new();
     for index in group.pages(&indexes).ok()?.1 {
         if let Page::AuditIndex(pages) = &*index {
-            let later = pages.iter().filter(|it| **it >= first_page);
-            keys.extend(later.map(|it| PageKey::Audit(*it)));
+            keys.extend(pages.iter().map(|it| PageKey::Audit(*it)));
         }
     }
     let (newest, mut posts) = (
@@ -116,7 +117,7 @@ fn unhidden(group: &GroupReader, after: Seq, head: Seq) -> Option<HashSet<EditId
     );
     for page in group.pages(newest).ok()?.1 {
         let Page::Audit(acts) = &*page else { continue };
-        for act in acts.iter().filter(|it| it.seq > after) {
+        for act in acts.iter() {
             if let Effect::Hide {
                 post,
                 on: false,

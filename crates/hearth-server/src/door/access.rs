@@ -91,7 +91,7 @@ pub(crate) fn check(group: &GroupReader, asker: &Asker, stale: bool) -> Result<(
 
 /// The row of the member whose pass this is, and the entry that it is as of. A stranger and a
 /// revoked key have none.
-fn own_row(group: &GroupReader, pass: &Pass) -> Result<Option<(Seq, Member)>, Problem> {
+pub(crate) fn own_row(group: &GroupReader, pass: &Pass) -> Result<Option<(Seq, Member)>, Problem> {
     let is_revoked = group.is_revoked(&pass.author, pass.key);
     let is_revoked = is_revoked.map_err(unreadable)?;
     let number = group.member(&pass.author).map_err(unreadable)?;

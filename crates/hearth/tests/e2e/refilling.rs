@@ -157,6 +157,16 @@ fn a_post_that_was_unhidden_while_its_owner_was_out_of_the_group_is_offered_agai
 
 #[test]
 fn a_post_that_was_unhidden_after_its_owner_left_for_good_is_fetched_again() {
+    check_a_former_members_post_is_fetched(false);
+}
+
+#[test]
+fn a_post_that_was_unhidden_before_its_absent_owner_was_removed_is_fetched_again() {
+    check_a_former_members_post_is_fetched(true);
+}
+
+/// Its owner leaves before the hiding, unless they are removed after the unhiding.
+fn check_a_former_members_post_is_fetched(is_removed: bool) {
     let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
     let (owner, author) = dev.members();
     let (group, plans) = (
@@ -165,11 +175,17 @@ fn a_post_that_was_unhidden_after_its_owner_left_for_good_is_fetched_again() {
     );
     let post = author.ok(&["post", group, "general", "", "--attach", plans]);
     until_cached(&dev, "plans 0");
-    author.ok(&["leave", group]);
+    let did = author.did();
+    if !is_removed {
+        author.ok(&["leave", group]);
+    }
     dev.kill("home-b");
     owner.ok(&["hide", &post.text("uri")]);
     (NODES.iter()).for_each(|node| dev.until_erased(node, "plans 0"));
     owner.ok(&["unhide", &post.text("uri")]);
+    if is_removed {
+        owner.ok(&["remove", group, &did]);
+    }
     dev.kill("home-a");
     dev.restart("home-b");
     until_cached(&dev, "plans 0");
