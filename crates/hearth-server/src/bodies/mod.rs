@@ -35,7 +35,7 @@ mod transit;
 mod unsifted;
 mod wants;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -97,6 +97,8 @@ pub(crate) struct Bodies {
     doubts: revised::Doubts,
     debts: Debts,
     unsifted: Unsifted,
+    /// The shards that have cached a body late, which a replica that stands still must check again.
+    refilled: Mutex<BTreeSet<ShardId>>,
     arrears: Mutex<BTreeMap<ShardId, Arrears>>,
     /// The connections that have offered their members' bodies.
     pub(crate) holders: Arc<Holders>,
@@ -138,6 +140,7 @@ impl Bodies {
             orders_done: AtomicU64::new(0),
             debts: Debts::open(node.data().folder("bodies")?, &*parts)?,
             unsifted: Unsifted::open(node.data().folder("bodies")?)?,
+            refilled: Mutex::default(),
             arrears: Mutex::default(),
             doubts: revised::Doubts::open(node.data().folder("bodies")?)?,
             holders: Arc::default(),
@@ -216,6 +219,7 @@ impl Bodies {
         for ((post, body), shown) in new.into_iter().zip(kept) {
             if shown.is_some_and(|shown| shown.matches(body)) {
                 is_whole &= shelf.refill(ticket, post, body);
+                self.refilled.lock().insert(origin.shard);
             }
         }
         is_whole

@@ -68,6 +68,7 @@ impl Bodies {
             };
             if shown.matches(&bytes) && shelf.get(&id).is_none_or(|held| held != bytes.0) {
                 is_whole &= shelf.refill_as(ticket, &post, &id, &bytes);
+                self.refilled.lock().insert(origin.shard);
             }
         }
         is_whole

@@ -283,3 +283,27 @@ async fn a_node_that_is_low_on_disk_erases_what_is_retracted_and_nothing_else() 
     eventually("both are erased", is_empty).await;
     assert_eq!(cluster.copies_on(3, OTHER), 1);
 }
+
+#[tokio::test]
+async fn a_node_that_is_low_on_disk_does_not_keep_a_late_copy_of_a_retracted_text() {
+    const OTHER: &[u8] = b"a text that it has lost";
+    let Some((cluster, disk, mut client, owner, group)) = with_a_small_disk().await else {
+        return;
+    };
+    let (reference, run) = post(&owner, group);
+    let run = attach(run, TEXT, false);
+    let (_, other) = owner.edit(group.id, group.post(OTHER));
+    client.save(&[run.clone(), other.clone()]).await;
+    until_copies(&cluster, TEXT, 3).await;
+    run_low(&cluster, &disk, &owner, group).await;
+    let post = reference.uri.post;
+    client.act(&owner, group, Action::Retract { post }).await;
+    let is_empty = async || (cluster.copies_on(3, TEXT) == 0).then_some(());
+    eventually("it is erased", is_empty).await;
+
+    // The second text shows when the copies have been dealt with.
+    client.save(&[run, attach(other, OTHER, false)]).await;
+    let has_other = async || (cluster.copies_on(3, OTHER) == 1).then_some(());
+    eventually("the late copies are in", has_other).await;
+    eventually("it is erased again", is_empty).await;
+}

@@ -93,6 +93,10 @@ impl Bodies {
             watch.read_to.clear();
             return None;
         }
+        // Its own state lets in a late copy of what an earlier round has erased.
+        if self.refilled.lock().remove(&shard) {
+            watch.read_to.clear();
+        }
         let heads = move |this: &Self| {
             let groups = this.node.machine().groups(shard).ok()?.into_iter();
             let known = groups.filter_map(|id| Some((id, this.head_of(shard, id)?)));
