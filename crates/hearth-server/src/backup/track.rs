@@ -61,11 +61,12 @@ impl Track {
                 stamps.note(path);
             }
         }
+        let is_timed = folder.given_up().is_ok_and(|it| !it.contains(&shard.0));
         Self {
             copy: copy.cloned(),
             stamps,
             source: whole.sources.get(&shard).copied(),
-            as_of: Some(whole.as_of),
+            as_of: is_timed.then_some(whole.as_of),
             ..Self::default()
         }
     }
@@ -205,5 +206,27 @@ impl Track {
         while let Some((_, at)) = self.marks.pop_front_if(|(mark, _)| Some(*mark) <= index) {
             self.as_of = Some(at);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_time_of_an_index_does_not_hold_for_a_shard_that_was_given_up() {
+        let temporary = tempfile::tempdir().unwrap();
+        let folder = Folder(temporary.path().into());
+        folder.write_given_up(&[1].into()).unwrap();
+        let whole = Whole {
+            epoch: 1,
+            serial: 0,
+            shards: 2,
+            as_of: SystemTime::now(),
+            copies: Default::default(),
+            sources: Default::default(),
+        };
+        let times = [0, 1].map(|it| Track::open(&folder, ShardId(it), &whole).as_of);
+        assert_eq!(times, [Some(whole.as_of), None]);
     }
 }
