@@ -28,4 +28,7 @@ Signing the lifting again could lift a later limit, [as an unban did](revoked-ba
 - A ban, a change to private or a door that needs approval, for the reason above.
 - A lifting by another member, or by a device that never synced with the phone (`unsynced-limit-outranks-lifting`). Neither has a proof of the limit. Its attestation could name the limit too, but the phone may then come after the lifting, when its edit is just like one that was never delivered.
 - A limit that lands between the search and the lifting. The laptop sends its own copy first, so that takes a long return, or a hiding that waited for a lost post (`waiting-lifting-not-placed`).
+- A limit that also sets a door's approval, which is not seen as a rival (`door-rival-not-found`), or one that seven other rivals crowd out (`old-edits-crowd-out-rival`). A model found these by testing the
+  fix of the slow return, which brought them back; they failed before any placing too. No fix was tried. With exactly seven rivals the lifting also lost once in 15 runs, for no known cause.
+- A limit that returned in one restore, and has that epoch's proof in the next (`second-restore-defeats-placing`). No fix was tried.
 - A search of over 262,144 entries, or of over 4,096 that are not posts, reactions or changes of standing, is given up.
