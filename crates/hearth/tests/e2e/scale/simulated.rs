@@ -1,7 +1,7 @@
 //! The load tool's simulated personal servers cost a host what real ones do.
 
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use hearth_core::{Blob, GroupId, Record, Salt};
 use hearth_load::Specimen;
@@ -40,8 +40,9 @@ fn a_simulated_personal_server_has_the_traffic_of_a_real_one() {
     sleep(Duration::from_secs(3));
     taps.iter().for_each(|tap| _ = tap.take());
 
-    let began = Instant::now();
-    sleep(Duration::from_secs(18));
+    // A view checks some pages at its first checkpoint after a random 15 to 30 s. After this wait
+    // every view is due, so both servers check the same groups in the next phases.
+    sleep(Duration::from_secs(31));
     compare("idle", &taps);
 
     let text = "The kiln is lit. ".repeat(6);
@@ -62,8 +63,6 @@ fn a_simulated_personal_server_has_the_traffic_of_a_real_one() {
         // Each server checks some pages at a random time, and what it missed must outweigh those.
         founder.post(&groups[number % 2], &text.repeat(20));
     }
-    // By then both are due to check every quiet group's pages.
-    sleep(Duration::from_secs(31).saturating_sub(began.elapsed()));
     taps.iter().for_each(|tap| _ = tap.take());
     taps[0].mend();
     simulated.come_back().unwrap();
