@@ -118,9 +118,11 @@ fn a_body_that_the_cache_has_dropped_is_in_no_free_block() {
         volume.copies_of(REGRET).unwrap() > 0
     });
 
-    let text = "x".repeat(8000);
+    // Twenty are more than the cache holds. More follow, since a replica may miss some.
+    let text = "x".repeat(60_000);
+    (0..20).for_each(|_| drop(a.post("Fireside", &text)));
     eventually("its file is dropped", || {
-        (0..10).for_each(|_| drop(a.api().call(&crate::harness::post("Fireside", &text))));
+        a.post("Fireside", &text);
         dev.files_holding("node-1/data/bodies", REGRET).is_empty()
     });
     a.ok(&["retract", uri]);
