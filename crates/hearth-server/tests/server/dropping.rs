@@ -178,6 +178,11 @@ async fn a_node_whose_only_neighbour_cannot_be_asked_is_not_called_drained() {
     let is_drained: bool = (cluster.admin_client(1).post("/cluster/drained", &5)).unwrap();
     // A crowded machine can cost the neighbour its other links for a while.
     assert!(!is_drained || !is_linked(&cluster, 2, 4).await);
+
+    (wires.iter()).for_each(|wire| _ = wire.carries.send_replace(true));
+    let admin = cluster.admin_client(1);
+    let is_drained = || admin.post::<bool>("/cluster/drained", &5).unwrap();
+    eventually("it is drained", async || is_drained().then_some(())).await;
 }
 
 #[tokio::test]

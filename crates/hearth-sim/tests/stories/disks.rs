@@ -157,6 +157,18 @@ fn a_node_started_on_another_nodes_folder_catches_up_as_itself() {
         cluster.start(C);
         write(cluster, C);
     });
+    with_3_and_5(|cluster| {
+        write(cluster, A);
+        let own = cluster.disk(C).clone();
+        cluster.swap_disk(C, cluster.disk(B).image());
+        // This lets the node stop. Its disk never gets that far.
+        cluster.fail_disk_after(C, 1_000_000);
+        cluster.start(C);
+        assert!(cluster.view(C).is_none());
+        cluster.swap_disk(C, own);
+        cluster.start(C);
+        write(cluster, C);
+    });
 }
 
 #[test]

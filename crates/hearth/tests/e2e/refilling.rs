@@ -189,6 +189,13 @@ fn check_a_former_members_post_is_fetched(is_removed: bool) {
     dev.kill("home-a");
     dev.restart("home-b");
     until_cached(&dev, "plans 0");
+
+    dev.kill("home-b");
+    let newcomer = dev.add_home("newcomer");
+    newcomer.ok(&["join", group]);
+    eventually("it can be had", || {
+        save(&newcomer, group, &post.text("uri"), "1", plans).is_ok()
+    });
 }
 
 #[test]

@@ -62,8 +62,11 @@ fn the_web_app_offers_to_retract_only_the_sending_of_a_post_that_stands() {
     a.ok(&["timeout", group, &b.did(), "0"]);
     let again = b.ok(&["resend", &first.text("id")]);
 
-    let (_, page) = Tab::open(&b).look("page=records");
-    assert!(page.contains("second thoughts"), "{page}");
+    let (mut tab, mut page) = (Tab::open(&b), String::new());
+    eventually("the page has loaded", || {
+        page = tab.look("page=records").1;
+        page.contains("second thoughts")
+    });
     assert!(page.contains(&again.text("uri")), "{page}");
     assert!(!page.contains(&first.text("uri")), "{page}");
 }

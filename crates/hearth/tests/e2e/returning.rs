@@ -109,9 +109,13 @@ fn a_private_post_is_withheld_until_the_edit_that_made_it_private_is_back() {
     dev.kill("home-b");
     dev.restart("home-b");
     until(&member, &post, "why", "withheld");
+    eventually("the seal lists the change", || {
+        dev.seals(group).contains("left the group private")
+    });
     let stranger = dev.add_home("stranger");
     eventually("a stranger is refused", || {
         let read = stranger.run(&["read", group]);
+        assert_ne!(read.code, 0, "{read:?}");
         assert!(!read.out.contains("between us"));
         read.err.contains("is private")
     });

@@ -173,10 +173,14 @@ fn and_however_long_the_host_takes_to_confirm_that() {
             let is_connected = mo.ok(&["status"])["connected"] == true;
             is_connected.then(|| up.connections.load(Relaxed))
         };
-        let before = connection();
+        let mut before = None;
+        eventually("it is connected", || {
+            before = connection();
+            before.is_some()
+        });
         dev.restart_offline("phone");
         eventually("they have synced", || mo.run(&["peer", "sync"]).code == 0);
-        let was_online = before.is_some() && connection() == before;
+        let was_online = connection() == before;
         std::thread::sleep(OUTAGE);
         NODES[1..].iter().for_each(|node| dev.restart(node));
         let is_saved = mo.verdict(&post)["status"] == "saved";
