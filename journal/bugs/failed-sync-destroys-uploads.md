@@ -11,3 +11,5 @@
   The checkpoint's second try has no test of its own. Both testers' stories passed with one replica and with three.
 - **Cost.** While syncs fail, each try of an upload writes up to 8 MiB again.
 - **Left.** As before, a file is given up if even its confirmed part cannot be synced at a checkpoint that follows an erasure, a cut or a start. A replica with a file that can never be synced confirms no upload of that shard until it restarts.
+- **At a start too** (`restart-on-full-pool`), found by a model testing that fix. A node that was restarted on the full pool gave up the whole file for a read error at its end. It now keeps the part before the first page that
+  it cannot read: `nor_does_one_that_cannot_be_read_at_a_start`.

@@ -480,17 +480,22 @@ impl Shelf {
     /// Indexes a file, and says whether all of it could be read.
     fn read_old(&self, number: u32) -> io::Result<bool> {
         let file: Arc<dyn File> = self.disk.open(&number.to_string())?.into();
-        let Contents { live, torn, sound } = walk(number, &*file)?;
-        let unsound = sound as u64..file.size_bytes()?;
+        let size_bytes = file.size_bytes()?;
+        let bytes = readable_start(&*file, bytes_to_walk(size_bytes));
+        let Contents { live, torn, sound } = segment::walk(number, &bytes);
+        let unsound = sound as u64..size_bytes;
         let is_whole = unsound.is_empty() && torn.is_empty();
+        let mut is_in_doubt = false;
         if !unsound.is_empty() {
-            spent::zero(&*file, unsound)?;
+            // As in a cut, the room is freed even if this fails.
+            is_in_doubt = spent::zero(&*file, unsound).is_err();
             file.truncate(sound as u64)?;
         }
         let segment = Segment {
             file: Some(file),
             written: sound,
             old: sound,
+            is_in_doubt,
             ..Segment::default()
         };
         self.state.lock().segments.insert(number, segment);
@@ -623,8 +628,13 @@ impl Shelf {
     }
 }
 
+/// No record of a sound file ends past this.
+fn bytes_to_walk(size_bytes: u64) -> usize {
+    size_bytes.min(2 * SEGMENT_BYTES as u64) as usize
+}
+
 fn walk(number: u32, file: &dyn File) -> io::Result<Contents> {
-    let mut bytes = vec![0; file.size_bytes()?.min(2 * SEGMENT_BYTES as u64) as usize];
+    let mut bytes = vec![0; bytes_to_walk(file.size_bytes()?)];
     file.read_at(0, &mut bytes)?;
     Ok(segment::walk(number, &bytes))
 }

@@ -317,6 +317,20 @@ fn an_end_that_cannot_be_read_after_a_failed_sync_costs_no_confirmed_body() {
 }
 
 #[test]
+fn nor_does_one_that_cannot_be_read_at_a_start() {
+    let disk = MemoryDisk::default();
+    let (cache, shelf) = open(&disk, u64::MAX);
+    shelf.put(&post(1), b"confirmed");
+    shelf.put(&post(2), &[7; 20_000]);
+    assert!(shelf.persist(0).unwrap());
+    drop((cache, shelf));
+    disk.spoil_sector("0/0", 10_000);
+    let (cache, shelf) = open(&disk, u64::MAX);
+    cache.tend().unwrap();
+    assert!(shelf.get(&post(1)).is_some() && !shelf.has(&post(2)));
+}
+
+#[test]
 fn a_body_that_is_called_safe_outlasts_a_power_cut() {
     for seed in 0..20 {
         let disk = MemoryDisk::default();
