@@ -31,4 +31,7 @@ Signing the lifting again could lift a later limit, [as an unban did](revoked-ba
 - A limit that also sets a door's approval, which is not seen as a rival (`door-rival-not-found`), or one that seven other rivals crowd out (`old-edits-crowd-out-rival`). A model found these by testing the
   fix of the slow return, which brought them back; they failed before any placing too. No fix was tried. With exactly seven rivals the lifting also lost once in 15 runs, for no known cause.
 - A limit that returned in one restore, and has that epoch's proof in the next (`second-restore-defeats-placing`). No fix was tried.
+- A lifting that the phone brings back itself, having synced with the laptop (`phone-returns-lifting-first`). Syncing gives it no old proof of an edit that it has a verdict on, so it knows of no rival.
+  A rehearsal of CI found this: the test above left the phone running, and lost that race in 20 of 120 runs under load. The test now stops the phone first, and the story forces the other order.
+  The remedy is for devices to exchange such proofs, which changes their protocol, and was not tried. It may also explain the loss with seven rivals.
 - A search of over 262,144 entries, or of over 4,096 that are not posts, reactions or changes of standing, is given up.
