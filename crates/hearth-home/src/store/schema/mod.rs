@@ -69,6 +69,7 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("10-uploads.sql"),
         ],
     ),
+    (11, &[]),
 ];
 const OLDEST: u32 = FORMATS[0].0;
 const NEWEST: u32 = FORMATS[FORMATS.len() - 1].0;
