@@ -40,7 +40,7 @@ impl Refusal {
 pub(crate) struct Version {
     pub(super) shown: Shown,
     /// The entry that made it.
-    seq: Seq,
+    pub(crate) seq: Seq,
     /// Whether the post is known to be retracted or hidden.
     pub(super) is_withdrawn: bool,
 }

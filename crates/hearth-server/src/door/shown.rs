@@ -21,7 +21,7 @@ pub(crate) struct Shown {
 }
 
 impl Shown {
-    pub(super) fn record(uri: PostUri, version: EditId, Content { cid, size }: Content) -> Self {
+    pub(crate) fn record(uri: PostUri, version: EditId, Content { cid, size }: Content) -> Self {
         Self {
             reference: BodyRef { uri, cid },
             version,
