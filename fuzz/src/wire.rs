@@ -63,6 +63,7 @@ fn hello() -> ServerMessage {
         revoked: Vec::new(),
         node: None,
         pieces: false,
+        rules: Some(hearth_core::rules::RULES_VERSION),
     })
 }
 
@@ -94,6 +95,7 @@ pub const MESSAGES: Target = Target {
                 bodies,
                 backlog: true,
                 grounds: None,
+                conditions: None,
             }],
             epoch: Some(2),
         };

@@ -66,6 +66,7 @@ fn connected(config: Config) -> (Client, Socket) {
         revoked: Vec::new(),
         node: None,
         pieces: false,
+        rules: Some(hearth_core::rules::RULES_VERSION),
     };
     client.receive(socket, &ServerMessage::Hello(hello).encode());
     (client, socket)

@@ -19,6 +19,7 @@ pub use format::admitted::Grounds;
 pub use format::attachment::Attachment;
 pub use format::cbor::{self, Blob};
 pub use format::cid::Cid;
+pub use format::conditions::{Condition, Conditions};
 pub use format::did::Did;
 pub use format::edit::{Action, Class, Content, Edit, Invitation, Permission, Profile, RoleSpec};
 pub use format::id::{EditId, GroupId, Hash, Nonce, Salt};

@@ -8,6 +8,10 @@ pub const EDIT_BYTES: usize = 4096;
 pub const RUN_EDITS: usize = 256;
 /// Bytes in one encoded run.
 pub const RUN_BYTES: usize = 128 << 10;
+/// Waits for earlier edits that one run's conditions ask for.
+pub const RUN_BEHIND: usize = 512;
+/// Guards in one run's conditions.
+pub const RUN_GUARDS: usize = 64;
 /// Bytes in one encoded record.
 pub const BODY_BYTES: usize = 64 << 10;
 /// Files attached to one post.

@@ -350,6 +350,7 @@ impl Lane {
         }
         let submission = Submission {
             grounds,
+            conditions: None,
             token,
             run,
             bodies,

@@ -55,6 +55,8 @@ pub(super) fn signed_edits(
             }),
             picked: None,
             is_revoked: false,
+            unchained_from: None,
+            conditions: Default::default(),
         })
     };
     let of_entry = |entry: &Entry| (!entry.is_hosts()).then(|| signed_edit(entry)).transpose();

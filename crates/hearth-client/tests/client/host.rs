@@ -143,6 +143,10 @@ impl Host {
             let admitted = grounds.apply(&submission.run, &run, trust);
             run = Run::open_admitted(&admitted.unwrap().unwrap()).unwrap();
         }
+        if let Some(conditions) = &submission.conditions {
+            conditions.validate(run.edits.len()).unwrap();
+            run.conditions = (**conditions).clone();
+        }
         for body in &submission.bodies {
             self.bodies.insert(Cid::of(&body.bytes), body.bytes.clone());
         }
@@ -180,6 +184,7 @@ impl Host {
             bodies: Vec::new(),
             backlog: false,
             grounds: None,
+            conditions: None,
         };
         (draft.id, submission)
     }

@@ -7,8 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Attestation, Blob, Claim, Device, Edit, EditId, Hash, Invalid, OpenRun, Precedent,
-    PublicKey, Run, Signature, Signed, Verdict, cbor,
+    Action, Attestation, Blob, Claim, Conditions, Device, Edit, EditId, Hash, Invalid, OpenRun,
+    Precedent, PublicKey, Run, Signature, Signed, Verdict, cbor,
 };
 
 /// The first byte of a wrapped run, which is an array of two. A run is a map.
@@ -17,6 +17,8 @@ const WRAPPED: u8 = 0x82;
 const MARKED: u8 = 0x81;
 /// The first byte of a run from which edits are [picked](pick), which is an array of three.
 const PICKED: u8 = 0x83;
+/// The first byte of a run that is [on conditions](on_conditions). Those follow, and then the run.
+const CONDITIONAL: u8 = 0x01;
 
 /// Why a run is not to be decided as usual. It holds one edit, unless it is witnessed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,11 +200,22 @@ impl Run {
     pub fn open_admitted(bytes: &[u8]) -> Result<OpenRun, Invalid> {
         if bytes.first() == Some(&MARKED) {
             let (run,): (Blob,) = cbor::decode(bytes)?;
-            let mut open = Self::open_wrapped(&run)?;
+            let mut open = Self::open_conditional(&run)?;
             open.is_revoked = true;
             return Ok(open);
         }
-        Self::open_wrapped(bytes)
+        Self::open_conditional(bytes)
+    }
+
+    fn open_conditional(bytes: &[u8]) -> Result<OpenRun, Invalid> {
+        let Some(mut rest) = bytes.strip_prefix(&[CONDITIONAL]) else {
+            return Self::open_wrapped(bytes);
+        };
+        let conditions = cbor::decode_first(&mut rest)?;
+        Ok(OpenRun {
+            conditions,
+            ..Self::open_wrapped(rest)?
+        })
     }
 
     fn open_wrapped(bytes: &[u8]) -> Result<OpenRun, Invalid> {
@@ -212,7 +225,7 @@ impl Run {
         let mut open = Self::open(&run)?;
         match &mut open.edits[..] {
             _ if picked.is_some() => {}
-            [(_, edit)] => edit.after = None,
+            [(_, edit)] => open.unchained_from = edit.after.take(),
             _ => return Err(Invalid::Shape("a wrapped run holds one edit")),
         }
         (open.precedent, open.picked) = (precedent, picked);
@@ -225,7 +238,15 @@ pub fn wrap(run: &Blob, precedent: Option<Precedent>) -> Blob {
     Blob::of(&(run, precedent))
 }
 
-/// An encoded run, wrapped or not, with a node's word that its key is revoked.
+/// An encoded run, wrapped or not, with its sender's conditions.
+pub fn on_conditions(run: &Blob, conditions: &Conditions) -> Blob {
+    let mut bytes = vec![CONDITIONAL];
+    cbor::encode_into(&mut bytes, conditions);
+    bytes.extend_from_slice(run);
+    bytes.into()
+}
+
+/// An encoded run, in any of these forms, with a node's word that its key is revoked.
 pub fn mark_revoked(run: &Blob) -> Blob {
     Blob::of(&(run,))
 }

@@ -20,7 +20,8 @@ pub struct Edit {
     pub created_us: u64,
     /// Fresh for each edit.
     pub nonce: Nonce,
-    /// An edit that must have a verdict, of either kind, before this one gets its own.
+    /// An edit that must have a verdict, of either kind, before this one gets its own. In a copy it
+    /// is the [first sending](Edit::first_sending) instead.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub after: Option<EditId>,
     /// What is asked.
@@ -434,7 +435,24 @@ impl Action {
     }
 }
 
+impl Nonce {
+    /// The nonce of every copy that is sent in place of the edit `first`.
+    pub fn of_copies(first: EditId) -> Self {
+        Self(*first.0.last_chunk().expect("an id is longer"))
+    }
+}
+
 impl Edit {
+    /// The edit that this one is sent in place of. A copy names that as its `after`, and has the end
+    /// of that id as its nonce. So the tie is signed, and passes through a carrier of any release.
+    pub fn first_sending(&self) -> Option<EditId> {
+        self.after.filter(|it| self.is_copy_of(*it))
+    }
+
+    pub(super) fn is_copy_of(&self, after: EditId) -> bool {
+        self.nonce == Nonce::of_copies(after) && self.action.class() != Class::Withdrawal
+    }
+
     /// Checks everything that needs no state and no signature.
     pub fn validate(&self) -> Result<(), Invalid> {
         time(self.created_us)?;

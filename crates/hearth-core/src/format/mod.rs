@@ -4,6 +4,7 @@ pub mod admitted;
 pub mod attachment;
 pub mod cbor;
 pub mod cid;
+pub mod conditions;
 pub mod did;
 pub mod edit;
 pub mod id;

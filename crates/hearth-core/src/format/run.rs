@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    Action, Blob, Claim, Did, Edit, EditId, FORMAT_VERSION, GroupId, Hash, Invalid, Precedent,
-    PublicKey, SecretKey, Signature, cbor, direct, limits,
+    Action, Blob, Claim, Conditions, Did, Edit, EditId, FORMAT_VERSION, GroupId, Hash, Invalid,
+    Precedent, PublicKey, SecretKey, Signature, cbor, direct, limits,
 };
 
 /// Edits as they travel. Carriers pass its encoding on unchanged.
@@ -52,6 +52,10 @@ pub struct OpenRun {
     pub picked: Option<Vec<u8>>,
     /// Whether that node knew its key to be revoked, in whichever group.
     pub is_revoked: bool,
+    /// The `after` that its one edit was signed with, if it has been freed from that.
+    pub unchained_from: Option<EditId>,
+    /// What its sender has asked the host to wait for.
+    pub conditions: Conditions,
 }
 
 impl Run {
@@ -90,11 +94,19 @@ impl Run {
             precedent: None,
             picked: None,
             is_revoked: false,
+            unchained_from: None,
+            conditions: Default::default(),
         })
     }
 }
 
 impl OpenRun {
+    /// The [first sending](Edit::first_sending) of the edit at `place`, even if that is unchained.
+    pub fn first_sending(&self, place: usize) -> Option<EditId> {
+        let (_, edit) = &self.edits[place];
+        (edit.after.or(self.unchained_from)).filter(|it| edit.is_copy_of(*it))
+    }
+
     /// The signatures on the edits themselves: the run's, and those of any invitations and
     /// revocations. The run is genuine if these hold and so does [`OpenRun::grant`].
     pub fn claims(&self) -> impl Iterator<Item = Claim> + '_ {

@@ -3,12 +3,13 @@
 //! 1. The group exists, the key is not revoked, and the author has not barred this edit.
 //! 2. Its `after`, and the edits that it names, have verdicts; until then it waits.
 //! 3. The author is an active member and not timed out.
-//! 4. The edits that it names were saved.
+//! 4. The edits that it names were saved, and no [guard](super::guards) of a text has failed.
 //! 5. The action's own rules: permission, then the state of its object.
 //!
-//! A [seal](super::seal) comes before them all. Withdrawals skip 2 to 4, and a join or a request to join skips 3.
+//! Its run's [conditions](super::turns) and then a [seal](super::seal) come before them all.
+//! Withdrawals skip 2 to 4, and a join or a request to join skips 3.
 
-use super::{Barred, Decided, Ledger, Made, Signer, Tombstone};
+use super::{Barred, Decided, Ledger, Made, ORDER_SINCE_RULES, Signer, Tombstone};
 use crate::page::{Core, Member};
 use crate::{
     Action, ChannelNo, Edit, EditId, Effect, MemberNo, PageKey, Permission, Reason, Rejection, Seq,
@@ -77,6 +78,8 @@ pub(super) struct Case<'a, L> {
     pub(super) bars: Option<Barred>,
     /// The slow channel in which this edit, if it is saved, uses the author's turn.
     pub(super) paces: Option<ChannelNo>,
+    /// Whether it is a text that would gain a reader, since one of its [guards](super::guards) has failed.
+    pub(super) is_exposed: bool,
 }
 
 impl<L: Ledger> Case<'_, L> {
@@ -139,6 +142,7 @@ impl<L: Ledger> Case<'_, L> {
         }
         let actor = self.actor(&edit.action)?;
         let names = names?;
+        ensure(!self.is_exposed, Reason::DependencyRejected)?;
         ensure(
             self.rules >= edit.action.least_rules(),
             Reason::NotPermitted,
@@ -239,8 +243,9 @@ impl<L: Ledger> Case<'_, L> {
 
     fn await_after(&mut self, edit: &Edit) -> Ruling<(), L> {
         let last = self.signer.known.last;
-        match edit.after.filter(|after| Some(*after) != last) {
-            Some(after) => self.verdict_on(after).map(drop),
+        let is_copy = self.rules >= ORDER_SINCE_RULES && edit.first_sending().is_some();
+        match edit.after.filter(|after| Some(*after) != last && !is_copy) {
+            Some(after) => self.await_turn_of(after),
             None => Ok(()),
         }
     }

@@ -1,7 +1,7 @@
 //! Memos: small rows that the rules keep for themselves, outside the pages.
 //!
-//! Readers never see them, so a new kind changes no page and no root. Only a saved edit may write
-//! one, because an audit sees no other.
+//! Readers never see them, so a new kind changes no page and no root. An audit sees only saved edits.
+//! So a memo that a rejected edit writes may delay or reject a later edit, and must never shape an entry.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -7,6 +7,7 @@
 mod closings;
 mod decide;
 mod door;
+mod guards;
 mod invites;
 mod ledger;
 mod manage;
@@ -16,26 +17,31 @@ mod memory;
 mod pins;
 mod posts;
 mod reactions;
+mod resends;
 pub mod reset;
 mod returning;
 pub mod seal;
 mod spans;
 mod strangers;
 mod terms;
+mod turns;
 pub mod verdict;
 mod withdraw;
 
+use std::cell::Cell;
+
 pub use self::closings::{Closing, ClosingAt, LastClosing, ShutAt};
 use self::decide::{Case, Halt};
+pub use self::guards::Exclusion;
 pub use self::ledger::{Author, Barred, Decided, Ledger, Made, Tombstone};
 pub use self::memo::{Memo, MemoKey};
 pub use self::memory::MemoryLedger;
 pub use self::returning::overtaken;
 pub use self::returning::tightened::Needless;
 pub use self::terms::{RULES_VERSION, Terms, Upgrades};
+pub use self::turns::ORDER_SINCE_RULES;
 use crate::{
-    Answer, Class, Did, Edit, EditId, Effect, Entry, OpenRun, PageKey, Precedent, PublicKey, Retry,
-    Standing, Verdict, Wait,
+    Answer, Class, Did, Effect, Entry, OpenRun, PageKey, PublicKey, Retry, Standing, Verdict, Wait,
 };
 
 /// How long an edit that waits for another is told to stay away.
@@ -58,9 +64,10 @@ pub fn admit<L: Ledger>(
         key,
         is_revoked: run.is_revoked,
         known: known.clone(),
+        has_resent: Cell::new(None),
     };
     let mut answers = Vec::with_capacity(run.edits.len());
-    for (place, (id, edit)) in run.edits.iter().enumerate() {
+    for place in 0..run.edits.len() {
         if (run.picked.as_ref()).is_some_and(|it| it.binary_search(&(place as u8)).is_err()) {
             answers.push(Answer::Retry(Retry {
                 why: Wait::Waiting,
@@ -69,14 +76,7 @@ pub fn admit<L: Ledger>(
             }));
             continue;
         }
-        answers.push(admit_edit(
-            ledger,
-            &mut signer,
-            *id,
-            edit,
-            run.precedent,
-            terms,
-        )?);
+        answers.push(admit_edit(ledger, &mut signer, (run, place), terms)?);
     }
     if signer.known != known {
         ledger.put_author(did, signer.known);
@@ -103,16 +103,17 @@ struct Signer {
     is_revoked: bool,
     /// Their row, which is stored once at the end of the run.
     known: Author,
+    /// Whether they have had a [copy](resends) saved, once that has been looked up.
+    has_resent: Cell<Option<bool>>,
 }
 
 fn admit_edit<L: Ledger>(
     ledger: &mut L,
     signer: &mut Signer,
-    id: EditId,
-    edit: &Edit,
-    precedent: Option<Precedent>,
+    (run, place): (&OpenRun, usize),
     terms: Terms,
 ) -> Result<Answer, L::Error> {
+    let (&(id, ref edit), precedent) = (&run.edits[place], run.precedent);
     // An id fixes its edit's author, time and action. So an edit that the author's spans would
     // cover if it had a verdict, and do not, has none. Withdrawals overtake the backlog and would
     // stretch the spans over it, so they have a bound of their own.
@@ -142,10 +143,13 @@ fn admit_edit<L: Ledger>(
         returned_ms: None,
         bars: None,
         paces: None,
+        is_exposed: false,
     };
     let outcome = match precedent {
         Some(precedent) => case.take_back(edit, precedent),
-        None => (case.not_marked(&edit.action)).and_then(|()| case.decide(edit)),
+        None => (case.await_conditions(run, place))
+            .and_then(|()| case.not_marked(&edit.action))
+            .and_then(|()| case.decide(edit)),
     };
     let (bars, paces) = (case.bars, case.paces);
     let decided = match outcome {
@@ -218,6 +222,9 @@ fn admit_edit<L: Ledger>(
     } else {
         let before_us = &mut signer.known.withdrawn_before_us;
         *before_us = edit.created_us.saturating_add(1).max(*before_us);
+    }
+    if rules >= ORDER_SINCE_RULES {
+        turns::note(ledger, signer, (run, place), decided)?;
     }
     match overruled {
         Some(_) => ledger.overrule(id, decided),

@@ -156,9 +156,17 @@ pub struct Hello {
     /// Whether the server takes `#piece`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub pieces: bool,
+    /// The version of the rules that the host decides by, if the server knows it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rules: Option<u16>,
 }
 
 impl Hello {
+    /// Whether a run's [conditions](crate::Conditions) are heeded. Older servers drop them unread.
+    pub fn keeps_order(&self) -> bool {
+        self.rules >= Some(crate::rules::ORDER_SINCE_RULES)
+    }
+
     /// Whether the server can read a call. It would end the connection on one that it cannot. These
     /// two calls came with `#piece`.
     pub fn knows(&self, call: &Call) -> bool {

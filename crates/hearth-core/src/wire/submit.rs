@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Problem;
 use super::call::Proof;
-use crate::{Answer, Blob, Grounds, Retry};
+use crate::{Answer, Blob, Conditions, Grounds, Retry};
 
 /// One run, with the bodies that its edits pin.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,9 @@ pub struct Submission {
     /// What to go by, if the run is of one edit that is sent again after a loss.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub grounds: Option<Box<Grounds>>,
+    /// What its edits are to wait for. Only a host that [keeps the order](super::Hello::keeps_order) heeds that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub conditions: Option<Box<Conditions>>,
 }
 
 /// The body of one edit in a run.

@@ -15,4 +15,5 @@ mod returning_late;
 mod revoking;
 mod sealing;
 mod stage;
+mod turns;
 mod waiting;

@@ -5,7 +5,7 @@ use proptest::prelude::*;
 
 use crate::stage::*;
 
-fn waits_for(answer: Answer) -> Option<EditId> {
+pub(crate) fn waits_for(answer: Answer) -> Option<EditId> {
     match answer {
         Answer::Retry(Retry {
             why: Wait::Waiting,

@@ -365,6 +365,7 @@ impl Link {
             bodies,
             backlog,
             grounds: grounds.map(Box::new),
+            conditions: None,
         })?;
         Ok(())
     }

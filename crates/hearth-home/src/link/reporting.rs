@@ -117,6 +117,7 @@ impl Link {
             bodies: Vec::new(),
             backlog: true,
             grounds: None,
+            conditions: None,
         })?;
         self.errands.unanswered.insert(draft.id);
         Ok(draft.id)

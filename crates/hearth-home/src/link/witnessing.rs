@@ -156,6 +156,7 @@ impl Link {
             bodies: Vec::new(),
             backlog: true,
             grounds: None,
+            conditions: None,
         };
         // A host that gave no proof may be too old to decide only a part of a run.
         if testimony.attestations.is_empty() {

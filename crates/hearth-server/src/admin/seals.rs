@@ -166,6 +166,7 @@ pub(super) async fn end(State(admin): State<Admin>, body: Body) -> Result<Json<b
         bodies: Vec::new(),
         backlog: false,
         grounds: None,
+        conditions: None,
     }];
     let submitter = admin.admission.submitter();
     let answers = submitter

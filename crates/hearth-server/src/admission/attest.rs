@@ -1,7 +1,7 @@
 //! Admission's part in surviving a loss: the proof that goes out with verdicts, and the grounds on
 //! which an edit comes back.
 
-use hearth_core::format::admitted::mark_revoked;
+use hearth_core::format::admitted::{mark_revoked, on_conditions};
 use hearth_core::wire::Outcome;
 use hearth_core::wire::call::Proof;
 use hearth_core::{Action, Answer, Attested, Blob, EditId, Invalid, OpenRun, Verdict};
@@ -41,9 +41,13 @@ pub(super) fn prepare(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Resul
 /// A run as it is proposed now. A revoked device's is marked and not refused, since its edits may have
 /// verdicts already, or be returning with proof.
 pub(super) fn to_propose(node: &Node, ticket: &Ticket) -> Blob {
+    let run = match &ticket.submission.conditions {
+        Some(conditions) => on_conditions(&ticket.submission.run, conditions),
+        None => ticket.submission.run.clone(),
+    };
     match (ticket.signer).is_some_and(|(did, key)| node.revocations.has(&did, key)) {
-        true => mark_revoked(&ticket.submission.run),
-        false => ticket.submission.run.clone(),
+        true => mark_revoked(&run),
+        false => run,
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use hearth_core::wire::{Answered, Answers, AttachedBody, Beat, ClientMessage, Outcome};
 use hearth_core::wire::{ServerMessage, Submission, Submit};
-use hearth_core::{Edit, GroupId, Invalid, Run, cbor, limits};
+use hearth_core::{Conditions, Edit, GroupId, Invalid, Run, cbor, limits};
 use serde::Deserialize;
 
 use super::Admission;
@@ -157,6 +157,9 @@ impl Submitter {
             .map(|body| size_of::<AttachedBody>() + body.bytes.len())
             .sum();
         let grounds_bytes = submission.grounds.as_ref().map_or(0, |it| it.size_bytes());
+        let conditions = submission.conditions.as_deref();
+        conditions.map_or(Ok(()), |it| it.validate(outline.edits))?;
+        let extra_bytes = grounds_bytes + conditions.map_or(0, Conditions::size_bytes);
         Ok(Ticket {
             sender: self.sender.clone(),
             group: outline.group,
@@ -170,7 +173,7 @@ impl Submitter {
             short: false,
             size: Size {
                 edits: outline.edits,
-                bytes: size_of::<Ticket>() + submission.run.len() + body_bytes + grounds_bytes,
+                bytes: size_of::<Ticket>() + submission.run.len() + body_bytes + extra_bytes,
             },
             arrived,
             paced: false,

@@ -199,6 +199,7 @@ impl Ticket {
                 bodies: Vec::new(),
                 backlog: class.tempo() == Tempo::Backlog,
                 grounds: None,
+                conditions: None,
             },
             group: GroupId([group; 20]),
             founds: false,

@@ -86,6 +86,7 @@ impl Reads {
             revoked: self.passes.revoked(),
             node: None,
             pieces: true,
+            rules: self.passes.rules(),
         }
     }
 

@@ -68,6 +68,7 @@ struct Heard {
     warrant: Option<Warrant>,
     revoked: BTreeSet<PublicKey>,
     stamp: Stamp,
+    rules: Option<u16>,
     /// The time by each node. Relays have no number.
     clocks: BTreeMap<Option<u16>, Clock>,
 }
@@ -119,6 +120,7 @@ impl Passes {
                 .chain(warrant)
                 .max_by_key(|it| it.serial);
             heard.revoked.extend(&hello.revoked);
+            heard.rules = hello.rules;
             if let Some((_, stamp)) = self.open(&hello.challenge)
                 && count_in(&stamp) > count_in(&heard.stamp)
             {
@@ -140,6 +142,14 @@ impl Passes {
         match &self.orders {
             Orders::Node(node) => Some(node.signing_key().warrant()),
             Orders::Relay(heard) => heard.read().warrant,
+        }
+    }
+
+    /// The version of the rules that the host decides by.
+    pub(crate) fn rules(&self) -> Option<u16> {
+        match &self.orders {
+            Orders::Node(_) => Some(hearth_core::rules::RULES_VERSION),
+            Orders::Relay(heard) => heard.read().rules,
         }
     }
 

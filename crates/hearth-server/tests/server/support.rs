@@ -395,6 +395,7 @@ impl Member {
             bodies: Vec::new(),
             backlog: false,
             grounds: None,
+            conditions: None,
         };
         (drafts.iter().map(|draft| draft.id).collect(), submission)
     }

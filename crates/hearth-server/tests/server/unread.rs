@@ -99,6 +99,7 @@ async fn a_connection_with_unread_answers_is_charged_for_them_and_is_not_read() 
         bodies: Vec::new(),
         backlog: false,
         grounds: None,
+        conditions: None,
     };
     let submit = Submit {
         runs: vec![junk; 10_000],

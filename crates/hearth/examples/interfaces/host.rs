@@ -317,6 +317,7 @@ fn seal(
         bodies,
         backlog: false,
         grounds: None,
+        conditions: None,
     };
     Ok((drafts.iter().map(|draft| draft.id).collect(), run))
 }

@@ -412,10 +412,11 @@ impl Order {
                 // It may wait for one that has just ended. The next answer will tell.
                 None if sent.ends != self.ends => return,
                 None if mark.names.contains(&Some(awaited)) || !can_sign => Some(Jam::Missing),
-                // Its `after` was refused. After a loss it may be on its way back, and be a join.
+                // Its `after` was refused, or rejected ahead of its turn. After a loss it may be on its
+                // way back, and be a join.
                 None => match has_lost {
-                    Some(false) if self.may_unchain => return self.cut(id),
                     Some(true) => None,
+                    _ if self.may_unchain => return self.cut(id),
                     _ => Some(Jam::Missing),
                 },
             },

@@ -214,6 +214,7 @@ impl Hold {
                         bodies: Vec::from_iter(bodies),
                         backlog: true,
                         grounds: None,
+                        conditions: None,
                     };
                     client.carry(submission).expect("the run was opened before");
                     self.trips.sent.insert(id, client.now_ms());

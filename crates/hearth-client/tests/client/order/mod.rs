@@ -65,6 +65,7 @@ fn alone(device: &Device, queued: &Queued) -> wire::Submission {
         bodies: Vec::new(),
         backlog: true,
         grounds: None,
+        conditions: None,
     }
 }
 

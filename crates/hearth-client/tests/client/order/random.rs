@@ -313,13 +313,11 @@ fn no_edit_passes_another_where_a_link_of_their_chain_is_abandoned() {
 }
 
 #[test]
-#[should_panic = ": 11 overtook 7:"]
 fn no_edit_passes_another_by_way_of_a_carrier_that_lacks_part_of_their_chain() {
     check(FIRST_WITH_SLIPS + 2658, Carrier::LacksLinks);
 }
 
 #[test]
-#[should_panic = ": 3 overtook 1:"]
 fn no_edit_passes_one_that_is_chained_to_a_stuck_edit_by_way_of_an_abandoned_link() {
     check(FIRST_WITH_SLIPS + 16_822, Carrier::HasLinks);
 }

@@ -231,5 +231,6 @@ fn seal_alone(device: &Device, queued: &Queued) -> Submission {
         bodies: queued.body.clone().map(attach).into_iter().collect(),
         backlog: queued.backlog,
         grounds: None,
+        conditions: None,
     }
 }

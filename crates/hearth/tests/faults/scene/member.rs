@@ -146,6 +146,7 @@ impl Member {
             bodies: Vec::new(),
             backlog: false,
             grounds: None,
+            conditions: None,
         };
         self.state
             .lock()

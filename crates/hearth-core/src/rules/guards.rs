@@ -1,0 +1,102 @@
+//! Texts that were written behind a ban, a removal or a change to private that then failed.
+//!
+//! Their author meant them for fewer readers. So the sender names those edits as the texts'
+//! [guards](crate::Conditions::guards), and a text is rejected if such a reader is in when its turn comes.
+//!
+//! Guards are not signed, and a carrier could name any. That is why only the author's own failures
+//! count, by the host's own memo of them. Like a [note](super::turns), it can only count against an edit.
+
+use serde::{Deserialize, Serialize};
+
+use super::decide::{Case, Halt, Ruling};
+use super::{Decided, Ledger, Memo};
+use crate::{Action, Did, EditId, Reason, Rejection, Standing};
+
+/// Whom an edit is meant to keep from reading what its author writes next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Exclusion {
+    /// Strangers, by a profile that is not public.
+    Strangers,
+    /// Someone who is to be banned.
+    Banned(Did),
+    /// A member who is to be removed.
+    Removed(Did),
+}
+
+impl Exclusion {
+    /// Whom this action shuts out, if anyone.
+    pub fn of(action: &Action) -> Option<Self> {
+        match *action {
+            Action::SetProfile { ref profile, .. } if !profile.public => Some(Self::Strangers),
+            Action::Ban { member, on: true } | Action::BanAndHide { member } => {
+                Some(Self::Banned(member))
+            }
+            Action::Remove { member } => Some(Self::Removed(member)),
+            _ => None,
+        }
+    }
+
+    /// Whether this rejection may leave a reader in against the author's will. Someone who is banned
+    /// already, or is no member to remove, is out anyway. But a [resend](crate::Edit::first_sending)
+    /// changes nothing even if its earlier copy has been undone since.
+    pub fn fails_by(why: Rejection, is_resend: bool) -> bool {
+        match why.reason {
+            Reason::Abandoned | Reason::NoSuchMember => false,
+            Reason::NoChange => is_resend,
+            _ => true,
+        }
+    }
+}
+
+/// Names whom an author's edit has failed to shut out.
+#[derive(Serialize)]
+struct Failed(Did, EditId);
+
+impl Memo for Failed {
+    const KIND: &str = "failed exclusion";
+    type Value = Exclusion;
+}
+
+/// Takes note of a rejection.
+pub(super) fn note(
+    ledger: &mut impl Ledger,
+    (author, id): (Did, EditId),
+    action: &Action,
+    why: Rejection,
+    is_resend: bool,
+) {
+    if let Some(whom) = Exclusion::of(action).filter(|_| Exclusion::fails_by(why, is_resend)) {
+        Failed(author, id).put(ledger, &whom);
+    }
+}
+
+impl<L: Ledger> Case<'_, L> {
+    /// Whether a text would gain a reader by the failure of this guard. It waits for as long as that
+    /// cannot be told, which is for good if earlier rules rejected the guard.
+    pub(super) fn has_failed(&mut self, guard: EditId) -> Ruling<bool, L> {
+        let why = match self.decided(&guard)? {
+            Some(Decided::Rejected(why)) => why,
+            Some(Decided::Saved { .. }) => return Ok(false),
+            None => return Err(Halt::Waiting(Some(guard))),
+        };
+        let failed = Failed(self.signer.did, guard).get(self.ledger);
+        let is_public = self.core()?.profile.public;
+        match failed.map_err(Halt::Storage)? {
+            Some(Exclusion::Strangers) => Ok(is_public),
+            // Nobody is kept from reading a public group.
+            Some(_) if is_public => Ok(false),
+            // Someone who is neither in nor banned could still join.
+            Some(Exclusion::Banned(did)) => Ok(!self.stands_as(&did, Standing::Banned)?),
+            Some(Exclusion::Removed(did)) => self.stands_as(&did, Standing::Active),
+            None if Exclusion::fails_by(why, false) => Err(Halt::Waiting(Some(guard))),
+            None => Ok(false),
+        }
+    }
+
+    fn stands_as(&mut self, did: &Did, standing: Standing) -> Ruling<bool, L> {
+        match self.number_of(did)? {
+            Some(number) => Ok(self.member(number)?.standing == standing),
+            None => Ok(false),
+        }
+    }
+}

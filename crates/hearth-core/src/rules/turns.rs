@@ -1,0 +1,104 @@
+//! Keeping one author's edits in the order in which they were written.
+//!
+//! An edit waits for its `after`, and for what its run is [behind](crate::Conditions). A verdict on those
+//! is not always enough: an edit that is abandoned, or whose key is revoked, is rejected ahead of its
+//! turn. It leaves a *note* of its own `after`, and whatever waits for it goes on to wait for that one.
+//!
+//! Notes are written for rejected edits, which an audit never sees. That is sound because a note can
+//! only make an edit wait.
+
+use serde::Serialize;
+
+use super::decide::{Case, Halt, Ruling};
+use super::{Decided, Ledger, Memo, Signer, guards, resends};
+use crate::{Class, EditId, OpenRun};
+
+/// The first version of the rules that keeps notes, and heeds conditions and resends.
+pub const ORDER_SINCE_RULES: u16 = 5;
+
+/// The most notes that one wait reads. A longer way is shortened, and goes on at the next try.
+const STEPS: usize = 16;
+
+/// Names an earlier edit in the chain of one that was rejected ahead of its turn.
+#[derive(Serialize)]
+struct Ahead(EditId);
+
+impl Memo for Ahead {
+    const KIND: &str = "ahead";
+    type Value = EditId;
+}
+
+/// Whether an edit has a verdict, and so have all those that it was rejected ahead of.
+fn has_had_its_turn<L: Ledger>(ledger: &mut L, id: EditId) -> Result<bool, L::Error> {
+    let mut link = id;
+    for _ in 0..STEPS {
+        match ledger.decided(&link)? {
+            Some(Decided::Rejected(_)) if let Some(ahead) = Ahead(link).get(ledger)? => {
+                link = ahead;
+            }
+            decided => return Ok(decided.is_some()),
+        }
+    }
+    Ahead(id).put(ledger, &link);
+    Ok(false)
+}
+
+/// Remembers what later edits need to know of the verdict on the edit at `place`.
+pub(super) fn note<L: Ledger>(
+    ledger: &mut L,
+    signer: &mut Signer,
+    (run, place): (&OpenRun, usize),
+    decided: Decided,
+) -> Result<(), L::Error> {
+    let (id, edit) = &run.edits[place];
+    let first = run.first_sending(place);
+    match decided {
+        Decided::Saved { seq, .. } => resends::note(ledger, signer, first, seq),
+        Decided::Rejected(why) => {
+            guards::note(
+                ledger,
+                (signer.did, *id),
+                &edit.action,
+                why,
+                first.is_some(),
+            );
+            if let Some(after) = edit.after
+                && first.is_none()
+                && edit.action.class() != Class::Withdrawal
+                && !has_had_its_turn(ledger, after)?
+            {
+                Ahead(*id).put(ledger, &after);
+                // An edit that follows the author's last one looks nothing up.
+                signer.known.last = None;
+            }
+        }
+    }
+    Ok(())
+}
+
+impl<L: Ledger> Case<'_, L> {
+    /// The checks of the edit at `place` that come before all others. Until it has passed them, it is
+    /// as if its sender had held it back.
+    pub(super) fn await_conditions(&mut self, run: &OpenRun, place: usize) -> Ruling<(), L> {
+        if self.rules < ORDER_SINCE_RULES || self.ledger.head() == 0 {
+            return Ok(());
+        }
+        for id in run.conditions.behind(place) {
+            self.await_turn_of(id)?;
+        }
+        if run.edits[place].1.action.content().is_some() {
+            for guard in run.conditions.guards(place) {
+                self.is_exposed |= self.has_failed(guard)?;
+            }
+        }
+        self.not_sent_twice(run.first_sending(place))
+    }
+
+    /// Waits for an earlier edit. The retry names that one, since its sender may know of no other.
+    pub(super) fn await_turn_of(&mut self, id: EditId) -> Ruling<(), L> {
+        match has_had_its_turn(self.ledger, id).map_err(Halt::Storage)? {
+            true => Ok(()),
+            false => Err(Halt::Waiting(Some(id))),
+        }
+    }
+}
