@@ -12,7 +12,7 @@ mod reports;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::{LazyLock, Mutex, MutexGuard};
+use std::sync::LazyLock;
 
 use hearth_load::cluster::{Cluster, Spec, Volume, claim_port};
 use hearth_load::peers;
@@ -42,10 +42,9 @@ fn small(name: &str) -> String {
     std::fs::read_to_string(workloads().join(format!("small/{name}.toml"))).unwrap()
 }
 
-/// One test's folder. Runs pin their nodes to the same cores, so they take turns.
+/// One test's folder. Its runs claim their own ports and pin nothing, so tests can run side by side.
 struct Bench {
     folder: TempDir,
-    _turn: MutexGuard<'static, ()>,
 }
 
 struct Outcome {
@@ -56,12 +55,9 @@ struct Outcome {
 
 impl Bench {
     fn new() -> Self {
-        static TURN: Mutex<()> = Mutex::new(());
-        let _turn = TURN.lock().unwrap_or_else(|failed| failed.into_inner());
         LazyLock::force(&HEARTH);
         Self {
             folder: tempfile::tempdir().unwrap(),
-            _turn,
         }
     }
 
@@ -74,6 +70,8 @@ impl Bench {
         command
             .args(["run", "workload.toml", "--report", "report.json"])
             .args(arguments);
+        // Busy loops need pinned servers. Only one test asks for them.
+        command.args((!arguments.contains(&"--busy-cores")).then_some("--unpinned"));
         command
     }
 

@@ -154,7 +154,7 @@ impl<'a> Run<'a> {
     fn open(workload: Workload, options: &'a Options, abandoned: &'a AtomicBool) -> Result<Self> {
         let programs = Programs::find(options)?;
         let own_cluster = options.outside.nodes.is_empty();
-        let available = if own_cluster {
+        let available = if own_cluster && !options.unpinned {
             cores::available()
         } else {
             Vec::new()

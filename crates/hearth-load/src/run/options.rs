@@ -26,6 +26,9 @@ pub struct Options {
     /// Runs a busy loop on every core of the nodes and relays, and doubles the limits on time.
     #[arg(long, conflicts_with = "nodes")]
     pub busy_cores: bool,
+    /// Pins nothing, so that the run can share its machine. Its times then mean little.
+    #[arg(long, conflicts_with = "busy_cores")]
+    pub unpinned: bool,
     /// The `hearth` program [default: the one beside this program]
     #[arg(long, value_name = "FILE", conflicts_with = "nodes")]
     pub hearth: Option<PathBuf>,
