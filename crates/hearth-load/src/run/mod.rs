@@ -98,8 +98,11 @@ pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
             return Ok(run.report);
         }
     };
-    // What loading left unwritten must not slow the nodes' syncs in the first seconds.
-    rustix::fs::sync();
+    // What loading left unwritten must not slow the nodes' syncs in the first seconds. A run that
+    // shares its machine would wait for everyone's files.
+    if !options.unpinned {
+        rustix::fs::sync();
+    }
     run.report.loading_s = began.elapsed().as_secs_f64();
     eprintln!(
         "loaded in {:.1} s; running for {} s",
