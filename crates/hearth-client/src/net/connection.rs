@@ -14,7 +14,6 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use futures_util::{SinkExt, StreamExt};
 use hearth_core::PublicKey;
-use hearth_core::wire::Servers;
 use tokio::time::{Instant, Sleep};
 use tokio_websockets::Message;
 
@@ -126,33 +125,11 @@ impl Connection {
             read.map_err(|error| line.fail(&mut self.client, &self.network, error))
                 .is_ok()
         });
-        if let Some((in_use, servers)) = self.client.take_directions() {
-            self.learn(in_use, &servers);
-        }
-        more
-    }
-
-    fn learn(&mut self, in_use: usize, servers: &Servers) {
-        let (old, urls) = (self.network.clone(), servers.urls.iter());
-        let in_use = &old.servers()[in_use];
-        // The server in use keeps a place, even if it is leaving.
-        let named = urls.filter_map(|url| url.parse().ok());
-        let mut new = old.clone().with_learned(named.clone());
-        if !new.servers().contains(in_use) {
-            new = new.with_learned([in_use.clone()].into_iter().chain(named));
-        }
-        let place = |address: &Address| new.servers().iter().position(|it| it == address);
-        if new.servers() != old.servers() {
-            let in_use = place(in_use).expect("it was just put there");
-            self.client.relist(new.servers().len(), in_use);
+        if let Some(in_use) = self.network.heed(&mut self.client) {
             // The other lines are about to be closed.
             self.lines.iter_mut().for_each(|line| line.server = in_use);
         }
-        let better = servers.better.as_ref().and_then(|url| url.parse().ok());
-        if let Some(better) = better.as_ref().and_then(place) {
-            self.client.advise(better);
-        }
-        self.network = new;
+        more
     }
 
     /// Does what the client asks. Returns whether it is worth going round again.
@@ -225,6 +202,32 @@ impl Connection {
         std::task::ready!(sleep.as_mut().poll(cx));
         self.timer = None;
         Poll::Ready(())
+    }
+}
+
+impl Network {
+    /// Takes in what the server in use has told `client` of the others. If the list of servers
+    /// changes, returns that server's new place.
+    pub fn heed(&mut self, client: &mut Client) -> Option<usize> {
+        let (in_use, servers) = client.take_directions()?;
+        let (old, urls) = (self.clone(), servers.urls.iter());
+        let in_use = &old.servers()[in_use];
+        // The server in use keeps a place, even if it is leaving.
+        let named = urls.filter_map(|url| url.parse().ok());
+        *self = old.clone().with_learned(named.clone());
+        if !self.servers().contains(in_use) {
+            *self = (old.clone()).with_learned([in_use.clone()].into_iter().chain(named));
+        }
+        let place = |address: &Address| self.servers().iter().position(|it| it == address);
+        let moved = place(in_use).filter(|_| self.servers() != old.servers());
+        if let Some(in_use) = moved {
+            client.relist(self.servers().len(), in_use);
+        }
+        let better = servers.better.as_ref().and_then(|url| url.parse().ok());
+        if let Some(better) = better.as_ref().and_then(place) {
+            client.advise(better);
+        }
+        moved
     }
 }
 
