@@ -46,14 +46,10 @@ pub const BODIES: Target = Target {
         let (disk, posts) = (MemoryDisk::default(), || {
             SAMPLE.ledger.entries.iter().map(|entry| entry.id)
         });
-        let shelf = BodyCache::new(Arc::new(disk.clone()), u64::MAX)
-            .shelf(SHARD)
-            .unwrap();
+        let shelf = BodyCache::new(Arc::new(disk.clone())).shelf(SHARD).unwrap();
         posts().for_each(|post| shelf.put(&post, b"body"));
         shelf.settle().unwrap();
-        let shelf = BodyCache::new(damaged(&disk, input), u64::MAX)
-            .shelf(SHARD)
-            .unwrap();
+        let shelf = BodyCache::new(damaged(&disk, input)).shelf(SHARD).unwrap();
         shelf.settle().unwrap();
         for post in posts() {
             shelf.get(&post);

@@ -43,10 +43,12 @@ pub struct Config {
     pub log_mib: u32,
     /// The same while a peer is away. One that misses more catches up by snapshot.
     pub lagging_log_mib: u32,
-    /// The disk space for cached bodies. The oldest go first, and are then fetched from their owners.
-    pub body_cache_mib: u32,
+    /// The most disk space for cached texts. Without it, they may take what the logs leave.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub body_cache_mib: Option<u32>,
     /// The same for attachments.
-    pub attachment_cache_mib: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub attachment_cache_mib: Option<u32>,
     /// The certificate for clients.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<Tls>,
@@ -83,8 +85,8 @@ impl Default for Config {
             half_received_mib: limits.half_received_mib,
             log_mib: (consensus.log_bytes >> 20) as u32,
             lagging_log_mib: (consensus.lagging_log_bytes >> 20) as u32,
-            body_cache_mib: 4096,
-            attachment_cache_mib: 4096,
+            body_cache_mib: None,
+            attachment_cache_mib: None,
             tls: None,
             peers: BTreeMap::new(),
         }

@@ -104,10 +104,8 @@ impl Overrides {
             admin_listen: self.admin_listen.unwrap_or(file.admin_listen),
             founders: self.founders.unwrap_or(file.founders),
             anyone_may_found: self.anyone_may_found.unwrap_or(file.anyone_may_found),
-            body_cache_mib: self.body_cache_mib.unwrap_or(file.body_cache_mib),
-            attachment_cache_mib: self
-                .attachment_cache_mib
-                .unwrap_or(file.attachment_cache_mib),
+            body_cache_mib: self.body_cache_mib.or(file.body_cache_mib),
+            attachment_cache_mib: self.attachment_cache_mib.or(file.attachment_cache_mib),
             log_mib: self.log_mib.unwrap_or(file.log_mib),
             lagging_log_mib: self.lagging_log_mib.unwrap_or(file.lagging_log_mib),
             ..file

@@ -27,6 +27,7 @@ mod recipients;
 mod repeats;
 mod reshown;
 mod revised;
+mod room;
 mod share;
 mod sift;
 mod stock;
@@ -119,13 +120,8 @@ impl Bodies {
         let parts = node.data().folder("bodies")?.folder("parts")?;
         let bodies = Arc::new(Self {
             node: node.clone(),
-            cache: BodyCache::new(
-                node.data().folder("bodies")?,
-                u64::from(config.body_cache_mib) << 20,
-            )
-            .with_file_limit(descriptors / 4),
-            parts: BodyCache::new(parts.clone(), u64::from(config.attachment_cache_mib) << 20)
-                .with_file_limit(descriptors / 8),
+            cache: BodyCache::new(node.data().folder("bodies")?).with_file_limit(descriptors / 4),
+            parts: BodyCache::new(parts.clone()).with_file_limit(descriptors / 8),
             epoch: CacheEpoch::open(node.data().folder("bodies")?, node.epoch())?,
             left_at: AtomicU64::new(0),
             transit: Transit::default(),
@@ -153,6 +149,7 @@ impl Bodies {
         tokio::spawn(bodies.clone().keep_inheriting());
         tokio::spawn(bodies.clone().keep_erasing_the_hidden());
         tokio::spawn(bodies.clone().keep_sifting());
+        tokio::spawn(bodies.clone().keep_within(room::Limits::of(config)));
         let this = bodies.clone();
         node.peers()
             .on_message(move |_, Parcels::<true>(parcels)| this.transit.receive(parcels));

@@ -810,7 +810,7 @@ async fn a_text_that_is_offered_again_just_after_a_hiding_and_an_unhiding_is_cac
 async fn an_offer_ends_though_one_replica_is_dead_and_the_others_have_no_room() {
     let mut cluster = Cluster::write(3, |_| {});
     for node in 1..=3 {
-        cluster.configs.get_mut(&node).unwrap().body_cache_mib = 0;
+        cluster.configs.get_mut(&node).unwrap().body_cache_mib = Some(0);
         cluster.start_node(node);
     }
     cluster.ready().await;

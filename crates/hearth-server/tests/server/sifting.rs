@@ -41,7 +41,7 @@ impl Cluster {
     /// Puts a text of no post into the cache of a node that is stopped.
     pub(crate) fn cache(&self, node: usize, shard: u16, text: &[u8]) {
         let disk = RealDisk::new(self.configs[&node].data.join("bodies")).unwrap();
-        let cache = BodyCache::new(Arc::new(disk), u64::MAX);
+        let cache = BodyCache::new(Arc::new(disk));
         let shelf = cache.shelf(ShardId(shard)).unwrap();
         shelf.put(&EditId([7; _]), text);
         assert!(shelf.persist(0).unwrap());
@@ -116,7 +116,7 @@ impl Scene {
         self.cluster.cache(1, 0, STRAY);
         for node in [2, 3] {
             let config = self.cluster.configs.get_mut(&node).unwrap();
-            (config.body_cache_mib, config.attachment_cache_mib) = (0, 0);
+            (config.body_cache_mib, config.attachment_cache_mib) = (Some(0), Some(0));
             fs::remove_dir_all(config.data.join("bodies")).unwrap();
             self.cluster.start_node(node);
         }

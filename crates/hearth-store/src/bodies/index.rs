@@ -1,10 +1,11 @@
-//! Where each cached body lies, in about 18 bytes of memory for each.
+//! Where each cached body lies, in about 27 bytes of memory for each.
 //!
-//! A hash map takes up to 39, and moves all its rows when it grows, while applying waits. So the
+//! A hash map takes up to 57, and moves all its rows when it grows, while applying waits. So the
 //! index has many parts, and most of a large part's rows are in a sorted list with no spare room.
 
 use foldhash::HashMap;
 
+use super::label::Stamp;
 use super::segment::Place;
 
 pub(super) const PARTS: usize = 256;
@@ -13,7 +14,14 @@ const NEW_ROWS: usize = 3500;
 /// How far from its last guess a search expects its key.
 const NEAR_ROWS: usize = 8;
 
-/// Places by key. Keys are spread evenly, or else finding one is slower.
+/// What is known of a body without reading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Row {
+    pub(super) place: Place,
+    pub(super) stamp: Stamp,
+}
+
+/// Rows by key. Keys are spread evenly, or else finding one is slower.
 pub(super) struct Index {
     parts: Vec<Part>,
     len: usize,
@@ -24,8 +32,8 @@ pub(super) struct Index {
 /// A new row hides a sorted one of the same key.
 #[derive(Default)]
 struct Part {
-    new: HashMap<u64, Place>,
-    sorted: Vec<(u64, Option<Place>)>,
+    new: HashMap<u64, Row>,
+    sorted: Vec<(u64, Option<Row>)>,
 }
 
 impl Default for Index {
@@ -44,38 +52,43 @@ impl Index {
         self.len
     }
 
-    pub(super) fn get(&self, key: u64) -> Option<Place> {
+    pub(super) fn place(&self, key: u64) -> Option<Place> {
+        self.get(key).map(|row| row.place)
+    }
+
+    pub(super) fn get(&self, key: u64) -> Option<Row> {
         let part = &self.parts[key as usize % PARTS];
         let sorted = || part.sorted[part.find(key)?].1;
         part.new.get(&key).copied().or_else(sorted)
     }
 
     /// The rows of one part. Of two with one key, the later counts.
-    pub(super) fn rows(&self, part: usize) -> impl Iterator<Item = (u64, Place)> {
+    pub(super) fn rows(&self, part: usize) -> impl Iterator<Item = (u64, Row)> {
         let Part { new, sorted } = &self.parts[part];
         let sorted = sorted.iter().filter_map(|(key, it)| Some((*key, (*it)?)));
-        sorted.chain(new.iter().map(|(key, place)| (*key, *place)))
+        sorted.chain(new.iter().map(|(key, row)| (*key, *row)))
     }
 
-    /// Sets or removes a key's place, and returns the one that it had.
-    pub(super) fn set(&mut self, key: u64, place: Option<Place>) -> Option<Place> {
+    /// Sets or removes a key's row, and returns the place that it had.
+    pub(super) fn set(&mut self, key: u64, row: Option<Row>) -> Option<Place> {
         let part = &mut self.parts[key as usize % PARTS];
         let sorted = part.find(key).and_then(|row| part.sorted[row].1.take());
         let new = part.new.remove(&key);
-        self.replaced.extend(new.and(sorted));
+        self.replaced.extend(new.and(sorted).map(|it| it.place));
         self.len -= usize::from(new.is_some()) + usize::from(sorted.is_some());
-        if let Some(place) = place {
-            self.add(key, place);
+        if let Some(row) = row {
+            self.add(key, row);
         }
-        new.or(sorted)
+        new.or(sorted).map(|it| it.place)
     }
 
     /// Sets the place of a key that is unlikely to have one, without searching the sorted rows. Any
     /// that it had is among the [replaced](Index::take_replaced) by the time the key is next set.
-    pub(super) fn add(&mut self, key: u64, place: Place) {
+    pub(super) fn add(&mut self, key: u64, row: Row) {
         let part = &mut self.parts[key as usize % PARTS];
         let known = self.replaced.len();
-        self.replaced.extend(part.new.insert(key, place));
+        self.replaced
+            .extend(part.new.insert(key, row).map(|it| it.place));
         if part.new.len() >= NEW_ROWS.max(part.sorted.len() / 16) {
             part.sort_in(&mut self.replaced);
         }
@@ -91,8 +104,9 @@ impl Index {
         let stays = |place: &Place| !place.is_cut_off(number, offset);
         self.replaced.retain(stays);
         for part in &mut self.parts {
-            part.new.retain(|_, place| stays(place));
-            part.sorted.retain(|row| row.1.as_ref().is_some_and(stays));
+            part.new.retain(|_, row| stays(&row.place));
+            part.sorted
+                .retain(|row| row.1.is_some_and(|it| stays(&it.place)));
         }
         let len = |part: &Part| part.new.len() + part.sorted.len();
         self.len = self.parts.iter().map(len).sum();
@@ -125,7 +139,7 @@ impl Part {
         for &row in self.sorted.iter().filter(|row| row.1.is_some()) {
             all.extend(std::iter::from_fn(|| new.next_if(|new| new.0 < row.0)));
             match new.peek() {
-                Some(new) if new.0 == row.0 => replaced.extend(row.1),
+                Some(new) if new.0 == row.0 => replaced.extend(row.1.map(|it| it.place)),
                 _ => all.push(row),
             }
         }
@@ -141,6 +155,11 @@ mod tests {
 
     use super::*;
 
+    fn row(place: Place) -> Row {
+        let stamp = Stamp::default();
+        Row { place, stamp }
+    }
+
     #[test]
     fn it_holds_what_a_map_does_whether_keys_are_spread_or_not() {
         for factor in [0x9e37_79b9_7f4a_7c15, 1] {
@@ -149,12 +168,12 @@ mod tests {
             for step in 0..60_000 {
                 let key = rng.random_range(0..30_000_u64).wrapping_mul(factor) << 8;
                 let place = rng.random_bool(0.8).then(|| Place::new(step % 4, 0, 40));
-                assert_eq!(index.get(key), model.get(&key).copied());
+                assert_eq!(index.place(key), model.get(&key).copied());
                 let old = match place {
                     Some(place) => model.insert(key, place),
                     None => model.remove(&key),
                 };
-                assert_eq!(index.set(key, place), old);
+                assert_eq!(index.set(key, place.map(row)), old);
                 if step == 40_000 {
                     index.cut(1, 0);
                     model.retain(|_, place| place.segment() != 1);
@@ -172,8 +191,8 @@ mod tests {
         let key = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15) << 8;
         for offset in 0..30_000 {
             let (key, place) = (key(rng.random_range(0..10_000)), Place::new(0, offset, 40));
-            index.add(key, place);
-            assert_eq!(index.get(key), Some(place));
+            index.add(key, row(place));
+            assert_eq!(index.place(key), Some(place));
         }
         back.extend((0..10_000).filter_map(|number| index.set(key(number), None)));
         back.extend(index.take_replaced());

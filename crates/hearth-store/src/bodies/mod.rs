@@ -1,15 +1,21 @@
 //! The erasable cache of bodies.
 //!
 //! Each shard has a [`Shelf`]: append-only files, and an index in memory. A post has at most one
-//! body there, its current one. A write is synced only by [`Shelf::persist`], a full
-//! buffer drops the body, and damage costs its record, or the rest of the file if it is in a length. An *erasure* is
-//! different: it overwrites the bytes in place, and [`Shelf::secure`] makes it durable.
+//! body there, its current one. A write is synced only by [`Shelf::sync`], a full
+//! buffer refuses the body, and damage costs its record, or the rest of the file if it is in a length. An *erasure* is
+//! different: it overwrites the bytes in place, and [`Shelf::secure`] makes it durable. Nothing is
+//! *evicted*, which is to give it up for its room, but by [`BodyCache::shrink`].
 
+mod closed;
 mod debts;
+mod evicted;
 mod index;
 mod inventory;
+mod label;
 mod segment;
+mod shares;
 mod shelf;
+mod shrink;
 mod spent;
 #[cfg(test)]
 mod tests;
@@ -20,18 +26,32 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use hearth_core::EditId;
 use parking_lot::RwLock;
 
 pub use self::inventory::Inventory;
-pub use self::shelf::{Shelf, Ticket};
+pub use self::label::Label;
+pub use self::shelf::{Extent, Holding, Shelf, Ticket};
+use self::shrink::Plan;
 use crate::ShardId;
 use crate::disk::Disk;
 
-/// A node's shelves, under one size limit.
+/// What a cache holds, and has given up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// The length of its files, with the erased records that are still in them.
+    pub size_bytes: u64,
+    /// The bodies that it holds.
+    pub bodies: u64,
+    /// The bodies that it has evicted, also before the start.
+    pub evicted: u64,
+    /// The files that may hold erased bodies, since overwriting them has failed so far.
+    pub unerased_files: u64,
+}
+
+/// A node's shelves.
 pub struct BodyCache {
     disk: Arc<dyn Disk>,
-    limit_bytes: u64,
-    /// Each file is held open.
     limit_files: u64,
     is_tended: AtomicBool,
     shelves: RwLock<BTreeMap<ShardId, Arc<Shelf>>>,
@@ -39,17 +59,16 @@ pub struct BodyCache {
 
 impl BodyCache {
     /// The cache in `disk`. It reads nothing yet.
-    pub fn new(disk: Arc<dyn Disk>, limit_bytes: u64) -> Self {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
         Self {
             disk,
-            limit_bytes,
             limit_files: u64::MAX,
             is_tended: AtomicBool::new(false),
             shelves: RwLock::default(),
         }
     }
 
-    /// Has it keep no more than about this many files.
+    /// Has it hold no more than about this many files open.
     pub fn with_file_limit(mut self, limit_files: u64) -> Self {
         self.limit_files = limit_files;
         self
@@ -69,9 +88,8 @@ impl BodyCache {
         Ok(shelf)
     }
 
-    /// Does the disk work that has built up, and keeps within the limit by dropping the oldest
-    /// files of the largest shelf. Call it often, on a thread that may block, and again at once if
-    /// it gives `true`: after a start, each call reads one more old file of each shelf.
+    /// Does the disk work that has built up. Call it often, on a thread that may block, and again at
+    /// once if it gives `true`: after a start, each call reads one more old file of each shelf.
     pub fn tend(&self) -> io::Result<bool> {
         if !self.is_tended.swap(true, Relaxed) {
             self.open_spent_shelves()?;
@@ -81,18 +99,49 @@ impl BodyCache {
         for shelf in &shelves {
             has_more |= shelf.tend()?;
         }
-        while shelves.iter().map(|shelf| shelf.size_bytes()).sum::<u64>() > self.limit_bytes {
-            let largest = shelves.iter().max_by_key(|shelf| shelf.size_bytes());
-            largest.expect("a size needs a shelf").evict()?;
-        }
-        while shelves.iter().map(|shelf| shelf.file_count()).sum::<u64>() > self.limit_files {
-            let fullest = shelves.iter().max_by_key(|shelf| shelf.file_count());
-            fullest.expect("a file needs a shelf").evict()?;
+        let open_files: u64 = shelves.iter().map(|shelf| shelf.open_files()).sum();
+        for _ in self.limit_files..open_files {
+            let fullest = shelves.iter().max_by_key(|shelf| shelf.open_files());
+            fullest.and_then(|shelf| shelf.close_a_file());
         }
         for shelf in &shelves {
             has_more |= shelf.destroy_spent()?;
         }
         Ok(has_more)
+    }
+
+    /// What the open shelves hold, as far as their files have been read.
+    pub fn usage(&self) -> Usage {
+        let add = |all: Usage, one: Usage| Usage {
+            size_bytes: all.size_bytes + one.size_bytes,
+            bodies: all.bodies + one.bodies,
+            evicted: all.evicted + one.evicted,
+            unerased_files: all.unerased_files + one.unerased_files,
+        };
+        let shelves = self.shelves.read();
+        shelves
+            .values()
+            .map(|it| it.usage())
+            .fold(Usage::default(), add)
+    }
+
+    /// Brings the files under `limit_bytes`, if they are over it. Erased records go first. Then the
+    /// group and the member who use most give up their oldest bodies, and last those that `pinned`
+    /// names. This may take long, so call it on a thread of its own.
+    ///
+    /// A shelf is left out, and does not count, while it has unread files or `pinned` cannot tell.
+    pub fn shrink(
+        &self,
+        limit_bytes: u64,
+        pinned: impl Fn(ShardId) -> Option<Vec<EditId>>,
+    ) -> io::Result<()> {
+        if self.usage().size_bytes <= limit_bytes {
+            return Ok(());
+        }
+        let mut shelves = self.shelves.read().clone();
+        shelves.retain(|_, shelf| shelf.is_indexed());
+        let plan = |(shard, shelf)| Some(Plan::new(shelf, &pinned(shard)?));
+        shrink::shrink(shelves.into_iter().filter_map(plan).collect(), limit_bytes)
     }
 
     /// The shards whose files were found damaged since the last call.

@@ -1,21 +1,26 @@
-//! The layout of a cache file: records of `length, checksum, post id, body`, back to back.
+//! The layout of a cache file: records of `length, checksum, post id, label, body`, back to back.
 //!
+//! The length's top bit says that there is a [`Label`]. Earlier releases wrote none.
 //! An erased record keeps its length and is otherwise zeros, so the file can still be walked.
 
 use std::num::NonZeroU64;
+use std::ops::Range;
 
 use hearth_core::{EditId, limits};
+
+use super::Label;
 
 /// A file is closed once it is this long.
 pub(super) const SEGMENT_BYTES: usize = 8 << 20;
 /// The part of a record that an erasure leaves.
 pub(super) const LENGTH_BYTES: usize = 4;
 const ID_START: usize = LENGTH_BYTES + 4;
-const BODY_START: usize = ID_START + size_of::<EditId>();
+const LABEL_START: usize = ID_START + size_of::<EditId>();
+const BODY_START: usize = LABEL_START + Label::BYTES;
+const LABELLED: u32 = 1 << 31;
 
-/// Where a record is, packed so that an index row takes 16 bytes: file (23 bits), offset (24) and
-/// length (17).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Where a record is, in 8 bytes: file (23 bits), offset (24) and length (17).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Place(NonZeroU64);
 
 impl Place {
@@ -52,28 +57,44 @@ pub(super) fn number_of(name: &str) -> Option<u32> {
 }
 
 /// Appends a record to `out`, and returns its length.
-pub(super) fn write(out: &mut Vec<u8>, post: &EditId, body: &[u8]) -> usize {
+pub(super) fn write(out: &mut Vec<u8>, label: Label, post: &EditId, body: &[u8]) -> usize {
     let (start, len) = (out.len(), BODY_START + body.len());
-    out.extend((len as u32).to_le_bytes());
+    out.extend((len as u32 | LABELLED).to_le_bytes());
     out.extend([0; 4]);
     out.extend(post.0);
+    label.write(out);
     out.extend(body);
     let checksum = crc32fast::hash(&out[start + ID_START..]);
     out[start + LENGTH_BYTES..start + ID_START].copy_from_slice(&checksum.to_le_bytes());
     len
 }
 
-/// The post and body in a record, unless it is erased or damaged.
-pub(super) fn read(record: &[u8]) -> Option<(EditId, &[u8])> {
-    let (checksum, rest) = record.get(LENGTH_BYTES..)?.split_first_chunk()?;
-    let (post, body) = rest.split_first_chunk()?;
-    (crc32fast::hash(rest) == u32::from_le_bytes(*checksum)).then_some((EditId(*post), body))
+/// What a record holds, unless it is erased or damaged.
+pub(super) fn read(record: &[u8]) -> Option<(EditId, Label, &[u8])> {
+    let (len, rest) = record.split_first_chunk()?;
+    let (checksum, checked) = rest.split_first_chunk()?;
+    let (post, rest) = checked.split_first_chunk()?;
+    let post = EditId(*post);
+    let (label, body) = match u32::from_le_bytes(*len) & LABELLED {
+        0 => (Label::unknown(&post), rest),
+        _ => Label::read(rest)?,
+    };
+    (crc32fast::hash(checked) == u32::from_le_bytes(*checksum)).then_some((post, label, body))
+}
+
+/// A record that is neither erased nor damaged.
+pub(super) struct Record {
+    pub(super) post: EditId,
+    pub(super) label: Label,
+    pub(super) place: Place,
+    /// Where its body is in the file.
+    pub(super) body: Range<usize>,
 }
 
 /// What a file holds.
 #[derive(Default)]
 pub(super) struct Contents {
-    pub(super) live: Vec<(EditId, Place)>,
+    pub(super) live: Vec<Record>,
     /// Records that are damaged, or only partly erased. They must be zeroed.
     pub(super) torn: Vec<Place>,
     /// The length of the part that can be walked. What follows cannot be indexed, and so could never
@@ -86,14 +107,19 @@ pub(super) fn walk(segment: u32, file: &[u8]) -> Contents {
     let (mut contents, mut offset) = (Contents::default(), 0);
     while let Some(len) = file[offset..]
         .first_chunk()
-        .map(|len| u32::from_le_bytes(*len) as usize)
+        .map(|len| (u32::from_le_bytes(*len) & !LABELLED) as usize)
         && offset < SEGMENT_BYTES
-        && (BODY_START..=BODY_START + limits::BODY_BYTES).contains(&len)
+        && (LABEL_START..=BODY_START + limits::BODY_BYTES).contains(&len)
         && let Some(record) = file.get(offset..offset + len)
     {
         let place = Place::new(segment, offset, len);
         match read(record) {
-            Some((post, _)) => contents.live.push((post, place)),
+            Some((post, label, body)) => contents.live.push(Record {
+                post,
+                label,
+                place,
+                body: offset + len - body.len()..offset + len,
+            }),
             None if record[LENGTH_BYTES..].iter().all(|&byte| byte == 0) => {}
             None => contents.torn.push(place),
         }

@@ -1,11 +1,14 @@
+mod overwriting;
+mod shrinking;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use hearth_core::{EditId, Hash};
+use hearth_core::{Did, EditId, GroupId, Hash, PublicKey};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::{BodyCache, Shelf};
+use super::{BodyCache, Holding, Label, Shelf};
 use crate::ShardId;
 use crate::disk::{Disk, MemoryDisk};
 
@@ -13,8 +16,20 @@ fn post(number: u32) -> EditId {
     EditId(*Hash::of(&[&number.to_le_bytes()]).0.first_chunk().unwrap())
 }
 
-fn open(disk: &MemoryDisk, limit_bytes: u64) -> (BodyCache, Arc<Shelf>) {
-    let cache = BodyCache::new(Arc::new(disk.clone()), limit_bytes);
+fn label_of(group: u8, owner: u8, seq: u32) -> Label {
+    Label::new(
+        &GroupId([group; _]),
+        &Did::of(&PublicKey([owner; _])),
+        seq.into(),
+    )
+}
+
+fn label() -> Label {
+    label_of(1, 1, 1)
+}
+
+fn open(disk: &MemoryDisk) -> (BodyCache, Arc<Shelf>) {
+    let cache = BodyCache::new(Arc::new(disk.clone()));
     let shelf = cache.shelf(ShardId(0)).unwrap();
     (cache, shelf)
 }
@@ -26,7 +41,9 @@ fn raw(disk: &MemoryDisk) -> Vec<u8> {
         file.read_at(0, &mut bytes).unwrap();
         bytes
     };
-    disk.paths().iter().flat_map(read).collect()
+    let mut paths = disk.paths();
+    paths.retain(|path| !path.ends_with(super::evicted::NAME));
+    paths.iter().flat_map(read).collect()
 }
 
 fn holds(raw: &[u8], text: &[u8]) -> bool {
@@ -36,12 +53,12 @@ fn holds(raw: &[u8], text: &[u8]) -> bool {
 #[test]
 fn an_erased_body_leaves_the_files_and_an_equal_one_stays() {
     let disk = MemoryDisk::default();
-    let (cache, shelf) = open(&disk, u64::MAX);
-    shelf.put(&post(1), b"first version");
-    shelf.put(&post(2), b"same words");
+    let (cache, shelf) = open(&disk);
+    shelf.store(label(), &post(1), b"first version");
+    shelf.store(label(), &post(2), b"same words");
     cache.tend().unwrap();
-    shelf.put(&post(1), b"same words");
-    shelf.put(&post(3), b"never written");
+    shelf.store(label(), &post(1), b"same words");
+    shelf.store(label(), &post(3), b"never written");
     shelf.erase(&post(1));
     shelf.erase(&post(3));
     cache.tend().unwrap();
@@ -60,32 +77,38 @@ fn an_erased_body_leaves_the_files_and_an_equal_one_stays() {
 
 #[test]
 fn a_read_in_flight_cannot_refill_after_a_retraction() {
-    let (_cache, shelf) = open(&MemoryDisk::default(), u64::MAX);
+    let (_cache, shelf) = open(&MemoryDisk::default());
     let ticket = shelf.ticket();
     shelf.erase(&post(1));
-    shelf.refill(ticket, &post(1), b"retracted");
-    shelf.refill(ticket, &post(2), b"fine");
+    shelf.restock(ticket, label(), &post(1), &post(1), b"retracted");
+    shelf.restock(ticket, label(), &post(2), &post(2), b"fine");
     assert_eq!(shelf.get(&post(1)), None);
     assert!(shelf.get(&post(2)).is_some());
 
     (10..5000).for_each(|number| shelf.erase(&post(number)));
-    shelf.refill(ticket, &post(1), b"retracted long ago");
+    shelf.restock(ticket, label(), &post(1), &post(1), b"retracted long ago");
     let ticket = shelf.ticket();
     shelf.discard().unwrap();
-    shelf.refill(ticket, &post(1), b"retracted in a snapshot");
+    shelf.restock(
+        ticket,
+        label(),
+        &post(1),
+        &post(1),
+        b"retracted in a snapshot",
+    );
     assert_eq!(shelf.get(&post(1)), None);
 }
 
 #[test]
 fn a_retraction_replayed_before_the_files_are_read_still_erases() {
     let disk = MemoryDisk::default();
-    let (cache, shelf) = open(&disk, u64::MAX);
-    shelf.put(&post(1), b"retracted");
-    shelf.put(&post(2), b"kept");
+    let (cache, shelf) = open(&disk);
+    shelf.store(label(), &post(1), b"retracted");
+    shelf.store(label(), &post(2), b"kept");
     cache.tend().unwrap();
     drop((cache, shelf));
 
-    let (_cache, shelf) = open(&disk, u64::MAX);
+    let (_cache, shelf) = open(&disk);
     shelf.erase(&post(1));
     shelf.settle().unwrap();
     assert!(!holds(&raw(&disk), b"retracted"));
@@ -99,16 +122,17 @@ fn a_secured_erasure_waits_for_no_old_file_and_outlasts_any_number_of_power_cuts
         let text = |number: u32| format!("<body {number}>").into_bytes();
         // Each start begins a file of its own.
         for first in (0..40).step_by(5) {
-            let (cache, shelf) = open(&disk, u64::MAX);
-            (first..first + 5).for_each(|number| shelf.put_first(&post(number), &text(number)));
+            let (cache, shelf) = open(&disk);
+            (first..first + 5)
+                .for_each(|number| _ = shelf.store_first(label(), &post(number), &text(number)));
             drop(cache);
         }
-        open(&disk, u64::MAX).1.settle().unwrap();
+        open(&disk).1.settle().unwrap();
         disk.folder("0").unwrap().sync().unwrap();
 
         let mut erased = Vec::new();
         for _ in 0..4 {
-            let (cache, shelf) = open(&disk, u64::MAX);
+            let (cache, shelf) = open(&disk);
             for _ in 0..3 {
                 erased.push(rng.random_range(0..40));
                 shelf.erase(&post(erased[erased.len() - 1]));
@@ -120,7 +144,7 @@ fn a_secured_erasure_waits_for_no_old_file_and_outlasts_any_number_of_power_cuts
             disk.lose_power(&mut rng);
         }
 
-        let (cache, shelf) = open(&disk, u64::MAX);
+        let (cache, shelf) = open(&disk);
         while cache.tend().unwrap() {}
         shelf.secure().unwrap();
         let raw = raw(&disk);
@@ -134,35 +158,22 @@ fn a_secured_erasure_waits_for_no_old_file_and_outlasts_any_number_of_power_cuts
 }
 
 #[test]
-fn the_oldest_bodies_go_when_the_cache_is_full() {
-    let disk = MemoryDisk::default();
-    let (cache, shelf) = open(&disk, 20 << 20);
-    for number in 0..1000 {
-        shelf.put(&post(number), &[7; 40_000]);
-        cache.tend().unwrap();
-    }
-    assert!(raw(&disk).len() <= 20 << 20);
-    assert_eq!(shelf.get(&post(0)), None);
-    assert!((700..1000).all(|number| shelf.get(&post(number)).is_some()));
-}
-
-#[test]
 fn a_file_is_overwritten_before_it_is_removed_or_cut_even_across_a_restart() {
     for way in ["evicted", "discarded", "damaged"] {
         let disk = MemoryDisk::default();
-        let (cache, shelf) = open(&disk, u64::MAX);
-        shelf.put(&post(1), b"a regret");
+        let (cache, shelf) = open(&disk);
+        shelf.store(label(), &post(1), b"a regret");
         cache.tend().unwrap();
         // An open file shows what its blocks hold when they are freed.
         let file = disk.open("0/0").unwrap();
         match way {
-            "evicted" => shelf.evict().unwrap(),
+            "evicted" => cache.shrink(0, |_| Some(Vec::new())).unwrap(),
             "discarded" => shelf.discard().unwrap(),
             _ => file.write_at(0, &[0xff; 4]).unwrap(),
         }
         std::mem::forget(cache);
 
-        let cache = BodyCache::new(Arc::new(disk.clone()), u64::MAX);
+        let cache = BodyCache::new(Arc::new(disk.clone()));
         if way == "damaged" {
             cache.shelf(ShardId(0)).unwrap();
         }
@@ -179,13 +190,13 @@ fn a_file_is_overwritten_before_it_is_removed_or_cut_even_across_a_restart() {
 #[test]
 fn an_erasure_that_a_power_cut_tore_is_finished_and_costs_no_other_body() {
     let disk = MemoryDisk::default();
-    let (cache, shelf) = open(&disk, u64::MAX);
-    shelf.put(&post(1), b"a regret");
-    shelf.put(&post(2), b"confirmed");
+    let (cache, shelf) = open(&disk);
+    shelf.store(label(), &post(1), b"a regret");
+    shelf.store(label(), &post(2), b"confirmed");
     drop((cache, shelf));
     disk.open("0/0").unwrap().write_at(4, &[0; 16]).unwrap();
 
-    let (_cache, shelf) = open(&disk, u64::MAX);
+    let (_cache, shelf) = open(&disk);
     shelf.settle().unwrap();
     assert!(!holds(&raw(&disk), b"a regret"));
     assert_eq!(shelf.get(&post(2)).unwrap(), &b"confirmed"[..]);
@@ -195,34 +206,26 @@ fn an_erasure_that_a_power_cut_tore_is_finished_and_costs_no_other_body() {
 fn a_file_that_is_not_the_caches_own_is_left_alone() {
     let disk = MemoryDisk::default();
     disk.folder("0").unwrap().create("notes.txt").unwrap();
-    let (_cache, shelf) = open(&disk, u64::MAX);
+    let (_cache, shelf) = open(&disk);
     shelf.discard().unwrap();
     shelf.settle().unwrap();
     assert_eq!(disk.paths(), ["0/notes.txt"]);
 }
 
 #[test]
-fn short_bodies_go_sooner_so_that_the_index_stays_small() {
-    let (cache, shelf) = open(&MemoryDisk::default(), 1 << 20);
-    (0..10_000).for_each(|number| shelf.put(&post(number), b"short"));
-    cache.tend().unwrap();
-    assert_eq!(shelf.get(&post(0)), None);
-}
-
-#[test]
 fn a_full_disk_costs_bodies_but_no_erasure() {
     let disk = MemoryDisk::default();
-    let (cache, shelf) = open(&disk, u64::MAX);
-    shelf.put(&post(1), b"retracted");
+    let (cache, shelf) = open(&disk);
+    shelf.store(label(), &post(1), b"retracted");
     cache.tend().unwrap();
     disk.set_capacity_bytes(100);
-    shelf.put(&post(2), &[7; 10_000]);
+    shelf.store(label(), &post(2), &[7; 10_000]);
     shelf.erase(&post(1));
     shelf.settle().unwrap();
     assert!(!holds(&raw(&disk), b"retracted"));
 
     disk.set_capacity_bytes(u64::MAX);
-    shelf.put(&post(3), b"later");
+    shelf.store(label(), &post(3), b"later");
     cache.tend().unwrap();
     assert!(shelf.get(&post(3)).is_some());
 }
@@ -230,23 +233,23 @@ fn a_full_disk_costs_bodies_but_no_erasure() {
 #[test]
 fn a_failed_write_costs_only_the_bodies_that_it_was_to_add() {
     let disk = MemoryDisk::default();
-    let (cache, shelf) = open(&disk, u64::MAX);
-    shelf.put(&post(1), b"confirmed");
+    let (cache, shelf) = open(&disk);
+    shelf.store(label(), &post(1), b"confirmed");
     cache.tend().unwrap();
     let file = disk.open("0/0").unwrap();
     let size_bytes = file.size_bytes().unwrap();
 
     disk.set_capacity_bytes(50_000);
-    (2..4).for_each(|number| shelf.put(&post(number), &[7; 40_000]));
+    (2..4).for_each(|number| _ = shelf.store(label(), &post(number), &[7; 40_000]));
     cache.tend().unwrap();
     assert!(shelf.get(&post(1)).is_some() && !shelf.has(&post(2)) && !shelf.has(&post(3)));
     assert_eq!(file.size_bytes().unwrap(), size_bytes);
 
     // It takes the place of one that was dropped, whose erasure must not reach it.
-    shelf.put(&post(4), b"small enough");
+    shelf.store(label(), &post(4), b"small enough");
     shelf.erase(&post(2));
     drop((cache, shelf));
-    let (_cache, shelf) = open(&disk, u64::MAX);
+    let (_cache, shelf) = open(&disk);
     shelf.settle().unwrap();
     assert!(shelf.get(&post(1)).is_some() && shelf.get(&post(4)).is_some());
 }
@@ -254,18 +257,18 @@ fn a_failed_write_costs_only_the_bodies_that_it_was_to_add() {
 #[test]
 fn a_body_is_not_called_safe_after_a_failed_write_whoever_made_that() {
     let disk = MemoryDisk::default();
-    let (cache, shelf) = open(&disk, u64::MAX);
+    let (cache, shelf) = open(&disk);
     // The first write begins a file, and the second adds to one.
     for number in 0..2 {
         let losses = shelf.losses();
         disk.set_capacity_bytes(100);
-        shelf.put(&post(number), &[7; 10_000]);
+        shelf.store(label(), &post(number), &[7; 10_000]);
         cache.tend().unwrap();
         disk.set_capacity_bytes(u64::MAX);
         assert!(!shelf.persist(losses).unwrap());
 
         let losses = shelf.losses();
-        shelf.put(&post(number), &[7; 10_000]);
+        shelf.store(label(), &post(number), &[7; 10_000]);
         assert!(shelf.persist(losses).unwrap());
     }
 }
@@ -273,13 +276,13 @@ fn a_body_is_not_called_safe_after_a_failed_write_whoever_made_that() {
 #[test]
 fn a_failed_sync_costs_no_confirmed_body_and_undoes_no_erasure() {
     let disk = MemoryDisk::default();
-    let (cache, shelf) = open(&disk, u64::MAX);
-    shelf.put(&post(1), b"confirmed");
-    shelf.put(&post(2), b"retracted");
+    let (cache, shelf) = open(&disk);
+    shelf.store(label(), &post(1), b"confirmed");
+    shelf.store(label(), &post(2), b"retracted");
     assert!(shelf.persist(0).unwrap());
     let durable = raw(&disk);
     shelf.erase(&post(2));
-    shelf.put(&post(3), b"never reached the disk");
+    shelf.store(label(), &post(3), b"never reached the disk");
     cache.tend().unwrap();
     disk.fail_after(Some(0));
     assert!(!shelf.persist(0).unwrap_or(false));
@@ -292,10 +295,10 @@ fn a_failed_sync_costs_no_confirmed_body_and_undoes_no_erasure() {
     file.write_at(0, &[durable, unwritten].concat()).unwrap();
     shelf.secure().unwrap();
     assert!(!holds(&raw(&disk), b"retracted") && !shelf.has(&post(3)));
-    shelf.put(&post(4), b"later");
+    shelf.store(label(), &post(4), b"later");
     assert!(shelf.persist(shelf.losses()).unwrap());
     drop((cache, shelf));
-    let (_cache, shelf) = open(&disk, u64::MAX);
+    let (_cache, shelf) = open(&disk);
     shelf.settle().unwrap();
     assert!(shelf.get(&post(1)).is_some() && shelf.get(&post(4)).is_some());
 }
@@ -303,10 +306,10 @@ fn a_failed_sync_costs_no_confirmed_body_and_undoes_no_erasure() {
 #[test]
 fn an_end_that_cannot_be_read_after_a_failed_sync_costs_no_confirmed_body() {
     let disk = MemoryDisk::default();
-    let (cache, shelf) = open(&disk, u64::MAX);
-    shelf.put(&post(1), b"confirmed");
+    let (cache, shelf) = open(&disk);
+    shelf.store(label(), &post(1), b"confirmed");
     assert!(shelf.persist(0).unwrap());
-    shelf.put(&post(2), &[7; 20_000]);
+    shelf.store(label(), &post(2), &[7; 20_000]);
     cache.tend().unwrap();
     disk.fail_after(Some(0));
     assert!(!shelf.persist(0).unwrap());
@@ -319,13 +322,13 @@ fn an_end_that_cannot_be_read_after_a_failed_sync_costs_no_confirmed_body() {
 #[test]
 fn nor_does_one_that_cannot_be_read_at_a_start() {
     let disk = MemoryDisk::default();
-    let (cache, shelf) = open(&disk, u64::MAX);
-    shelf.put(&post(1), b"confirmed");
-    shelf.put(&post(2), &[7; 20_000]);
+    let (cache, shelf) = open(&disk);
+    shelf.store(label(), &post(1), b"confirmed");
+    shelf.store(label(), &post(2), &[7; 20_000]);
     assert!(shelf.persist(0).unwrap());
     drop((cache, shelf));
     disk.spoil_sector("0/0", 10_000);
-    let (cache, shelf) = open(&disk, u64::MAX);
+    let (cache, shelf) = open(&disk);
     cache.tend().unwrap();
     assert!(shelf.get(&post(1)).is_some() && !shelf.has(&post(2)));
 }
@@ -334,14 +337,14 @@ fn nor_does_one_that_cannot_be_read_at_a_start() {
 fn a_body_that_is_called_safe_outlasts_a_power_cut() {
     for seed in 0..20 {
         let disk = MemoryDisk::default();
-        let (cache, shelf) = open(&disk, u64::MAX);
+        let (cache, shelf) = open(&disk);
         for number in 0..3 {
-            shelf.put(&post(number), &[7; 10_000]);
+            shelf.store(label(), &post(number), &[7; 10_000]);
             assert!(shelf.persist(0).unwrap());
         }
         std::mem::forget(cache);
         disk.lose_power(&mut StdRng::seed_from_u64(seed));
-        let (_cache, shelf) = open(&disk, u64::MAX);
+        let (_cache, shelf) = open(&disk);
         shelf.settle().unwrap();
         assert!((0..3).all(|it| shelf.has(&post(it))), "seed {seed}");
     }
@@ -354,12 +357,12 @@ fn no_settled_erasure_is_undone_by_power_loss_or_damage() {
         let text = |number: u32| format!("<body {number}>").into_bytes();
         let (mut stored, mut erased, mut next) = (HashMap::new(), Vec::new(), 0);
         for _restart in 0..4 {
-            let (cache, shelf) = open(&disk, u64::MAX);
+            let (cache, shelf) = open(&disk);
             for _ in 0..40 {
                 let number = rng.random_range(0..=next);
                 match rng.random_range(0..10) {
                     0..5 => {
-                        shelf.put(&post(next), &text(next));
+                        shelf.store(label(), &post(next), &text(next));
                         stored.insert(next, text(next));
                         next += 1;
                     }
@@ -397,16 +400,16 @@ fn no_settled_erasure_is_undone_by_power_loss_or_damage() {
 fn a_shelf_with_no_room_for_its_folder_costs_only_bodies() {
     let disk = MemoryDisk::default();
     disk.set_out_of_names(true);
-    let (cache, shelf) = open(&disk, u64::MAX);
-    shelf.put(&post(1), b"dropped");
+    let (cache, shelf) = open(&disk);
+    shelf.store(label(), &post(1), b"dropped");
     cache.tend().unwrap();
-    shelf.put(&post(2), b"of an earlier epoch");
+    shelf.store(label(), &post(2), b"of an earlier epoch");
     cache.discard().unwrap();
     shelf.settle().unwrap();
     assert_eq!(shelf.get(&post(2)), None);
 
     disk.set_out_of_names(false);
-    shelf.put(&post(3), b"kept");
+    shelf.store(label(), &post(3), b"kept");
     cache.tend().unwrap();
     assert!(holds(&raw(&disk), b"kept"));
 }
@@ -415,10 +418,10 @@ fn a_shelf_with_no_room_for_its_folder_costs_only_bodies() {
 fn restarts_add_few_files_and_lose_no_bodies() {
     let disk = MemoryDisk::default();
     for number in 0..20 {
-        let (_cache, shelf) = open(&disk, u64::MAX);
-        shelf.put(&post(number), format!("body {number}.").as_bytes());
+        let (_cache, shelf) = open(&disk);
+        shelf.store(label(), &post(number), format!("body {number}.").as_bytes());
     }
-    let (cache, shelf) = open(&disk, u64::MAX);
+    let (cache, shelf) = open(&disk);
     shelf.erase(&post(15));
     while cache.tend().unwrap() {}
     shelf.secure().unwrap();
@@ -428,15 +431,38 @@ fn restarts_add_few_files_and_lose_no_bodies() {
 }
 
 #[test]
-fn the_oldest_files_go_when_there_are_too_many_to_hold_open() {
+fn files_that_are_too_many_to_hold_open_are_still_read_and_erased() {
     let disk = MemoryDisk::default();
     for number in 0..6 {
-        let (_cache, shelf) = open(&disk, u64::MAX);
-        shelf.put(&post(number), b"a body");
+        let (_cache, shelf) = open(&disk);
+        shelf.store(label(), &post(number), b"a body");
     }
-    let cache = BodyCache::new(Arc::new(disk.clone()), u64::MAX).with_file_limit(3);
+    let cache = BodyCache::new(Arc::new(disk.clone())).with_file_limit(3);
     let shelf = cache.shelf(ShardId(0)).unwrap();
     while cache.tend().unwrap() {}
-    assert_eq!(disk.paths().len(), 3);
-    assert!((0..6).all(|number| shelf.has(&post(number)) == (number >= 3)));
+    assert_eq!(shelf.open_files(), 3);
+    assert!((0..6).all(|number| shelf.get(&post(number)).is_some()));
+    (0..6).for_each(|number| shelf.erase(&post(number)));
+    shelf.secure().unwrap();
+    assert!(!holds(&raw(&disk), b"a body"));
+}
+
+#[test]
+fn a_body_counts_as_synced_only_after_a_sync_of_this_run_and_an_extent_shows_a_shortened_file() {
+    let disk = MemoryDisk::default();
+    let (cache, shelf) = open(&disk);
+    assert_eq!(shelf.holding(&post(1)), Holding::Absent);
+    shelf.store(label_of(1, 1, 9), &post(1), b"a body");
+    cache.tend().unwrap();
+    assert_eq!(shelf.holding(&post(1)), Holding::Unsynced);
+    let extent = shelf.extent();
+
+    let (cache, shelf) = open(&disk);
+    assert!(shelf.covers(&extent));
+    cache.tend().unwrap();
+    assert_eq!(shelf.holding(&post(1)), Holding::Unsynced);
+    assert!(shelf.sync().unwrap());
+    assert_eq!(shelf.holding_of(&post(1)), Some((Holding::Synced, Some(9))));
+    disk.open("0/0").unwrap().truncate(10).unwrap();
+    assert!(!shelf.covers(&extent));
 }

@@ -1,0 +1,164 @@
+//! No block that holds a body is freed before it has been overwritten.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use super::*;
+use crate::disk::File;
+
+const PAGE_BYTES: u64 = 4096;
+const NO_PAGE: u64 = u64::MAX / PAGE_BYTES - 1;
+
+/// A disk or a file of it. One page of each file takes no writes, and one takes only whole ones.
+#[derive(Clone)]
+struct Worn<T> {
+    inner: T,
+    unwritable: Arc<AtomicU64>,
+    unreadable: Arc<AtomicU64>,
+}
+
+impl<T> Worn<T> {
+    fn around<U>(&self, inner: U) -> Worn<U> {
+        let (unwritable, unreadable) = (self.unwritable.clone(), self.unreadable.clone());
+        Worn {
+            inner,
+            unwritable,
+            unreadable,
+        }
+    }
+}
+
+impl Disk for Worn<Arc<dyn Disk>> {
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        Ok(Arc::new(self.around(self.inner.folder(name)?)))
+    }
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.inner.list()
+    }
+    fn folders(&self) -> io::Result<Vec<String>> {
+        self.inner.folders()
+    }
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(self.around(self.inner.create(name)?)))
+    }
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(self.around(self.inner.open(name)?)))
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.inner.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.inner.remove(name)
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.inner.sync()
+    }
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.inner.free_bytes()
+    }
+}
+
+impl File for Worn<Box<dyn File>> {
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let bytes_in = |page: &AtomicU64| {
+            let (start, end) = (page.load(Relaxed) * PAGE_BYTES, offset + bytes.len() as u64);
+            end.min(start + PAGE_BYTES)
+                .saturating_sub(start.max(offset))
+        };
+        match bytes_in(&self.unwritable) + bytes_in(&self.unreadable) % PAGE_BYTES {
+            0 => self.inner.write_at(offset, bytes),
+            _ => Err(io::Error::other("a bad sector")),
+        }
+    }
+    fn size_bytes(&self) -> io::Result<u64> {
+        self.inner.size_bytes()
+    }
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.inner.read_at(offset, buffer)
+    }
+    fn truncate(&self, size_bytes: u64) -> io::Result<()> {
+        self.inner.truncate(size_bytes)
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.inner.sync()
+    }
+    fn fingerprint(&self) -> io::Result<u128> {
+        self.inner.fingerprint()
+    }
+}
+
+fn open_worn(disk: &MemoryDisk) -> (Worn<Arc<dyn Disk>>, BodyCache, Arc<Shelf>) {
+    let worn: Worn<Arc<dyn Disk>> = Worn {
+        inner: Arc::new(disk.clone()),
+        unwritable: Arc::new(NO_PAGE.into()),
+        unreadable: Arc::new(NO_PAGE.into()),
+    };
+    let cache = BodyCache::new(Arc::new(worn.clone()));
+    let shelf = cache.shelf(ShardId(0)).unwrap();
+    (worn, cache, shelf)
+}
+
+#[test]
+fn a_page_that_cannot_be_read_is_overwritten_whole() {
+    let disk = MemoryDisk::default();
+    let (worn, cache, shelf) = open_worn(&disk);
+    shelf.store(label(), &post(1), &b"a regret".repeat(600));
+    cache.tend().unwrap();
+    let file = disk.open("0/0").unwrap();
+    worn.unreadable.store(1, Relaxed);
+    shelf.discard().unwrap();
+    shelf.settle().unwrap();
+    let mut freed = vec![0; file.size_bytes().unwrap() as usize];
+    file.read_at(0, &mut freed).unwrap();
+    assert!(disk.paths().is_empty() && !holds(&freed, b"a regret"));
+}
+
+#[test]
+fn a_file_that_cannot_be_overwritten_stays_and_is_counted_until_it_can() {
+    let disk = MemoryDisk::default();
+    let (worn, cache, shelf) = open_worn(&disk);
+    shelf.store(label(), &post(1), &b"early".repeat(1000));
+    shelf.store(label(), &post(2), b"on a good page");
+    cache.tend().unwrap();
+    worn.unwritable.store(0, Relaxed);
+    shelf.erase(&post(1));
+    shelf.settle().unwrap();
+    assert_eq!(disk.paths(), ["0/0.spent"]);
+    assert_eq!(cache.usage().unerased_files, 1);
+    assert!(!holds(&raw(&disk), b"on a good page"));
+
+    worn.unwritable.store(NO_PAGE, Relaxed);
+    (0..20).for_each(|_| _ = cache.tend().unwrap());
+    assert!(disk.paths().is_empty() && cache.usage().unerased_files == 0);
+}
+
+#[test]
+fn an_end_that_cannot_be_overwritten_is_not_cut_off_and_brings_no_erased_body_back() {
+    for is_mended in [true, false] {
+        let disk = MemoryDisk::default();
+        let (worn, cache, shelf) = open_worn(&disk);
+        shelf.store(label(), &post(1), b"confirmed");
+        assert!(shelf.sync().unwrap());
+        shelf.store(label(), &post(2), b"a regret");
+        cache.tend().unwrap();
+        worn.unwritable.store(0, Relaxed);
+        shelf.store(label(), &post(3), b"is not written");
+        // As if a part of that write had reached the disk.
+        let file = disk.open("0/0").unwrap();
+        file.write_at(file.size_bytes().unwrap(), &raw(&disk))
+            .unwrap();
+        cache.tend().unwrap();
+        assert!(shelf.has(&post(1)) && cache.usage().unerased_files == 1);
+
+        if is_mended {
+            worn.unwritable.store(NO_PAGE, Relaxed);
+        }
+        shelf.erase(&post(2));
+        shelf.secure().unwrap();
+        std::mem::forget(cache);
+        let (_cache, shelf) = open(&disk);
+        shelf.settle().unwrap();
+        assert!(!holds(&raw(&disk), b"a regret"));
+        assert_eq!(shelf.has(&post(1)), is_mended);
+    }
+}
