@@ -82,6 +82,9 @@ messages! {
         /// Shows the operator's pass. The sender is a relay or a node, which has checked the passes
         /// that it sends from then on.
         Vouch(Box<Pass>) = "#vouch",
+        /// From a relay or a node: asks to be kept told of the revoked devices. It gives the digest of
+        /// those that it knows.
+        WatchRevoked(WatchRevoked) = "#watchRevoked",
         /// From a relay or a node: says how many read a group through it.
         Audience(Audience) = "#audience",
         /// From a relay or a node: asks for a frame for a reader who is behind its own buffer.
@@ -127,6 +130,8 @@ messages! {
         Range(Range) = "#range",
         /// Answers a `#locate`.
         Replicas(Located) = "#replicas",
+        /// Answers a `#watchRevoked`, whenever there are more.
+        Revoked(RevokedDevices) = "#revoked",
     }
 }
 
@@ -224,6 +229,20 @@ pub struct Follow {
 pub struct Unfollow {
     /// The group.
     pub group: GroupId,
+}
+
+/// What a relay or a node already knows of the revoked devices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WatchRevoked {
+    /// The digest of its list. Unless the server's is the same, that sends all of its own.
+    pub digest: crate::Hash,
+}
+
+/// Devices that are revoked in some group of the host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevokedDevices {
+    /// Each one's member and key.
+    pub devices: Vec<(Did, PublicKey)>,
 }
 
 /// The size of a followed group's audience. The host makes frames longer for a large one.

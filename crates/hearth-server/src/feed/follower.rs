@@ -9,30 +9,25 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hearth_core::Seq;
 use hearth_core::log::compact::Told;
 use hearth_core::wire::{CatchUp, Follow, Pass, Problem, ProblemCode};
 use tokio::sync::watch;
-use tokio::time::sleep;
 
 use super::pump::FRAME_ENTRIES;
 use super::shared::{Filter, SharedFrame, size_bytes_of};
 use super::{Clearance, Feed, Seat, State, retry};
 use crate::api::Outgoing;
 use crate::door::{Admitted, Doubt, Exclusion};
-use crate::read::{Caller, Line, Passes, Source};
+use crate::read::{Caller, Line, Passes};
 
 /// A feed's readers past this many are its crowd.
 pub(super) const FEW_READERS: usize = 8;
 /// A reader who is further back than this when it is let in is reading history, and would not ask
 /// for those bodies. It is more than a view replays before it jumps.
 const BODIES_BEHIND: Seq = 128 << 10;
-/// How long a reader is kept while nobody can say whether they may still read, and the pause between tries.
-const DOUBT_WAIT: Duration = Duration::from_secs(30);
-const DOUBT_PAUSE: Duration = Duration::from_millis(500);
 
 /// A reader's place in a feed.
 pub(crate) struct Follower {
@@ -52,8 +47,6 @@ pub(crate) struct Follower {
     /// The same for their probes, once they are let in. To tell it is dear, so it is left behind
     /// while no exclusion comes after it.
     cleared: watch::Sender<Option<Seq>>,
-    /// The feed's doubts when the reader was last judged.
-    doubts: usize,
     /// What `cleared` holds.
     last_cleared: Option<Seq>,
     /// Frames from the log bring their bodies from this entry on. To ask for each afterwards would
@@ -74,8 +67,6 @@ enum Step {
     CatchUp(Seq, Admitted),
     /// Check the reader's access again.
     Check(Option<Exclusion>),
-    /// The same, for a reason that is no entry of this group.
-    Doubt,
 }
 
 impl Follower {
@@ -97,7 +88,6 @@ impl Follower {
             cursor: order.after,
             checked: 0,
             cleared: watch::Sender::new(None),
-            doubts: 0,
             last_cleared: None,
             bodies_after: 0,
             is_confirmed: false,
@@ -136,7 +126,6 @@ impl Follower {
             }
             rung.await;
         };
-        self.doubts = self.feed().doubts.load(Relaxed);
         self.checked = match public_at {
             Some(head) => head,
             None => self.access().await?,
@@ -169,7 +158,6 @@ impl Follower {
                         self.filter.bodies && self.is_confirmed && self.cursor >= self.bodies_after;
                     return Box::pin(self.read_log(last, admitted, bodies)).await;
                 }
-                Step::Doubt => Box::pin(self.clear_doubts()).await?,
                 Step::Check(exclusion) => {
                     if let Err(problem) = Box::pin(self.check_again(exclusion)).await {
                         self.shut_out = Some(problem.clone());
@@ -203,12 +191,8 @@ impl Follower {
                 };
                 // A revocation in another group leaves no entry in this one.
                 let has_news = self.cursor < buffer.head();
-                if has_news && !buffer.exclusions().is_public() {
-                    if self.is_revoked() {
-                        return Ok(Step::Check(None));
-                    } else if self.doubts != feed.doubts.load(Relaxed) {
-                        return Ok(Step::Doubt);
-                    }
+                if has_news && !buffer.exclusions().is_public() && self.is_revoked() {
+                    return Ok(Step::Check(None));
                 }
                 self.checked = admitted.until();
                 if self.last_cleared < Some(buffer.exclusions().newest()) {
@@ -254,28 +238,6 @@ impl Follower {
             return Err(lagging());
         }
         self.checked = seq;
-        Ok(())
-    }
-
-    /// A server has readers of its own, whom it judges again when its feed is interrupted. A node
-    /// knows the revoked devices itself, so only a relay has to ask.
-    async fn clear_doubts(&mut self) -> Result<(), Problem> {
-        if self.caller.is_vouched() {
-            return Err(ProblemCode::Unavailable
-                .because("a member's device may have been revoked; follow the group again"));
-        }
-        let doubts = self.feed().doubts.load(Relaxed);
-        if matches!(self.caller.reads.source, Source::Relay(_)) {
-            // Its link for frames may be back before the one for calls.
-            let began = Instant::now();
-            while let Err(problem) = self.access().await {
-                if !problem.is_outage() || began.elapsed() > DOUBT_WAIT {
-                    return Err(problem);
-                }
-                sleep(DOUBT_PAUSE).await;
-            }
-        }
-        self.doubts = doubts;
         Ok(())
     }
 

@@ -130,9 +130,6 @@ pub(crate) struct Feed {
     past: Past,
     lacks: lacks::Lacks,
     vouch: vouch::Vouch,
-    /// Rises when a reader's device may have been revoked in another group, which leaves no entry in
-    /// this one. Readers of a private group are then judged again, and servers must follow anew.
-    doubts: AtomicUsize,
     /// Tells relays and the first few readers of each change to the state.
     bell: Notify,
     /// The same for the crowd, once there has been one.
@@ -172,7 +169,6 @@ impl Feed {
             past: Past::default(),
             lacks: Default::default(),
             vouch: Default::default(),
-            doubts: AtomicUsize::new(0),
             bell: Notify::new(),
             crowd: OnceLock::new(),
             readers: AtomicUsize::new(0),

@@ -170,8 +170,6 @@ impl Pump<'_> {
                 }
             };
             self.feed.supplier.send_replace(None);
-            // That is how a supplier tells of a revocation, and the next would not tell of an earlier one.
-            self.feed.doubts.fetch_add(1, Relaxed);
             match outcome {
                 Ok(()) => {}
                 Err(Halt::Supplier(problem)) => {
@@ -197,7 +195,6 @@ impl Pump<'_> {
         feed.supplier
             .send_replace(Some(Supplier::Here(replica.clone())));
         feed.checkpoint_due.store(true, Relaxed);
-        let mut revoked = self.reads.revoked_devices();
         while replica.answers() {
             let started = Instant::now();
             self.enter(replica.epoch())?;
@@ -221,9 +218,6 @@ impl Pump<'_> {
             };
             if !self.may_send(frame.as_slice()).await? {
                 return Ok(());
-            }
-            if frame.is_some() && self.reads.has_revoked_member(feed.group, &mut revoked) {
-                feed.doubts.fetch_add(1, Relaxed);
             }
             self.publish(Vec::from_iter(frame), checkpoint)?;
             if self.head < head {
@@ -314,8 +308,8 @@ impl Pump<'_> {
         }
     }
 
-    /// Whether this server knows which devices may not have `frames`. A public group's are for all,
-    /// and so go on without a majority.
+    /// Whether this server knows which devices may not have `frames`. It names those to other servers before
+    /// it sends them the frames. A public group's are for all, and so go on without a majority.
     async fn may_send(&self, frames: &[Cleared<Frame>]) -> Result<bool, Halt> {
         let learn = |wait| self.reads.learn_revoked_devices(self.feed.group, wait);
         if frames.is_empty() || learn(Duration::ZERO).await {

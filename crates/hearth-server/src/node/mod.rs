@@ -50,7 +50,7 @@ pub use link::Lane;
 pub(crate) use mesh::{Dialer, Newcomers, join_opening};
 pub use peers::{Message, Peers, Request, Unreachable};
 pub(crate) use pressure::Pressure;
-pub(crate) use revocations::Revoked;
+pub(crate) use revocations::{Revoked, RevokedList};
 use rustix::process::{Resource, getrlimit};
 pub(crate) use threads::{Opened, Threads};
 use tokio::sync::{mpsc, oneshot, watch};

@@ -87,7 +87,8 @@ impl Opened {
 
         let (host, catalog) = (credentials.keyring.host, consensus.catalog().clone());
         let orders = Orders::open(&config.credentials, host, credentials.cluster(), catalog);
-        let revocations = Revocations::open(&folder.path).with_context(|| {
+        let secret = crate::read::Passes::secret_of(&credentials.secret);
+        let revocations = Revocations::open(&folder.path, secret).with_context(|| {
             format!(
                 "cannot read the revoked devices in {}",
                 folder.path.display()

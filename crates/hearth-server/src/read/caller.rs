@@ -150,7 +150,7 @@ impl Caller {
 
     /// Whether the pass is of a revoked device, which may read only what anyone may.
     pub(crate) fn is_revoked(&self, pass: &Pass) -> bool {
-        self.reads.passes.is_of_revoked_device(pass)
+        self.reads.is_revoked_device(&pass.author, pass.key)
     }
 
     /// Notes that the connection relies on a pass, even one that is yet to be checked.

@@ -18,8 +18,8 @@ use parking_lot::RwLock;
 
 use crate::credentials::Secret;
 use crate::epoch::Epoch;
-use crate::node::Node;
 use crate::node::clock::{self, Clock};
+use crate::node::{Node, RevokedList};
 
 /// How far a challenge's time may lie from the checker's, either way, since clocks differ.
 const LIFETIME: Duration = Duration::from_secs(600);
@@ -51,6 +51,8 @@ pub(crate) struct Passes {
     /// A relay's key, which the host's key granted. A node has no grant: its link shows who it is.
     operator: Device,
     orders: Orders,
+    /// A relay hears of them on each of its links, ahead of all else that comes there.
+    pub(crate) revoked_devices: Arc<RevokedList>,
     /// A relay hears it in its upstreams' greetings, and so before anything else that they say.
     pub(crate) epoch: Epoch,
 }
@@ -84,6 +86,7 @@ impl Passes {
         let secret = Self::secret_of(&node.credentials.secret);
         Self {
             orders: Orders::Node(node.clone()),
+            revoked_devices: node.revocations.list.clone(),
             ..Self::new(node.host(), &secret, operator)
         }
     }
@@ -95,6 +98,7 @@ impl Passes {
             secret: hmac::Key::new(hmac::HMAC_SHA256, &secret.0),
             operator,
             epoch: Epoch::default(),
+            revoked_devices: Arc::new(RevokedList::new(*secret)),
             orders: Orders::Relay(Arc::default()),
         }
     }
@@ -160,15 +164,6 @@ impl Passes {
 
     pub(crate) fn is_revoked(&self, relay: &PublicKey) -> bool {
         self.with_revoked(|keys| keys.contains(relay))
-    }
-
-    /// Whether a member's pass is by a device that is revoked in any group. A relay leaves that to
-    /// the node that it asks.
-    pub(crate) fn is_of_revoked_device(&self, pass: &Pass) -> bool {
-        match &self.orders {
-            Orders::Node(node) => node.revocations.has(&pass.author, pass.key),
-            Orders::Relay(_) => false,
-        }
     }
 
     fn with_revoked<T>(&self, read: impl FnOnce(&BTreeSet<PublicKey>) -> T) -> T {
@@ -303,33 +298,9 @@ impl super::Reads {
         }
     }
 
-    /// Whether this is a node that knows a device to be revoked.
+    /// Whether this server knows a device to be revoked in any group.
     pub(crate) fn is_revoked_device(&self, did: &Did, key: PublicKey) -> bool {
-        matches!(&self.passes.orders, Orders::Node(node) if node.revocations.has(did, key))
-    }
-
-    /// How many revoked devices this node knows of.
-    pub(crate) fn revoked_devices(&self) -> usize {
-        match &self.passes.orders {
-            Orders::Node(node) => node.revocations.count(),
-            Orders::Relay(_) => 0,
-        }
-    }
-
-    /// Whether a device that was revoked after the first `seen` may be of someone who ever joined
-    /// `group`, which this node holds. It brings `seen` up to date.
-    ///
-    /// That the log has put them out too is no help: readers may be any number of frames short of that.
-    pub(crate) fn has_revoked_member(&self, group: GroupId, seen: &mut usize) -> bool {
-        let Orders::Node(node) = &self.passes.orders else {
-            return false;
-        };
-        node.revocations.since(seen).iter().any(|(did, _)| {
-            let shard = node.catalog().shard_of(&group);
-            let reader = shard.and_then(|it| node.machine().group(it, group).ok());
-            let number = reader.and_then(|it| it.member(did).ok());
-            number.is_none_or(|number| number.is_some())
-        })
+        self.passes.revoked_devices.has(did, key)
     }
 }
 

@@ -12,7 +12,7 @@ use hearth_client::{WebSocket, count};
 use hearth_core::log::seen::Seen;
 use hearth_core::wire::{
     Audience, Beat, Call, CatchUp, ClientMessage, Follow, Locate, Pass, Probe, Problem,
-    ProblemCode, Reply, Request, ServerMessage, Unfollow,
+    ProblemCode, Reply, Request, ServerMessage, Unfollow, WatchRevoked,
 };
 use hearth_core::{Frame, GroupId, Seq};
 use parking_lot::Mutex;
@@ -21,6 +21,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use tokio_websockets::Message;
 
 use super::vigil::{BEAT, Vigil};
+use crate::node::RevokedList;
 use crate::read::{Asker, Confirmed};
 
 /// Messages that wait to be written.
@@ -62,19 +63,23 @@ struct Waiting {
 }
 
 impl Link {
-    /// Takes over `socket`, and vouches with `operator`.
+    /// Takes over `socket`, vouches with `operator`, and keeps `revoked` as full as the server's list.
     pub(super) fn start(
         socket: WebSocket,
         operator: Pass,
         is_relay: bool,
         vigil: Arc<Vigil>,
+        revoked: Arc<RevokedList>,
     ) -> Arc<Self> {
         let (outgoing, queue) = mpsc::channel(QUEUED_MESSAGES);
         let vouch = ClientMessage::Vouch(operator.clone().into());
-        outgoing.try_send(vouch).expect("the queue is empty");
+        let digest = revoked.digest();
+        for opening in [vouch, ClientMessage::WatchRevoked(WatchRevoked { digest })] {
+            outgoing.try_send(opening).expect("the queue has room");
+        }
         let waiting = Arc::<Mutex<Waiting>>::default();
         let ear = socket.get_ref().ear().clone();
-        tokio::spawn(run(socket, queue, waiting.clone(), vigil));
+        tokio::spawn(run(socket, queue, waiting.clone(), vigil, revoked));
         Arc::new(Self {
             outgoing,
             operator,
@@ -272,6 +277,7 @@ async fn run(
     mut queue: mpsc::Receiver<ClientMessage>,
     waiting: Arc<Mutex<Waiting>>,
     vigil: Arc<Vigil>,
+    revoked: Arc<RevokedList>,
 ) {
     let (ear, ping) = (socket.get_ref().ear().clone(), Notify::new());
     let (mut sink, mut stream) = socket.split();
@@ -295,7 +301,7 @@ async fn run(
             if message.is_binary()
                 && let Some(message) = ServerMessage::decode(message.as_payload())?
             {
-                deliver(message, &waiting, &vigil).await?;
+                deliver(message, &waiting, &vigil, &revoked).await?;
             }
         }
         anyhow::Ok(())
@@ -354,6 +360,7 @@ async fn deliver(
     message: ServerMessage,
     waiting: &Mutex<Waiting>,
     vigil: &Vigil,
+    revoked: &RevokedList,
 ) -> anyhow::Result<()> {
     let answer = |token, message| {
         if let Some(asker) = waiting.lock().answers.remove(&token) {
@@ -379,6 +386,10 @@ async fn deliver(
         ServerMessage::Frame(frame) => {
             waiting.lock().frames += 1;
             frame.header.unverified()?.group
+        }
+        ServerMessage::Revoked(part) => {
+            revoked.add(part.devices.iter().copied());
+            return Ok(());
         }
         ServerMessage::Slow(_) => {
             vigil.shun(SLOW);

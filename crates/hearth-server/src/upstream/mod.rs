@@ -234,7 +234,8 @@ impl Upstream {
 
     fn start_link(&self, socket: WebSocket, hello: Hello) -> Arc<Link> {
         let operator = self.passes.answer(hello.challenge);
-        Link::start(socket, operator, hello.node.is_none(), self.vigil.clone())
+        let (vigil, revoked) = (self.vigil.clone(), self.passes.revoked_devices.clone());
+        Link::start(socket, operator, hello.node.is_none(), vigil, revoked)
     }
 
     /// The address may stand for several servers. So if the one that was reached cannot serve

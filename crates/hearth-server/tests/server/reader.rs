@@ -188,6 +188,14 @@ impl Reader {
         }
     }
 
+    /// Whether entry `seq` comes before the server ends the follow.
+    pub(crate) async fn is_fed(&mut self, seq: Seq) -> bool {
+        while self.cursor < seq && self.ended.is_none() {
+            self.step().await;
+        }
+        self.cursor >= seq
+    }
+
     /// Reads until the server ends the follow, and says why it did.
     pub(crate) async fn end(&mut self) -> Problem {
         while self.ended.is_none() {

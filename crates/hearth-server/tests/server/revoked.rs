@@ -10,8 +10,11 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::access::{Paths, two_devices};
 use crate::bodies::{TEXT, hold, no_want, post, supply, want};
+use crate::feeds::founded;
+use crate::lines::Lines;
 use crate::reader::{Reader, after, connect};
 use crate::support::{Client, Cluster, Member, eventually};
+use crate::wire::Wire;
 
 #[tokio::test]
 async fn a_revoked_device_is_asked_for_no_body_and_displaces_no_holder() {
@@ -180,6 +183,63 @@ async fn a_revocation_in_another_group_ends_a_feed_that_is_open_at_a_relay() {
     other.reach(seq).await;
     assert_eq!(reader.end().await.error, ProblemCode::Forbidden);
     assert!(reader.cursor < seq);
+}
+
+#[tokio::test]
+async fn a_device_that_is_revoked_while_a_relay_dials_for_frames_is_not_fed() {
+    let ((cluster, mut writer, owner, group), [kept, lost]) = (founded(1).await, two_devices());
+    let own = writer.found(&kept).await;
+    (writer.act(&kept, group, Action::Join { invitation: None })).await;
+    let head = writer.close(&owner, group).await;
+    let (wire, held) = tokio::join!(Wire::to(cluster.address(1)), Wire::to(cluster.address(1)));
+    let (relay, get) = (cluster.relay(&[wire.address]), GetGroup { group: group.id });
+    let mut caller = connect(relay.address()).await;
+    let mut call = async || caller.call(get.clone(), Some(&kept)).await.ok();
+    eventually("the link for calls is open", &mut call).await;
+
+    held.carries.send_replace(false);
+    wire.server.send_replace(held.address);
+    let mut thief = Reader::as_member(relay.address(), after(group, head), &lost).await;
+    // To let a reader in takes two calls on that link.
+    for _ in 0..8 {
+        eventually("a call is answered", &mut call).await;
+    }
+    writer.act(&kept, own, revocation_of(&lost)).await;
+    held.carries.send_replace(true);
+    let (_, secret) = writer.post(&owner, group, TEXT).await;
+    assert!(!thief.is_fed(secret).await);
+}
+
+#[tokio::test]
+async fn a_relay_whose_calls_go_to_a_cut_off_node_feeds_no_revoked_device() {
+    let (lines, [kept, lost]) = (Lines::start(3, |_| {}).await, two_devices());
+    let (cluster, mut writer) = (&lines.cluster, lines.cluster.connect(2).await);
+    let [group, other] = [writer.found(&kept).await, writer.found(&kept).await];
+    let head = writer.close(&kept, group).await;
+    let balancer = Wire::to(cluster.address(1)).await;
+    let relay = cluster.relay(&[balancer.address]);
+    let (mut caller, get) = (connect(relay.address()).await, GetGroup { group: other.id });
+    let call = async || caller.call(get.clone(), None).await.ok();
+    eventually("the link for calls is open", call).await;
+    balancer.server.send_replace(cluster.address(2));
+    let mut thief = Reader::as_member(relay.address(), after(group, head), &lost).await;
+    thief.head().await;
+
+    balancer.server.send_replace(cluster.address(1));
+    lines.cut(1, 2);
+    lines.cut(1, 3);
+    writer.act(&kept, other, revocation_of(&lost)).await;
+    let (_, secret) = writer.post(&kept, group, TEXT).await;
+    assert!(!thief.is_fed(secret).await);
+}
+
+#[tokio::test]
+async fn a_relay_that_does_not_ask_for_the_revoked_devices_is_not_fed() {
+    let (cluster, _, _, group) = founded(1).await;
+    let mut relay = cluster.connect(1).await;
+    let pass = relay.pass(&cluster.operator());
+    relay.send(ClientMessage::Vouch(pass.into())).await;
+    assert!(!Reader::over(relay, after(group, 0)).await.is_fed(1).await);
 }
 
 /// A phone is revoked elsewhere. The group then saves `posts` together with the `ending` of its access.

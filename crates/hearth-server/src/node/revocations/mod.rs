@@ -10,23 +10,24 @@
 //! that came without the list, from a backup or an earlier release, is searched before the node serves.
 
 mod lease;
+mod list;
 mod sharing;
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use foldhash::HashMap;
 use hearth_core::rules::{ClosingAt, LastClosing};
-use hearth_core::{Did, Effect, Entry, PublicKey};
+use hearth_core::{Did, Effect, Entry, Hash, PublicKey};
 use hearth_replica::ShardId;
 use hearth_replica::machine::{Applied, Machine};
 use hearth_store::state::GroupReader;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use self::list::PART_DEVICES;
+pub(crate) use self::list::{Revoked, RevokedList};
 use self::sharing::Hearing;
 use super::{Node, Observer};
 
@@ -34,23 +35,15 @@ use super::{Node, Observer};
 const FILE: &str = "revoked-devices";
 /// A line that says that those before it hold all that the node's state had.
 const WHOLE: &str = "whole";
-/// The most that are listed for one member. Any more hold only in the groups that save them.
-const MEMBER_KEYS: usize = 256;
-/// The most in one reply.
-const PART_DEVICES: usize = 2048;
 /// How many entries of a log are searched at a time.
 const READ_ENTRIES: usize = 8192;
-
-pub(crate) type Revoked = (Did, PublicKey);
 
 /// One node's list.
 pub(crate) struct Revocations {
     path: PathBuf,
     /// Names this process's order of the list.
     order: u64,
-    list: RwLock<List>,
-    /// Spares most hosts the lock.
-    has_any: AtomicBool,
+    pub(crate) list: Arc<RevokedList>,
     /// How many of the list the file has. It is locked while that is written.
     stored: Mutex<usize>,
     /// Whether the file was known to hold all that the node's state has.
@@ -58,15 +51,9 @@ pub(crate) struct Revocations {
     hearing: Hearing,
 }
 
-#[derive(Default)]
-struct List {
-    in_order: Vec<Revoked>,
-    by_member: HashMap<Did, Vec<PublicKey>>,
-}
-
 impl Revocations {
     /// Reads the list in the folder `data`. A torn line is passed over, and comes again.
-    pub(super) fn open(data: &Path) -> io::Result<Self> {
+    pub(super) fn open(data: &Path, secret: Hash) -> io::Result<Self> {
         let path = data.join(FILE);
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
@@ -82,12 +69,11 @@ impl Revocations {
             was_whole: text.lines().rfind(is_other) == Some(WHOLE),
             path,
             order: rand::random(),
-            list: Default::default(),
-            has_any: false.into(),
+            list: Arc::new(RevokedList::new(secret)),
             hearing: Hearing::default(),
             stored: 0.into(),
         };
-        let read = this.add(text.lines().filter_map(parse));
+        let read = this.list.add(text.lines().filter_map(parse));
         *this.stored.lock() = read.len();
         Ok(this)
     }
@@ -104,7 +90,7 @@ impl Revocations {
             is_whole &= groups.is_ok();
             for group in groups.unwrap_or_default() {
                 let found = machine.group(shard, group).and_then(|it| revoked_in(&it));
-                is_whole &= found.map(|devices| self.add(devices)).is_ok();
+                is_whole &= found.map(|devices| self.list.add(devices)).is_ok();
             }
         }
         // On a full disk the list holds from memory, and the next start searches again.
@@ -113,56 +99,24 @@ impl Revocations {
         }
     }
 
-    /// How long the list is.
-    pub(crate) fn count(&self) -> usize {
-        self.list.read().in_order.len()
-    }
-
-    /// Those that were listed after the first `count`, which is brought up to date.
-    pub(crate) fn since(&self, count: &mut usize) -> Vec<Revoked> {
-        if !self.has_any.load(Ordering::Acquire) {
-            return Vec::new();
-        }
-        let all = &self.list.read().in_order;
-        all[std::mem::replace(count, all.len())..].to_vec()
-    }
-
     /// Whether `did` is known to have revoked `key`.
     pub(crate) fn has(&self, did: &Did, key: PublicKey) -> bool {
-        self.has_any.load(Ordering::Acquire)
-            && (self.list.read().by_member.get(did)).is_some_and(|keys| keys.contains(&key))
-    }
-
-    /// Returns those that are new.
-    fn add(&self, devices: impl IntoIterator<Item = Revoked>) -> Vec<Revoked> {
-        let mut added = Vec::new();
-        for (did, key) in devices {
-            let list = &mut *self.list.write();
-            let keys = list.by_member.entry(did).or_default();
-            if keys.len() < MEMBER_KEYS && !keys.contains(&key) {
-                keys.push(key);
-                list.in_order.push((did, key));
-                added.push((did, key));
-                self.has_any.store(true, Ordering::Release);
-            }
-        }
-        added
+        self.list.has(did, key)
     }
 
     fn is_stored(&self) -> bool {
-        (self.stored.try_lock()).is_some_and(|stored| *stored == self.list.read().in_order.len())
+        (self.stored.try_lock()).is_some_and(|stored| *stored == self.list.count())
     }
 
     fn store(&self) -> io::Result<()> {
         let mut stored = self.stored.lock();
-        let new = self.list.read().in_order[*stored..].to_vec();
-        if new.is_empty() {
-            return Ok(());
+        while *stored < self.list.count() {
+            let new = self.list.part_after(*stored);
+            // Each begins its own line, since the last one may be torn.
+            let lines = String::from_iter(new.iter().map(|(did, key)| format!("\n{did} {key}")));
+            self.append(&lines)?;
+            *stored += new.len();
         }
-        // Each begins its own line, since the last one may be torn.
-        let lines = String::from_iter(new.iter().map(|(did, key)| format!("\n{did} {key}")));
-        self.append(&lines)?;
-        *stored += new.len();
         Ok(())
     }
 
@@ -175,11 +129,11 @@ impl Revocations {
 
     /// The next part of the list, and the place after it.
     fn after(&self, place: Place) -> (Vec<Revoked>, Place) {
-        let (order, list) = (self.order, self.list.read());
+        let order = self.order;
         let skipped = if place.order == order { place.count } else { 0 };
-        let part = list.in_order.iter().skip(skipped).take(PART_DEVICES);
+        let part = self.list.part_after(skipped);
         let count = skipped + part.len();
-        (part.copied().collect(), Place { order, count })
+        (part, Place { order, count })
     }
 }
 
@@ -243,7 +197,10 @@ pub(super) fn start(node: &Arc<Node>) -> Arc<dyn Observer> {
 mod tests {
     use hearth_core::SecretKey;
 
+    use super::list::MEMBER_KEYS;
     use super::*;
+
+    const SECRET: Hash = Hash([7; 32]);
 
     fn device(member: u8, number: usize) -> Revoked {
         let did = Did::of(&SecretKey::from_seed(&[member; 32]).public());
@@ -257,23 +214,33 @@ mod tests {
     fn the_list_outlasts_a_restart_and_a_torn_line() {
         let folder = tempfile::tempdir().unwrap();
         let [first, torn, last] = [1, 2, 3].map(|member| device(member, 0));
-        let list = Revocations::open(folder.path()).unwrap();
-        list.add([first, torn]);
+        let list = Revocations::open(folder.path(), SECRET).unwrap();
+        list.list.add([first, torn]);
         list.store().unwrap();
         let bytes = fs::read(&list.path).unwrap();
         fs::write(&list.path, &bytes[..bytes.len() - 5]).unwrap();
 
-        let list = Revocations::open(folder.path()).unwrap();
-        list.add([last]);
+        let list = Revocations::open(folder.path(), SECRET).unwrap();
+        list.list.add([last]);
         list.store().unwrap();
-        let list = Revocations::open(folder.path()).unwrap();
+        let list = Revocations::open(folder.path(), SECRET).unwrap();
         assert_eq!(list.after(Place::default()).0, [first, last]);
     }
 
     #[test]
+    fn lists_are_alike_only_if_they_hold_the_same_devices() {
+        let [first, second] = [1, 2].map(|member| device(member, 0));
+        let [ours, theirs] = [SECRET; 2].map(RevokedList::new);
+        ours.add([first, second]);
+        theirs.add([second, second]);
+        assert_eq!(ours.shared_with(theirs.digest()), 0);
+        theirs.add([first]);
+        assert_eq!(ours.shared_with(theirs.digest()), 2);
+    }
+
+    #[test]
     fn one_members_revocations_are_bounded_and_crowd_out_nobody_elses() {
-        let folder = tempfile::tempdir().unwrap();
-        let list = Revocations::open(folder.path()).unwrap();
+        let list = RevokedList::new(SECRET);
         let added = list.add((0..2 * MEMBER_KEYS).map(|number| device(1, number)));
         assert_eq!(added.len(), MEMBER_KEYS);
         let (did, key) = device(2, 0);

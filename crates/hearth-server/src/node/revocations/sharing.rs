@@ -102,7 +102,7 @@ impl Node {
 
     /// Lists devices whose revocations are saved, and tells the other nodes of those that are new.
     pub(crate) fn learn_revoked(&self, devices: impl IntoIterator<Item = Revoked>) {
-        for part in self.revocations.add(devices).chunks(PART_DEVICES) {
+        for part in self.revocations.list.add(devices).chunks(PART_DEVICES) {
             (self.peers).send_to_all(self.peers.linked(), &News(part.to_vec()));
         }
     }

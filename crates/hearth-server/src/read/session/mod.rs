@@ -2,6 +2,7 @@
 
 mod calls;
 mod streams;
+mod telling;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,14 +15,15 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, BoxStream, FuturesUnordered};
 use hearth_core::wire::{
-    Audience, Call, ClientMessage, Ended, Follow, Head, Locate, Located, Probe, Problem, Request,
-    ServerMessage,
+    Audience, Call, ClientMessage, Ended, Follow, Head, Locate, Located, Probe, Problem,
+    ProblemCode, Request, ServerMessage,
 };
 use hearth_core::{GroupId, Invalid, limits};
 use tokio::runtime::Handle;
 
 use self::calls::{Calls, Question};
 use self::streams::Streams;
+use self::telling::Telling;
 use super::{Caller, Confirmed};
 use crate::api::{Account, Outgoing, Part};
 use crate::feed::{Clearance, Feed, Follower, Progress};
@@ -51,6 +53,8 @@ pub(crate) struct Session {
     threads: Option<Handle>,
     /// Whether the client has been told that its passes are void.
     is_dismissed: bool,
+    /// Present for a server that has asked for the revoked devices.
+    telling: Option<Box<Telling>>,
 }
 
 struct Followed {
@@ -71,6 +75,7 @@ impl Session {
             share: 1,
             threads: None,
             is_dismissed: false,
+            telling: None,
         }
     }
 
@@ -84,6 +89,11 @@ impl Session {
         );
         if let Err(invalid) = within {
             let problem = invalid.into();
+            return self.say(ServerMessage::Ended(Ended { group, problem }));
+        }
+        if self.caller.is_vouched() && self.telling.is_none() {
+            let problem = ProblemCode::Unavailable
+                .because("this relay would not hear of revoked devices; upgrade it");
             return self.say(ServerMessage::Ended(Ended { group, problem }));
         }
         let follower = Follower::new(order, self.caller.clone());
@@ -186,6 +196,23 @@ impl Session {
         Poll::Ready(ServerMessage::Error(problem).encode().into())
     }
 
+    /// Heads and replies go first: there are only as many as the client asked for.
+    fn poll_message(&mut self, cx: &mut Context) -> Poll<Outgoing> {
+        if let Some(short) = self.said.pop_front().or_else(|| self.poll_head(cx)) {
+            return Poll::Ready(short.into());
+        }
+        let reply = self.calls.poll(cx);
+        if reply.is_ready() || self.calls.is_repeating() {
+            return reply.map(Outgoing::from);
+        }
+        self.streams.poll_next(cx).map(|next| {
+            next.unwrap_or_else(|ended| {
+                self.unfollow(&ended.group);
+                ServerMessage::Ended(ended).encode().into()
+            })
+        })
+    }
+
     fn poll_head(&mut self, cx: &mut Context) -> Option<Bytes> {
         while !self.probes.is_empty()
             && let Poll::Ready(Some(answer)) = self.probes.poll_next_unpin(cx)
@@ -213,6 +240,10 @@ impl Part for Session {
                 Ok(false) => {}
                 Err(problem) => self.say(ServerMessage::Error(problem)),
             },
+            ClientMessage::WatchRevoked(watch) if self.caller.is_vouched() => {
+                let list = self.caller.reads.passes.revoked_devices.clone();
+                (self.telling).get_or_insert_with(|| Telling::new(list, watch.digest).into());
+            }
             ClientMessage::Hold(ref hold) if !hold.passes.is_empty() => {
                 self.caller.note_pass();
                 return Some(message);
@@ -222,23 +253,16 @@ impl Part for Session {
         None
     }
 
-    /// Heads and replies go first: there are only as many as the client asked for.
     fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
         if let Err(problem) = self.caller.check_credentials() {
             return self.dismiss(problem);
         }
-        if let Some(short) = self.said.pop_front().or_else(|| self.poll_head(cx)) {
-            return Poll::Ready(short.into());
+        if let Some(owed) = self.telling.as_mut().and_then(|it| it.next()) {
+            return Poll::Ready(owed);
         }
-        let reply = self.calls.poll(cx);
-        if reply.is_ready() || self.calls.is_repeating() {
-            return reply.map(Outgoing::from);
-        }
-        self.streams.poll_next(cx).map(|next| {
-            next.unwrap_or_else(|ended| {
-                self.unfollow(&ended.group);
-                ServerMessage::Ended(ended).encode().into()
-            })
+        self.poll_message(cx).map(|next| match &mut self.telling {
+            Some(telling) => telling.before(next),
+            None => next,
         })
     }
 
