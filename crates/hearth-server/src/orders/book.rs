@@ -72,6 +72,15 @@ pub(crate) fn take_over(path: &Path, host: PublicKey) -> Result<OrderBook> {
     Ok(book)
 }
 
+/// The same, for a file that other processes may be adding to.
+pub(super) fn upgrade(path: &Path, host: PublicKey) -> Result<OrderBook> {
+    let (book, lacks_digest) = read(path, host)?;
+    match lacks_digest.then(|| files::lock_folder_of(path)) {
+        Some(Ok(_lock)) => take_over(path, host),
+        _ => Ok(book),
+    }
+}
+
 /// The orders, and whether their file lacks a digest.
 fn read(path: &Path, host: PublicKey) -> Result<(OrderBook, bool)> {
     let read = || match fs::read(path) {

@@ -7,7 +7,7 @@ use hearth_core::wire::call::GetGroup;
 use hearth_core::wire::{Outcome, ProblemCode};
 use hearth_core::{Action, Reason, Verdict, Wait};
 use hearth_replica::catalog::Order;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use crate::access::two_devices;
@@ -111,6 +111,29 @@ async fn a_node_that_was_down_at_a_purge_gives_no_text_before_it_has_the_orders(
     assert_eq!(body(cluster, it.late, group, seq, reference).await, None);
     it.lines.mend();
     until_fresh(&mut cluster.connect(it.late).await, group).await;
+}
+
+#[tokio::test]
+async fn an_order_is_not_confirmed_for_a_group_whose_majority_is_across_a_split() {
+    let it = Apart::start().await;
+    let (mut far, order) = ([it.near, it.late], Order::Suspend(it.group.id));
+    far.sort_unstable();
+    for node in (1..=5).filter(|it| !far.contains(it)) {
+        far.iter().for_each(|far| it.lines.cut(node, *far));
+    }
+    let extent = it.lines.order(it.others[0], order).await;
+    let shard = it.lines.place(1, it.group.id).await["shard"].take();
+    assert_eq!(extent["unreached"], json!(far));
+    assert_eq!(
+        extent["unbound"],
+        json!([shard.to_string().trim_matches('"').parse::<u16>().unwrap()])
+    );
+    it.lines.mend();
+    let whole = json!({"unreached": [], "unstored": [], "unbound": [], "waitMs": 0});
+    eventually("it is confirmed", async || {
+        (it.lines.order(it.others[0], order).await == whole).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -114,12 +114,12 @@ impl Lines {
         self.cluster.admin(node, &format!("/groups/{group}")).await
     }
 
-    pub(crate) async fn order(&self, node: usize, order: Order) {
+    pub(crate) async fn order(&self, node: usize, order: Order) -> Value {
         eventually("it is ordered", async || {
             let admin = self.cluster.admin_client(node);
             admin.post::<Value>("/orders", &order).ok()
         })
-        .await;
+        .await
     }
 }
 

@@ -1,6 +1,7 @@
 //! The operator's orders stay in force through a restore or a recovery, with nobody giving them again.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 
 use serde_json::{Value, json};
 
@@ -205,4 +206,69 @@ fn init_says_when_there_is_one_replica_and_refuses_two_nodes_unless_that_is_aske
         );
         assert_eq!(dev.dir().join("node-1").exists(), is_written);
     }
+}
+
+#[test]
+fn an_order_is_not_confirmed_until_a_majority_has_stored_it() {
+    let dev = Dev::start();
+    let group = dev.members().0.found_with(&[]);
+    let books = ["node-2", "node-3"].map(|it| dev.dir().join(it).join("credentials/orders.json"));
+    // No file can take the place of a folder.
+    for book in &books {
+        fs::remove_file(book).ok();
+        fs::create_dir(book).unwrap();
+    }
+    eventually("the command names both nodes", || {
+        let ran = dev.operate("node-1", &["suspend", &group]);
+        assert!(ran.code != 0 && ran.out.is_empty(), "{ran:?}");
+        ran.err.contains("nodes 2, 3 could not store it")
+    });
+    for book in &books {
+        fs::remove_dir(book).unwrap();
+        eventually("the node stores it unasked", || {
+            fs::read_to_string(book).is_ok_and(|it| it.contains(&group))
+        });
+    }
+}
+
+#[test]
+fn a_purge_waits_for_as_long_as_an_unreached_node_may_give_the_text() {
+    let mut dev = Dev::start();
+    let (owner, _) = dev.members();
+    let group = owner.found_with(&[]);
+    let post = owner.post(&group, "contraband");
+    let began = std::time::Instant::now();
+    dev.kill("node-3");
+    let config = format!("--config={}", dev.config("node-1").display());
+    let mut purge = Cli::new(dev.dir()).command(&["cluster", "purge", &group, &post, &config]);
+    let mut purge = purge.spawn().unwrap();
+    let mut lines = BufReader::new(purge.stderr.take().unwrap()).lines();
+    let said = lines.next().expect("it says why it waits").unwrap();
+    assert!(
+        said.starts_with("Waiting") && said.contains("node 3"),
+        "{said}"
+    );
+    let wait_s: u64 = said.split(' ').nth(1).unwrap().parse().unwrap();
+    assert!(began.elapsed().as_secs() + wait_s >= 25, "{said}");
+    (NODES[..2].iter()).for_each(|node| dev.until_erased(node, "contraband"));
+    purge.kill().unwrap();
+    let has_claimed = !purge.wait_with_output().unwrap().stdout.is_empty();
+    assert!(!has_claimed || began.elapsed().as_secs() >= 25);
+}
+
+#[test]
+fn a_backup_gives_the_operators_copies_of_an_earlier_release_their_digests() {
+    let dev = Dev::start();
+    dev.order("node-1", &["suspend", &dev.members().0.found_with(&[])]);
+    let host = status(&dev, "node-1").unwrap()["host"].take();
+    let own = format!("orders/{}.json", host.as_str().unwrap());
+    let copies = [&own, "authority/orders.json"].map(|it| dev.dir().join(it));
+    let read = |path| serde_json::from_slice::<Value>(&fs::read(path).unwrap()).unwrap();
+    let whole = read(&copies[0]);
+    let mut released = whole.clone();
+    released.as_object_mut().unwrap().remove("digest").unwrap();
+    (copies.iter()).for_each(|it| fs::write(it, released.to_string()).unwrap());
+    let backup = dev.dir().join("backup");
+    dev.order("node-1", &["backup", backup.to_str().unwrap()]);
+    copies.iter().for_each(|it| assert_eq!(read(it), whole));
 }

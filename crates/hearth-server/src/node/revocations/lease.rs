@@ -37,6 +37,10 @@ impl Words {
         };
     }
 
+    pub(super) fn voters(&self) -> &HashMap<ShardId, Vec<NodeId>> {
+        &self.voters
+    }
+
     /// This node has all that `peer` had as it answered a question from `asked_ms`.
     pub(super) fn take(&mut self, peer: NodeId, asked_ms: u64, remainders: &Remainders) {
         let until_ms = self.peers.entry(peer).or_default();

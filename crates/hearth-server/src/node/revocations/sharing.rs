@@ -42,6 +42,8 @@ const READ_PAUSE: Duration = Duration::from_millis(2);
 /// What a node has heard of the others' lists.
 #[derive(Default)]
 pub(super) struct Hearing {
+    /// When it began to answer questions. An earlier process may have answered any until then.
+    started_ms: AtomicU64,
     /// When it was last seen to run.
     ran_ms: AtomicU64,
     freezes: AtomicU64,
@@ -60,6 +62,8 @@ struct Heard {
     is_recalled: bool,
     /// When it was last asked.
     asked: Moment,
+    /// When it was last answered.
+    answered_ms: u64,
 }
 
 /// A spell, which is never 0, and a time on the asking node's clock.
@@ -108,18 +112,30 @@ impl Node {
     }
 
     /// The same, and stores the list, so that they outlast a power cut. Only their own shard's log has
-    /// them otherwise, and other shards may serve before that is replayed.
-    pub(crate) async fn keep_revoked(&self, devices: Vec<Revoked>) {
+    /// them otherwise, and other shards may serve before that is replayed. Says whether that worked.
+    pub(crate) async fn keep_revoked(&self, devices: Vec<Revoked>) -> bool {
         self.learn_revoked(devices);
-        self.store_revoked().await;
+        self.store_revoked().await
     }
 
     /// If this fails, so does the next checkpoint, which says why.
-    async fn store_revoked(&self) {
-        if !self.revocations.is_stored() {
-            let list = self.revocations.clone();
-            spawn_blocking(move || list.store()).await.ok();
-        }
+    async fn store_revoked(&self) -> bool {
+        let list = self.revocations.clone();
+        list.is_stored() || matches!(spawn_blocking(move || list.store()).await, Ok(Ok(())))
+    }
+
+    /// The voters of each shard that has a replica here.
+    pub(crate) fn voters(&self) -> Vec<(ShardId, Vec<NodeId>)> {
+        Vec::from_iter(self.revocations.hearing.words.read().voters().clone())
+    }
+
+    /// For each peer, how long this node is sure to have given it no word.
+    pub(crate) fn unasked_ms(&self) -> Vec<(NodeId, u64)> {
+        let (hearing, all) = (&self.revocations.hearing, self.all_known());
+        let (peers, started_ms) = (hearing.peers.lock(), hearing.started_ms.load(Relaxed));
+        let answered_ms = |peer| (peers.get(&peer)).map_or(0, |it| it.answered_ms);
+        let unasked = |peer| (peer, now_ms() - answered_ms(peer).max(started_ms));
+        all.into_iter().map(unasked).collect()
     }
 
     fn moment(&self) -> Moment {
@@ -217,6 +233,8 @@ impl Node {
 
     /// The leases are read first, so that the list and the digest have all that they stand for.
     fn answer(&self, from: NodeId, Question(asked, place): Question) {
+        let peers = &self.revocations.hearing.peers;
+        peers.lock().entry(from).or_default().answered_ms = now_ms();
         let remainders = (self.revocations.hearing.words.read()).remainders(self.id(), now_ms());
         let (part, next) = self.revocations.after(place);
         let answer = Part(asked, part, next, self.orders.digest(), remainders);
@@ -259,6 +277,7 @@ impl Node {
 
 /// Has the node answer the others, and ask them for what it has missed.
 pub(super) fn start(node: &Arc<Node>) {
+    (node.revocations.hearing.started_ms).store(now_ms(), Relaxed);
     let this = node.clone();
     (node.peers).on_message(move |_, News(devices)| this.learn_revoked(devices));
     let this = node.clone();
