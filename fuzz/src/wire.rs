@@ -64,6 +64,8 @@ fn hello() -> ServerMessage {
         node: None,
         pieces: false,
         rules: Some(hearth_core::rules::RULES_VERSION),
+        identity: None,
+        revocations: None,
     })
 }
 

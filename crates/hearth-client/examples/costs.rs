@@ -67,6 +67,8 @@ fn connected(config: Config) -> (Client, Socket) {
         node: None,
         pieces: false,
         rules: Some(hearth_core::rules::RULES_VERSION),
+        identity: None,
+        revocations: None,
     };
     client.receive(socket, &ServerMessage::Hello(hello).encode());
     (client, socket)

@@ -69,7 +69,7 @@ pub use self::event::{Applied, Event, Reload};
 pub use self::follow::{Following, Start, Status, Window};
 pub use self::link::{Output, Socket};
 pub use self::net::{
-    Address, Connection, Dial, Network, Stream, Tcp, Watched, WebSocket, addresses_of,
+    Address, Connection, Dial, Network, Stream, Tcp, Vetting, Watched, WebSocket, addresses_of,
     first_to_answer, now_ms,
 };
 pub use self::outbox::{Closing, Queued, Writing};

@@ -32,6 +32,10 @@ pub(crate) struct TlsArgs {
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     #[arg(value_parser = BoolishValueParser::new())]
     pub(crate) behind_proxy: Option<bool>,
+    /// The URLs at which clients reach that proxy. They refuse one that is not named.
+    #[arg(long = "proxy-url", env = "HEARTH_PROXY_URLS", value_name = "URL")]
+    #[arg(value_delimiter = ',')]
+    pub(crate) proxy_urls: Vec<String>,
 }
 
 impl TlsArgs {
@@ -47,6 +51,9 @@ impl TlsArgs {
     pub(crate) fn apply(&self, config: &mut Config) -> Result<()> {
         config.tls = self.files()?.or(config.tls.take());
         config.behind_proxy = self.behind_proxy.unwrap_or(config.behind_proxy);
+        if !self.proxy_urls.is_empty() {
+            config.proxy_urls.clone_from(&self.proxy_urls);
+        }
         Ok(())
     }
 }

@@ -33,6 +33,8 @@ pub struct Config {
     pub anyone_may_found: bool,
     /// Whether a proxy ends clients' TLS, so that `listen` may be plain on any address.
     pub behind_proxy: bool,
+    /// The URLs at which proxies end clients' TLS for this node. Clients refuse any other.
+    pub proxy_urls: Vec<String>,
     /// The most connections from one IPv4 address or IPv6 /64, unless a proxy is in front.
     pub connections_per_address: u32,
     /// The networks where that does not apply.
@@ -80,6 +82,7 @@ impl Default for Config {
             founders: Vec::new(),
             anyone_may_found: false,
             behind_proxy: false,
+            proxy_urls: Vec::new(),
             connections_per_address: limits.connections_per_address,
             trusted_networks: limits.trusted_networks,
             half_received_mib: limits.half_received_mib,
@@ -139,6 +142,7 @@ impl Config {
             (1..=self.lagging_log_mib).contains(&self.log_mib),
             "`log_mib` must be at least 1, and at most `lagging_log_mib`"
         );
+        crate::api::proxy_urls(&self.proxy_urls)?;
         self.limits().check()
     }
 
@@ -211,6 +215,7 @@ mod tests {
     fn unsafe_settings_are_refused() {
         assert!(refusal("listen = '0.0.0.0:1'").contains("needs TLS"));
         assert!(refusal("admin_listen = '0.0.0.0:1'").contains("loopback"));
+        assert!(refusal("proxy_urls = ['ws://a']").contains("wss://"));
         assert!(refusal("half_received_mib = 1").contains("at least 2"));
         assert!(refusal("credentials = 'data/keys'").contains("move it out"));
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use axum::Router;
-use hearth_core::wire::Hello;
+use hearth_core::wire::{Approach, Hello};
 use tokio::runtime::Runtime;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -63,6 +63,10 @@ impl Service for Host {
         }
     }
 
+    fn identify(&self, hello: &mut Hello, approach: Approach) {
+        self.reads.passes.identify(hello, approach);
+    }
+
     fn parts(&self) -> Vec<Box<dyn Part>> {
         let caller = Arc::new(Caller::new(self.reads.clone(), Origin::Client));
         let holders = &self.bodies.holders;
@@ -115,6 +119,7 @@ impl Running {
             &config.limits(),
             config.behind_proxy,
         )?;
+        listener.name_proxies(&config.proxy_urls)?;
         listener.spare = Some(node.spare.clone());
         let admin_listener = AdminListener::bind(config)?;
         let send_threads = SendThreads::start()?;

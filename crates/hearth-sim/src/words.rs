@@ -18,6 +18,8 @@ pub(crate) fn hello(host: &SecretKey) -> ServerMessage {
         node: None,
         pieces: false,
         rules: Some(hearth_core::rules::RULES_VERSION),
+        identity: None,
+        revocations: None,
     })
 }
 

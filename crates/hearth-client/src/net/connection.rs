@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use futures_util::{SinkExt, StreamExt};
 use hearth_core::PublicKey;
+use hearth_core::wire::ServerMessage;
 use tokio::time::{Instant, Sleep};
 use tokio_websockets::Message;
 
@@ -38,6 +39,8 @@ struct Line {
     /// Whether messages are waiting to be written.
     unflushed: bool,
     unsent_pongs: u16,
+    /// Whether the server's greeting has come, and has been vetted.
+    is_vetted: bool,
 }
 
 /// A [`Client`] and its sockets. It makes progress only while [`Connection::next`] is awaited.
@@ -120,7 +123,7 @@ impl Connection {
     fn read(&mut self, cx: &mut Context) -> bool {
         let mut more = false;
         self.lines.retain_mut(|line| {
-            let read = line.read(cx, &mut self.client);
+            let read = line.read(cx, &mut self.client, &self.network);
             more |= read.as_ref().is_ok_and(|more| *more);
             read.map_err(|error| line.fail(&mut self.client, &self.network, error))
                 .is_ok()
@@ -184,6 +187,7 @@ impl Connection {
             state: State::Dialing(Box::pin(open), dialling),
             unflushed: false,
             unsent_pongs: 0,
+            is_vetted: false,
         });
     }
 
@@ -233,7 +237,12 @@ impl Network {
 
 impl Line {
     /// Returns whether it stopped before the socket was empty.
-    fn read(&mut self, cx: &mut Context, client: &mut Client) -> io::Result<bool> {
+    fn read(
+        &mut self,
+        cx: &mut Context,
+        client: &mut Client,
+        network: &Network,
+    ) -> io::Result<bool> {
         let websocket = match &mut self.state {
             State::Open(websocket) => websocket,
             State::Dialing(opening, how) => {
@@ -260,7 +269,18 @@ impl Line {
                 Poll::Pending => return Ok(false),
                 Poll::Ready(Some(Err(error))) => return Err(io::Error::other(error)),
                 Poll::Ready(Some(Ok(message))) if message.is_binary() => {
+                    let first =
+                        (!self.is_vetted).then(|| ServerMessage::decode(message.as_payload()));
+                    let Some(Ok(Some(ServerMessage::Hello(hello)))) = first else {
+                        client.receive(self.socket, message.as_payload());
+                        continue;
+                    };
+                    network.vet(&network.servers()[self.server], websocket, &hello)?;
+                    self.is_vetted = true;
                     client.receive(self.socket, message.as_payload());
+                    if client.host() == Some(hello.host) {
+                        network.greeted(&hello);
+                    }
                 }
                 Poll::Ready(Some(Ok(message))) if message.is_ping() => {
                     (self.unflushed, self.unsent_pongs) = (true, self.unsent_pongs + 1);

@@ -6,6 +6,7 @@ mod connection;
 mod network;
 pub(crate) mod peer;
 mod race;
+mod vetting;
 
 use rustix::time::{ClockId, clock_gettime};
 
@@ -13,6 +14,7 @@ pub use self::address::Address;
 pub use self::connection::Connection;
 pub use self::network::{Dial, Network, Stream, Tcp, Watched, WebSocket};
 pub use self::race::{addresses_of, first_to_answer};
+pub use self::vetting::Vetting;
 
 /// Milliseconds on a clock that never falls and counts time asleep, so that a laptop's views are
 /// stale when it wakes.

@@ -8,7 +8,8 @@ use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
 
 use futures_util::future::BoxFuture;
-use hearth_core::{Blob, limits, wire};
+use hearth_core::{Blob, Hash, limits, wire};
+use parking_lot::RwLock;
 use rand::seq::SliceRandom;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
@@ -18,7 +19,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
 use tokio_websockets::{ClientBuilder, Limits, WebSocketStream};
 
 use super::buffered::Buffered;
-use super::{Address, addresses_of, first_to_answer};
+use super::{Address, Vetting, addresses_of, first_to_answer};
 use crate::silence::Ear;
 
 /// The most servers that are learned from a host.
@@ -106,6 +107,7 @@ pub struct Network {
     dialer: Arc<dyn Dial>,
     /// The roots that were given, and what trusts them.
     tls: Option<(Blob, TlsConnector)>,
+    vetting: Arc<RwLock<Vetting>>,
 }
 
 impl Network {
@@ -116,6 +118,7 @@ impl Network {
             servers: servers.into(),
             dialer: Arc::new(Tcp::default()),
             tls: None,
+            vetting: Arc::default(),
         }
     }
 
@@ -155,6 +158,33 @@ impl Network {
         }
         let tls = Some((pem.to_vec().into(), connector(roots)));
         Ok(Self { tls, ..self })
+    }
+
+    /// Goes on from what [`Network::vetting`] gave in an earlier run.
+    pub fn with_vetting(self, vetting: Vetting) -> Self {
+        let vetting = Arc::new(vetting.into());
+        Self { vetting, ..self }
+    }
+
+    /// What the host's greetings have taught so far.
+    pub fn vetting(&self) -> Vetting {
+        self.vetting.read().clone()
+    }
+
+    /// Checks that the greeting on `socket` is from a server of the host that it names, with no stranger
+    /// between. Nothing may be sent before that.
+    pub fn vet(
+        &self,
+        address: &Address,
+        socket: &WebSocket,
+        hello: &wire::Hello,
+    ) -> io::Result<()> {
+        (self.vetting.read()).check(address, socket.get_ref().session, hello)
+    }
+
+    /// Learns from a greeting that has been vetted, and that names the right host.
+    pub fn greeted(&self, hello: &wire::Hello) {
+        self.vetting.write().learn(hello);
     }
 
     /// The servers.
@@ -208,12 +238,17 @@ impl Network {
         let ear = Ear::default();
         let heard = ear.on(self.dialer.dial(&place).await?);
         how.has_reached.store(true, Relaxed);
+        let mut session = None;
         let stream: Box<dyn Stream> = if address.tls {
             let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
             let tls = self.tls.as_ref().map_or_else(|| &*SYSTEM, |(_, tls)| tls);
             let protocols = [b"http/1.1", wire::PATIENT_ALPN].map(<[u8]>::to_vec);
             let tls = tls.with_alpn(protocols.into_iter().filter(|_| how.is_patient).collect());
-            Box::new(Box::pin(tls.connect(name, Buffered::new(heard))).await?)
+            let stream = Box::new(Box::pin(tls.connect(name, Buffered::new(heard))).await?);
+            let (_, tls) = stream.get_ref();
+            let exported = tls.export_keying_material([0; 32], wire::SESSION_LABEL, None);
+            session = Some(Hash(exported.map_err(io::Error::other)?));
+            stream
         } else {
             Box::new(heard)
         };
@@ -223,6 +258,7 @@ impl Network {
         let watched = Watched {
             stream,
             ear,
+            session,
             is_drained: false,
         };
         let upgraded = builder.connect_on(watched).await;
@@ -247,6 +283,8 @@ const FIRST_READ_BYTES: usize = 2 << 10;
 pub struct Watched {
     stream: Box<dyn Stream>,
     ear: Ear,
+    /// What was exported from its TLS session, if it has one.
+    session: Option<Hash>,
     /// Whether the last read found nothing, so that the next is likely to begin a message.
     is_drained: bool,
 }

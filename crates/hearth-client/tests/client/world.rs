@@ -412,6 +412,8 @@ impl World {
                 node: self.is_balanced.then_some(line.server as _),
                 pieces: self.pieces,
                 rules: Some(host.rules),
+                identity: None,
+                revocations: None,
             }));
         }
         let retry = |why| {

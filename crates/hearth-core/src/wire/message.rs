@@ -164,6 +164,12 @@ pub struct Hello {
     /// The version of the rules that the host decides by, if the server knows it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rules: Option<u16>,
+    /// Shows that the server is the host's own. It comes only on a WebSocket.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub identity: Option<Box<super::Identity>>,
+    /// The revoked relays under the host's signature, if there are any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revocations: Option<Box<Signed<super::RevokedRelays>>>,
 }
 
 impl Hello {

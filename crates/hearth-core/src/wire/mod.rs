@@ -5,6 +5,7 @@
 
 mod attest;
 pub mod call;
+mod identity;
 mod message;
 mod own;
 mod pass;
@@ -13,6 +14,7 @@ mod problem;
 mod submit;
 
 pub use self::call::{Call, Reply};
+pub use self::identity::{Approach, Identity, RevokedRelays, SESSION_LABEL, issuer_of};
 pub use self::message::*;
 pub use self::pass::Pass;
 pub use self::post::{PostStatus, PostView, ReactionCount};

@@ -31,6 +31,9 @@ pub struct LogLocation {
     pub serial: u32,
     /// The certificates to trust (PEM), if not the system's.
     pub roots: Option<Blob>,
+    /// What the servers' greetings are checked against.
+    #[serde(default)]
+    pub vetting: hearth_client::Vetting,
     /// The member.
     pub author: Did,
     /// The device's key.
@@ -57,6 +60,7 @@ impl Home {
             host: link.host_key(),
             serial: link.host().serial,
             roots: link.network().roots().cloned(),
+            vetting: link.network().vetting(),
             author: member.did,
             key: member.device.key.public(),
             grant: member.device.grant,
@@ -67,7 +71,8 @@ impl Home {
 impl LogLocation {
     pub(super) fn request(self, keys: &KeyFiles) -> Result<Request, Error> {
         let servers = self.servers.iter().map(|address| address.parse());
-        let mut network = Network::new(servers.collect::<Result<_, _>>()?);
+        let mut network =
+            Network::new(servers.collect::<Result<_, _>>()?).with_vetting(self.vetting);
         if let Some(pem) = &self.roots {
             network = network.with_roots(pem)?;
         }

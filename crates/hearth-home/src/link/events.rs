@@ -248,6 +248,11 @@ impl Link {
             self.host.lacks_unchaining = lacks_unchaining;
             self.notes.push(Note::Host(self.host.clone()));
         }
+        let vetting = self.network().vetting();
+        if vetting != self.host.vetting {
+            self.host.vetting = vetting;
+            self.notes.push(Note::Host(self.host.clone()));
+        }
         let theirs_ms = self.client().greeted_at_ms();
         self.greeting_offset_ms = theirs_ms.map(|ms| ms.saturating_sub(hearth_client::now_ms()));
         let skew_ms = theirs_ms.map_or(0, |ms| (ms as i64).saturating_sub(now_us() as i64 / 1000));

@@ -1,6 +1,6 @@
 //! What the server remembers of its host.
 
-use hearth_client::Network;
+use hearth_client::{Network, Vetting};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,9 @@ pub(crate) struct Host {
     /// Whether the last one was too old to free an edit from its `after`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) lacks_unchaining: bool,
+    /// What their greetings are checked against.
+    #[serde(default)]
+    pub(crate) vetting: Vetting,
 }
 
 impl Host {
@@ -35,6 +38,7 @@ impl Host {
         let servers = self.servers.iter().map(|address| address.parse());
         let learned = self.learned.iter().filter_map(|it| it.parse().ok());
         let network = Network::new(servers.collect::<Result<_, _>>()?).with_learned(learned);
+        let network = network.with_vetting(self.vetting.clone());
         match &self.roots {
             Some(pem) => network
                 .with_roots(pem.as_bytes())

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use hearth_core::limits::CLIENT_MESSAGE_BYTES;
-use hearth_core::wire::{Beat, ClientMessage, Problem, ProblemCode, ServerMessage};
+use hearth_core::wire::{Approach, Beat, ClientMessage, Problem, ProblemCode, ServerMessage};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -73,8 +73,12 @@ struct Connection<S> {
     is_placed: bool,
 }
 
-pub(super) async fn serve<S>(stream: S, service: &dyn Service, place: Option<Arc<Place>>)
-where
+pub(super) async fn serve<S>(
+    stream: S,
+    service: &dyn Service,
+    place: Option<Arc<Place>>,
+    approach: Approach,
+) where
     S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
 {
     let limits = Limits::default().max_payload_len(Some(CLIENT_MESSAGE_BYTES));
@@ -93,9 +97,7 @@ where
     if let Some(place) = &connection.place {
         (connection.parts.iter_mut()).for_each(|part| part.charge_to(&place.account));
     }
-    connection
-        .queue(ServerMessage::Hello(service.hello()).encode())
-        .ok();
+    connection.queue(greeting(service, approach)).ok();
     let Err(mut end) = connection.run().await;
     if let End::Moves(threads) = end {
         // The set ends the task if this one is dropped.
@@ -114,6 +116,12 @@ where
             .ok();
         timeout(FAREWELL_WAIT, connection.socket.close()).await.ok();
     }
+}
+
+fn greeting(service: &dyn Service, approach: Approach) -> Vec<u8> {
+    let mut hello = service.hello();
+    service.identify(&mut hello, approach);
+    ServerMessage::Hello(hello).encode()
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 use axum::body::{Body, to_bytes};
 use axum::extract::Request;
@@ -15,8 +15,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::{FutureExt, TryFutureExt};
-use hearth_client::count;
-use hearth_core::wire::{CONNECT_PATH, PATIENT_ALPN, ProblemCode};
+use hearth_client::{Address, count};
+use hearth_core::Hash;
+use hearth_core::wire::{Approach, CONNECT_PATH, PATIENT_ALPN, ProblemCode, SESSION_LABEL};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -41,6 +42,8 @@ const BACKLOG: u32 = 16_384;
 const HANDSHAKE_WAIT: Duration = Duration::from_secs(30);
 /// How long a handshake for which nobody waits is put off at most.
 const PATIENT_WAIT: Duration = Duration::from_secs(60);
+/// The most URLs of proxies, which every greeting carries.
+const PROXY_URLS: usize = 16;
 /// The largest head of a request.
 const HEAD_BYTES: usize = 64 << 10;
 /// What the system may hold for a client beyond the bytes in flight. At its own limit of megabytes,
@@ -55,6 +58,7 @@ const UNREAD_WAIT: Duration = Duration::from_secs(120);
 pub struct Listener {
     socket: TcpListener,
     tls: Option<TlsAcceptor>,
+    proxy_urls: Vec<String>,
     pub(crate) places: Arc<Places>,
     /// The budget that patient handshakes wait for. Without one, none waits.
     pub(crate) spare: Option<Arc<Spare>>,
@@ -76,9 +80,16 @@ impl Listener {
         Ok(Self {
             tls: tls.map(acceptor).transpose()?,
             places: Places::new(limits, behind_proxy),
+            proxy_urls: Vec::new(),
             spare: None,
             socket,
         })
+    }
+
+    /// Tells clients that whatever ends their TLS at these URLs is the operator's own.
+    pub(crate) fn name_proxies(&mut self, urls: &[String]) -> Result<()> {
+        self.proxy_urls = proxy_urls(urls)?;
+        Ok(())
     }
 
     /// The address that was bound.
@@ -105,19 +116,40 @@ impl Listener {
                 is_blocked: false,
             };
             let (router, place) = (router.clone(), Some(stream.place.clone()));
+            let mut approach = Approach {
+                session: None,
+                urls: self.proxy_urls.clone(),
+            };
             match self.tls.clone() {
-                None => tokio::spawn(serve_http(stream, router, place)),
+                None => tokio::spawn(serve_http(stream, router, place, approach)),
                 Some(tls) => {
                     let handshake = shake_hands(tls, stream, self.spare.clone());
                     tokio::spawn(async move {
                         if let Ok(stream) = Box::pin(handshake).await {
-                            serve_http(stream, router, place).await;
+                            let (_, tls) = stream.get_ref();
+                            let exported = tls.export_keying_material([0; 32], SESSION_LABEL, None);
+                            approach.session = exported.ok().map(Hash);
+                            serve_http(stream, router, place, approach).await;
                         }
                     })
                 }
             };
         }
     }
+}
+
+/// Checks the URLs of proxies, and spells each as clients do.
+pub(crate) fn proxy_urls(urls: &[String]) -> Result<Vec<String>> {
+    ensure!(
+        urls.len() <= PROXY_URLS,
+        "a server can have at most {PROXY_URLS} URLs of proxies"
+    );
+    let spell = |url: &String| {
+        let address = url.parse().ok().filter(|it: &Address| it.tls);
+        let wrong = || format!("a proxy's URL must be wss://HOST or wss://HOST:PORT, not {url}");
+        Ok(address.with_context(wrong)?.to_string())
+    };
+    urls.iter().map(spell).collect()
 }
 
 /// A caller who says that nobody waits is put off until there is time, and costs nothing if it leaves.
@@ -192,10 +224,10 @@ pub(crate) async fn serve_stream<S>(stream: S, service: Arc<dyn Service>)
 where
     S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
 {
-    serve_http(stream, router(service), None).await;
+    serve_http(stream, router(service), None, Approach::default()).await;
 }
 
-async fn serve_http<S>(stream: S, router: Router, place: Option<Arc<Place>>)
+async fn serve_http<S>(stream: S, router: Router, place: Option<Arc<Place>>, approach: Approach)
 where
     S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
 {
@@ -203,6 +235,7 @@ where
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request| {
         request.extensions_mut().insert(place.clone());
+        request.extensions_mut().insert(approach.clone());
         let (answer, place) = (router.call(request).map_ok(forbid_storing), place.clone());
         answer.inspect(move |_| place.iter().for_each(|place| place.meter.clear()))
     });
@@ -234,10 +267,11 @@ fn upgrade(mut request: Request, service: Arc<dyn Service>) -> Result<Response, 
         .extensions_mut()
         .remove::<Option<Arc<Place>>>()
         .flatten();
+    let approach = request.extensions_mut().remove().unwrap_or_default();
     let upgrading = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
         if let Ok(stream) = upgrading.await {
-            connection::serve(TokioIo::new(stream), &*service, place).await;
+            connection::serve(TokioIo::new(stream), &*service, place, approach).await;
         }
     });
     let headers = [

@@ -20,9 +20,9 @@ use std::task::{Context, Poll};
 
 use axum::Router;
 pub(crate) use certificate::sound_certificate;
-use hearth_core::wire::{ClientMessage, Hello, Problem};
+use hearth_core::wire::{Approach, ClientMessage, Hello, Problem};
 pub use listener::Listener;
-pub(crate) use listener::{accept, bind, serve_stream, socket_for};
+pub(crate) use listener::{accept, bind, proxy_urls, serve_stream, socket_for};
 pub use outflow::Account;
 pub(crate) use outflow::guarded;
 pub use outgoing::Outgoing;
@@ -34,6 +34,8 @@ use tokio::runtime::Handle;
 pub trait Service: Send + Sync + 'static {
     /// The first message of a connection, and the answer to `describeServer`.
     fn hello(&self) -> Hello;
+    /// Adds the server's identity to the greeting of a connection.
+    fn identify(&self, _: &mut Hello, _: Approach) {}
     /// The parts of a new connection. Messages are offered to them in this order.
     fn parts(&self) -> Vec<Box<dyn Part>>;
     /// The XRPC methods, but for `describeServer` and `connect`.

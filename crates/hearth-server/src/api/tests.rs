@@ -64,6 +64,8 @@ impl Service for [Puppet; 2] {
             node: None,
             pieces: false,
             rules: Some(hearth_core::rules::RULES_VERSION),
+            identity: None,
+            revocations: None,
         }
     }
 
@@ -79,7 +81,7 @@ impl Service for [Puppet; 2] {
 async fn greeted() -> (WebSocketStream<DuplexStream>, [Puppet; 2]) {
     let ((near, far), parts) = (tokio::io::duplex(1024), <[Puppet; 2]>::default());
     let service = parts.clone();
-    tokio::spawn(async move { connection::serve(far, &service, None).await });
+    tokio::spawn(async move { connection::serve(far, &service, None, Default::default()).await });
     let mut client = ClientBuilder::new().take_over(near);
     next(&mut client).await;
     (client, parts)

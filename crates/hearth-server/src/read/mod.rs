@@ -45,7 +45,7 @@ use crate::feed::{Feeds, SendThreads};
 
 /// All that a process needs to serve readers.
 pub(crate) struct Reads {
-    passes: Passes,
+    pub(crate) passes: Passes,
     pub(crate) source: Source,
     pub(crate) feeds: Arc<Feeds>,
     /// Where feeds are filled, and relays are served.
@@ -87,6 +87,8 @@ impl Reads {
             node: None,
             pieces: true,
             rules: self.passes.rules(),
+            identity: None,
+            revocations: self.passes.signed_revocations(),
         }
     }
 

@@ -1,10 +1,11 @@
 //! Challenges, and the passes that answer them.
 //!
-//! A challenge is a time, a nonce and a [`Stamp`], under a secret that all of a host's nodes and
+//! A challenge is a time, its issuer's key, a nonce and a [`Stamp`], under a secret that all of a host's nodes and
 //! relays share. So any of them can check a challenge that another gave out, and none stores anything.
 //!
 //! A relay sees its readers' passes, and chooses what they sign. So the stamp changes whenever a relay
 //! is revoked, to a value that only nodes can work out, and every pass from before is then void.
+//! A thief can copy the new stamp, but a client signs only a challenge that names whoever proved to be there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,8 +13,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
 use aws_lc_rs::hmac;
-use hearth_core::wire::{Hello, Pass, Problem, ProblemCode};
-use hearth_core::{Blob, Device, Did, GroupId, Hash, PublicKey, SecretKey, Warrant, cbor};
+use hearth_core::wire::{
+    Approach, Hello, Identity, Pass, Problem, ProblemCode, RevokedRelays, issuer_of,
+};
+use hearth_core::{Blob, Device, Did, GroupId, Hash, PublicKey, SecretKey, Signed, Warrant, cbor};
 use parking_lot::RwLock;
 
 use crate::credentials::Secret;
@@ -23,8 +26,8 @@ use crate::node::{Node, RevokedList};
 
 /// How far a challenge's time may lie from the checker's, either way, since clocks differ.
 const LIFETIME: Duration = Duration::from_secs(600);
-/// The time in seconds (8 bytes), the nonce (8), then the stamp.
-const STATEMENT_BYTES: usize = 16 + size_of::<Stamp>();
+/// The time in seconds (8 bytes), the issuer (32), the nonce (8), then the stamp.
+const STATEMENT_BYTES: usize = 48 + size_of::<Stamp>();
 /// The statement, then its tag.
 const CHALLENGE_BYTES: usize = STATEMENT_BYTES + 32;
 
@@ -69,6 +72,8 @@ enum Orders {
 struct Heard {
     warrant: Option<Warrant>,
     revoked: BTreeSet<PublicKey>,
+    /// The longest list of them that the host has signed, and its length.
+    revocations: (usize, Option<Box<Signed<RevokedRelays>>>),
     stamp: Stamp,
     rules: Option<u16>,
     /// The time by each node. Relays have no number.
@@ -125,6 +130,12 @@ impl Passes {
                 .max_by_key(|it| it.serial);
             heard.revoked.extend(&hello.revoked);
             heard.rules = hello.rules;
+            if hello.revocations != heard.revocations.1
+                && let Some(Ok(list)) = hello.revocations.as_ref().map(|it| it.verify(self.host))
+                && list.keys.len() >= heard.revocations.0
+            {
+                heard.revocations = (list.keys.len(), hello.revocations.clone());
+            }
             if let Some((_, stamp)) = self.open(&hello.challenge)
                 && count_in(&stamp) > count_in(&heard.stamp)
             {
@@ -160,6 +171,30 @@ impl Passes {
     /// The keys of the revoked relays.
     pub(crate) fn revoked(&self) -> Vec<PublicKey> {
         self.with_revoked(|keys| keys.iter().copied().collect())
+    }
+
+    /// The same under the host's signature, if there are any.
+    pub(crate) fn signed_revocations(&self) -> Option<Box<Signed<RevokedRelays>>> {
+        match &self.orders {
+            Orders::Node(node) => {
+                let keys = Some(self.revoked()).filter(|it| !it.is_empty())?;
+                Some(Signed::new(&RevokedRelays { keys }, &node.signing_key()).into())
+            }
+            Orders::Relay(heard) => heard.read().revocations.1.clone(),
+        }
+    }
+
+    /// Adds this server's identity to its greeting.
+    pub(crate) fn identify(&self, hello: &mut Hello, approach: Approach) {
+        hello.identity = Some(Box::new(match &self.orders {
+            Orders::Node(node) => {
+                // The key may have been replaced since the greeting was made.
+                let key = node.signing_key();
+                hello.warrant = Some(key.warrant());
+                Identity::of_node(&key, approach, &hello.challenge)
+            }
+            Orders::Relay(_) => Identity::of_relay(&self.operator, approach, &hello.challenge),
+        }));
     }
 
     pub(crate) fn is_revoked(&self, relay: &PublicKey) -> bool {
@@ -236,7 +271,12 @@ impl Passes {
     /// A new challenge.
     pub(crate) fn challenge(&self, now: SystemTime) -> Blob {
         let nonce: [u8; 8] = rand::random();
-        let mut challenge = [&unix_s(now).to_be_bytes()[..], &nonce, &self.stamp()].concat();
+        let issuer = match self.orders {
+            Orders::Node(_) => self.host,
+            Orders::Relay(_) => self.operator.key.public(),
+        };
+        let time = unix_s(now).to_be_bytes();
+        let mut challenge = [&time[..], &issuer.0, &nonce, &self.stamp()].concat();
         challenge.extend(hmac::sign(&self.secret, &challenge).as_ref());
         challenge.into()
     }
@@ -267,6 +307,9 @@ impl Passes {
         }
         if stamp != self.stamp() {
             return Err(refuse("a relay was revoked after the pass was made"));
+        }
+        if issuer_of(&pass.challenge).is_some_and(|it| self.is_revoked(&it)) {
+            return Err(refuse("the pass was made for a relay that is revoked"));
         }
         let good_at = |time| made_s.abs_diff(unix_s(time)) <= LIFETIME.as_secs();
         if !good_at(opened) && !good_at(now) {

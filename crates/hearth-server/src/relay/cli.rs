@@ -120,6 +120,7 @@ impl RunArgs {
             limits: self.limits.apply(Default::default()),
             tls: self.tls.files()?,
             behind_proxy: self.tls.behind_proxy == Some(true),
+            proxy_urls: self.tls.proxy_urls,
         })
     }
 }

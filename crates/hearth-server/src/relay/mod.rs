@@ -15,7 +15,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use axum::Router;
 use hearth_client::{Address, Network};
-use hearth_core::wire::Hello;
+use hearth_core::wire::{Approach, Hello};
 use tokio::runtime::Runtime;
 
 pub use self::cli::RelayArgs;
@@ -45,6 +45,8 @@ pub struct RelayConfig {
     pub tls: Option<Tls>,
     /// Whether a proxy ends clients' TLS, so that `listen` may be plain on any address.
     pub behind_proxy: bool,
+    /// The URLs at which proxies end clients' TLS for this relay.
+    pub proxy_urls: Vec<String>,
     /// What clients may take.
     pub limits: Limits,
 }
@@ -92,6 +94,7 @@ impl Relay {
             &config.limits,
             config.behind_proxy,
         )?;
+        listener.name_proxies(&config.proxy_urls)?;
         listener.spare = Some(Spare::start());
         relay.address = listener.address()?;
         clients.spawn(listener.serve(Arc::new(Front {
@@ -129,6 +132,10 @@ impl Service for Front {
             epoch: self.reads.epoch().get(),
             ..self.reads.hello(FIRST_CREDIT)
         }
+    }
+
+    fn identify(&self, hello: &mut Hello, approach: Approach) {
+        self.reads.passes.identify(hello, approach);
     }
 
     fn parts(&self) -> Vec<Box<dyn Part>> {

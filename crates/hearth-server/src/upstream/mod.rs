@@ -204,7 +204,9 @@ impl Upstream {
         let Some(ServerMessage::Hello(hello)) = ServerMessage::decode(first.as_payload())? else {
             anyhow::bail!("it did not say hello");
         };
+        self.network.vet(&self.address, &socket, &hello)?;
         self.passes.hear(&hello)?;
+        self.network.greeted(&hello);
         Ok((socket, hello))
     }
 

@@ -32,6 +32,7 @@ mod relay;
 mod revoked;
 mod sifting;
 mod stalls;
+mod stand_ins;
 mod support;
 mod unread;
 mod wire;

@@ -33,6 +33,7 @@ impl Cluster {
             listen: "127.0.0.1:0".parse().unwrap(),
             tls: None,
             behind_proxy: false,
+            proxy_urls: Vec::new(),
             limits: Default::default(),
         };
         Relay::start(config).unwrap()

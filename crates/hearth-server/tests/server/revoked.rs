@@ -5,8 +5,6 @@ use hearth_core::wire::{ClientMessage, Pass, Problem, ProblemCode, Request, Serv
 use hearth_core::{Action, GroupId, Reason, Rejection, Verdict, limits};
 use hearth_replica::catalog::Order;
 use serde_json::Value;
-use tokio::io::copy_bidirectional;
-use tokio::net::{TcpListener, TcpStream};
 
 use crate::access::{Paths, two_devices};
 use crate::bodies::{TEXT, hold, no_want, post, supply, want};
@@ -283,32 +281,13 @@ async fn a_device_that_is_revoked_elsewhere_gets_no_frame_of_a_burst_that_ends_i
     }
 }
 
-/// To a node and to a client, whoever passes bytes on is the same as the operator's own proxy.
-#[tokio::test]
-#[should_panic = "known issue"]
-async fn whoever_keeps_a_revoked_relays_address_carries_no_private_post() {
-    let mut paths = Paths::private().await;
-    let order = Order::RevokeRelay(paths.cluster.operator().key.public());
-    let (_, seq) = paths.writer.post(&paths.owner, paths.group, TEXT).await;
-    let (admin, node) = (paths.cluster.admin_client(1), paths.addresses[0]);
-    admin.post::<Value>("/orders", &order).unwrap();
-    let has_heard = async || (!connect(node).await.hello.revoked.is_empty()).then_some(());
-    eventually("the node has heard", has_heard).await;
-
-    let stand_in = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = stand_in.local_addr().unwrap();
-    tokio::spawn(async move {
-        let mut near = stand_in.accept().await?.0;
-        copy_bidirectional(&mut near, &mut TcpStream::connect(node).await?).await
-    });
-    let mut reader = Reader::as_member(address, after(paths.group, 0), &paths.owner).await;
-    reader.reach(seq).await;
-    panic!("known issue: a private group's log went through the stand-in");
-}
-
 impl Client {
     /// Whether `pass` opens `group` on this connection.
-    async fn try_pass(&mut self, group: GroupId, pass: &Pass) -> Result<(), ProblemCode> {
+    pub(crate) async fn try_pass(
+        &mut self,
+        group: GroupId,
+        pass: &Pass,
+    ) -> Result<(), ProblemCode> {
         let (token, call, pass) = (0, GetGroup { group }.into_call(), Some(pass.clone()));
         let request = Request { token, call, pass };
         self.send(ClientMessage::Call(request.into())).await;

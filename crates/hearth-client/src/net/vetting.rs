@@ -1,0 +1,58 @@
+//! Checking that whoever answers at an address is one of the host's own servers.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use hearth_core::wire::Hello;
+use hearth_core::{Hash, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use super::Address;
+
+/// What a client has learnt from a host whose servers show their [identity](hearth_core::wire::Identity).
+/// It should outlast a restart: without it, a stranger can pass for a host that is too old to show any.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vetting {
+    /// Whether a server of the host has shown its identity, so that all must.
+    is_required: bool,
+    /// The keys of the relays that the host has revoked.
+    revoked: BTreeSet<PublicKey>,
+}
+
+impl Vetting {
+    /// Judges the greeting that came from `address` in this TLS `session`. Without TLS, anyone on the
+    /// way can read the connection, whoever is at its end.
+    pub(super) fn check(
+        &self,
+        address: &Address,
+        session: Option<Hash>,
+        hello: &Hello,
+    ) -> io::Result<()> {
+        let refuse = |why: &str| Err(io::Error::other(why));
+        let identity = match &hello.identity {
+            _ if session.is_none() => return Ok(()),
+            None if !self.is_required => return Ok(()),
+            None => return refuse("it does not show that it is one of the host's servers"),
+            Some(identity) => identity,
+        };
+        identity.verify(hello).map_err(io::Error::other)?;
+        let approach = &identity.approach;
+        if (identity.relay).is_some_and(|(key, _)| self.revoked.contains(&key)) {
+            return refuse("the host has revoked this relay");
+        } else if approach.session != session && !approach.urls.contains(&address.to_string()) {
+            return refuse(
+                "something that the host does not name ends TLS at this address; if that is the \
+                 operator's proxy, they must give its URL to the server with --proxy-url",
+            );
+        }
+        Ok(())
+    }
+
+    /// Takes note of a greeting that has passed the check, and is from the right host.
+    pub(super) fn learn(&mut self, hello: &Hello) {
+        self.is_required |= hello.identity.is_some();
+        let signed = hello.revocations.as_ref();
+        let revoked = signed.and_then(|it| it.verify(hello.host).ok());
+        (self.revoked).extend(revoked.into_iter().flat_map(|it| it.keys));
+    }
+}
