@@ -53,7 +53,24 @@ It took three more things.
 - A tab that outlives the restart is still at the old origin, and moving it would lose its drafts. It keeps the new token in memory, and a frame at the
   new origin stores it and makes the requests. A worker sees neither sockets nor another origin's frame.
 
-A proxy's name cannot change, so there the fault remains. A wildcard name, or a Unix socket between the proxy and the server, would end it, and neither was built.
+## Addresses that cannot change
+
+A proxy's name and the near end of a tunnel were left open at first, with a warning and an expected failure. The rule that closes both: **a browser signs in only at an
+origin that no stranger could have served.** These were weighed by argument.
+
+| Option | Outcome |
+|---|---|
+| A wildcard name behind the proxy, new for each run | It needs wildcard DNS and certificates, and a phone would lose its session and its passkeys' page at each restart. |
+| Require a port below 1024 | The server would need privileges, and containers and macOS let anyone take those ports. |
+| Offer a Unix socket beside the port | An option is no fix: the recipe that people already follow would stay unsafe. |
+| Answer to the proxy's name only on a Unix socket | Chosen. An old setup fails at once with a sentence that names the fix. The server refuses a folder in which anyone can write. |
+| For tunnels, move the link's secret from the fragment into the host name | Changing the address would then drop the secret. But programs split links at `/#key=`, and resolvers may log names. |
+| For tunnels, print the run's own name with the tunnel's port | Chosen. That name means loopback at the near end too, so the manual's advice to rewrite the address had never been needed. |
+
+The expected failure opened a link at a rewritten address and required that the worker there saw no key. No server can make that true, since the worker gets the address bar
+before any request leaves. It was replaced by tests of the two ways that the manual now gives, and one that a rewritten link does not work, so that nobody learns the habit.
+
+The socket has a second gain. With no stranger at the origin, the reason to end stored tokens with the run is gone, so a phone stays signed in.
 
 ## The command line
 

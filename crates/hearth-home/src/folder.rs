@@ -41,6 +41,10 @@ impl Folder {
         self.0.join("home.db")
     }
 
+    pub(crate) fn proxy_socket(&self) -> PathBuf {
+        self.0.join("web.sock")
+    }
+
     pub(crate) fn keys(&self) -> PathBuf {
         self.0.join("keys")
     }

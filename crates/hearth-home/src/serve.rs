@@ -7,6 +7,7 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use axum::serve::ListenerExt;
+use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use hearth_client::{Address, Network};
 use hearth_core::{Hash, PublicKey};
@@ -20,7 +21,7 @@ use crate::keys::KeyFiles;
 use crate::peers::{PeerArgs, Peers};
 use crate::store::settings::{self, Host};
 use crate::store::{Database, groups};
-use crate::web::{self, Origin, Site};
+use crate::web::{self, Origin, Site, Way};
 
 /// Requests share one connection and one database, so more threads would only wait.
 const THREADS: usize = 4;
@@ -49,6 +50,9 @@ pub struct HomeArgs {
     /// The address at which a proxy of yours offers the web app, such as https://me.example.org
     #[arg(long, value_name = "URL")]
     web_origin: Option<Origin>,
+    /// The Unix socket that the proxy forwards to [default: web.sock, in the server's folder]
+    #[arg(long, value_name = "FILE", requires = "web_origin")]
+    proxy_socket: Option<PathBuf>,
     #[command(flatten)]
     peers: PeerArgs,
 }
@@ -78,6 +82,17 @@ impl HomeArgs {
             format!("cannot listen on {}; choose another --listen", self.listen)
         })?;
         let address = listeners[0].local_addr()?;
+        let mut proxy = None;
+        if self.web_origin.is_some() {
+            let path = self.proxy_socket.clone().unwrap_or(folder.proxy_socket());
+            let cannot = || {
+                format!(
+                    "cannot listen on {}; choose another --proxy-socket",
+                    path.display()
+                )
+            };
+            proxy = Some(web::listen_for_proxy(&path).await.with_context(cannot)?);
+        }
         let token = Hash(rand::random()).to_string();
         let announced = folder.announce(&Contact {
             address,
@@ -93,11 +108,16 @@ impl HomeArgs {
         let site = Site::new(address, browser_port, entrance_address, self.web_origin);
         listeners.extend(entrance);
         let home = Home::open(db, KeyFiles(folder.keys()), host, network, peers, site).await?;
-        let routes = web::around(home.clone(), routes::router(home.clone(), token));
-        let mut api = pin!(try_join_all(listeners.into_iter().map(|listener| {
+        let methods = routes::router(home.clone(), token);
+        let routes = |way| web::around(home.clone(), methods.clone(), way);
+        let ports = listeners.into_iter().map(|listener| {
             let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-            axum::serve(listener, routes.clone()).into_future()
-        })));
+            axum::serve(listener, routes(Way::Port))
+                .into_future()
+                .boxed()
+        });
+        let proxy = proxy.map(|it| axum::serve(it, routes(Way::Proxy)).into_future().boxed());
+        let mut api = pin!(try_join_all(ports.chain(proxy)));
         // Output that is full, closed or unread must not stop the server.
         std::thread::spawn(move || {
             let hint = "`hearth web` prints a link to its web app";

@@ -14,6 +14,9 @@ pub struct MakeWebLink {}
 pub struct WebLink {
     /// The link.
     pub link: String,
+    /// The same link, for a browser that reaches the server's port through a tunnel.
+    #[serde(default)]
+    pub tunnel_link: String,
 }
 
 /// Ends all the member's sessions, in every browser, and their unused links.

@@ -126,6 +126,16 @@ impl Home {
                 "that is this server's own address; give it to a fellow member".into(),
             ));
         }
+        // A browser cannot put the guard on an address that the operator chose.
+        let mut chosen = self.chosen_contacts().await?.into_iter();
+        let trusted = chosen.find(|it| (it.member, it.card.key, it.guarded) == (did, key, false));
+        if let Some(old) = trusted.as_ref().filter(|it| guarded && it.card != card) {
+            return Err(Error::Invalid(format!(
+                "you have this peer already, at {}; remove it before you give it another address",
+                old.card.endpoint
+            )));
+        }
+        let guarded = guarded && trusted.is_none();
         let new = Contact {
             member: did,
             card: card.clone(),

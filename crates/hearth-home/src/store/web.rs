@@ -40,6 +40,11 @@ pub(crate) fn session(db: &Connection, id: Hash, now_ms: u64) -> Result<Option<S
     Ok(found.pop())
 }
 
+pub(crate) fn prolong_session(db: &Connection, id: Hash, expires_ms: u64) -> Result<(), Error> {
+    let sql = "UPDATE sessions SET expires_ms = ? WHERE id = ?";
+    execute(db, sql, (expires_ms, id.0)).map(drop)
+}
+
 pub(crate) fn end_sessions(db: &Connection, member: &Did) -> Result<(), Error> {
     execute(
         db,
@@ -122,13 +127,13 @@ pub(crate) fn retractions_failed(
     Ok(!all.is_empty() && !all.iter().any(|it| it.stands() || it.took_effect()))
 }
 
-/// Those of a member's newest pending edits to a group that bring or erase no record, oldest first.
+/// Those of a member's newest pending edits to a group that are no new post, oldest first.
 pub(crate) fn pending_acts(
     db: &Connection,
     author: &Did,
     group: GroupId,
 ) -> Result<Vec<Stored>, Error> {
-    let sql = "WHERE post IS NULL AND place IN (SELECT place FROM edits INDEXED BY pending_edits
+    let sql = "WHERE post IS NOT id AND place IN (SELECT place FROM edits INDEXED BY pending_edits
                WHERE pending AND author = ? AND grp = ? ORDER BY place DESC LIMIT 500) ORDER BY place";
     edits::select(db, sql, (author.as_str(), group.0))
 }
@@ -136,6 +141,13 @@ pub(crate) fn pending_acts(
 /// Whether an edit is one that the member has dealt with.
 pub(crate) fn is_dismissed(db: &Connection, id: EditId) -> Result<bool, Error> {
     let sql = "SELECT 1 FROM edits WHERE id = ? AND dismissed";
+    Ok(db.prepare_cached(sql)?.exists([id.0])?)
+}
+
+/// Whether an edit is a saved version of a post, and a later one is saved too.
+pub(crate) fn is_replaced(db: &Connection, id: EditId) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM edits AS it JOIN edits AS later INDEXED BY edits_by_post USING (post, author, grp)
+               WHERE it.id = ? AND later.seq > it.seq AND NOT later.withdraws";
     Ok(db.prepare_cached(sql)?.exists([id.0])?)
 }
 

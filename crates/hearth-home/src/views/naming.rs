@@ -8,7 +8,7 @@ use std::collections::HashMap;
 
 use hearth_core::text::same;
 use hearth_core::wire::ProblemCode;
-use hearth_core::{GroupId, Standing};
+use hearth_core::{Did, GroupId, Standing};
 
 use super::CONFIRM_PATIENCE;
 use crate::Error;
@@ -87,9 +87,19 @@ impl Home {
         if groups.iter().any(|it| it.name.is_none()) {
             self.save(false).await.ok();
         }
+        self.recall_names(did, &mut groups).await?;
+        Ok(groups)
+    }
+
+    /// Gives each group that has no name the one that the member saw last, and notes the others'.
+    pub(crate) async fn recall_names(
+        &self,
+        did: Did,
+        groups: &mut [GroupSummary],
+    ) -> Result<(), Error> {
         let last = (self.db).read(move |db| crate::store::groups::last_names(db, &did));
         let mut last: HashMap<_, _> = last.await?;
-        for GroupSummary { group, name, .. } in &mut groups {
+        for GroupSummary { group, name, .. } in groups {
             let last = last.remove(group);
             match name {
                 None => *name = last,
@@ -99,7 +109,7 @@ impl Home {
                 Some(_) => {}
             }
         }
-        Ok(groups)
+        Ok(())
     }
 
     /// Whether the host says that it has no such group.

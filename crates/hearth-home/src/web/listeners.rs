@@ -1,9 +1,12 @@
 //! Holding every address that a browser may dial for this server.
 
+use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::Path;
 
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, UnixListener, UnixStream};
 
 use crate::folder::Contact;
 
@@ -66,4 +69,25 @@ pub(crate) async fn entrance() -> Option<TcpListener> {
     TcpListener::bind((Ipv4Addr::new(127, b, c, d), 0))
         .await
         .ok()
+}
+
+/// Listens on a Unix socket whose name strangers cannot take while the server is stopped. As with a
+/// port, whoever can reach it may connect.
+pub(crate) async fn listen_for_proxy(path: &Path) -> io::Result<UnixListener> {
+    let whole = std::path::absolute(path)?;
+    for (height, folder) in whole.ancestors().skip(1).enumerate() {
+        let mode = fs::metadata(folder)?.permissions().mode();
+        // In a sticky folder, others can add names, but not replace the folder below.
+        if mode & 0o002 != 0 && (height == 0 || mode & 0o1000 == 0) {
+            let folder = folder.display();
+            return Err(io::Error::other(format!("anyone can write in {folder}")));
+        }
+    }
+    let is_socket = fs::symlink_metadata(path).is_ok_and(|it| it.file_type().is_socket());
+    if is_socket && UnixStream::connect(path).await.is_err() {
+        fs::remove_file(path)?;
+    }
+    let listener = UnixListener::bind(path)?;
+    fs::set_permissions(path, Permissions::from_mode(0o666))?;
+    Ok(listener)
 }

@@ -31,15 +31,15 @@ use axum::extract::DefaultBodyLimit;
 use axum::routing::{get, post};
 use axum::{Router, middleware};
 
-pub(crate) use self::listeners::{entrance, listen};
-pub(crate) use self::site::{Origin, Site};
+pub(crate) use self::listeners::{entrance, listen, listen_for_proxy};
+pub(crate) use self::site::{Origin, Site, Way};
 use crate::home::Home;
 
 /// Bytes in the key of a sign-in link, at most.
 const KEY_BYTES: usize = 256;
 
 /// The web app beside the local API, and both behind the checks against other sites.
-pub(crate) fn around(home: Arc<Home>, api: Router) -> Router {
+pub(crate) fn around(home: Arc<Home>, api: Router, way: Way) -> Router {
     let sign_in = post(sessions::sign_in).layer(DefaultBodyLimit::max(KEY_BYTES));
     let (callee, methods) = (home.clone(), api.clone());
     let calls = get(async move |upgrade| calls::open(callee, methods, upgrade));
@@ -52,5 +52,5 @@ pub(crate) fn around(home: Arc<Home>, api: Router) -> Router {
         .with_state(home.clone())
         .merge(assets::router())
         .merge(api)
-        .layer(middleware::from_fn_with_state(home, site::guard))
+        .layer(middleware::from_fn_with_state((home, way), site::guard))
 }

@@ -25,9 +25,12 @@ pub(super) struct Place {
     /// What is being searched for.
     #[serde(skip_serializing)]
     pub(super) q: String,
-    /// How many times the member has asked to look further for replies.
+    /// How many times the member has asked to look further, for replies or in a search.
     #[serde(skip_serializing)]
     pub(super) further: u32,
+    /// The member has said that the channel's posts before this index are read.
+    #[serde(skip_serializing)]
+    pub(super) read: Option<u32>,
     /// Whether a phone shows the menu.
     #[serde(skip_serializing)]
     pub(super) menu: bool,

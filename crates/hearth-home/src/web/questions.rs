@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use hearth_core::page::Core;
-use hearth_core::{Action, Did, GroupId};
+use hearth_core::{Action, Did, GroupId, Profile};
 
 use super::gather::Group;
 use crate::Error;
@@ -22,6 +22,10 @@ impl Home {
         let (mut questions, mut changes) = (Vec::new(), HashMap::<_, Vec<_>>::new());
         for intended in request.requests {
             let (group, access) = match intended {
+                Intended::Write(ref write) if let Change::Found { profile } = &write.change => {
+                    questions.extend(Access::question_on_founding(profile));
+                    continue;
+                }
                 Intended::Write(write) => {
                     let group = write.group.unwrap_or_default();
                     (
@@ -163,6 +167,20 @@ impl Access {
             open: self.open.or(earlier.open),
             approval: self.approval.or(earlier.approval),
         }
+    }
+
+    /// A new group has no past to disclose, so it is weighed as one that is only now opened.
+    fn question_on_founding(profile: &Profile) -> Option<String> {
+        let (mut core, open) = (Core::default(), Some(profile.open));
+        core.profile = Profile {
+            open: false,
+            ..profile.clone()
+        };
+        Self {
+            open,
+            ..Self::default()
+        }
+        .question(&core)
     }
 
     /// Each change is an edit of its own, so one may be saved while another is not.

@@ -17,7 +17,7 @@ use axum::response::Response;
 use hearth_core::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::sessions::now_ms;
+use super::sessions::{SESSION_MS, now_ms};
 use super::socket::Socket;
 use crate::Error;
 use crate::api::routes::bearer;
@@ -26,7 +26,7 @@ use crate::store::web::{self, Session};
 
 /// What makes a session someone's. The database has only hashes of it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Secret(Hash);
+pub(super) struct Secret(pub(super) Hash);
 
 impl Secret {
     pub(super) fn random() -> Self {
@@ -82,15 +82,24 @@ impl Home {
     }
 }
 
-/// Gives a page that has just loaded the ticket for its token.
+/// Gives a page that has just loaded the ticket for its token. A session that is used goes on.
 pub(super) async fn ticket(
     State(home): State<Arc<Home>>,
     headers: HeaderMap,
 ) -> Result<Json<Ticket>, Error> {
     let secret = bearer(&headers).and_then(|token| home.site.tokens.session(token));
-    let secret = secret.ok_or_else(|| {
-        Error::Unauthorized("this browser is signed out; `hearth web` prints a link".into())
-    })?;
+    let out =
+        || Error::Unauthorized("this browser is signed out; `hearth web` prints a link".into());
+    let secret = secret.ok_or_else(out)?;
+    let session = home.session(secret.id()).await?.ok_or_else(out)?;
+    let expires_ms = now_ms() + SESSION_MS;
+    if expires_ms > session.expires_ms + SESSION_MS / 30 {
+        // A full disk must not keep a member out.
+        home.db
+            .write(move |db| web::prolong_session(db, secret.id(), expires_ms))
+            .await
+            .ok();
+    }
     Ok(Json(Ticket {
         id: secret.id(),
         key: secret.key(),

@@ -17,7 +17,7 @@ use crate::members::Member;
 use crate::store::web::{self, Session};
 
 const LINK_MS: u64 = 24 * 3600 * 1000;
-const SESSION_MS: u64 = 30 * LINK_MS;
+pub(super) const SESSION_MS: u64 = 30 * LINK_MS;
 
 /// What a session may call. None of these concerns another member, tells a secret key, grants a
 /// device that would outlast the session, or dials the operator's own network.
@@ -46,8 +46,9 @@ impl Home {
             .site
             .tokens
             .link(member.did, now_ms(), now_ms() + LINK_MS);
-        let link = format!("{}/#key={key}", self.site.origin());
-        Ok(WebLink { link })
+        let origins = [self.site.origin(), self.site.page_origin()];
+        let [link, tunnel_link] = origins.map(|origin| format!("{origin}/#key={key}"));
+        Ok(WebLink { link, tunnel_link })
     }
 
     pub(crate) async fn sign_out(&self, member: &Member) -> Result<Done, Error> {

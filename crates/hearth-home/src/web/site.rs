@@ -5,7 +5,8 @@
 //!
 //! While the server is stopped, a stranger can take its port and leave a tab, a service worker or a
 //! cached page at any origin that it can foresee. So each run has a random origin of its own, which
-//! is chosen once the port is held, and browsers are sent there.
+//! is chosen once the port is held, and browsers are sent there. A proxy's origin cannot change,
+//! so it is served only on a Unix socket, whose name no stranger can take.
 
 use std::net::SocketAddr;
 use std::str::FromStr;
@@ -53,9 +54,19 @@ impl FromStr for Origin {
     }
 }
 
+/// How a request has come in.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Way {
+    Port,
+    /// By the proxy's socket.
+    Proxy,
+}
+
 /// This run of the server, as browsers know it.
 pub(crate) struct Site {
-    /// Sign-in links use the first.
+    /// The proxy's origin, if there is one.
+    pub(super) proxy: Option<String>,
+    /// The origins of its ports. Without a proxy, links use the first.
     origins: Vec<String>,
     /// This run's own origin. There is none behind a proxy, whose name is fixed.
     pub(super) own: Option<String>,
@@ -77,24 +88,35 @@ impl Site {
         let proxy = proxy.map(|Origin(host)| format!("https://{host}"));
         let entrance = entrance.map(|it| http(it.to_string()));
         let local = [address.to_string(), format!("localhost:{port}")].map(http);
-        let first = [proxy, entrance, own.clone()].into_iter().flatten();
+        let first = [entrance, own.clone()].into_iter().flatten();
         Self {
             origins: first.chain(local).collect(),
+            tokens: Tokens::new(proxy.is_some()),
             own,
+            proxy,
             address: format!("{address} {port}"),
-            tokens: Tokens::new(),
         }
     }
 
-    pub(super) fn origin(&self) -> &str {
-        &self.origins[0]
+    /// Where links lead.
+    pub(crate) fn origin(&self) -> &str {
+        self.proxy.as_ref().unwrap_or(&self.origins[0])
     }
 
-    fn admits(&self, headers: &HeaderMap) -> bool {
+    /// The one origin at which a browser is given the app.
+    pub(super) fn page_origin(&self) -> &str {
+        self.own.as_deref().unwrap_or(self.origin())
+    }
+
+    fn admits(&self, way: Way, headers: &HeaderMap) -> bool {
         let text = |name| headers.get(name).map(|it| it.to_str().unwrap_or_default());
         let host = text(header::HOST).map(|host| host.trim_end_matches(":80"));
-        let mut hosts = self.origins.iter().map(|ours| ours.split("://").nth(1));
-        let is_ours = |origin| self.origins.iter().any(|it| it == origin) || self.is_a_runs(origin);
+        let origins = match way {
+            Way::Port => &self.origins[..],
+            Way::Proxy => self.proxy.as_slice(),
+        };
+        let mut hosts = origins.iter().map(|ours| ours.split("://").nth(1));
+        let is_ours = |origin| origins.iter().any(|it| it == origin) || self.is_a_runs(origin);
         (hosts.any(|ours| ours == host) || host.is_some_and(|host| self.is_a_runs(host)))
             && text(header::ORIGIN).is_none_or(is_ours)
     }
@@ -109,12 +131,23 @@ impl Site {
         (text.split_once('.')).is_some_and(|(_, rest)| Some(rest) == self.family())
     }
 
-    /// Where a browser is sent that asks for the page at any other origin than this run's.
-    fn elsewhere(&self, request: &Request) -> Option<&str> {
+    /// Where a browser is sent that asks for a page at any other origin than this run's. It keeps
+    /// what follows the `#` only from an origin that nobody could foresee, so no link works at another.
+    fn elsewhere(&self, request: &Request) -> Option<String> {
         let text = |name| request.headers().get(name)?.to_str().ok();
-        let is_browsing = request.uri().path() == "/" && text(header::ACCEPT)?.contains("html");
-        let own = self.own.as_deref().filter(|_| is_browsing)?;
-        (own.strip_prefix("http://") != text(header::HOST)).then_some(own)
+        let (path, host, own) = (
+            request.uri().path(),
+            text(header::HOST)?,
+            self.page_origin(),
+        );
+        let is_at = |origin: &str| origin.split("://").nth(1) == Some(host);
+        let is_browsing = path == "/" && text(header::ACCEPT)?.contains("html");
+        let end = if is_at(self.origin()) || self.is_a_runs(host) {
+            ""
+        } else {
+            "#"
+        };
+        (is_browsing && !is_at(own)).then(|| format!("{own}{path}{end}"))
     }
 
     fn policy(&self, path: &str) -> HeaderValue {
@@ -126,14 +159,18 @@ impl Site {
     }
 }
 
-pub(super) async fn guard(State(home): State<Arc<Home>>, request: Request, next: Next) -> Response {
+pub(super) async fn guard(
+    State((home, way)): State<(Arc<Home>, Way)>,
+    request: Request,
+    next: Next,
+) -> Response {
     let policy = home.site.policy(request.uri().path());
-    let mut response = if !home.site.admits(request.headers()) {
+    let mut response = if !home.site.admits(way, request.headers()) {
         let why = "this request is for another site, or from one; behind a proxy, start the \
-                   personal server with --web-origin";
+                   personal server with --web-origin, and have the proxy forward to its --proxy-socket";
         Error::Forbidden(why.into()).into_response()
     } else if let Some(own) = home.site.elsewhere(&request) {
-        Redirect::temporary(own).into_response()
+        Redirect::temporary(&own).into_response()
     } else {
         next.run(request).await
     };

@@ -9,7 +9,7 @@ use hearth_core::{Did, GroupId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::gather::{Found, Reading};
+use super::gather::{Found, Reading, Sweep};
 use crate::Error;
 use crate::home::Home;
 use crate::link::Link;
@@ -23,6 +23,7 @@ pub(super) struct Tab {
     pub(super) did: Did,
     pub(super) reading: Reading,
     pub(super) mentions: Mutex<HashMap<GroupId, Found>>,
+    pub(super) sweep: Mutex<Sweep>,
     /// The group that is open, if the member has had a lasting tie to it meanwhile.
     kept: Mutex<Option<GroupId>>,
     fetches: Mutex<HashMap<String, Fetch>>,
@@ -43,6 +44,7 @@ impl Tab {
             did,
             reading: Reading::new(home, did),
             mentions: Mutex::default(),
+            sweep: Mutex::default(),
             kept: Mutex::default(),
             fetches: Mutex::default(),
             fetched: Arc::default(),

@@ -2,7 +2,8 @@
 //!
 //! While the server is stopped any program can take its port, and a page that it serves there can
 //! read the address bar and the browser's storage. So these are in memory only: whatever such a
-//! program finds is of a run that has ended.
+//! program finds is of a run that has ended. No stranger can serve a page at a proxy's origin, so
+//! there a token is its session's secret, and outlasts a restart.
 
 use std::collections::HashMap;
 
@@ -13,8 +14,8 @@ use super::resuming::Secret;
 
 /// Each is found by its hash, so the time that takes tells nothing about it.
 pub(super) struct Tokens {
-    /// Makes this run's tokens differ from every other's.
-    salt: [u8; 32],
+    /// Makes this run's tokens differ from every other's. There is none if they are to last.
+    salt: Option<[u8; 32]>,
     /// Whose each link is, and when it ends.
     links: Mutex<HashMap<Hash, (Did, u64)>>,
     /// Each token's session, and when it ends.
@@ -22,9 +23,9 @@ pub(super) struct Tokens {
 }
 
 impl Tokens {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(are_lasting: bool) -> Self {
         Self {
-            salt: rand::random(),
+            salt: (!are_lasting).then(rand::random),
             links: Mutex::default(),
             sessions: Mutex::default(),
         }
@@ -50,7 +51,10 @@ impl Tokens {
 
     /// A session's one token in this run.
     pub(super) fn token(&self, secret: Secret, now_ms: u64, until_ms: u64) -> String {
-        let token = Hash::of(&[&self.salt, &secret.id().0]).to_string();
+        let Some(salt) = self.salt else {
+            return secret.0.to_string();
+        };
+        let token = Hash::of(&[&salt, &secret.id().0]).to_string();
         let mut sessions = self.sessions.lock();
         sessions.retain(|_, (_, until_ms)| *until_ms > now_ms);
         sessions.insert(Hash::of(&[token.as_bytes()]), (secret, until_ms));
@@ -59,6 +63,9 @@ impl Tokens {
 
     /// The session that a token was made for, which may have ended since.
     pub(super) fn session(&self, token: &[u8]) -> Option<Secret> {
+        if self.salt.is_none() {
+            return str::from_utf8(token).ok()?.parse().ok().map(Secret);
+        }
         Some(self.sessions.lock().get(&Hash::of(&[token]))?.0)
     }
 }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use hearth_client::View;
 use hearth_core::{Action, Class, Did, EditId, Invalid, Reason, Retry, Verdict, Wait};
-use serde_json::Value;
 use tokio::time::{Instant, timeout_at};
 
 use super::writing;
@@ -15,7 +14,7 @@ use crate::link::Link;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::web;
-use crate::views::intents::{about, intent};
+use crate::views::intents::{about, action_name, intent};
 
 /// What is said of a saved post whose body is withheld.
 const WITHHELD: &str = "Its text is withheld, because the host lost data and cannot yet tell who may \
@@ -157,7 +156,7 @@ impl EditState {
         let mut state = Self {
             id: stored.id(),
             group: stored.group,
-            action: action_name(stored),
+            action: action_name(&stored.edit.action),
             summary: None,
             uri: stored.uri(),
             status: Status::Rejected,
@@ -276,13 +275,5 @@ impl Link {
             ),
         };
         (code, message.into())
-    }
-}
-
-/// The name that an edit's action has on the wire.
-fn action_name(stored: &Stored) -> String {
-    match serde_json::to_value(&stored.edit.action) {
-        Ok(Value::Object(tagged)) => tagged.into_iter().map(|(name, _)| name).collect(),
-        _ => unreachable!("an action is an object with one key"),
     }
 }

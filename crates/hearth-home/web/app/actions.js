@@ -2,7 +2,8 @@
 // name is the path in that request where its value goes.
 
 import { call } from "./api.js";
-import { whileIdle } from "./cursor.js";
+import { backToBox, whileIdle } from "./cursor.js";
+import { closeDialog } from "./dialogs.js";
 import { all, on } from "./dom.js";
 import { fieldsOf, handOver, isCheckbox, isOvertaken, isUnsaved } from "./fields.js";
 import { ask } from "./live.js";
@@ -10,6 +11,7 @@ import { agrees, copy, reveal, toast } from "./notices.js";
 import { callInOrder } from "./order.js";
 import { adjust, go } from "./place.js";
 import { saveAs } from "./saving.js";
+import { showStrays } from "./strays.js";
 import { confirmLeavingIf } from "./tray.js";
 import { isRejected, sumUp, verdictsOn } from "./verdicts.js";
 
@@ -30,7 +32,8 @@ export function handleActions() {
   });
   on("submit", "form[role=search]", (_, event) => event.preventDefault());
   on("input", "[data-key]", (field) => {
-    adjust({ [field.dataset.key ?? ""]: /** @type {HTMLInputElement} */ (field).value, from: "" });
+    const { value } = /** @type {HTMLInputElement} */ (field);
+    adjust({ [field.dataset.key ?? ""]: value, from: "", further: "" });
   });
   on("click", "button[data-call]", act);
   on("click", "[data-adjust]", (button) => adjust(button.dataset.adjust ?? ""));
@@ -130,6 +133,9 @@ async function carryOut(requests, dialog) {
   const [{ part: source, does }, isIdle] = [requests[0], whileIdle()];
   /** @type {(import("./verdicts.js").Outcome & { output?: Output, release: ReturnType<typeof handOver> })[]} */
   const made = [];
+  // The member types on without waiting for the server. A revision that it refuses goes to the tray.
+  if (dialog?.matches(".dialog-Revise, .dialog-React")) closeDialog(dialog);
+  else backToBox(source.closest(".post")?.closest(".pane"));
   try {
     for (const { part, input, does } of requests) {
       const [name, release] = [does.changes, handOver(fieldsOf(part))];
@@ -160,6 +166,7 @@ async function carryOut(requests, dialog) {
     for (const it of made) {
       it.release(!it.refusal && (dialog !== null || (forgets && !isRejected(it))), isRejected(it));
     }
+    showStrays();
   }
 }
 

@@ -9,7 +9,7 @@
 
 import { on, one } from "./dom.js";
 import { askAfresh } from "./live.js";
-import { place, stay } from "./place.js";
+import { isShown, place, stay } from "./place.js";
 
 const FIELD = "#app :is(input, select, textarea)";
 
@@ -82,6 +82,18 @@ export function offerCursor() {
   const field = one("#thread [data-focus]") ?? one("#main [data-focus]");
   if (field !== offered && mayTake && matchMedia("(pointer: fine)").matches) field?.focus();
   offered = field;
+}
+
+/**
+ * The member is done with a post, so what they type next is a new one, and no shortcut.
+ * @param {Element | null | undefined} pane The one that shows the post.
+ * @returns {boolean} Whether its box took the cursor.
+ */
+export function backToBox(pane) {
+  const box = pane?.isConnected && one(".composer textarea", pane);
+  if (!box || isAdrift || !matchMedia("(pointer: fine)").matches) return false;
+  if (!one(`${FIELD}:focus:not(dialog *)`) && isShown()) box.focus();
+  return true;
 }
 
 /** @returns {() => boolean} Whether the member has neither typed nor left the page since this call. */

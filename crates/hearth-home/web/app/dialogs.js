@@ -1,16 +1,25 @@
 // Opens and closes the dialog and the menu that the server renders.
 
+import { backToBox } from "./cursor.js";
 import { all, on, one } from "./dom.js";
 import { fieldsOf, isUnsaved, restore } from "./fields.js";
 import { askAfresh } from "./live.js";
+import { agrees } from "./notices.js";
 import { adjust } from "./place.js";
 
 /** @type {Element | null} */
 let opener = null;
+/** The pane of the post that the dialog was opened from. @type {Element | null | undefined} */
+let pane;
 
 export function handleDialogs() {
   let beganOutside = false;
-  on("close", "#app dialog", dismiss);
+  on("close", "#app dialog:not([open])", closeDialog);
+  on("cancel", "#app dialog", async (dialog, event) => {
+    if (!event.cancelable || !fieldsOf(dialog).some(isUnsaved)) return;
+    event.preventDefault();
+    if (await agrees("Discard what you have entered?", "Discard")) dismiss(dialog);
+  });
   on("click", "#app dialog .dismiss", dismiss);
   on("click", ".scrim", (scrim) => {
     one("#menu")?.classList.remove("open");
@@ -30,15 +39,22 @@ export function handleDialogs() {
   });
 }
 
+/** @param {HTMLElement} inside A dialog whose changes the member gives up, or a part of it. */
+function dismiss(inside) {
+  const dialog = /** @type {HTMLElement} */ (inside.closest("dialog"));
+  for (const field of fieldsOf(dialog)) restore(field);
+  closeDialog(dialog);
+}
+
 /**
  * It closes at once, since the server may not be there to answer.
- * @param {HTMLElement} inside A dialog that the member leaves on purpose, or a part of it.
+ * @param {HTMLElement} dialog
  */
-function dismiss(inside) {
-  const dialog = /** @type {HTMLDialogElement} */ (inside.closest("dialog"));
-  for (const field of fieldsOf(dialog)) restore(field);
+export function closeDialog(dialog) {
   adjust({ dialog: "" });
-  dialog.close();
+  /** @type {HTMLDialogElement} */ (dialog).close();
+  if (backToBox(pane)) opener = null;
+  pane = null;
 }
 
 /**
@@ -56,12 +72,13 @@ export function showDialog() {
   for (const dialog of all("#app dialog:not([open])")) {
     if (!(dialog instanceof HTMLDialogElement)) continue;
     if (document.activeElement !== document.body) opener = document.activeElement;
+    pane ??= opener?.closest(".post")?.closest(".pane");
     dialog.showModal();
     const text = dialog.querySelector("textarea");
     text?.setSelectionRange(text.value.length, text.value.length);
   }
   if (opener instanceof HTMLElement && !one("#app dialog")) {
-    (opener.closest("article") ?? opener).focus({ preventScroll: true });
-    opener = null;
+    if (!backToBox(pane)) (opener.closest("article") ?? opener).focus({ preventScroll: true });
+    [opener, pane] = [null, null];
   }
 }

@@ -42,5 +42,7 @@ export function on(type, selector, handle) {
     const element = event.target instanceof Element && event.target.closest(selector);
     if (element instanceof HTMLElement && !event.defaultPrevented) handle(element, event);
   };
-  document.addEventListener(type, listener, { capture: type === "scroll" || type === "close" });
+  document.addEventListener(type, listener, {
+    capture: ["scroll", "close", "cancel"].includes(type),
+  });
 }

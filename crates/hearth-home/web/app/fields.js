@@ -30,6 +30,11 @@ export function isUnsaved(field) {
   return ![served(field), sent.get(field)?.to].includes(held(field));
 }
 
+/** @param {Field} field Whether its change is on its way, and may yet be refused. */
+export function isUnderWay(field) {
+  return sent.has(field);
+}
+
 /** @param {Field} field */
 export function isOvertaken(field) {
   return overtaken.has(field) && isUnsaved(field);

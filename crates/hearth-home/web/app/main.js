@@ -45,6 +45,7 @@ function show({ title, address, html }, isLatest) {
   if (!isLatest) return;
   offerCursor();
   showDialog();
+  showStrays();
 }
 
 function signedOut() {

@@ -44,6 +44,11 @@ export function expectPage() {
   };
 }
 
+/** Whether the page that is shown is that of the address. */
+export function isShown() {
+  return shown.address === location.hash;
+}
+
 /**
  * Calls off any move to another page or dialog than is shown.
  * @param {boolean} isInDialog Whether the member is in the dialog, which else stays closed.
@@ -52,7 +57,7 @@ export function expectPage() {
 export function stay(isInDialog) {
   const kept = new URLSearchParams(shown.passing);
   if (!isInDialog) kept.delete("dialog");
-  if (shown.address === location.hash && dialogOf(kept) === dialogOf(passing)) return false;
+  if (isShown() && dialogOf(kept) === dialogOf(passing)) return false;
   history.replaceState(null, "", shown.address);
   passing = kept;
   return true;

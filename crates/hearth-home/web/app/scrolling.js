@@ -16,7 +16,11 @@ export function handleScrolling() {
   on("scroll", ".timeline", (timeline) => {
     if (timeline.scrollTop !== placed.get(timeline)) moved(timeline);
   });
-  on("click", ".to-newest", toNewest);
+  on("click", ".to-newest, [data-newest]", toNewest);
+  // A link leads to its post again, though the reader has been there before.
+  document.addEventListener("click", ({ target }) => {
+    if (target instanceof Element && target.closest("a[href*='&at=']")) spotlit = "";
+  });
   // A keyboard that opens, a banner or a growing draft must not hide the newest post.
   new ResizeObserver(() => keepingPlace(() => {})).observe(fixture("app"));
   document.addEventListener("input", () => keepingPlace(() => {}));

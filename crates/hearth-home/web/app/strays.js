@@ -2,7 +2,7 @@
 // into its field when that is shown again.
 
 import { all, on, one } from "./dom.js";
-import { carryOver, isField, isUnsaved } from "./fields.js";
+import { carryOver, isField, isUnderWay, isUnsaved } from "./fields.js";
 import { confirmLeavingIf, fillTray } from "./tray.js";
 
 /** The fields that were typed in, by what they hold. @type {Map<string, import("./fields.js").Field>} */
@@ -26,17 +26,23 @@ export function keptRevisions() {
   return revisions.map(([post, field]) => `${field.dataset.group}.${post}`).join();
 }
 
+/** @param {Element} field */
+function isInSight(field) {
+  return field.isConnected && !field.closest("dialog:not([open])");
+}
+
 export function showStrays() {
   const rows = [];
-  for (const [key, field] of [...typed].filter(([, field]) => !field.isConnected)) {
+  for (const [key, field] of [...typed].filter(([, field]) => !isInSight(field))) {
     const isRetracted = one(
       `[data-retracted="${key}"], [id$="-${key}"] .placeholder:is(.retracted, .pending)`,
     );
-    const [again] = all(`[data-keep="${key}"]`).filter(isField);
+    const [again] = all(`[data-keep="${key}"]`).filter(isField).filter(isInSight);
     const Discard = () => {
       typed.delete(key);
       showStrays();
     };
+    if (isUnderWay(field) && !isRetracted) continue;
     if (isRetracted || !isUnsaved(field)) typed.delete(key);
     else if (again) typed.set(key, carryOver(field, again));
     else {

@@ -200,13 +200,13 @@ test("the keyboard alone changes channels, replies, reacts, revises and searches
   await focusOn("dialog textarea");
   await keyboard.type(" twice\n");
   await ash.post("typed twice").getByText("revised").waitFor();
-  await focusOn(".post");
-  await keyboard.press("a");
+  await focusOn("#main textarea");
+  for (const key of ["ArrowUp", "a"]) await keyboard.press(key);
   await focusOn(".emojis button");
   await keyboard.press("Enter");
   await ash.sees("👍 1");
-  await focusOn(".post");
-  await keyboard.press("r");
+  await focusOn("#main textarea");
+  for (const key of ["ArrowUp", "r"]) await keyboard.press(key);
   await focusOn("#thread textarea");
   await keyboard.type("answered\n");
   await ash.sees("1 reply");

@@ -123,7 +123,7 @@ test("the group that is chosen for retract-all stays chosen, and is named", asyn
   await home.run("group", "set", groups[1], "--name", "Birch");
   await where.getByText("Birch").waitFor({ state: "attached" });
   await tab.press("Retract all my posts");
-  await tab.sees("Retract all your posts in “Birch”?");
+  await tab.sees(`Retract all your posts in “Birch (${groups[1].slice(0, 6)})”?`);
   await tab.page.locator("#confirm-yes").click();
   await tab.sees("Saved");
   const { records } = await home.run("records");
@@ -144,4 +144,15 @@ test("a member who was banned while their server was off is told so, and can try
   await birch.page.locator(".empty", { hasText: "You are banned" }).waitFor({ state: "detached" });
   await birch.press("Try to join again");
   await birch.box.waitFor();
+});
+
+test("founding a private group that is open is confirmed", async () => {
+  const { birch } = await together();
+  await birch.press("Add a group");
+  await birch.fill("Name", "Back room");
+  await birch.page.getByRole("checkbox", { name: "Open" }).check();
+  await birch.press("Found the group");
+  await birch.sees("anyone who has its id will be able to join");
+  await birch.page.locator("#confirm-yes").click();
+  await birch.page.locator("#side h2", { hasText: "Back room" }).waitFor();
 });

@@ -65,3 +65,42 @@ test("a page finds its server again on the port that it had", async () => {
   await ash.press("Outbox");
   await ash.sees("Nothing is waiting");
 });
+
+test("groups that were left keep their names, and none is chosen for the member", async () => {
+  const home = await dev.addHome("den");
+  const names = [];
+  // The last has a Cyrillic letter.
+  for (const name of ["Allotment", "Choir", "Chоir"]) {
+    const { group } = await dev.b.run("group", "create", name, "--open");
+    for (const verb of ["join", "read", "leave"]) await home.run(verb, group);
+    names.push(`${name} (${group.slice(0, 6)})`);
+  }
+  const tab = await signIn(home);
+  await tab.press("My data");
+  const where = tab.page.getByLabel("Where");
+  await tab.press("Retract all my posts");
+  assert.ok(await where.evaluate((list) => list.matches(":user-invalid")));
+  const choices = await where.locator("option").allTextContents();
+  assert.deepEqual(choices.slice(1, -1).sort(), names);
+  await where.selectOption({ label: "Every group" });
+  await tab.press("Retract all my posts");
+  await tab.sees("in “Every group”?");
+});
+
+test("adding a local peer that already syncs changes nothing", async () => {
+  const [home, { address }] = [await dev.addHome("barn"), await dev.b.run("peer", "address")];
+  await home.run("peer", "add", address);
+  const tab = await signIn(home);
+  await tab.press("My data");
+  await tab.fill(
+    "A fellow member's address",
+    `${address.split("@")[0]}@${dev.b.contact().address}`,
+  );
+  await tab.press("Add");
+  await tab.sees("you have this peer already");
+  await tab.fill("A fellow member's address", address);
+  await tab.press("Add");
+  await tab.page.locator("[name=address]:placeholder-shown").waitFor();
+  const [peer] = (await home.run("peer", "sync")).peers;
+  assert.deepEqual([peer.address, peer.last.error ?? null], [address, null]);
+});

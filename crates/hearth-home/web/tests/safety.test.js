@@ -3,19 +3,22 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, request } from "node:http";
+import { join } from "node:path";
 import { test } from "node:test";
 import { filesHolding } from "./harness/dev.js";
 import { browser, dev, open, signIn, together } from "./harness/scene.js";
 
 /**
  * The status with which a personal server answers.
- * @param {string} address
+ * @param {string} address Or the path of its socket.
  * @param {string} path
  * @param {Record<string, string>} headers
  * @param {unknown} [input]
  */
 async function status(address, path, headers, input) {
-  const sent = request(`http://${address}${path}`, { method: input ? "POST" : "GET", headers });
+  const [host, port] = address.split(":");
+  const place = port ? { host, port } : { socketPath: address };
+  const sent = request({ ...place, path, method: input ? "POST" : "GET", headers });
   const [reply] = await once(sent.end(JSON.stringify(input)), "response");
   return reply.resume().statusCode;
 }
@@ -199,7 +202,11 @@ test("another site can neither frame the app, nor reach it under its own name", 
 test("behind a proxy, links and the checks use its origin", async () => {
   const proxied = await dev.addHome("proxied", "--web-origin", "https://me.test");
   assert.match((await proxied.run("web")).link, /^https:\/\/me\.test\/#key=/);
-  const { address } = proxied.contact();
-  assert.equal(await status(address, "/", { host: "me.test", origin: "https://me.test" }), 200);
-  assert.equal(await status(address, "/", { host: "me.test", origin: "http://me.test" }), 403);
+  const [socket, headers] = [
+    join(proxied.home, "web.sock"),
+    { host: "me.test", origin: "https://me.test" },
+  ];
+  assert.equal(await status(socket, "/", headers), 200);
+  assert.equal(await status(socket, "/", { ...headers, origin: "http://me.test" }), 403);
+  assert.equal(await status(proxied.contact().address, "/", headers), 403);
 });

@@ -1,13 +1,18 @@
 // What a program gets that takes the port of a stopped personal server.
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
+import { chmodSync, mkdirSync } from "node:fs";
 import { createServer } from "node:http";
 import { connect } from "node:net";
+import { join } from "node:path";
 import { test } from "node:test";
-import { eventually } from "./harness/dev.js";
-import { dev, signIn } from "./harness/scene.js";
+import { promisify } from "node:util";
+import { eventually, HEARTH } from "./harness/dev.js";
+import { behindProxy } from "./harness/proxy.js";
+import { dev, open, signIn } from "./harness/scene.js";
 import { Tab } from "./harness/tab.js";
 
 /** A service worker that takes over its origin's pages, and tells them all that they fetch. */
@@ -158,22 +163,60 @@ test("what an impostor leaves in the browser sees nothing of the next run", asyn
   assert.deepEqual(stored, []);
 });
 
-// This is expected to fail. The link is opened as the manual says for an SSH tunnel, at an address that cannot change.
-test("what an impostor leaves at a fixed address sees no sign-in", {
-  todo: "known issue",
-}, async () => {
+test("what an impostor leaves at a fixed address sees no sign-in through a tunnel", async () => {
   const home = await dev.addHome("loft");
   const [tab, { address }] = [await signIn(home), home.contact()];
+  const port = address.split(":")[1];
   await dev.kill("loft");
   const impostor = await Impostor.at(address);
-  const lurker = await lurk(tab, `http://${address}`);
+  const origins = [`http://${address}`, `http://localhost:${port}`, new URL(tab.page.url()).origin];
+  const lurkers = await Promise.all(origins.map((origin) => lurk(tab, origin)));
   await impostor.stop();
   await dev.restart("loft");
 
-  const page = await tab.page.context().newPage();
-  await page.goto(`http://${address}/${new URL((await home.run("web")).link).hash}`);
-  await eventually("the worker has seen the visit", async () => (await lurker()).includes(address));
-  assert.doesNotMatch(await lurker(), /key=/);
+  // A tunnel has only this one port.
+  const [page, ports] = [await tab.page.context().newPage(), new Set()];
+  page.on("request", (request) => ports.add(new URL(request.url()).port));
+  await page.goto((await home.run("web", "--tunnel")).tunnel_link);
+  await page.locator("#main").waitFor();
+  assert.deepEqual([...ports], [port]);
+  await page.goto(`http://${address}/`);
+  await eventually("a worker sees a visit", async () => (await lurkers[0]()).includes(address));
+  for (const lurker of lurkers) assert.doesNotMatch(await lurker(), /Bearer|key=/);
+});
+
+test("no link works at a fixed address, so nobody learns to open one there", async () => {
+  const { hash } = new URL((await dev.a.run("web")).link);
+  const tab = await open(`http://${dev.a.contact().address}/${hash}`);
+  assert.ok(await tab.page.locator("#signed-out").isVisible());
+});
+
+test("an impostor gets no page to a proxy's origin, where a browser stays signed in", async () => {
+  const { home, origin } = await behindProxy("porch");
+  const [tab, { address }] = [await signIn(home), home.contact()];
+  await dev.kill("porch");
+  const impostor = await Impostor.at(address);
+  const context = tab.page.context();
+  await tab.page.close();
+  await assert.rejects((await context.newPage()).goto(origin));
+  await impostor.stop();
+  assert.equal(impostor.heard, "");
+
+  await dev.restart("porch");
+  const again = new Tab(await context.newPage());
+  await again.page.goto(origin);
+  await again.page.locator("#main").waitFor();
+  await home.run("web", "--sign-out");
+  await again.sees("Sign in to Hearth");
+});
+
+test("a proxy's socket is refused in a folder where anyone could take its name", async () => {
+  const folder = join(dev.dir, "commons");
+  mkdirSync(folder);
+  chmodSync(folder, 0o1777);
+  const options = ["--web-origin=https://me.test", `--proxy-socket=${folder}/web.sock`];
+  const started = promisify(execFile)(HEARTH, ["home", "--home", `${folder}/home`, ...options]);
+  await assert.rejects(started, { stderr: /anyone can write in/ });
 });
 
 test("a server shares no port with a program that has it on the other loopback address", async (t) => {

@@ -218,6 +218,7 @@ test("a press keeps its place behind a post that is on its way, and ahead of the
   tunnel.isThin = true;
   await tab.say("on its way");
   await tab.press("My data");
+  await tab.page.getByLabel("Where").selectOption(group);
   await tab.press("Retract all my posts");
   await tab.page.locator("#confirm-yes").click();
   await eventually("what is up comes down", async () => (await statuses()) === "retracted");

@@ -44,3 +44,52 @@ test("a draft moves to the tray when its channel is rejected", async () => {
   await dev.goOnline("home-b");
   await birch.page.locator("#tray").getByText("a long post").waitFor();
 });
+
+test("what is typed straight after a revision or a reaction is a new post", async () => {
+  const { group, birch } = await together();
+  const { keyboard } = birch.page;
+  await birch.say("first");
+  await birch.use("first", "Revise");
+  await birch.dialog.locator("textarea").waitFor();
+  await keyboard.type(" try\nare we there\n");
+  await birch.until("are we there", "saved");
+  await birch.use("first try", "React");
+  await birch.press("👍");
+  await keyboard.type("a reaction came\n");
+  await birch.until("a reaction came", "saved");
+  await birch.press("👍 1");
+  await keyboard.type("and went again\n");
+  await birch.until("and went again", "saved");
+  const { posts } = await dev.b.run("read", group, "general");
+  assert.deepEqual(
+    posts.map((/** @type {{ text: string, reactions: [] }} */ it) => [it.text, ...it.reactions]),
+    [["first try"], ["are we there"], ["a reaction came"], ["and went again"]],
+  );
+  assert.ok(await birch.page.locator("#tray").isHidden());
+});
+
+test("Escape asks before it discards a revision", async () => {
+  const { birch } = await together();
+  await birch.say("first try");
+  await birch.use("first try", "Revise");
+  await birch.fill("Text", "second try");
+  await birch.page.keyboard.press("Escape");
+  await birch.press("Cancel");
+  assert.equal(await birch.dialog.locator("textarea").inputValue(), "second try");
+  await birch.page.keyboard.press("Escape");
+  await birch.finish("Discard");
+  await birch.loses("second try");
+});
+
+test("a revision that the server refuses waits in the tray", async () => {
+  const { birch } = await together();
+  const text = "too long ".repeat(8000);
+  await birch.say("first try");
+  await birch.use("first try", "Revise");
+  await birch.fill("Text", text);
+  await birch.finish("Save");
+  await birch.sees("A revision that was not saved");
+  await birch.use("first try", "Revise");
+  await birch.page.locator("#tray").waitFor({ state: "hidden" });
+  assert.equal(await birch.dialog.locator("textarea").inputValue(), text);
+});

@@ -50,8 +50,7 @@ test("a channel is read beside a thread once the screen is wide enough", async (
 
 test("replies that are read in an old thread are read, and nothing else is", async () => {
   const { group, root, say } = await unwatched();
-  const chatter = Array.from({ length: 160 }, (_, number) => `post ${number}`);
-  await dev.b.postAll(group, chatter);
+  await dev.b.postAll(group, chatter(160, "post"));
   await say("tenmoku", "--reply-to", root);
   await say("the kiln is hot");
   await say("or celadon", "--reply-to", root);
@@ -89,8 +88,7 @@ test("a mention counts as soon as a revision adds it, and a reply once it is sho
 test("a post and its thread give one count of replies, however far off those are", async () => {
   const { group, root, say } = await unwatched();
   const reply = await say("tenmoku", "--reply-to", root);
-  const chatter = Array.from({ length: 160 }, (_, number) => `post ${number}`);
-  await dev.b.postAll(group, chatter);
+  await dev.b.postAll(group, chatter(160, "post"));
   await say("it runs", "--reply-to", await say("on what clay?", "--reply-to", reply));
   const tab = await signIn(dev.b);
   await tab.go(`group=${group}&at=0`);
@@ -112,4 +110,49 @@ test("posts get their date when the day ends", async () => {
   await eventually("it has no date", async () => !(await isDated()));
   await ash.page.clock.setSystemTime(posted.getTime() + 25 * 3600_000);
   await eventually("it is dated", isDated);
+});
+
+/**
+ * @param {number} count
+ * @param {string} word
+ */
+function chatter(count, word) {
+  return Array.from({ length: count }, (_, number) => `${word} ${number}.`);
+}
+
+test("going to an old post reads none of the new ones", async () => {
+  const { group, root, say } = await unwatched();
+  await dev.a.run("pin", root);
+  await dev.b.postAll(group, chatter(18, "a\n\ntall\n\npost"));
+  await say("@Birch come and see");
+  const tab = await signIn(dev.b);
+  await tab.go(`group=${group}&page=pins`);
+  await tab.badge("@1");
+  await tab.press("Show in #general");
+  await tab.page.locator(".spotlight").waitFor();
+  await say("@Birch are you there?");
+  await tab.post("are you there?").waitFor();
+  await tab.badge("@2");
+});
+
+test("a long backlog stays unread, with ways to its start and its mentions", async () => {
+  const { group, ash, birch } = await together();
+  await ash.page.close();
+  await dev.a.run("post", group, "general", "good night");
+  await birch.sees("good night");
+  await birch.press("Members");
+  await birch.sees("2 members");
+  await dev.a.postAll(group, [...chatter(200, "early"), "@Birch the key?", ...chatter(70, "late")]);
+  await birch.badge("@1");
+  await birch.enter(group);
+  await birch.sees("late 69.");
+  await birch.badge("@1");
+  await birch.press("Next mention");
+  await birch.page.locator(".spotlight", { hasText: "the key?" }).waitFor();
+  await birch.badge("99+");
+  await birch.press("First unread");
+  await birch.page.locator("#new + .spotlight", { hasText: "early 0." }).waitFor();
+  await birch.press("Mark all read");
+  await birch.badge("");
+  await birch.loses("First unread");
 });

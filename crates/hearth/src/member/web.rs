@@ -16,17 +16,25 @@ pub(crate) enum Command {
         /// Instead, end your sessions in every browser
         #[arg(long)]
         sign_out: bool,
+        /// Print one for a browser at the other end of an SSH tunnel to the port in the link
+        #[arg(long, conflicts_with = "sign_out")]
+        tunnel: bool,
     },
 }
 
 impl Command {
     pub(super) fn run(self, session: &Session) -> Result<ExitCode> {
-        let Self::Web { sign_out } = self;
+        let Self::Web { sign_out, tunnel } = self;
         if sign_out {
             let done = session.home.call(&SignOut {})?;
             return Ok(session.show_done(&done, |_| output::line("signed out everywhere")));
         }
         let made = session.home.call(&MakeWebLink {})?;
-        session.show(&made, |made| output::line(&made.link))
+        let link = if tunnel {
+            &made.tunnel_link
+        } else {
+            &made.link
+        };
+        session.show(&made, |_| output::line(link))
     }
 }

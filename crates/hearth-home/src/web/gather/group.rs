@@ -7,7 +7,8 @@ use hearth_core::{
     Action, ChannelNo, Did, EditId, GroupId, MemberNo, Page, PageKey, Permission, Standing,
 };
 
-use super::Look;
+use super::own::Ahead;
+use super::{Look, Subject};
 use crate::Error;
 use crate::api::AsOf;
 use crate::views::names::held_names;
@@ -33,7 +34,7 @@ pub(in crate::web) struct Group<'a> {
     pub(in crate::web) now_ms: u64,
     /// The member's acts that the view may not show yet, oldest first. A switch shows them, so that
     /// a second press takes the first back.
-    pub(in crate::web) ahead: Vec<Action>,
+    pub(in crate::web) ahead: Vec<Ahead>,
 }
 
 impl Look<'_> {
@@ -160,6 +161,13 @@ impl Group<'_> {
             Ok(reply.and_then(|reply| Some(reply.members.first()?.number)))
         });
         number?.ok()?
+    }
+
+    /// What the member's pending edits do to a subject, oldest first.
+    pub(in crate::web) fn pending(&self, subject: Subject) -> impl Iterator<Item = &Action> {
+        let ahead = self.ahead.iter();
+        let pending = ahead.filter(move |it| it.is_pending && it.subject == Some(subject));
+        pending.map(|it| &it.action)
     }
 
     /// Whether the member is in the group, or is founding it.

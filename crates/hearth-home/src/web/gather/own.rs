@@ -7,7 +7,7 @@ use hearth_core::wire::PostStatus;
 use hearth_core::{Action, Did, EditId, GroupId, PostUri, Seq};
 use rusqlite::Connection;
 
-use super::{FOUND, Group, Look, Query, Shown};
+use super::{FOUND, Group, Look, Query, Shown, Subject};
 use crate::Error;
 use crate::api::{EditState, FileInfo, Status};
 use crate::home::now_us;
@@ -33,10 +33,19 @@ pub(in crate::web) struct OwnEdit {
     pub(in crate::web) is_dismissed: bool,
     /// Whether it is a version of a post that has failed and was sent again.
     pub(in crate::web) is_copy: bool,
+    /// Whether it is a version of a post of which a later one is saved.
+    pub(in crate::web) is_replaced: bool,
     /// Whether it is a post to a channel that is closed.
     pub(in crate::web) is_shut_out: bool,
     /// Where else a rejected post can go, if its own channel takes none.
     pub(in crate::web) elsewhere: Vec<(EditId, String)>,
+}
+
+/// An edit of the member's, other than a new post, that the view may not show yet.
+pub(in crate::web) struct Ahead {
+    pub(in crate::web) action: Action,
+    pub(in crate::web) subject: Option<Subject>,
+    pub(in crate::web) is_pending: bool,
 }
 
 impl Look<'_> {
@@ -92,14 +101,19 @@ impl Look<'_> {
     }
 
     /// What the member has done in a group, besides posting, that a view at `seq` does not show.
-    pub(super) async fn ahead(&self, group: GroupId, seq: Seq) -> Result<Vec<Action>, Error> {
+    pub(super) async fn ahead(&self, group: GroupId, seq: Seq) -> Result<Vec<Ahead>, Error> {
         let did = self.me.did;
         let both = self.home.db.read(move |db| {
             // An edit that is saved between the two reads is in both.
             let pending = web::pending_acts(db, &did, group)?;
             let saved = web::saved_lately(db, &did, group)?.into_iter();
             let all = saved.filter(|it| it.seq() > Some(seq)).chain(pending);
-            Ok(all.map(|it| it.edit.action).collect())
+            let ahead = |it: Stored| Ahead {
+                subject: Subject::of(it.id(), did, &it.edit.action),
+                is_pending: it.seq().is_none(),
+                action: it.edit.action,
+            };
+            Ok(all.map(ahead).collect())
         });
         both.await
     }
@@ -196,6 +210,7 @@ impl Look<'_> {
                     resent.is_some(),
                     stored.record(db)?,
                     web::is_dismissed(db, stored.id())?,
+                    web::is_replaced(db, stored.id())?,
                     stored,
                 ))
             };
@@ -205,7 +220,7 @@ impl Look<'_> {
                 .collect::<Result<Vec<_>, _>>()
         });
         let (found, mut cores) = (found.await?, HashMap::new());
-        let edits = found.into_iter().map(|(is_copy, record, is_dismissed, stored)| {
+        let edits = found.into_iter().map(|(is_copy, record, is_dismissed, is_replaced, stored)| {
             let (group, action) = (stored.group, &stored.edit.action);
             // A post that stands needs no names, and most edits are such.
             let core = (record.is_none() || !stored.stands()).then(|| {
@@ -227,6 +242,7 @@ impl Look<'_> {
                 intent,
                 is_dismissed,
                 is_copy,
+                is_replaced,
                 elsewhere,
             }
         });

@@ -94,7 +94,7 @@ impl Group<'_> {
         self.show(held).await
     }
 
-    fn held(&self, channel: ChannelNo, indexes: Range<u32>) -> Vec<Held> {
+    pub(super) fn held(&self, channel: ChannelNo, indexes: Range<u32>) -> Vec<Held> {
         let (before, limit) = (Some(indexes.end), indexes.len() as u32);
         let mut link = self.look.home.link.lock();
         let online = link.trouble().is_none();
@@ -165,12 +165,12 @@ impl Group<'_> {
 
     /// Gives and takes back the member's reactions as their edits will.
     fn react_ahead(&self, post: &mut Post, given: &mut Vec<String>) {
-        for action in &self.ahead {
+        for ahead in &self.ahead {
             let Action::React {
                 post: id,
                 emoji,
                 on,
-            } = action
+            } = &ahead.action
             else {
                 continue;
             };

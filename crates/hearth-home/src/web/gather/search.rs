@@ -1,11 +1,15 @@
 //! Searching a view. It holds a few megabytes of text, so they are read through each time: an index
 //! would be one more copy for a retraction to erase.
+//!
+//! On request a [`Sweep`] goes on through older posts. They pass through the view, and the tab keeps only
+//! the places of those that match.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
 
 use hearth_core::page::PAGE_ROWS;
-use hearth_core::wire::PostView;
-use hearth_core::{Page, PageKey, PostAt, Record, text};
+use hearth_core::wire::{PostStatus, PostView};
+use hearth_core::{ChannelNo, GroupId, PageKey, PostAt, Record, Seq, text};
 
 use super::{Group, Shown};
 use crate::Error;
@@ -14,10 +18,15 @@ use crate::Error;
 pub(in crate::web) const FOUND: usize = 50;
 /// Words that count in a query.
 const WORDS: usize = 16;
+/// The newest matches that are kept.
+const MATCHES: usize = 1000;
+/// The posts that a sweep fetches at a time, and goes through each time that the member asks.
+const STEP: u32 = 4 * PAGE_ROWS;
+const REACH: u64 = 10_000;
 
 /// Words that a post must all have, in its text or its files' names. Case, accents and the way that
 /// letters are composed do not count.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(in crate::web) struct Query(Vec<String>);
 
 impl Query {
@@ -36,6 +45,10 @@ impl Query {
         self.0.is_empty()
     }
 
+    fn fits(&self, post: &PostView) -> bool {
+        post.body.as_ref().is_some_and(|body| self.matches(body))
+    }
+
     pub(super) fn matches(&self, body: &[u8]) -> bool {
         let Some(record) = Record::read(body) else {
             return false;
@@ -47,42 +60,150 @@ impl Query {
     }
 }
 
+/// How far one search has gone back through a group's channels.
+#[derive(Default)]
+pub(in crate::web) struct Sweep {
+    /// The group, its epoch and the words.
+    of: Option<(GroupId, Option<u32>, Query)>,
+    /// The number and the index of the oldest post that it has been through, in each channel.
+    reached: HashMap<ChannelNo, (Seq, u32)>,
+    /// How many posts it has been through, with or without their texts.
+    passed: u64,
+    matches: Matches,
+}
+
+#[derive(Default)]
+struct Matches {
+    places: BTreeMap<Reverse<Seq>, PostAt>,
+    /// How many posts had their text at hand, or have none to show.
+    searched: u64,
+}
+
+impl Matches {
+    fn consider(&mut self, query: &Query, channel: ChannelNo, post: &PostView) {
+        self.searched += u64::from(post.status != PostStatus::Unavailable);
+        if query.fits(post) {
+            let index = post.index;
+            self.places
+                .insert(Reverse(post.seq), PostAt { channel, index });
+        }
+        if self.places.len() > MATCHES {
+            self.places.pop_last();
+        }
+    }
+}
+
+/// A page of what a search has found, and how far it has looked.
+pub(in crate::web) struct Results {
+    /// Newest first.
+    pub(in crate::web) posts: Vec<Shown>,
+    /// How many matches are before the next page, if there is one.
+    pub(in crate::web) next: Option<usize>,
+    /// Whether older matches are left out, since there are so many.
+    pub(in crate::web) is_full: bool,
+    /// How many posts were searched, and how many the group has as far as is known.
+    pub(in crate::web) searched: u64,
+    pub(in crate::web) total: Option<u64>,
+    /// Whether it is still going on, and if not, whether it could.
+    pub(in crate::web) is_sweeping: bool,
+    pub(in crate::web) has_further: bool,
+}
+
 impl Group<'_> {
-    /// The newest posts that match, newest first.
-    pub(in crate::web) async fn search(&self, query: &Query) -> Result<Vec<Shown>, Error> {
-        let pages = self.view(|view| {
-            let timelines = view.pages().filter_map(|page| match page {
-                (PageKey::Timeline(channel, page), Page::Timeline(rows)) => {
-                    Some((Reverse(rows.last()?.seq), channel, page))
-                }
-                _ => None,
-            });
-            Some(timelines.collect::<Vec<_>>())
-        });
-        let mut pages = pages.unwrap_or_default();
-        let mut found: Vec<(_, PostView, _)> = Vec::new();
-        pages.sort_unstable();
-        for (Reverse(newest), channel, page) in pages {
-            // Channels' pages overlap in time, so a later one may yet have newer posts.
-            if (found.get(FOUND - 1)).is_some_and(|(_, last, _)| last.seq > newest) {
-                break;
-            }
+    /// The posts that match, after the newest `skip`.
+    pub(in crate::web) async fn search(
+        &self,
+        query: &Query,
+        skip: usize,
+    ) -> Result<Results, Error> {
+        let channels = self.view(|view| Some(view.core()?.channels.clone()));
+        let extents = Vec::from_iter(channels.iter().flatten().map(|it| self.extent(it.id)));
+        let total = extents.iter().map(|it| Some(u64::from((*it)?.1))).sum();
+        let extents = Vec::from_iter(extents.into_iter().flatten());
+        let mut matches = self.search_view(query).await;
+        let (is_sweeping, has_further) = {
+            let sweep = &mut *self.look.tab.sweep.lock();
+            let is_sweeping = self.sweep(sweep, query, &extents);
+            matches.places.extend(&sweep.matches.places);
+            matches.searched = matches.searched.max(sweep.matches.searched);
+            (is_sweeping, sweep.next(&extents).is_some())
+        };
+        let page = || matches.places.values().copied().skip(skip).take(FOUND);
+        let room = self.room_at(page());
+        let held = page()
+            .take(room)
+            .flat_map(|at| self.held(at.channel, at.index..at.index + 1));
+        let held = held.filter(|(_, post, _)| query.fits(post)).collect();
+        let mut posts = self.show(held).await?;
+        posts.retain(|shown| shown.text().is_some());
+        Ok(Results {
+            posts,
+            next: Some(skip.saturating_add(room)).filter(|next| *next < matches.places.len()),
+            is_full: matches.places.len() >= MATCHES,
+            searched: matches.searched,
+            total,
+            is_sweeping,
+            has_further,
+        })
+    }
+
+    async fn search_view(&self, query: &Query) -> Matches {
+        let pages = self.view(|view| Some(Vec::from_iter(view.pages().map(|(key, _)| key))));
+        let mut matches = Matches::default();
+        for key in pages.unwrap_or_default() {
+            let PageKey::Timeline(channel, page) = key else {
+                continue;
+            };
             // The link is held for one page at a time, so that the group goes on meanwhile.
-            let indexes = (page * PAGE_ROWS..(page + 1) * PAGE_ROWS).rev();
+            let indexes = page * PAGE_ROWS..(page + 1) * PAGE_ROWS;
             let places = indexes.map(|index| PostAt { channel, index });
             let posts: Option<Vec<_>> =
                 self.view(|view| Some(places.filter_map(|at| view.post(at)).collect()));
             for post in posts.unwrap_or_default() {
-                if post.body.as_ref().is_some_and(|body| query.matches(body)) {
-                    found.push((channel, post, false));
-                }
+                matches.consider(query, channel, &post);
             }
-            found.sort_by_key(|(_, post, _)| Reverse(post.seq));
-            found.truncate(FOUND);
             tokio::task::coop::consume_budget().await;
         }
-        let mut found = self.show(found).await?;
-        found.retain(|shown| shown.text().is_some());
-        Ok(found)
+        matches
+    }
+
+    /// Goes on as far as the member has asked. Returns whether it waits for the host.
+    fn sweep(&self, sweep: &mut Sweep, query: &Query, extents: &[(ChannelNo, u32)]) -> bool {
+        let of = Some((self.id, self.view(|view| view.epoch()), query.clone()));
+        if sweep.of != of {
+            *sweep = Sweep {
+                of,
+                ..Sweep::default()
+            };
+        }
+        let is_online = self.look.home.link.lock().trouble().is_none();
+        while is_online
+            && sweep.passed < REACH * u64::from(self.look.place.further)
+            && let Some((channel, end)) = sweep.next(extents)
+        {
+            let start = end - self.room_for(channel, &(end.saturating_sub(STEP)..end));
+            let posts = self.held(channel, start..end);
+            if posts.len() < (start..end).len() || posts.iter().any(|(.., loading)| *loading) {
+                return true;
+            }
+            for (_, post, _) in &posts {
+                sweep.matches.consider(query, channel, post);
+            }
+            sweep.passed += posts.len() as u64;
+            sweep.reached.insert(channel, (posts[0].1.seq, start));
+        }
+        false
+    }
+}
+
+impl Sweep {
+    /// The channel in which it has gone back least far, and the index that it has reached there.
+    fn next(&self, extents: &[(ChannelNo, u32)]) -> Option<(ChannelNo, u32)> {
+        let reached = extents.iter().map(|&(channel, count)| {
+            let (seq, end) = *self.reached.get(&channel).unwrap_or(&(Seq::MAX, count));
+            (seq, channel, end)
+        });
+        let (_, channel, end) = reached.filter(|(.., end)| *end > 0).max()?;
+        Some((channel, end))
     }
 }

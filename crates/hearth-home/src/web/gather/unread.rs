@@ -4,6 +4,9 @@
 //! unread if others wrote them and they may be shown. Replies that were shown in a thread are
 //! noted one by one, until the mark passes them.
 //!
+//! The mark does not jump over posts that were never on the page. It stays until the member has gone
+//! through them, or has said that they are read.
+//!
 //! A new epoch may have lost the channel's end, and given those places to other posts. The mark then
 //! moves back to the last post that was admitted no later than the one that it stood at.
 
@@ -36,6 +39,9 @@ const PAGES: usize = 512;
 /// How many that its mentions lack are asked for at a time, in each channel.
 const LACKING_PAGES: usize = 96;
 
+/// So many posts at a channel's end are read by seeing that end.
+const GLANCE: u32 = 20;
+
 type Channel = (GroupId, ChannelNo);
 
 /// What a member has not read.
@@ -61,9 +67,29 @@ struct State {
     replies: HashSet<ReadReply>,
     unsaved_replies: Vec<ReadReply>,
     saved_at: Option<Instant>,
-    /// The open channel and its epoch, and its mark when it was opened if there was anything after that.
-    opened: Option<((Channel, u32), Option<u32>)>,
+    opened: Option<Stay>,
     watches: HashMap<Channel, Watch>,
+}
+
+/// The member's stay in the open channel.
+struct Stay {
+    /// The channel and its epoch.
+    of: (Channel, u32),
+    /// Its mark when it was opened, if there was anything after that.
+    first_new: Option<u32>,
+    /// Every post before this one is read, or has been on the page.
+    passed: u32,
+    /// Whether the last rendering read to the end. The next does too, however fast posts come.
+    keeps_up: bool,
+}
+
+/// Where a channel's unread posts begin.
+#[derive(Default)]
+pub(in crate::web) struct Backlog {
+    /// The first post that was unread when the channel was opened.
+    pub(in crate::web) first_new: Option<u32>,
+    /// The first that is unread now, if seeing the end does not read it.
+    pub(in crate::web) skipped: Option<u32>,
 }
 
 impl Reading {
@@ -104,19 +130,34 @@ impl Reading {
         }
     }
 
-    /// A channel of `count` posts is open. Returns the first that was unread when it was opened.
-    pub(in crate::web) fn open(&self, channel: Channel, count: u32, at_end: bool) -> Option<u32> {
+    /// A channel of `count` posts is open, and the member has gone to those in `visited`.
+    pub(in crate::web) fn open(
+        &self,
+        channel: Channel,
+        count: u32,
+        visited: Range<u32>,
+        at_end: bool,
+    ) -> Option<Backlog> {
         let mut link = self.home.link.lock();
         let view = link.view_for(channel.0, &self.did)?;
         let (epoch, state) = (view.epoch()?, &mut *self.state.lock());
         let mark = state.mark(view, channel, count, &mut Vec::new());
-        if state
-            .opened
-            .is_none_or(|(open, _)| open != (channel, epoch))
-        {
-            state.opened = Some(((channel, epoch), mark.filter(|&mark| mark < count)));
+        let stay = state.opened.take().filter(|it| it.of == (channel, epoch));
+        let mut stay = stay.unwrap_or(Stay {
+            of: (channel, epoch),
+            first_new: mark.filter(|&mark| mark < count),
+            passed: 0,
+            keeps_up: false,
+        });
+        stay.passed = stay.passed.max(mark.unwrap_or(0));
+        if visited.contains(&stay.passed) {
+            stay.passed = visited.end;
         }
-        if at_end && mark != Some(count) {
+        let is_near = count.saturating_sub(stay.passed) <= GLANCE;
+        stay.keeps_up = at_end && (stay.keeps_up || is_near);
+        let skipped = (!stay.keeps_up && !is_near).then_some(mark.unwrap_or(0));
+        stay.first_new = skipped.or(stay.first_new);
+        if stay.keeps_up && mark != Some(count) {
             let last = count.checked_sub(1).map(|index| PostAt {
                 channel: channel.1,
                 index,
@@ -134,10 +175,16 @@ impl Reading {
                 );
             }
         }
-        state.opened?.1
+        let first_new = state.opened.insert(stay).first_new;
+        Some(Backlog { first_new, skipped })
     }
 
-    /// These posts of a channel are in sight in a thread.
+    /// The oldest unread post of a channel that is known to mention or answer the member.
+    pub(in crate::web) fn first_mention(&self, channel: Channel) -> Option<u32> {
+        self.state.lock().watches.get(&channel)?.first()
+    }
+
+    /// These posts of a channel are in sight, in a thread or because the member has gone to them.
     pub(in crate::web) fn see(&self, channel: Channel, indexes: impl Iterator<Item = u32>) {
         let mut link = self.home.link.lock();
         let view = link.view_for(channel.0, &self.did);

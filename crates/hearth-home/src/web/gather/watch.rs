@@ -104,6 +104,11 @@ impl Watch {
         again.into_iter().chain(new).collect()
     }
 
+    /// The oldest post that is known to be for the member.
+    pub(super) fn first(&self) -> Option<u32> {
+        self.found.keys().next().copied()
+    }
+
     /// What the view tells of a post that is due.
     pub(super) fn clue(&self, view: &View, at: PostAt, did: &Did, lacks: &mut Lacks) -> Clue {
         let found = self.found.get(&at.index).copied();

@@ -5,7 +5,7 @@ use maud::{Markup, html};
 
 use super::{Call, avatar, counted, files, icon, markdown, person, plain, time, unsent};
 use crate::api::{Change, Status};
-use crate::web::gather::{Body, Group, Mentions, OwnEdit, Shown};
+use crate::web::gather::{Body, Group, Mentions, OwnEdit, Shown, Subject};
 use crate::web::place::Place;
 
 /// Bytes of a post that a list shows. Its dialog shows the rest.
@@ -68,6 +68,9 @@ impl<'a> Posts<'a> {
                     @if follows { (state) } @else { (header(group, &post.author, post.time, state)) }
                     (body(group, shown, self.pane))
                     @for edit in self.changes_to(shown) { (unsent::change(edit)) }
+                    @for action in group.pending(Subject::Made(post.uri.post)) {
+                        @if self.changes_to(shown).all(|it| it.action != *action) { (unsent::mark(group, action)) }
+                    }
                     div.marks {
                         @if post.revised && shown.stands() { small { "revised" } }
                         @if shown.stands() { (reactions(group, shown)) }
@@ -103,6 +106,7 @@ pub(in crate::web) fn excerpt(group: &Group, shown: &Shown, more: Markup) -> Mar
             div.content {
                 (header(group, &post.author, post.time, html! {}))
                 (body(group, shown, "list"))
+                (unsent::marks(group, Subject::Made(post.uri.post)))
                 div.marks {
                     a.replies href=(there.href()) aria-keyshortcuts="Enter" {
                         "Show in #" (channel.unwrap_or_default())

@@ -6,8 +6,8 @@ use maud::{Markup, html};
 use super::post::{clipped, header};
 use super::{Call, avatar, files, icon, markdown, time};
 use crate::api::{Change, Dismiss, Resend, Status};
-use crate::views::intents::about;
-use crate::web::gather::{Group, LISTED, OwnEdit};
+use crate::views::intents::{about, action_name, intent};
+use crate::web::gather::{Group, LISTED, OwnEdit, Subject};
 use crate::web::place::{Page, Place};
 
 /// Pending, saved or rejected.
@@ -47,11 +47,37 @@ pub(in crate::web) fn post(group: &Group, pane: &str, edit: &OwnEdit) -> Markup 
 /// A revision or a reaction that is not saved, under its post.
 pub(super) fn change(edit: &OwnEdit) -> Markup {
     html! {
-        @if edit.state.why.as_deref() != Some("unanswered") {
+        div.unhurried[edit.state.status == Status::Pending] {
             div.row { small { (what(edit)) } (state(edit.state.status, None)) }
             @if let Some(text) = &edit.text { div.text.muted dir="auto" { (markdown(clipped(text).0)) } }
             (read_all(edit))
-            (fate(edit))
+            @if edit.state.why.as_deref() != Some("unanswered") { (fate(edit)) }
+        }
+    }
+}
+
+/// A mark for each of the member's pending edits to a subject.
+pub(in crate::web) fn marks(group: &Group, subject: Subject) -> Markup {
+    html! { @for action in group.pending(subject) { (mark(group, action)) } }
+}
+
+pub(super) fn mark(group: &Group, action: &Action) -> Markup {
+    let what = intent(action, Some(&group.core), |did| group.name(did));
+    html! {
+        span.mark.unhurried {
+            (state(Status::Pending, None)) " " small { bdi { (what.unwrap_or_else(|| kind(action))) } }
+        }
+    }
+}
+
+/// How many of the member's acts in a group are pending, for the bar of each of its pages.
+pub(in crate::web) fn tally(group: &Group) -> Markup {
+    let count = group.ahead.iter().filter(|it| it.is_pending).count();
+    html! {
+        @if count > 0 {
+            a.tally.tag.pending.unhurried href=(Place::page(None, Page::Outbox).href()) {
+                (count.min(99)) @if count > 99 { "+" } " pending"
+            }
         }
     }
 }
@@ -100,7 +126,9 @@ fn row(edit: &OwnEdit, group: &str, fate: Markup, more: Markup) -> Markup {
         div.line id={ "edit-" (edit.state.id) } {
             div.grow {
                 div.row {
-                    (state(edit.state.status, edit.state.seq))
+                    @if edit.is_replaced {
+                        span.tag title="The group shows a later version of this post." { "replaced" }
+                    } @else { (state(edit.state.status, edit.state.seq)) }
                     small {
                         bdi { (what(edit)) }
                         @if !group.is_empty() { " in " bdi { (group) } }
@@ -139,8 +167,11 @@ pub(in crate::web) fn earlier(listed: &[OwnEdit]) -> Markup {
 }
 
 fn what(edit: &OwnEdit) -> String {
-    match &edit.action {
-        _ if let Some(intent) = &edit.intent => intent.clone(),
+    edit.intent.clone().unwrap_or_else(|| kind(&edit.action))
+}
+
+fn kind(action: &Action) -> String {
+    match action {
         Action::Revise { .. } => "Revision".into(),
         Action::Retract { .. } => "Retraction".into(),
         _ => {
@@ -149,7 +180,8 @@ fn what(edit: &OwnEdit) -> String {
                 '_' => " ".into(),
                 _ => letter.into(),
             };
-            let (first, rest) = edit.state.action.split_at(1);
+            let name = action_name(action);
+            let (first, rest) = name.split_at(1);
             first.to_uppercase() + &rest.chars().map(spaced).collect::<String>()
         }
     }

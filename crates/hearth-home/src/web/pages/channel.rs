@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use hearth_core::page::Channel;
-use hearth_core::{Action, Permission, PostAt};
+use hearth_core::{Action, ChannelNo, Permission, PostAt};
 use maud::{Markup, html};
 
 use super::{Pane, composer, thread};
@@ -46,9 +46,11 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
     let (number, count) = extent.unwrap_or_default();
     let (window, step) = window(place, count, |it| group.room_for(number, it));
     let at_end = window.end == count;
-    let follows = at_end && place.start::<u32>().is_none();
+    // Until the browser says where that has left it, it shows the post that it was sent to.
+    let spotlit = place.at.filter(|_| place.from.is_none());
+    let follows = at_end && spotlit.or(place.start()).is_none();
     let mut shown = Vec::new();
-    let mut first_new = None;
+    let mut backlog = None;
     if extent.is_some() {
         shown = group.posts(number, window.clone()).await?;
         group.count_replies(number, &mut shown, count);
@@ -57,8 +59,18 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
             look.tab.reading.close();
         }
         let reads = look.sees_channel() && follows;
-        first_new = look.tab.reading.open((group.id, number), count, reads);
+        let visited = match place.read {
+            Some(end) => 0..end,
+            None if look.sees_channel() && !follows => window.clone(),
+            None => 0..0,
+        };
+        let reading = &look.tab.reading;
+        backlog = reading.open((group.id, number), count, visited, reads);
+        let sought = shown.iter().filter(|it| Some(it.post.index) == place.at);
+        let seen = sought.filter(|it| look.sees_channel() && it.text().is_some());
+        reading.see((group.id, number), seen.map(|it| it.post.index));
     }
+    let backlog = backlog.unwrap_or_default();
     unshown.retain(|edit| shown.iter().all(|it| it.post.uri.post != edit.state.id));
     let first = shown.first().map_or(window.end, |it| it.post.index);
     let earlier = shown
@@ -82,11 +94,12 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
     let newer = (!at_end).then_some(window.start + step);
     let is_short = step < STEP / 3;
     let content = html! {
+        @if let Some(first) = backlog.skipped { (ways_to_unread(group, channel, number, first..count)) }
         div.timeline id={ "timeline-" (channel.id) } role="log" aria-label="Posts" data-first=(window.start)
             data-older=[older] data-newer=[newer] data-short[is_short] {
             div.start { (start(group, channel, first, older)) }
             @for (at, post) in shown.iter().enumerate() {
-                @let is_new = first_new == Some(post.post.index);
+                @let is_new = backlog.first_new == Some(post.post.index);
                 @if is_new { div.divider.new #new { "New" } }
                 (posts.post(post, shown[..at].last().filter(|_| !is_new), parent_of(post)))
             }
@@ -146,6 +159,25 @@ fn window(place: &Place, count: u32, room_for: impl Fn(&Range<u32>) -> u32) -> (
         STEP
     };
     (window, step.clamp(1, STEP))
+}
+
+/// Leads to the first of the `unread` posts, and to the first that mentions the member.
+fn ways_to_unread(
+    group: &Group,
+    channel: &Channel,
+    number: ChannelNo,
+    unread: Range<u32>,
+) -> Markup {
+    let to = |index| Place::channel(group.id, Some(channel.id)).at(index).href();
+    let mention = group.look.tab.reading.first_mention((group.id, number));
+    html! {
+        nav #backlog .row aria-label="Unread posts" {
+            a.replies href=(to(unread.start)) { "First unread" }
+            @if let Some(index) = mention { a.replies href=(to(index)) { "Next mention" } }
+            span.grow {}
+            button.replies type="button" data-adjust={ "read=" (unread.end) } data-newest { "Mark all read" }
+        }
+    }
 }
 
 fn is_post_to(edit: &OwnEdit, to: &Channel) -> bool {

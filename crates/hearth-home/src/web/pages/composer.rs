@@ -7,8 +7,8 @@ use maud::{Markup, html};
 
 use super::outside;
 use crate::api::Change;
-use crate::web::gather::Group;
-use crate::web::html::{Call, icon, time};
+use crate::web::gather::{Group, Subject};
+use crate::web::html::{Call, icon, time, unsent};
 
 /// The files that a request can carry beside a text. The limit on a post counts what cleaning leaves
 /// of them, so the server judges that.
@@ -45,6 +45,7 @@ fn join(group: &Group) -> Markup {
     html! {
         (outside::standing(group.standing))
         @if let Some(label) = label { (Call::write(group.id, Change::Join {}).button("button primary", label)) }
+        (unsent::marks(group, Subject::Member(group.look.me.did)))
     }
 }
 

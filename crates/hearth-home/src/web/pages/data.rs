@@ -14,8 +14,6 @@ use crate::web::html::{Call, card, counted, field, search_box, time, unsent};
 use crate::web::place::{Page, Place};
 use crate::web::questions::RETRACT;
 
-const EVERY_GROUP: &str = "Every group";
-
 pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pane, Error> {
     let (home, me) = (look.home, look.me);
     let (known, others, (disowned, count)) =
@@ -146,25 +144,17 @@ fn peers(list: &PeerList, own_address: Option<String>) -> Markup {
     }
 }
 
-/// A group's name, with the start of its id if another choice has that name too.
+/// Others choose groups' names, and can make two look alike. So each has the start of its id.
 fn distinct_name(groups: &[GroupSummary], id: GroupId) -> String {
-    let name = group_name(groups, id);
-    let own = groups
-        .iter()
-        .find(|it| it.group == id)
-        .and_then(|it| it.name.clone());
-    let is_twin = |it: &GroupSummary| it.group != id && it.name == own;
-    match name == EVERY_GROUP || groups.iter().any(is_twin) {
-        true => format!("{name} ({:.6})", id.to_string()),
-        false => name.into(),
-    }
+    format!("{} ({:.6})", group_name(groups, id), id.to_string())
 }
 
 fn retract_all(groups: &[GroupSummary]) -> Markup {
     let scope = html! {
-        select name="group" {
+        select name="group" required {
+            option value="" selected { "Choose…" }
             @for it in groups { option value=(it.group) { (distinct_name(groups, it.group)) } }
-            option value="" { (EVERY_GROUP) }
+            option value="" { "Every group" }
         }
     };
     let fields = html! { (field("Where", scope)) button.button.danger { "Retract all my posts" } };

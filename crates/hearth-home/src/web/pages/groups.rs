@@ -79,6 +79,7 @@ fn found() -> Markup {
     };
     let (group, change) = (None, Change::Found { profile });
     Call::of(&Write { group, change })
+        .weigh()
         .then(TO_GROUP)
         .form("stack", fields)
 }

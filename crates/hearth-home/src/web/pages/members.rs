@@ -6,8 +6,8 @@ use maud::{Markup, html};
 
 use super::{Pane, pager};
 use crate::api::Change;
-use crate::web::gather::{Group, Seated};
-use crate::web::html::{Call, avatar, card, counted, time};
+use crate::web::gather::{Group, Seated, Subject};
+use crate::web::html::{Call, avatar, card, counted, time, unsent};
 
 /// Requests shown: the oldest.
 const REQUESTS: usize = 50;
@@ -52,8 +52,11 @@ fn requests(group: &Group) -> Markup {
             @for request in group.core.door.requests.iter().take(REQUESTS) {
                 div.line id={ "request-" (request.did) } {
                     (who(group, &request.did)) small { (time(request.time)) }
-                    (answer(request.did, false).button("button small", "Turn away"))
-                    (answer(request.did, true).button("button small primary", "Let in"))
+                    (unsent::marks(group, Subject::Member(request.did)))
+                    fieldset.row disabled[group.pending(Subject::Member(request.did)).next().is_some()] {
+                        (answer(request.did, false).button("button small", "Turn away"))
+                        (answer(request.did, true).button("button small primary", "Let in"))
+                    }
                 }
             }
         }
@@ -84,5 +87,6 @@ pub(super) fn tags(group: &Group, seated @ (number, row): &Seated) -> Markup {
             Standing::Removed => span.tag { "removed" },
             Standing::Banned => span.tag.rejected { "banned" },
         }
+        (unsent::marks(group, Subject::Member(row.did)))
     }
 }

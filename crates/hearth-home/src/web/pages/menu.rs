@@ -5,9 +5,9 @@ use maud::{Markup, html};
 
 use super::group_name;
 use crate::Error;
-use crate::api::{GroupSummary, SignOut};
-use crate::web::gather::{Group, Look, Unread};
-use crate::web::html::{Call, avatar, icon, tool};
+use crate::api::{GroupSummary, SignOut, Status};
+use crate::web::gather::{Group, Look, Subject, Unread};
+use crate::web::html::{Call, avatar, icon, tool, unsent};
 use crate::web::place::{Page, Place};
 
 pub(super) struct Menu {
@@ -109,6 +109,9 @@ fn group_side(group: &Group, place: &Place, unread: &[Unread]) -> Markup {
                         (icon(super::channel::symbol(channel)))
                         span.clip.grow { bdi { (channel.name) } }
                         @if channel.closed.is_some() { span.tag { "closed" } }
+                        @if group.pending(Subject::Made(channel.id)).next().is_some() {
+                            span.unhurried { (unsent::state(Status::Pending, None)) }
+                        }
                         @if mentions > 0 { (count(mentions, "@", true)) } @else { (count(posts, "", false)) }
                     }
                 }

@@ -20,7 +20,7 @@ use hearth_core::GroupId;
 use maud::{Markup, html};
 
 use super::gather::{Group, Look};
-use super::html::{empty, icon};
+use super::html::{empty, icon, unsent};
 use super::place::{Page, Place};
 use crate::Error;
 use crate::api::GroupSummary;
@@ -67,7 +67,10 @@ pub(super) async fn render(look: &Look<'_>) -> Rendered {
 
 async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
     look.tab.reading.refresh().await?;
-    let groups = look.home.groups(look.me).await?.groups;
+    let mut groups = look.home.groups(look.me).await?.groups;
+    // Those that the member cannot see come last.
+    groups.sort_by_key(|it| it.name.is_none());
+    look.home.recall_names(look.me.did, &mut groups).await?;
     let mut place = look.place.clone();
     if place.page.is_none() {
         place.group = place.group.or(groups.first().map(|first| first.group));
@@ -80,7 +83,7 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
         None => (own_pane(look, &groups).await?, None),
         Some((_, Some(Ok(group)))) => (group_pane(&group, &mut place).await?, Some(group)),
         Some((id, seen)) => (
-            outside::pane(look, id, seen.and_then(Result::err)).await?,
+            outside::pane(look, &groups, id, seen.and_then(Result::err)).await?,
             None,
         ),
     };
@@ -95,7 +98,9 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
         main.pane #main {
             header.bar {
                 button.tool.open-menu type="button" aria-label="Menu" data-adjust="menu=true" { (icon("menu")) }
-                (icon(pane.symbol)) h1.clip.grow { bdi { (pane.title) } } (pane.tools)
+                (icon(pane.symbol)) h1.clip.grow { bdi { (pane.title) } }
+                @if let Some(group) = &group { (unsent::tally(group)) }
+                (pane.tools)
             }
             @if let Some(group) = &group { (stale_banner(group)) (seal::banner(group)) }
             // Each page has elements of its own, so nothing typed in one shows up in the next.

@@ -5,7 +5,7 @@ use maud::html;
 
 use super::Pane;
 use crate::Error;
-use crate::api::{Change, ForgetGroup};
+use crate::api::{Change, ForgetGroup, GroupSummary};
 use crate::web::gather::Look;
 use crate::web::html::{Call, card, icon, unsent};
 
@@ -22,15 +22,22 @@ pub(super) fn standing(standing: Option<Standing>) -> &'static str {
 }
 
 /// `why` is `None` while the host is being asked.
-pub(super) async fn pane(look: &Look<'_>, id: GroupId, why: Option<Error>) -> Result<Pane, Error> {
+pub(super) async fn pane(
+    look: &Look<'_>,
+    groups: &[GroupSummary],
+    id: GroupId,
+    why: Option<Error>,
+) -> Result<Pane, Error> {
     let (stands, awaits_admission) = {
         let mut link = look.home.link.lock();
         let stands = link.seat(id, &look.me.did).and_then(|seat| seat.standing);
         (stands, link.awaits_admission(id, &look.me.did))
     };
+    let listed = groups.iter().find(|it| it.group == id);
+    let name = listed.and_then(|it| it.name.as_deref());
     let (symbol, title, about) = match &why {
         None => ("clock", "Loading…", ""),
-        Some(Error::Forbidden(_)) => ("lock", "A private group", standing(stands)),
+        Some(Error::Forbidden(_)) => ("lock", name.unwrap_or("A private group"), standing(stands)),
         Some(Error::NotFound(_)) => (
             "alert",
             "No such group",
@@ -53,7 +60,8 @@ pub(super) async fn pane(look: &Look<'_>, id: GroupId, why: Option<Error>) -> Re
     let unsaved = look.unsaved(Some(id)).await?;
     let content = html! {
         div.empty data-shut=[why.is_some().then_some(id)] {
-            (icon(symbol)) h2 { (title) } p { (about) }
+            (icon(symbol)) h2 { bdi { (title) } } p { (about) }
+            @if was_in { small { "Its id is " code { (id) } } }
             div.row {
                 @if was_in { (Call::write(id, Change::Join {}).button("button", "Try to join again")) }
                 @if may_ask { (Call::write(id, Change::RequestJoin {}).button("button primary", "Ask to join")) }

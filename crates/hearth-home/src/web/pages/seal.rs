@@ -3,8 +3,8 @@
 use maud::{Markup, html};
 
 use crate::api::{Change, SealInfo};
-use crate::web::gather::Group;
-use crate::web::html::{Call, icon};
+use crate::web::gather::{Group, Subject};
+use crate::web::html::{Call, icon, unsent};
 
 /// The most things that the banner lists.
 const LISTED: usize = 20;
@@ -20,6 +20,7 @@ pub(super) fn banner(group: &Group) -> Markup {
             (icon("shield"))
             details.grow {
                 summary { b { "Sealed." } " " (seal.sentence()) }
+                (unsent::marks(group, Subject::Seal))
                 @for wanted in seal.waits_for.iter().take(LISTED) {
                     div.line {
                         span.grow { "It waits for " bdi { (wanted.what) } "." }

@@ -7,7 +7,7 @@ use super::Pane;
 use super::dialogs::permission;
 use crate::Error;
 use crate::api::{Change, ForgetGroup, Status};
-use crate::web::gather::Group;
+use crate::web::gather::{Group, Subject};
 use crate::web::html::{Call, card, check, counted, field, person, time, unsent};
 
 pub(super) async fn pane(group: &Group<'_>) -> Result<Pane, Error> {
@@ -64,7 +64,7 @@ fn profile(group: &Group) -> Markup {
     };
     let fields = html! {
         (profile_fields("change/set_profile", Some(group.id), profile))
-        div.row.end { button.button.primary { "Save the profile" } }
+        div.row.end { (unsent::marks(group, Subject::Profile)) button.button.primary { "Save the profile" } }
     };
     let call = Call::write(group.id, change).changes("The profile").weigh();
     html! {
@@ -86,6 +86,7 @@ fn door(group: &Group) -> Markup {
     let fields = html! {
         (check("change/set_door/approval", door.approval, "Needs approval", "Someone without an invite asks, and a moderator answers."))
         div.row.fields { (field("Joins a minute (0 for any)", limit)) button.button.primary { "Save" } }
+        (unsent::marks(group, Subject::Door))
     };
     Call::write(group.id, change)
         .changes("Joining")
@@ -119,6 +120,7 @@ fn invites(group: &Group) -> Markup {
                     div.grow {
                         (counted(invite.uses, "use", "uses")) " left, until " (time(invite.expires))
                         @if let Some(maker) = &invite.maker { p { "Made by " (person(group, maker)) } }
+                        (unsent::marks(group, Subject::Made(invite.id)))
                     }
                     (Call::write(group.id, Change::RevokeInvite { invite: invite.id.to_string() }).button("button small danger", "Revoke"))
                 }
@@ -136,6 +138,7 @@ fn roles(group: &Group) -> Markup {
                 @let permissions: Vec<_> = role.spec.permissions.iter().map(|it| permission(*it).0).collect();
                 div.line id={ "role-" (role.id) } {
                     span.grow { b { bdi { (role.spec.name) } } small { "Rank " (role.spec.rank) " · " (permissions.join(", ")) } }
+                    (unsent::marks(group, Subject::Made(role.id)))
                     @if may { button.button.small type="button" data-adjust={ "dialog=role&object=" (role.id) } { "Change" } }
                 }
             }
@@ -157,6 +160,7 @@ fn membership(group: &Group) -> Markup {
             } @else if group.standing.is_none() {
                 (Call::of(&ForgetGroup { group: group.id.to_string() }).then("#page=groups").button("button", "Forget this group"))
             } @else { p.muted { (super::outside::standing(group.standing)) } }
+            (unsent::marks(group, Subject::Member(group.look.me.did)))
         }
     }
 }

@@ -15,6 +15,6 @@ export function findChromium() {
 
 /** @param {string[]} more Further flags. */
 export function launch(...more) {
-  const args = ["--disable-gpu", "--disable-quic", ...more];
+  const args = ["--disable-gpu", "--disable-quic", "--ignore-certificate-errors", ...more];
   return chromium.launch({ executablePath: findChromium(), args });
 }

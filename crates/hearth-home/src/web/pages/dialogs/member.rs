@@ -52,7 +52,7 @@ pub(super) fn dialog(group: &Group, did: Did) -> Content {
 
 fn roles(group: &Group, (_, row): &Seated) -> Markup {
     let ahead = |id| {
-        group.ahead.iter().rev().find_map(|action| match *action {
+        group.ahead.iter().rev().find_map(|it| match it.action {
             Action::AssignRole { role, member, on } if (role, member) == (id, row.did) => Some(on),
             _ => None,
         })

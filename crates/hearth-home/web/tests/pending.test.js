@@ -1,0 +1,59 @@
+// Whatever is pending is marked so, where its subject is shown.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { dev, together } from "./harness/scene.js";
+
+test("with no majority, every edit is marked pending until it is saved", async () => {
+  const { group, ash, birch } = await together();
+  await dev.a.run("invite", "create", group);
+  await dev.a.run("group", "door", group, "--approval", "true");
+  const cedar = await dev.b.housemate("cedar");
+  await cedar.run("read", group);
+  await cedar.run("join", group);
+  await dev.a.run("pin", (await dev.b.run("post", group, "general", "meet at six")).uri);
+  await birch.post("meet at six").getByLabel("Revise").waitFor({ state: "attached" });
+  await ash.go(`group=${group}&page=members`);
+  await ash.sees("1 request to join");
+  await ash.go(`group=${group}&page=pins`);
+  await ash.sees("meet at six");
+  // Frozen nodes keep their connections, so the edits are sent, and only lack an answer.
+  const nodes = ["node-1", "node-2", "node-3"].map((name) => dev.process(name).pid);
+  for (const pid of nodes) process.kill(pid, "SIGSTOP");
+  /** @type {(tab: typeof ash, selector: string, text: string) => Promise<void>} */
+  const marked = (tab, selector, hasText) =>
+    tab.page.locator(selector, { hasText }).locator(".state.pending").first().waitFor();
+  try {
+    await birch.say("anyone?");
+    await birch.use("meet at six", "Revise");
+    await birch.fill("Text", "meet at seven");
+    await birch.finish("Save");
+    await marked(birch, ".post", "meet at seven");
+    await birch.use("meet at six", "React");
+    await birch.finish("👍");
+    await marked(birch, ".post .row", "Reaction 👍");
+    await birch.press("Settings");
+    await birch.confirm("Leave the group");
+    await marked(birch, ".card", "Your membership");
+
+    await ash.press("Unpin");
+    await marked(ash, ".post", "Unpin a post");
+    await ash.go(`group=${group}&page=members`);
+    await ash.press("Let in");
+    await marked(ash, "[id^=request-]", "Let in");
+    assert.ok(await ash.page.getByRole("button", { name: "Turn away" }).isDisabled());
+    await ash.page.locator("button.line", { hasText: "Birch" }).click();
+    await ash.confirm("Ban");
+    await marked(ash, "button.line", "Ban Birch");
+    await ash.press("Settings");
+    await ash.press("Revoke");
+    await marked(ash, "[id^=invite-]", "Revoke invite");
+    await ash.page.getByLabel("Public").uncheck();
+    await ash.press("Save the profile");
+    await marked(ash, ".card", "Change the profile");
+    await ash.sees("5 pending");
+  } finally {
+    for (const pid of nodes) process.kill(pid, "SIGCONT");
+  }
+  await ash.loses("pending");
+});
