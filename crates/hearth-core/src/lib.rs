@@ -29,7 +29,7 @@ pub use format::record::{PostUri, Record};
 pub use format::run::{Device, Draft, OpenRun, Run};
 pub use format::signed::{Signable, Signed};
 pub use format::warrant::{Signer, SigningKey, Warrant};
-pub use log::attestation::{Attestation, Attested, Precedent};
+pub use log::attestation::{Attestation, Attested, Earlier, Origin, Precedent};
 pub use log::checkpoint::Checkpoint;
 pub use log::closings::{Closes, Closings, NamedClosing};
 pub use log::entry::{Effect, Entry, PostAt, Standing};

@@ -90,6 +90,11 @@ impl Client {
         (self.session.hello.as_ref()).is_some_and(|hello| !hello.knows(call))
     }
 
+    /// The version of the rules that the server in use has announced.
+    pub fn host_rules(&self) -> Option<u16> {
+        self.session.hello.as_ref()?.rules
+    }
+
     /// Whether this socket is being dialled to get away from the server in use. If its address is a
     /// name for several, a driver should not always try those in the same order.
     pub fn seeks_another(&self, socket: Socket) -> bool {

@@ -31,7 +31,7 @@ pub(super) fn signed_edits(
             }
         }
     }
-    let precedents = part.precedents.iter().map(|it| (it.id, it.precedent));
+    let precedents = part.precedents.iter().map(|it| (it.id, &it.precedent));
     let precedents: HashMap<_, _> = precedents.collect();
     let signed_edit = |entry: &Entry| {
         let unsigned = || Failure::at(entry.seq, "no signed edit stands behind it");
@@ -51,7 +51,7 @@ pub(super) fn signed_edits(
             edits: vec![(entry.id, edit)],
             precedent: precedents.get(&entry.id).map(|&precedent| Precedent {
                 is_barred: entry.is_void(),
-                ..precedent
+                ..precedent.clone()
             }),
             picked: None,
             is_revoked: false,

@@ -150,7 +150,6 @@ fn a_call_that_would_end_the_connection_fails_without_being_sent() {
         group: world.host.group,
         ids: Vec::new(),
         closings_after: Default::default(),
-        returning: None,
     };
     world
         .client

@@ -6,9 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::run::{grant_claim, verify_device};
 use crate::{
     Action, Attestation, Blob, Claim, Conditions, Device, Edit, EditId, Hash, Invalid, OpenRun,
-    Precedent, PublicKey, Run, Signature, Signed, Verdict, cbor,
+    Origin, Precedent, PublicKey, Run, Signature, Signed, Verdict, cbor,
 };
 
 /// The first byte of a wrapped run, which is an array of two. A run is a map.
@@ -35,6 +36,26 @@ pub enum Grounds {
         /// What shows that these were saved in an earlier epoch.
         attestations: Vec<Signed<Attestation>>,
     },
+    /// The same as `Attested`, with the word of one of its author's devices that the attestations are
+    /// true. That counts only if their key has been replaced.
+    Vouched {
+        /// Its first attestation and its latest.
+        attestations: Vec<Signed<Attestation>>,
+        /// The device.
+        by: Box<Voucher>,
+    },
+}
+
+/// A device's signature over an edit's attestations.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voucher {
+    /// The device's key.
+    pub key: PublicKey,
+    /// The root key's signature over `key`. Absent if `key` is the root key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grant: Option<Signature>,
+    /// The signature.
+    pub sig: Signature,
 }
 
 /// Which attestations count.
@@ -56,6 +77,26 @@ impl Grounds {
     /// The most bytes in one of them.
     const ATTESTATION_BYTES: usize = 8 << 10;
 
+    /// Shows attestations beside the edit `id`, on the word of a `device` of its author's.
+    pub fn vouched(device: &Device, id: EditId, attestations: Vec<Signed<Attestation>>) -> Self {
+        let by = Box::new(Voucher {
+            key: device.key.public(),
+            grant: device.grant,
+            sig: device.key.sign(&vouch_message(id, &attestations)),
+        });
+        Self::Vouched { attestations, by }
+    }
+
+    /// The same grounds, without the word of a device that `is_revoked`.
+    pub fn unless_revoked(self, is_revoked: impl FnOnce(PublicKey) -> bool) -> Self {
+        match self {
+            Self::Vouched { attestations, by } if is_revoked(by.key) => {
+                Self::Attested(attestations)
+            }
+            other => other,
+        }
+    }
+
     /// Frees an edit that `device` signed from its `after`.
     pub fn unchain(device: &Device, id: EditId) -> Self {
         Self::Unchained(Self::unchaining(device, id))
@@ -76,7 +117,10 @@ impl Grounds {
     pub fn size_bytes(&self) -> usize {
         let each = |it: &Signed<_>| size_of::<Signed<Attestation>>() + it.bytes.len();
         match self {
-            Self::Attested(all) => all.iter().map(each).sum(),
+            Self::Attested(all)
+            | Self::Vouched {
+                attestations: all, ..
+            } => all.iter().map(each).sum(),
             Self::Unchained(_) => size_of::<Self>(),
             Self::Witnessed {
                 places,
@@ -94,7 +138,10 @@ impl Grounds {
         trust: Trust,
     ) -> Result<Option<Blob>, Invalid> {
         match (self, &open.edits[..]) {
-            (Self::Attested(all), &[(id, _)]) => Self::attested(encoded, open, id, all, trust),
+            (Self::Attested(all), [_]) => Self::attested(encoded, open, all, None, trust),
+            (Self::Vouched { attestations, by }, [_]) => {
+                Self::attested(encoded, open, attestations, Some(by), trust)
+            }
             (&Self::Unchained(sig), &[(id, _)]) => {
                 match Self::unchaining_claim(open.run.key, id, sig).holds() {
                     true => Ok(Some(wrap(encoded, None))),
@@ -115,27 +162,46 @@ impl Grounds {
     fn attested(
         encoded: &Blob,
         open: &OpenRun,
-        id: EditId,
         all: &[Signed<Attestation>],
+        voucher: Option<&Voucher>,
         trust: Trust,
     ) -> Result<Option<Blob>, Invalid> {
         Invalid::within("an edit's attestations", all.len(), Self::ATTESTATIONS)?;
         let Some(genuine) = Self::genuine(all, trust)? else {
             return Ok(None);
         };
-        let precedent_in = |said: &[_]| Precedent::of(open.group, id, said);
-        let precedent = precedent_in(&genuine);
+        let (own, edit) = &open.edits[0];
+        let (id, may_be_vouched) = match edit.action {
+            Action::Prove { edit } => (edit, true),
+            ref action => (*own, action.is_ranked()),
+        };
+        if let Some(precedent) = Precedent::of(open.group, id, &genuine) {
+            return Ok(Some(wrap(encoded, Some(precedent))));
+        }
+        let said = Vec::from_iter(all.iter().flat_map(Signed::unverified));
+        let Some(mut claimed) = Precedent::of(open.group, id, &said) else {
+            return Ok(Some(encoded.clone()));
+        };
         // Its author was told no, and must not find it saved because a key was replaced.
-        let claimed = || Vec::from_iter(all.iter().flat_map(Signed::unverified));
-        if precedent.is_none()
-            && precedent_in(&claimed()).is_some_and(|it| matches!(it.verdict, Verdict::Rejected(_)))
-        {
+        if matches!(claimed.verdict, Verdict::Rejected(_)) {
             return Err(Invalid::Mismatch("the key that attested a rejection"));
         }
-        Ok(Some(precedent.map_or_else(
-            || encoded.clone(),
-            |precedent| wrap(encoded, Some(precedent)),
-        )))
+        let Some(by) = voucher.filter(|_| may_be_vouched && is_possible(&claimed, trust.epoch))
+        else {
+            return Ok(Some(encoded.clone()));
+        };
+        all.iter().try_for_each(|it| it.check(trust.host))?;
+        let word = Claim {
+            key: by.key,
+            message: vouch_message(*own, all),
+            sig: by.sig,
+        };
+        verify_device(
+            grant_claim(&open.run.author, by.key, by.grant)?,
+            [word].into_iter(),
+        )?;
+        claimed.voucher = Some(by.key);
+        Ok(Some(wrap(encoded, Some(claimed))))
     }
 
     /// Retractions are not ranked, so the first one's precedent serves for all. Unless each is shown to
@@ -167,11 +233,15 @@ impl Grounds {
                 .filter(|it| matches!(it.verdict, Verdict::Saved(_)))
         };
         let precedents: Option<Vec<_>> = places.iter().map(saved).collect();
-        Ok(Some(pick(encoded, precedents.map(|it| it[0]), places)))
+        Ok(Some(pick(
+            encoded,
+            precedents.map(|mut it| it.swap_remove(0)),
+            places,
+        )))
     }
 
     /// The attestations whose keys are not replaced, or `None` if one is not of an earlier epoch.
-    pub(crate) fn genuine(
+    fn genuine(
         all: &[Signed<Attestation>],
         trust: Trust,
     ) -> Result<Option<Vec<Attestation>>, Invalid> {
@@ -225,6 +295,7 @@ impl Run {
         let mut open = Self::open(&run)?;
         match &mut open.edits[..] {
             _ if picked.is_some() => {}
+            [_] if precedent.as_ref().is_some_and(|it| it.voucher.is_some()) => {}
             [(_, edit)] => open.unchained_from = edit.after.take(),
             _ => return Err(Invalid::Shape("a wrapped run holds one edit")),
         }
@@ -266,6 +337,23 @@ pub fn unwrap(bytes: &[u8]) -> Result<Option<Unwrapped>, Invalid> {
         Some(&PICKED) => cbor::decode(bytes).map(Some),
         _ => Ok(None),
     }
+}
+
+/// Whether a precedent that may be forged speaks only of epochs before `epoch`, and is of a true one's size.
+fn is_possible(claimed: &Precedent, epoch: u32) -> bool {
+    let Origin { place, after } = claimed.first_origin();
+    let named = after.unwrap_or_default();
+    let own = [place.epoch, claimed.first_epoch, claimed.epoch];
+    let mut epochs = named.iter().map(|it| it.epoch).chain(own);
+    named.len() <= Origin::NAMES
+        && epochs.all(|it| (1..epoch).contains(&it))
+        && claimed.first_base.is_none_or(|it| it.epoch < epoch)
+}
+
+fn vouch_message(id: EditId, attestations: &[Signed<Attestation>]) -> Hash {
+    let mut parts = vec![b"hearth.vouch.1\0".as_slice(), &id.0];
+    parts.extend(attestations.iter().map(|it| it.sig.0.as_slice()));
+    Hash::of(&parts)
 }
 
 fn unchain_message(id: EditId) -> Hash {

@@ -187,6 +187,9 @@ pub enum Action {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         by: Option<Box<Warrant>>,
     },
+    /// Brings the proof that the author's `edit` was saved before a loss. The proof travels beside it, as
+    /// its [`Grounds`](crate::Grounds).
+    Prove { edit: EditId },
 }
 
 /// How a group presents itself, and whom it lets in.
@@ -335,6 +338,7 @@ impl Action {
             | Self::Recall { .. }
             | Self::Report { .. }
             | Self::Claim { .. }
+            | Self::Prove { .. }
             | Self::EndSeal { .. } => Class::Withdrawal,
             Self::Hide { .. }
             | Self::ClearReaction { .. }
@@ -359,6 +363,7 @@ impl Action {
             | Self::Report { .. }
             | Self::Claim { .. }
             | Self::EndSeal { .. } => 3,
+            Self::Prove { .. } => 5,
             _ => 1,
         }
     }

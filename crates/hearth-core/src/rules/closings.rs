@@ -6,8 +6,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, Memo, seal};
-use crate::{Closes, EditId, Entry, Seq};
+use super::{Ledger, Memo, returning, seal};
+use crate::{Closes, EditId, Entry, NamedClosing, Seq};
 
 /// One closing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +49,9 @@ impl Memo for ShutAt {
 pub(super) fn note<L: Ledger>(ledger: &mut L, entry: &Entry, rules: u16) -> Result<(), L::Error> {
     if let Some(closes) = entry.closes() {
         let before = LastClosing.get(ledger)?;
-        ClosingAt(entry.seq).put(ledger, &(entry.id, before));
+        let id = entry.id;
+        let id = returning::closing_behind(ledger, NamedClosing { id, closes })?;
+        ClosingAt(entry.seq).put(ledger, &(id, before));
         LastClosing.put(ledger, &entry.seq);
         if rules >= seal::SINCE_RULES {
             ShutAt(entry.seq).put(ledger, &closes);

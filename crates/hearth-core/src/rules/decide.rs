@@ -120,6 +120,8 @@ impl<L: Ledger> Case<'_, L> {
             Action::Abandon { edit } => return self.abandon(edit),
             Action::RevokeKey { key, .. } => return self.revoke_key(key),
             Action::Report { epoch, ref devices } => return self.report(epoch, devices),
+            // It has come with no proof.
+            Action::Prove { .. } => return Err(Reason::NoChange.into()),
             Action::Claim {
                 epoch,
                 edit: id,
@@ -223,6 +225,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::Recall { .. }
             | Action::Report { .. }
             | Action::Claim { .. }
+            | Action::Prove { .. }
             | Action::EndSeal { .. } => {
                 unreachable!("decided above")
             }

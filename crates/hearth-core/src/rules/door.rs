@@ -20,11 +20,13 @@ impl<L: Ledger> Case<'_, L> {
         let mut invite = None;
         if core.door.approval || !core.profile.open {
             let given = invitation.ok_or(match core.door.approval {
-                true => Reason::ApprovalRequired,
-                false => Reason::InviteRequired,
-            })?;
-            self.honour(given)?;
-            invite = Some(given.invite);
+                true => Reason::ApprovalRequired.into(),
+                false => Reason::InviteRequired.into(),
+            });
+            invite = match given.and_then(|it| self.honour(it).map(|()| it.invite)) {
+                Err(Halt::Rejected(_)) if self.is_welcome(self.id)? => None,
+                other => Some(other?),
+            };
         }
         self.wait_until(Door::opens_ms)?;
         let did = self.signer.did;

@@ -36,7 +36,7 @@ pub use self::guards::Exclusion;
 pub use self::ledger::{Author, Barred, Decided, Ledger, Made, Tombstone};
 pub use self::memo::{Memo, MemoKey};
 pub use self::memory::MemoryLedger;
-pub use self::returning::overtaken;
+pub use self::returning::ranking::{Past, PastOf, SINCE_RULES as RANKING_SINCE_RULES};
 pub use self::returning::tightened::Needless;
 pub use self::terms::{RULES_VERSION, Terms, Upgrades};
 pub use self::turns::ORDER_SINCE_RULES;
@@ -113,7 +113,7 @@ fn admit_edit<L: Ledger>(
     (run, place): (&OpenRun, usize),
     terms: Terms,
 ) -> Result<Answer, L::Error> {
-    let (&(id, ref edit), precedent) = (&run.edits[place], run.precedent);
+    let (&(id, ref edit), precedent) = (&run.edits[place], run.precedent.as_ref());
     // An id fixes its edit's author, time and action. So an edit that the author's spans would
     // cover if it had a verdict, and do not, has none. Withdrawals overtake the backlog and would
     // stretch the spans over it, so they have a bound of their own.
@@ -145,12 +145,7 @@ fn admit_edit<L: Ledger>(
         paces: None,
         is_exposed: false,
     };
-    let outcome = match precedent {
-        Some(precedent) => case.take_back(edit, precedent),
-        None => (case.await_conditions(run, place))
-            .and_then(|()| case.not_marked(&edit.action))
-            .and_then(|()| case.decide(edit)),
-    };
+    let outcome = case.judge(run, place);
     let (bars, paces) = (case.bars, case.paces);
     let decided = match outcome {
         Ok(effect) => {
@@ -170,6 +165,7 @@ fn admit_edit<L: Ledger>(
             }
             strangers::note(ledger, &entry, rules)?;
             returning::abandoned::note(ledger, &entry, rules);
+            returning::ranking::note_resumption(ledger, &entry, rules);
             save(ledger, signer, entry)?
         }
         Err(Halt::Rejected(_)) if let Some(rejection) = overruled => {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::call::EditVerdict;
 use crate::rules::Closing;
-use crate::{Attestation, Blob, Closings, EditId, GroupId, Seq, Signed};
+use crate::{Attestation, Closings, EditId, GroupId, Seq, Signed};
 
 /// Asks for proof of the verdicts on edits of the member whose pass comes with the call.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,18 +18,6 @@ pub struct GetAttestations {
     /// The asker has the closings up to this entry.
     #[serde(default)]
     pub closings_after: Seq,
-    /// An edit that is about to return, and that earlier ones may have overtaken.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub returning: Option<Box<Returning>>,
-}
-
-/// What shows that a lost edit came after others which [may be back already](crate::rules::overtaken).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Returning {
-    /// The edit, in a run of its own.
-    pub run: Blob,
-    /// Its attestations from earlier epochs, and theirs.
-    pub attestations: Vec<Signed<Attestation>>,
 }
 
 /// Verdicts, with their proof.
@@ -50,9 +38,6 @@ pub struct Attestations {
     /// leaves it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub report: Option<bool>,
-    /// To stand in for the returning edit's latest attestation, if earlier edits did overtake it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub placed: Option<Signed<Attestation>>,
 }
 
 /// What stands between a group and a wider audience.

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-pub use super::attest::{Attestations, GetAttestations, Proof, Readers, Returning};
+pub use super::attest::{Attestations, GetAttestations, Proof, Readers};
 pub use super::own::{GetOwnPosts, OwnPost, OwnPosts, PostList};
 use super::{PostView, Problem};
 use crate::page::{Core, Member};
@@ -573,7 +573,7 @@ pub struct EditVerdict {
 }
 
 /// What was attested of one edit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EditPrecedent {
     /// The edit.
     pub id: EditId,

@@ -1,16 +1,14 @@
 //! A group whose host keeps losing the end of its log, and members who keep their attestations.
 
-use std::convert::Infallible;
 use std::ops::{Deref, DerefMut};
 
 use hearth_core::format::admitted::Trust;
 use hearth_core::page::{Member, SealStep, Waiver};
-use hearth_core::rules::overtaken::History;
 use hearth_core::rules::seal::{self, LineageOf};
-use hearth_core::rules::{Ledger, Memo, MemoryLedger, Terms, admit, reset};
+use hearth_core::rules::{Ledger, Memo, MemoryLedger, PastOf, RULES_VERSION, Terms, admit, reset};
 use hearth_core::*;
 
-use crate::stage::{Stage, Written, did, key};
+use crate::stage::{Stage, Written, device, did, key};
 
 /// An edit with the attestations that its author has.
 #[derive(Clone)]
@@ -23,10 +21,41 @@ pub(crate) struct Host {
     stage: Stage,
     epoch: u32,
     backup: MemoryLedger,
-    /// The run behind each entry since the backup, as it was admitted.
-    evidence: Vec<Blob>,
+    /// The run behind each entry since the backup, as it was admitted, with the version of its rules.
+    evidence: Vec<(Blob, u16)>,
+    /// The serial of the signing key, which has replaced all earlier ones.
+    serial: u32,
     /// Whether seals are waived as soon as they begin, for the tests of what returns past them.
     waives: bool,
+}
+
+/// What a node attests of an answer, if anything.
+pub(crate) fn attest(
+    ledger: &mut MemoryLedger,
+    (group, epoch): (GroupId, u32),
+    id: EditId,
+    answer: Answer,
+) -> Option<Attestation> {
+    let (Ok(lineage), Ok(past)) = (LineageOf.get(ledger), PastOf(id).get(ledger));
+    let (lineage, verdict) = (lineage.unwrap_or_default(), answer.verdict()?);
+    let (mut origin, mut time_ms) = (None, 0);
+    if let Verdict::Saved(seq) = verdict {
+        let Ok(is_needless) = rules::Needless(id).get(ledger);
+        let entry = &ledger.entries[seq as usize - 1];
+        (origin, time_ms) = (past.map(|it| it.origin(&lineage)), entry.time_ms);
+        if entry.is_void() && origin.is_none() && is_needless.is_none() {
+            return None;
+        }
+    }
+    let (row, base) = (
+        Attested {
+            id,
+            verdict,
+            time_ms,
+        },
+        lineage.base(epoch, ledger.head()),
+    );
+    Attestation::all_of(group, (epoch, base), &[(row, origin)]).pop()
 }
 
 impl Deref for Host {
@@ -46,11 +75,16 @@ impl DerefMut for Host {
 impl Host {
     /// The usual stage, backed up.
     pub(crate) fn new() -> Self {
-        let stage = Stage::new();
+        Self::under(RULES_VERSION)
+    }
+
+    pub(crate) fn under(rules: u16) -> Self {
+        let stage = Stage::under(rules);
         Self {
             backup: stage.ledger.clone(),
             stage,
             epoch: 1,
+            serial: 0,
             evidence: Vec::new(),
             waives: true,
         }
@@ -73,11 +107,15 @@ impl Host {
         self.now_ms += 1000;
     }
 
+    pub(crate) fn replace_key(&mut self) {
+        self.serial += 1;
+    }
+
     pub(crate) fn trust(&self) -> Trust {
         Trust {
             host: key("host").public(),
             epoch: self.epoch,
-            least_serial: 0,
+            least_serial: self.serial,
         }
     }
 
@@ -112,32 +150,36 @@ impl Host {
 
     /// Sends an edit with its attestations, and keeps that of the new verdict.
     pub(crate) fn submit(&mut self, kept: &mut Kept) -> Answer {
+        self.submit_on(Grounds::Attested(kept.attestations.clone()), kept)
+    }
+
+    /// The same, on the word of the device `name`.
+    pub(crate) fn vouch(&mut self, name: &str, kept: &mut Kept) -> Answer {
+        let (id, proofs) = (kept.written.id, kept.attestations.clone());
+        self.submit_on(Grounds::vouched(&device(name), id, proofs), kept)
+    }
+
+    /// Has `name` show an edit's attestations without the edit.
+    pub(crate) fn prove(&mut self, name: &str, kept: &Kept) -> Answer {
+        let edit = kept.written.id;
+        let mut prove = self.draft(name, Action::Prove { edit });
+        prove.attestations = kept.attestations.clone();
+        self.vouch(name, &mut prove)
+    }
+
+    fn submit_on(&mut self, grounds: Grounds, kept: &mut Kept) -> Answer {
         let Written { id, run } = &kept.written;
-        let grounds = Grounds::Attested(kept.attestations.clone());
         let run = grounds.apply(run, &Run::open(run).unwrap(), self.trust());
         let (id, run) = (*id, run.unwrap().unwrap());
         let answer = self.deliver(&Written { id, run });
-        let (verdict, time_ms) = match answer {
-            Answer::Saved(seq) if !self.entry(seq).is_void() => {
-                (Verdict::Saved(seq), self.entry(seq).time_ms)
-            }
-            Answer::Rejected(rejection) => (Verdict::Rejected(rejection), 0),
-            _ => return answer,
-        };
-        let Ok(lineage) = LineageOf.get(&mut self.stage.ledger);
-        let attestation = Attestation {
-            v: FORMAT_VERSION,
-            group: self.group.unwrap(),
-            epoch: self.epoch,
-            base: lineage.and_then(|it| it.base(self.epoch, self.head())),
-            edits: vec![Attested {
-                id,
-                verdict,
-                time_ms,
-            }],
-        };
-        kept.attestations.truncate(1);
-        (kept.attestations).push(Signed::new(&attestation, &key("host")));
+        let group = self.group.unwrap();
+        if let Some(said) = attest(&mut self.stage.ledger, (group, self.epoch), id, answer) {
+            kept.attestations.truncate(1);
+            kept.attestations.push(match self.serial {
+                0 => Signed::new(&said, &key("host")),
+                serial => Signed::new(&said, &SigningKey::issue(&key("host"), serial, key("node"))),
+            });
+        }
         answer
     }
 
@@ -163,7 +205,8 @@ impl Host {
         }
         let (head, answer) = (self.head(), self.send(written));
         let is_new = self.head() > head;
-        self.evidence.extend(is_new.then(|| written.run.clone()));
+        self.evidence
+            .extend(is_new.then(|| (written.run.clone(), rules)));
         let Ok(step) = seal::after_run(&mut self.stage.ledger, &run, self.epoch, false);
         self.take_step(step);
         answer
@@ -202,9 +245,10 @@ impl Host {
                 let Ok(()) = reset::enter(ledger, entry.clone());
             }
         };
-        for run in &self.evidence {
+        for &(ref run, rules) in &self.evidence {
             take_hosts(&mut ledger);
-            let terms = Terms::at(self.entry(ledger.head() + 1).time_ms);
+            let now_ms = self.entry(ledger.head() + 1).time_ms;
+            let terms = Terms { rules, now_ms };
             let mut run = Run::open_admitted(run).unwrap();
             run.edits[0].1.after = None;
             let is_void = self.entry(ledger.head() + 1).is_void();
@@ -216,23 +260,6 @@ impl Host {
         }
         take_hosts(&mut ledger);
         assert_eq!(ledger.entries, self.ledger.entries);
-    }
-}
-
-impl History for Host {
-    type Error = Infallible;
-
-    fn memo<M: Memo>(&self, name: &M) -> Result<Option<M::Value>, Infallible> {
-        name.get(&mut self.ledger.clone())
-    }
-
-    fn entries(&self, after: Seq) -> Result<Vec<Entry>, Infallible> {
-        Ok(vec![self.entry(after + 1).clone()])
-    }
-
-    fn run_of(&self, entry: &Entry) -> Result<Option<OpenRun>, Infallible> {
-        let mut runs = self.evidence.iter().flat_map(|it| Run::open_admitted(it));
-        Ok(runs.find(|it| it.edits[0].0 == entry.id))
     }
 }
 

@@ -200,7 +200,7 @@ fn a_run_that_is_sent_without_its_attestation_undoes_nothing() {
     let mut post = host.keep("eve", post);
     host.restore();
     host.take_back(&mut again);
-    assert_eq!(host.replay(&lifted), rejected(Reason::Conflict, None));
+    assert!(matches!(host.replay(&lifted), Answer::Saved(seq) if host.entry(seq).is_void()));
     assert_eq!(host.replay(&post), rejected(Reason::NotMember, None));
     let effects = [&mut lifted, &mut join, &mut post].map(|lost| host.take_back(lost));
     assert_eq!(effects, [false, true, true]);

@@ -7,21 +7,21 @@ use hearth_core::*;
 use crate::losses::{Host, Kept};
 use crate::stage::{JOIN, did, key, profile, role};
 
-fn ban(name: &str, on: bool) -> Action {
+pub(crate) fn ban(name: &str, on: bool) -> Action {
     let member = did(name);
     Action::Ban { member, on }
 }
 
-fn is_sealed(answer: Answer) -> bool {
+pub(crate) fn is_sealed(answer: Answer) -> bool {
     matches!(answer, Answer::Retry(it) if it.why == Wait::Sealed)
 }
 
-fn is_rejected(answer: Answer, reason: Reason) -> bool {
+pub(crate) fn is_rejected(answer: Answer, reason: Reason) -> bool {
     matches!(answer, Answer::Rejected(it) if it.reason == reason)
 }
 
 impl Host {
-    fn seal(&self) -> Option<&Seal> {
+    pub(crate) fn seal(&self) -> Option<&Seal> {
         self.core().seal.as_deref()
     }
 
@@ -30,7 +30,7 @@ impl Host {
         all.map(|it| it.did).collect()
     }
 
-    fn report(&mut self, name: &str) -> Answer {
+    pub(crate) fn report(&mut self, name: &str) -> Answer {
         let (epoch, devices) = (self.trust().epoch, Vec::new());
         self.attempt(name, Action::Report { epoch, devices })
     }
@@ -598,9 +598,8 @@ fn a_claimed_profile_holds_only_the_joins_that_it_would_stop() {
     }
 }
 
-/// A known issue. The join waits for the claimed profile, that for the role, and the role for the join.
+/// The join would wait for the claimed profile, that for the role, and the role for the join.
 #[test]
-#[should_panic(expected = "the seal needs a waiver")]
 fn a_seal_goes_though_a_claimed_profile_follows_a_newcomers_role() {
     let mut host = Host::new();
     let join = host.keep("cy", JOIN).written;
@@ -618,15 +617,18 @@ fn a_seal_goes_though_a_claimed_profile_follows_a_newcomers_role() {
         after,
         Action::SetProfile { replaces, profile },
     );
-    let [join, given, shut] = [join, given.written, shut].map(|written| Kept {
+    let [join, shut] = [join, shut].map(|written| Kept {
         written,
         attestations: Vec::new(),
     });
     host.restore_sealed();
     host.claim("owner", &shut, Closes::Profile { open: false });
     host.replay(&given);
+    host.replace_key();
+    host.prove("owner", &given);
     host.report_moderators();
     host.report("cy");
+    assert!(is_sealed(host.attempt("eve", JOIN)));
     for lost in [&join, &given, &shut].repeat(3) {
         host.replay(lost);
     }

@@ -52,7 +52,6 @@ impl Link {
             group,
             ids: Vec::new(),
             closings_after: 0,
-            returning: None,
         };
         self.connection.peek().is_too_old_for(&question.into_call())
     }
@@ -108,6 +107,9 @@ impl Home {
             failed.retain(|_, at| at.elapsed() < PAUSE);
             let mut due = Vec::new();
             if self.link.lock().trouble().is_none() {
+                if let Err(error) = self.prove_late().await {
+                    tracing::debug!("no proofs can be shown for now: {error}");
+                }
                 let found = self.db.read(|db| {
                     Ok([attestations::due(db)?, closings::due(db, now_us() / 1000)?].concat())
                 });
@@ -176,7 +178,6 @@ impl Home {
                     group,
                     ids: ids.to_vec(),
                     closings_after: 0,
-                    returning: None,
                 };
                 let found = self.call(&device, question).await.into_iter();
                 let found = found.flat_map(|it| it.verdicts);
@@ -247,7 +248,6 @@ impl Home {
             group,
             ids,
             closings_after: listed,
-            returning: None,
         };
         let is_old = self.link.lock().lacks_attestations(group);
         let reply = match epoch.filter(|_| is_old) {
@@ -301,7 +301,6 @@ impl Home {
             )
             .await?;
         Ok(Attestations {
-            placed: None,
             stale: found.stale,
             epoch,
             verdicts: found.verdicts,

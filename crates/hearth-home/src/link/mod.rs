@@ -14,7 +14,7 @@ mod exposed;
 mod files;
 mod following;
 mod news;
-mod overtaken;
+mod proving;
 mod reporting;
 mod returning;
 mod saving;
@@ -358,6 +358,7 @@ impl Link {
             bytes,
             uncached,
         };
+        let grounds = grounds.map(|it| self.vouch_for(stored, it));
         let (run, bodies) = (stored.run.clone(), Vec::from_iter(record.map(attach)));
         self.client().carry(Submission {
             token: 0,

@@ -15,6 +15,7 @@ use hearth_core::{
 use rusqlite::Connection;
 use tokio::time::{Instant, timeout};
 
+use super::proving::{self, Telling};
 use super::returning::{PATIENCE, Pair, Parcel};
 use super::{Link, Note};
 use crate::Error;
@@ -99,7 +100,11 @@ impl Link {
             .is_some_and(|it| it != Standing::Active)
     }
 
-    fn send_about_seal(&mut self, (group, author): Pair, action: Action) -> Result<EditId, Error> {
+    fn send_unkept(
+        &mut self,
+        (group, author): Pair,
+        (action, proofs): Telling,
+    ) -> Result<EditId, Error> {
         let device = self.devices.get(&author);
         let device =
             device.ok_or_else(|| Error::NotFound(format!("{author} does not live here")))?;
@@ -111,12 +116,13 @@ impl Link {
         };
         let draft = device.draft(Some(group), &edit)?;
         let run = device.seal(Some(group), [&draft].into_iter());
+        let grounds = (!proofs.is_empty()).then(|| Grounds::vouched(device, draft.id, proofs));
         self.client().carry(Submission {
             token: 0,
             run,
             bodies: Vec::new(),
             backlog: true,
-            grounds: None,
+            grounds: grounds.map(Box::new),
             conditions: None,
         })?;
         self.errands.unanswered.insert(draft.id);
@@ -217,6 +223,14 @@ impl Home {
             && epoch > Some(1)
             && self.link_in(epoch)?.is_out(group, author);
         if let Some(of) = epoch.filter(|_| is_wanted == Some(true) || is_ahead) {
+            let mut proofs = self
+                .db
+                .read(move |db| proving::of_promotions(db, pair, epoch))
+                .await?;
+            proofs.retain(|_| self.link.lock().host_ranks());
+            if !self.tell_host(pair, epoch, proofs).await? {
+                return Ok(Some(Vec::new()));
+            }
             let open = self.send_own_closings(pair, epoch).await?;
             if !open.is_empty() {
                 return Ok(Some(open));
@@ -308,9 +322,20 @@ impl Home {
         epoch: Option<u32>,
         actions: Vec<Action>,
     ) -> Result<bool, Error> {
+        let bare = actions.into_iter().map(|it| (it, Vec::new()));
+        self.tell_host(pair, epoch, bare.collect()).await
+    }
+
+    /// The same, for edits that may have attestations beside them.
+    pub(super) async fn tell_host(
+        &self,
+        pair: Pair,
+        epoch: Option<u32>,
+        actions: Vec<Telling>,
+    ) -> Result<bool, Error> {
         let sent: Vec<_> = {
             let mut link = self.link_in(epoch)?;
-            let each = actions.into_iter().map(|it| link.send_about_seal(pair, it));
+            let each = actions.into_iter().map(|it| link.send_unkept(pair, it));
             each.collect::<Result<_, _>>()?
         };
         let is_over = |link: &mut Link| sent.iter().all(|id| link.has_answered(id)).then_some(());

@@ -17,7 +17,7 @@ use rusqlite::Connection;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::{Link, Note, overtaken};
+use super::{Link, Note};
 use crate::Error;
 use crate::home::Home;
 use crate::store::attestations;
@@ -31,8 +31,6 @@ pub(super) type Pair = (GroupId, Did);
 const AT_ONCE: usize = 32;
 /// How long the next edits wait for the answers to those before them.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
-/// For how long in all the edits of a wave wait for the answers to their rivals.
-const RIVALS_PATIENCE: Duration = Duration::from_secs(1);
 /// The first rest, which doubles up to the longest.
 const REST: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(600);
@@ -68,8 +66,6 @@ pub(super) struct Parcel {
     pub(super) grounds: Option<Grounds>,
     /// Whether it is a lost text that is known to come before its author's undecided closings.
     pub(super) precedes_closings: bool,
-    /// The earlier edits that may have [overtaken](super::overtaken) it.
-    pub(super) rivals: Vec<Arc<overtaken::Rival>>,
 }
 
 /// The edits of a wave that may lack their answers, and the joins among them that have no verdict.
@@ -250,7 +246,6 @@ impl Parcel {
             precedes_closings: is_lost_text && returning::precedes_closings(db, &stored)?,
             record: stored.record(db)?,
             grounds: (!attested.is_empty()).then_some(Grounds::Attested(attested)),
-            rivals: Vec::new(),
             stored,
         }))
     }
@@ -401,10 +396,7 @@ impl Home {
             let load =
                 |it: &Returning| Ok(Parcel::load(db, it.id, epoch)?.map(|of| (of, it.place)));
             let each = page.iter().map(load).filter_map(Result::transpose);
-            let mut parcels = each.collect::<Result<Vec<_>, Error>>()?;
-            let each = parcels.iter_mut().map(|it| &mut it.0);
-            overtaken::find_rivals(db, (group, author), epoch, each)?;
-            Ok(parcels)
+            each.collect::<Result<Vec<_>, Error>>()
         });
         let mut parcels = parcels.await?;
         parcels.retain(|(it, _)| with_posts || it.wave() <= 1 && it.stored.uri().is_none());
@@ -418,7 +410,7 @@ impl Home {
             _ => it.wave(),
         };
         parcels.sort_by_key(wave);
-        for wave in parcels.chunk_by_mut(|a, b| wave(a) == wave(b)) {
+        for wave in parcels.chunk_by(|a, b| wave(a) == wave(b)) {
             self.send_wave((group, author), epoch, wave).await?;
         }
         Ok(())
@@ -429,21 +421,12 @@ impl Home {
         &self,
         pair: Pair,
         epoch: Option<u32>,
-        mut wave: &mut [(Parcel, u64)],
+        wave: &[(Parcel, u64)],
     ) -> Result<(), Error> {
-        let (haste, mut sent) = (Instant::now() + RIVALS_PATIENCE, Sent::default());
-        while !wave.is_empty() {
-            // Another device may be sending an edit's rivals right now, so they go first while there is time.
-            let contested = (1..wave.len()).find(|&at| !wave[at].0.rivals.is_empty());
-            let end = contested.filter(|_| Instant::now() < haste);
-            let (ahead, rest) = wave.split_at_mut(end.unwrap_or(wave.len()));
-            self.place_after_rivals(pair, epoch, ahead).await?;
-            self.send_parcels(pair, epoch, ahead, &mut sent)?;
-            let deadline = end.map_or(Instant::now() + PATIENCE, |_| haste);
-            self.until(deadline, |link| sent.is_answered(link, pair).then_some(()))
-                .await;
-            wave = rest;
-        }
+        let mut sent = Sent::default();
+        self.send_parcels(pair, epoch, wave, &mut sent)?;
+        let is_answered = |link: &mut Link| sent.is_answered(link, pair).then_some(());
+        self.until(Instant::now() + PATIENCE, is_answered).await;
         self.unsaved.notify_one();
         Ok(())
     }

@@ -365,7 +365,6 @@ impl Home {
                 group,
                 ids: ids.to_vec(),
                 closings_after,
-                returning: None,
             };
             let is_old = self.link.lock().lacks_attestations(group);
             let found = match is_old {
@@ -401,7 +400,6 @@ impl Home {
             // Someone whose join is still away is answered only about an edit that the host has.
             ids: known.keys().take(1).copied().collect(),
             closings_after: 0,
-            returning: None,
         };
         Some(self.call(device, question).await.ok()?.report.is_some())
     }

@@ -17,7 +17,13 @@ pub(crate) fn put(
     let host = settings::host(db)?;
     // A false one would replace the true one, and the host would then refuse the edit.
     let said = (host.key).map_or_else(|| signed.unverified(), |key| signed.verify(key));
-    let Ok(Attestation { epoch, edits, .. }) = said else {
+    let Ok(Attestation {
+        epoch,
+        edits,
+        origins,
+        ..
+    }) = said
+    else {
         tracing::warn!("an attestation is not the host's, and is dropped");
         return Ok(());
     };
@@ -34,6 +40,11 @@ pub(crate) fn put(
             last_epoch = iif(?2 > saved OR ?4 >= last_epoch, ?4, last_epoch),
             saved = ?2 WHERE ?2 >= saved";
         execute(db, sql, (edit.id.0, saved, number, epoch))?;
+        if saved && (Some(epoch) < host.epoch || origins.iter().any(|it| it.0 == edit.id)) {
+            let sql = "INSERT OR IGNORE INTO late_proofs SELECT id FROM attested
+                       WHERE id = ? AND first_epoch < last_epoch AND last_epoch = ?";
+            execute(db, sql, (edit.id.0, host.epoch))?;
+        }
         if is_current && suffices {
             let sql = "UPDATE edits SET checked = 1
                        WHERE id = ? AND iif(?, seq, reason) IS NOT NULL AND NOT checked";
@@ -71,6 +82,23 @@ pub(crate) fn before(
     let is_older =
         |it: &Signed<Attestation>| it.unverified().is_ok_and(|it| Some(it.epoch) < epoch);
     Ok(all.filter(is_older).collect())
+}
+
+/// Some edits whose attestation from before a loss may tell more than their present one.
+pub(crate) fn late(db: &Connection) -> Result<Vec<(GroupId, Did, EditId)>, Error> {
+    let sql = "SELECT grp, author, id FROM late_proofs CROSS JOIN edits USING (id)
+               ORDER BY random() LIMIT ?";
+    rows(db, sql, [limits::CALL_ITEMS], |row| {
+        let (group, id) = (GroupId(row.get(0)?), EditId(row.get(2)?));
+        Ok((group, did(row, "author")?, id))
+    })
+}
+
+/// The host knows all that those of these edits tell.
+pub(crate) fn proved(db: &Connection, ids: &[EditId]) -> Result<(), Error> {
+    let sql = "DELETE FROM late_proofs WHERE id = ?";
+    ids.iter()
+        .try_for_each(|id| execute(db, sql, [id.0]).map(drop))
 }
 
 /// The members who have verdicts to ask about, each with the group.
@@ -153,6 +181,7 @@ mod tests {
             group: GroupId([1; 20]),
             epoch: 1,
             base: None,
+            origins: Vec::new(),
             edits: vec![Attested {
                 id,
                 verdict: Verdict::Saved(7),

@@ -95,19 +95,6 @@ pub(crate) fn unreturned(
     })
 }
 
-/// A member's newest edits in a group that were ever saved, newest first, but for texts and withdrawals.
-pub(crate) fn settings(
-    db: &Connection,
-    group: GroupId,
-    author: &Did,
-) -> Result<Vec<Stored>, Error> {
-    let sql =
-        "INDEXED BY edits_by_author WHERE author = ? AND grp = ? AND post IS NULL AND NOT withdraws
-               AND EXISTS (SELECT 1 FROM attested WHERE attested.id = edits.id AND saved)
-               ORDER BY place DESC LIMIT 10000";
-    edits::select(db, sql, (author.as_str(), group.0))
-}
-
 /// Whether an edit is still to be sent.
 pub(crate) fn is_wanted(db: &Connection, id: EditId) -> Result<bool, Error> {
     let sql = format!("SELECT 1 FROM edits WHERE {WANTED} AND id = ?");

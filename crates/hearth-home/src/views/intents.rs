@@ -123,6 +123,7 @@ pub(crate) fn intent(
         | Action::Recall { .. }
         | Action::Report { .. }
         | Action::Claim { .. }
+        | Action::Prove { .. }
         | Action::EndSeal { .. } => return None,
     })
 }

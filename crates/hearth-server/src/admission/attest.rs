@@ -67,6 +67,7 @@ fn weigh_grounds(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Result<(),
     if matches!(&open.edits[..], [(_, edit)] if matches!(edit.action, Action::Found { .. })) {
         trust.least_serial = 0;
     }
+    let grounds = grounds.unless_revoked(|key| node.revocations.has(&open.run.author, key));
     let wrapped = grounds.apply(&ticket.submission.run, open, trust);
     let wrapped = wrapped.map_err(|invalid| Outcome::Refused(invalid.into()))?;
     ticket.submission.run = wrapped.ok_or_else(busy)?;
@@ -119,11 +120,15 @@ pub(super) fn prove(
             }
             _ => continue,
         };
-        attested.push(Attested {
-            id,
-            verdict,
-            time_ms,
-        });
+        let origin = addition.and_then(|it| it.origin(verdict));
+        attested.push((
+            Attested {
+                id,
+                verdict,
+                time_ms,
+            },
+            origin,
+        ));
     }
     // The epoch may have changed while the run waited for a leader.
     let is_sound = !attested.is_empty() && *epoch == node.epoch();

@@ -136,7 +136,16 @@ impl Applier {
             self.node.machine.group(shard, id).ok()?,
         );
         let readers = attest::readers(&group, 0, attest::PUSHED_CLOSINGS).ok()?;
+        let mut origins = Vec::new();
+        for entry in entries.entries() {
+            origins.extend(
+                attest::origin(&group, entry)
+                    .ok()?
+                    .map(|it| (entry.seq, it)),
+            );
+        }
         Some(Addition {
+            origins,
             group: id,
             first: first.seq,
             time_ms: first.time_ms,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use hearth_core::wire::call::Readers;
-use hearth_core::{Answer, Blob, GroupId, NamedClosing, Place, Seq};
+use hearth_core::{Answer, Blob, GroupId, NamedClosing, Place, Seq, Verdict};
 use hearth_replica::consensus::Refusal;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -53,9 +53,22 @@ pub(crate) struct Addition {
     pub(crate) closings: Vec<NamedClosing>,
     /// What attestations are to give as their base.
     pub(crate) base: Option<Place>,
+    /// What they are to say of the entries whose edits are ranked, in order.
+    pub(crate) origins: Vec<(Seq, hearth_core::Origin)>,
     /// `readers` with that word, which is signed once for all who are told.
     #[serde(skip)]
     pub(crate) signed: OnceLock<Readers>,
+}
+
+impl Addition {
+    /// The origin of the edit that got this verdict.
+    pub(crate) fn origin(&self, verdict: Verdict) -> Option<hearth_core::Origin> {
+        let Verdict::Saved(seq) = verdict else {
+            return None;
+        };
+        let at = self.origins.binary_search_by_key(&seq, |it| it.0).ok()?;
+        Some(self.origins[at].1.clone())
+    }
 }
 
 /// What became of a proposal.

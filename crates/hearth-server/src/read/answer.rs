@@ -4,7 +4,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use hearth_core::format::admitted::Trust;
 use hearth_core::page::{Core, Mark, PAGE_ROWS, Reactor, Wrapper};
 use hearth_core::proof::sign_view;
 use hearth_core::rules::Barred;
@@ -32,8 +31,6 @@ pub(super) struct Answerer<'a> {
     pub(super) host: &'a SigningKey,
     /// Whether a member has revoked a key in any group on this host.
     pub(super) is_revoked: &'a dyn Fn(&Did, PublicKey) -> bool,
-    /// Which attestations the node believes, if it can tell.
-    pub(super) trust: &'a dyn Fn() -> Option<Trust>,
     pub(super) epoch: u32,
     pub(super) stale: bool,
 }

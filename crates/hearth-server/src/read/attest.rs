@@ -4,12 +4,12 @@ use std::collections::HashMap;
 
 use hearth_core::format::admitted;
 use hearth_core::rules::seal::{LineageOf, Reported};
-use hearth_core::rules::{Closing, ClosingAt, LastClosing, Needless, ShutAt};
+use hearth_core::rules::{Closing, ClosingAt, LastClosing, Needless, PastOf, ShutAt};
 use hearth_core::wire::call::{Attestations, EditPrecedent, EditVerdict, GetAttestations, Readers};
 use hearth_core::wire::{Pass, Problem};
 use hearth_core::{
-    Attestation, Attested, Blob, Closings, Did, Effect, FORMAT_VERSION, GroupId, Invalid,
-    NamedClosing, PageKey, Place, Receipt, Run, Seq, Signed, SigningKey, Verdict,
+    Attestation, Attested, Blob, Closings, Did, Effect, Entry, FORMAT_VERSION, GroupId, Invalid,
+    NamedClosing, Origin, PageKey, Place, Receipt, Run, Seq, Signed, SigningKey, Verdict,
 };
 use hearth_replica::machine::GroupReader;
 use hearth_store::Error;
@@ -26,19 +26,25 @@ pub(crate) const PUSHED_CLOSINGS: usize = 4;
 /// Signs for the verdicts on one author's edits.
 pub(crate) fn sign(
     group: GroupId,
-    (epoch, base): (u32, Option<Place>),
-    edits: &[Attested],
+    footing: (u32, Option<Place>),
+    edits: &[(Attested, Option<Origin>)],
     key: &SigningKey,
 ) -> Vec<Signed<Attestation>> {
-    let attestation = |edits: &[Attested]| Attestation {
-        v: FORMAT_VERSION,
-        group,
-        epoch,
-        base,
-        edits: edits.to_vec(),
-    };
-    let each = edits.chunks(Attestation::EDITS);
-    each.map(|it| Signed::new(&attestation(it), key)).collect()
+    let all = Attestation::all_of(group, footing, edits);
+    all.iter().map(|it| Signed::new(it, key)).collect()
+}
+
+/// Where an entry's edit was first saved, if it is ranked. Posts and reactions cost no look-up.
+pub(crate) fn origin(group: &GroupReader, entry: &Entry) -> Result<Option<Origin>, Error> {
+    if entry.section().is_none()
+        && !matches!(entry.effect, Effect::Retract { .. })
+        && let Some(past) = group.memo(&PastOf(entry.id))?
+    {
+        return Ok(Some(
+            past.origin(&group.memo(&LineageOf)?.unwrap_or_default()),
+        ));
+    }
+    Ok(None)
 }
 
 /// The base of the attestations that are made of a group now.
@@ -124,7 +130,11 @@ pub(super) fn take_precedents(evidence: &mut [Blob]) -> Result<Vec<EditPrecedent
             let edits = Run::open(&run)?.edits;
             for &place in picked.as_deref().unwrap_or(&[0]) {
                 let id = edits[usize::from(place)].0;
-                precedents.extend(precedent.map(|precedent| EditPrecedent { id, precedent }));
+                precedents.extend(
+                    precedent
+                        .clone()
+                        .map(|precedent| EditPrecedent { id, precedent }),
+                );
             }
             *bytes = run;
         }
@@ -153,9 +163,7 @@ impl Answerer<'_> {
         let readers = readers.map(vouched).transpose()?;
 
         let attested = self.attested(&verdicts, Some(pass.author))?;
-        let placed = get.returning.as_ref().map(|it| self.place(pass.author, it));
         Ok(Attestations {
-            placed: placed.transpose()?.flatten(),
             stale: self.stale,
             epoch: self.epoch,
             verdicts,
@@ -199,7 +207,7 @@ impl Answerer<'_> {
         verdicts: &[EditVerdict],
     ) -> Result<Vec<Signed<Receipt>>, Problem> {
         let attested = self.attested(verdicts, None)?.into_iter();
-        let attested: HashMap<_, _> = attested.map(|it| (it.id, [it])).collect();
+        let attested: HashMap<_, _> = attested.map(|it| (it.0.id, [it])).collect();
         let footing = self.footing()?;
         let receipt = |&EditVerdict { id, verdict }: &EditVerdict| Receipt {
             v: FORMAT_VERSION,
@@ -222,16 +230,19 @@ impl Answerer<'_> {
         &self,
         verdicts: &[EditVerdict],
         author: Option<Did>,
-    ) -> Result<Vec<Attested>, Problem> {
+    ) -> Result<Vec<(Attested, Option<Origin>)>, Problem> {
         let (mut seqs, mut attested) = (Vec::new(), Vec::new());
         for &EditVerdict { id, verdict } in verdicts {
             match verdict {
                 Verdict::Saved(seq) => seqs.push(seq),
-                Verdict::Rejected(_) => attested.push(Attested {
-                    id,
-                    verdict,
-                    time_ms: 0,
-                }),
+                Verdict::Rejected(_) => attested.push((
+                    Attested {
+                        id,
+                        verdict,
+                        time_ms: 0,
+                    },
+                    None,
+                )),
             }
         }
         seqs.sort_unstable();
@@ -241,19 +252,22 @@ impl Answerer<'_> {
             author.is_none_or(|author| author == it.author)
                 || matches!(it.effect, Effect::Retract { .. })
         }) {
+            let origin = origin(self.group, &entry).map_err(unreadable)?;
             // The number of an edit that returned void says nothing of where it belongs among the others.
-            if !entry.is_void()
+            if origin.is_some()
+                || !entry.is_void()
                 || self
                     .group
                     .memo(&Needless(entry.id))
                     .map_err(unreadable)?
                     .is_some()
             {
-                attested.push(Attested {
+                let row = Attested {
                     id: entry.id,
                     verdict: Verdict::Saved(entry.seq),
                     time_ms: entry.time_ms,
-                });
+                };
+                attested.push((row, origin));
             }
         }
         Ok(attested)

@@ -11,7 +11,6 @@ mod caller;
 mod fresh;
 mod limits;
 mod listing;
-mod overtaken;
 mod pass;
 mod replica;
 mod rounds;

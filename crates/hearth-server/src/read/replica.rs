@@ -304,7 +304,6 @@ impl Replica {
                 asker: &asker,
                 host: &replica.all.node.signing_key(),
                 is_revoked: &|did, key| replica.all.node.revocations.has(did, key),
-                trust: &|| crate::trust::current(&replica.all.node),
                 epoch: replica.epoch(),
                 stale,
             };

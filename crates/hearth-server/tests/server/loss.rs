@@ -124,6 +124,7 @@ fn attested_ban(member: &Member, group: Group, epoch: u32, key: &SigningKey) -> 
     let (id, mut submission) = member.edit(group.id, ban);
     let attestation = Attestation {
         base: None,
+        origins: Vec::new(),
         v: FORMAT_VERSION,
         group: group.id,
         epoch,
@@ -447,7 +448,6 @@ async fn a_needless_ban_that_a_seal_saves_is_attested_to_whoever_asks() {
         group: group.id,
         ids: vec![id],
         closings_after: 0,
-        returning: None,
     };
     let found = client.call(get, Some(&owner)).await.unwrap();
     assert_eq!(found.attestations.len(), 1);

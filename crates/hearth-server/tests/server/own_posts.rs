@@ -106,7 +106,6 @@ async fn someone_who_was_unbanned_is_not_told_that_there_were_no_closings() {
             group: group.id,
             ids: Vec::new(),
             closings_after: 0,
-            returning: None,
         };
         let readers = client.call(get, Some(&gone)).await.unwrap().readers;
         let newest = readers.map(|it| it.closings.last().map(|it| it.seq));

@@ -43,6 +43,7 @@ async fn post_with_proofs(cluster: &Cluster, owner: &Member, group: Group) -> [S
         group: group.id,
         epoch: 1,
         base: None,
+        origins: Vec::new(),
         edits: vec![Attested {
             id,
             verdict: Verdict::Saved(seq),

@@ -477,7 +477,6 @@ fn a_devices_pending_limit_does_not_outrank_the_lifting_that_its_sibling_saved()
     dev.restart_offline("phone");
     dev.go_online("phone");
     until(&phone, &pending, "status", "saved");
-    // If the two sync first, the lifting is lost: the known issue `phone-returns-lifting-first`.
     dev.kill("phone");
     let is_limited = || member.fresh(&["group", "show", group])["channels"][0]["read_only"] == true;
     eventually("the limit is in force", is_limited);

@@ -451,7 +451,7 @@ fn a_group_is_private_while_its_seal_lists_a_lost_change_to_private() {
 }
 
 #[test]
-fn a_revoked_devices_retraction_with_no_proof_is_signed_again_and_its_unban_is_not() {
+fn a_revoked_devices_retraction_with_no_proof_is_signed_again_and_its_unban_keeps_its_place() {
     let mut dev = Dev::start();
     let (owner, member) = dev.members();
     let group = &owner.found_with(&[&member]);
@@ -482,17 +482,17 @@ fn a_revoked_devices_retraction_with_no_proof_is_signed_again_and_its_unban_is_n
     dev.restart("home-a");
     dev.until_noticed("home-a");
 
-    eventually("the unban is rejected", || {
-        owner.edit(&edits[1])["reason"] == "key_revoked"
+    eventually("the bans and the unban are back", || {
+        let is_back = |it| owner.edit(it)["status"] == "saved";
+        dev.seals(group).contains("Nothing is sealed") && edits[..3].iter().all(is_back)
     });
-    assert_eq!(owner.edit(&edits[0])["status"], "saved");
     let newcomer = dev.add_home("newcomer");
     eventually("the post is retracted", || {
         newcomer.texts(group) == ["(retracted)"]
     });
     dev.restart("home-b");
     dev.until_noticed("home-b");
-    // A copy of the unban would lift the ban that followed it.
+    // The unban must not lift the ban that followed it.
     let join = member.queue(&["join", group]);
     assert_eq!(member.verdict(&join)["reason"], "banned");
     assert!(owner.edit(&edits[1])["resent"].is_null());

@@ -1,10 +1,11 @@
 //! What each kind of returning edit does. A rejection here makes it void.
 //!
-//! Where the usual rule does the right thing with permission waived, it is used as it is.
+//! Where the usual rule does the right thing with permission waived, it is used as it is. From version 5
+//! of the rules, the kinds that are [ranked](super::ranking) do not come here.
 
 use std::cmp::Ordering::{self, Equal};
 
-use super::trail::{Place, Rank, Subject};
+use super::trail::{Order, Rank, Subject};
 use super::wait;
 use crate::log::entry::{Posted, Revised};
 use crate::rules::decide::{Case, Names, Ruling, ensure, unless};
@@ -26,11 +27,16 @@ impl<L: Ledger> Case<'_, L> {
             Action::Recall { .. }
             | Action::Report { .. }
             | Action::Claim { .. }
+            | Action::Prove { .. }
             | Action::EndSeal { .. } => {
                 return Err(Reason::NoChange.into());
             }
             Action::Join { ref invitation } => {
-                return self.join_again(invitation.as_ref().map(|it| it.invite), rank);
+                let joined = self.stand_again(author, Standing::Active, false, rank);
+                return match invitation {
+                    Some(given) => self.use_again(given.invite, joined),
+                    None => joined,
+                };
             }
             Action::RequestJoin {} => (author, Standing::Requested),
             Action::Leave {} => (author, Standing::Left),
@@ -79,7 +85,7 @@ impl<L: Ledger> Case<'_, L> {
                 let names = self.needs_post(post)?;
                 let key = text::key_2(emoji).into_owned();
                 let cleared = self.trail(&Subject::Clearing(post, key.clone()))?;
-                ensure(cleared.place_of(rank) == Place::After, Reason::Conflict)?;
+                ensure(cleared.order_of(rank) == Order::After, Reason::Conflict)?;
                 self.must_prevail(Subject::Reaction(post, author, key), rank, Equal)?;
                 self.react(actor, emoji, on, names)
             }
@@ -107,11 +113,9 @@ impl<L: Ledger> Case<'_, L> {
                 post,
                 below,
             } => {
-                let names = self.needs_post(post)?;
+                self.needs_post(post)?;
                 self.must_prevail(Subject::pin(list, post), rank, Equal)?;
-                let place = self.core()?.list(list).and_then(|list| list.place(&post));
-                let is_pinned = place.is_some_and(|place| place.unpinned.is_none());
-                self.pin(actor, list, post, below, is_pinned, names)
+                self.pin_again(actor, list, post, below)
             }
             Action::Unpin { ref list, post } => {
                 let names = self.needs_post(post)?;
@@ -132,7 +136,7 @@ impl<L: Ledger> Case<'_, L> {
                     return wait();
                 };
                 let is_lifted = self.core()?.owner == member
-                    && self.trail(&Subject::Owner)?.place_of(rank) != Place::After;
+                    && self.trail(&Subject::Owner)?.order_of(rank) != Order::After;
                 ensure(!is_lifted, Reason::Conflict)?;
                 let until = self.end(until, lasts);
                 let old = self.member(member)?.timeout.map_or(0, |it| it.until_ms);
@@ -140,17 +144,11 @@ impl<L: Ledger> Case<'_, L> {
                 Ok(Effect::Timeout { member, until })
             }
             Action::HandOver { member } => {
-                let is_past = self.trail(&Subject::Owner)?.place_of(rank) == Place::Before;
+                let is_past = self.trail(&Subject::Owner)?.order_of(rank) == Order::Before;
                 ensure(!is_past, Reason::Conflict)?;
                 let member = self.still_active(&member, rank)?;
                 self.must_prevail(Subject::Owner, rank, Equal)?;
-                ensure(self.core()?.owner != member, Reason::NoChange)?;
-                let lifts = self.member(member)?.timeout.is_some();
-                Ok(Effect::Owner {
-                    member,
-                    lifts,
-                    ends: Vec::new(),
-                })
+                self.own_again(member)
             }
             Action::AssignRole {
                 role: id,
@@ -161,14 +159,7 @@ impl<L: Ledger> Case<'_, L> {
                 let member = self.still_active(&did, rank)?;
                 let holds = self.member(member)?.roles.contains(&role);
                 self.must_prevail(Subject::Holding(id, did), rank, holds.cmp(&on))?;
-                ensure(holds != on, Reason::NoChange)?;
-                Ok(Effect::AssignRole {
-                    member,
-                    role,
-                    on,
-                    also: Vec::new(),
-                    ends: Vec::new(),
-                })
+                self.assign_again(member, role, on)
             }
             Action::SetProfile { ref profile, .. } => self.set_profile_again(profile, rank),
             Action::SetDoor {
@@ -187,7 +178,7 @@ impl<L: Ledger> Case<'_, L> {
                 lasts,
             } => {
                 ensure(self.spent(self.id)? < uses, Reason::InviteInvalid)?;
-                self.still_invites(actor, rank)?;
+                self.still_invites(actor, |case, it| Ok(case.trail(&it)?.order_of(rank)))?;
                 self.must_prevail(Subject::Version(self.id), rank, Equal)?;
                 self.create_invite(actor, key, uses, self.end(expires, lasts))
             }
@@ -249,6 +240,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::Recall { .. }
             | Action::Report { .. }
             | Action::Claim { .. }
+            | Action::Prove { .. }
             | Action::EndSeal { .. }
             | Action::Join { .. }
             | Action::RequestJoin {}
@@ -258,6 +250,20 @@ impl<L: Ledger> Case<'_, L> {
             | Action::Ban { .. }
             | Action::BanAndHide { .. } => unreachable!("these need no number"),
         }
+    }
+
+    /// Pins a post, or moves it if it is pinned.
+    pub(super) fn pin_again(
+        &mut self,
+        actor: MemberNo,
+        list: &str,
+        post: EditId,
+        below: Option<EditId>,
+    ) -> Ruling<Effect, L> {
+        let names = self.needs_post(post)?;
+        let place = self.core()?.list(list).and_then(|list| list.place(&post));
+        let is_pinned = place.is_some_and(|place| place.unpinned.is_none());
+        self.pin(actor, list, post, below, is_pinned, names)
     }
 
     /// A reply whose parent is void or abandoned stands alone.
@@ -314,7 +320,7 @@ impl<L: Ledger> Case<'_, L> {
             open: old.open && profile.open,
             ..old.clone()
         };
-        let is_beside = self.trail(&Subject::Profile)?.place_of(rank) == Place::Beside;
+        let is_beside = self.trail(&Subject::Profile)?.order_of(rank) == Order::Beside;
         let widens = profile.public && !old.public || profile.open && !old.open;
         let (strictness, profile) = match is_beside {
             true if narrowed != old => (Ordering::Greater, narrowed),
@@ -352,16 +358,16 @@ impl<L: Ledger> Case<'_, L> {
         Ok(prevails.then_some(value))
     }
 
-    fn needs_post(&mut self, id: EditId) -> Ruling<Names, L> {
+    pub(super) fn needs_post(&mut self, id: EditId) -> Ruling<Names, L> {
         Ok([Some(self.needs(id)?), None])
     }
 
-    fn needs_channel(&mut self, id: EditId) -> Ruling<ChannelNo, L> {
+    pub(super) fn needs_channel(&mut self, id: EditId) -> Ruling<ChannelNo, L> {
         self.needs(id)?;
         Ok(self.core()?.channel(&id).ok_or(Reason::WrongTarget)?.0)
     }
 
-    fn needs_role(&mut self, id: EditId) -> Ruling<RoleNo, L> {
+    pub(super) fn needs_role(&mut self, id: EditId) -> Ruling<RoleNo, L> {
         self.needs(id)?;
         Ok(self.core()?.role(&id).ok_or(Reason::WrongTarget)?.0)
     }

@@ -2,11 +2,11 @@
 
 use serde::Serialize;
 
-use super::trail::{Place, Rank, Subject};
-use super::wait;
+use super::trail::{Order, Subject};
+use super::{ranking, wait};
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Ledger, Memo, seal};
-use crate::{EditId, Effect, MemberNo, Permission, Reason, Standing};
+use crate::{Did, EditId, Effect, MemberNo, Permission, Reason, Standing};
 
 /// Names the uses of an invite that returning edits have shown, and that the core does not count.
 #[derive(Serialize)]
@@ -19,9 +19,11 @@ impl Memo for Spent {
 
 impl<L: Ledger> Case<'_, L> {
     /// A join is complete without its invite, whose maker may never return.
-    pub(super) fn join_again(&mut self, invite: Option<EditId>, rank: Rank) -> Ruling<Effect, L> {
-        let mut joined = self.stand_again(self.signer.did, Standing::Active, false, rank);
-        let Some(id) = invite else { return joined };
+    pub(super) fn use_again(
+        &mut self,
+        id: EditId,
+        mut joined: Ruling<Effect, L>,
+    ) -> Ruling<Effect, L> {
         let is_held = self.core()?.invites.iter().any(|held| held.id == id);
         match &mut joined {
             Ok(Effect::Standing { invite, .. }) if is_held => *invite = Some(id),
@@ -33,35 +35,35 @@ impl<L: Ledger> Case<'_, L> {
     /// An invite ends with its maker's right to invite, and does not return with that right. So the
     /// maker must have the right by something that has not changed since. If they lack it though
     /// nothing has changed, what gave it to them is still to return.
-    pub(super) fn still_invites(&mut self, maker: MemberNo, rank: Rank) -> Ruling<(), L> {
+    pub(super) fn still_invites(
+        &mut self,
+        maker: MemberNo,
+        order_to: impl Fn(&mut Self, Subject) -> Ruling<Order, L>,
+    ) -> Ruling<(), L> {
+        let is_as_then = |case: &mut Self, it| order_to(case, it).map(|it| it == Order::After);
         let (did, held) = (self.signer.did, self.member(maker)?.roles.clone());
         ensure(
-            self.is_as_then(Subject::Standing(did), rank)?,
+            is_as_then(self, Subject::Standing(did))?,
             Reason::InviteInvalid,
         )?;
         let core = self.core()?;
         let (is_owner, roles) = (core.owner == maker, core.roles.clone());
-        let mut is_unchanged = self.is_as_then(Subject::Owner, rank)?;
+        let mut is_unchanged = is_as_then(self, Subject::Owner)?;
         if is_owner && is_unchanged {
             return Ok(());
         }
         for (number, role) in (0..).zip(roles) {
             let (holds, is_kept) = (
                 held.contains(&number),
-                self.is_as_then(Subject::Holding(role.id, did), rank)?,
+                is_as_then(self, Subject::Holding(role.id, did))?,
             );
             if holds && is_kept && role.spec.permissions.contains(&Permission::Invite) {
                 return Ok(());
             }
-            is_unchanged &=
-                is_kept && (!holds || self.is_as_then(Subject::Version(role.id), rank)?);
+            is_unchanged &= is_kept && (!holds || is_as_then(self, Subject::Version(role.id))?);
         }
         ensure(is_unchanged, Reason::InviteInvalid)?;
         wait()
-    }
-
-    fn is_as_then(&mut self, subject: Subject, rank: Rank) -> Ruling<bool, L> {
-        Ok(self.trail(&subject)?.place_of(rank) == Place::After)
     }
 
     /// Takes uses from an invite, which need not be back yet.
@@ -91,14 +93,23 @@ impl<L: Ledger> Case<'_, L> {
         let spent = self.spent(id)?;
         let mut invites = self.core()?.invites.iter();
         let has_uses = invites.any(|held| held.id == id && held.uses > spent);
-        let removal = self.trail(&Subject::Standing(did))?;
-        let predates = from == Some(Standing::Removed)
-            && match self.rules >= seal::SINCE_RULES {
-                true => {
-                    removal.may_follow(&self.trail(&Subject::Version(id))?, self.needs(id)?.seq)
-                }
-                false => removal.returned_from_ms() > Some(id.created_us() / 1000),
-            };
+        let predates = from == Some(Standing::Removed) && self.may_precede_removal(id, did)?;
         Ok(ensure(has_uses && !predates, Reason::InviteInvalid)?)
+    }
+
+    /// Whether the removal of `did` was lost, and is not known to have come before the invite `id`.
+    fn may_precede_removal(&mut self, id: EditId, did: Did) -> Ruling<bool, L> {
+        if self.rules >= ranking::SINCE_RULES {
+            let (ranking, seq) = (self.ranking()?, self.needs(id)?.seq);
+            let invite = (ranking.invite(self.ledger, id, seq)).map_err(Halt::Storage)?;
+            let standings = self.contest(&ranking, Subject::Standing(did))?;
+            let removal = standings.winner().map(|it| it.0);
+            return Ok(removal.is_some_and(|it| it.was_lost() && !invite.follows(it)));
+        }
+        let removal = self.trail(&Subject::Standing(did))?;
+        Ok(match self.rules >= seal::SINCE_RULES {
+            true => removal.may_follow(&self.trail(&Subject::Version(id))?, self.needs(id)?.seq),
+            false => removal.returned_from_ms() > Some(id.created_us() / 1000),
+        })
     }
 }

@@ -2,25 +2,26 @@
 //!
 //! Its [`Precedent`] shows that it was permitted when it was first admitted, so permission is not
 //! judged again, and it is never rejected. What is left to decide is whether it still has its effect.
-//! Authors return in any order, so each thing that edits can set and set back has a `trail`, by
-//! which the edit that was admitted last prevails, whichever returns last. One that does not prevail
+//! Authors return in any order, so each thing that edits can set and set back is given its value
+//! by a `ranking` of those edits, whichever returns last. An edit that leaves all as it is
 //! is saved as a *void* entry, which changes nothing.
 
 pub(super) mod abandoned;
 mod effects;
 mod invites;
 mod met;
-pub mod overtaken;
+pub(super) mod ranking;
 mod reactions;
 mod standing;
 pub(super) mod tightened;
 mod trail;
 
-pub(super) use self::met::{is_claim_met, is_met};
+pub(super) use self::met::{closing_behind, is_claim_met, is_met, is_replaced_by, stand_in};
+use self::ranking::{Past, PastOf};
 use self::trail::{Rank, Since};
 use super::decide::{Case, Halt, Named, Ruling};
 use super::{Barred, Decided, Ledger, Memo, seal};
-use crate::{Action, Edit, EditId, Effect, Entry, Precedent, Reason, Verdict, Wait};
+use crate::{Action, Edit, EditId, Effect, Entry, OpenRun, Precedent, Reason, Verdict, Wait};
 
 impl Entry {
     /// Whether this is an edit that was saved again, but that later ones have left without effect.
@@ -40,8 +41,45 @@ fn wait<T, E>() -> Result<T, Halt<E>> {
 }
 
 impl<L: Ledger> Case<'_, L> {
+    /// Decides an edit by what is known of its past, which is usually that it has none.
+    pub(super) fn judge(&mut self, run: &OpenRun, place: usize) -> Ruling<Effect, L> {
+        let (edit, shown) = (&run.edits[place].1, run.precedent.as_ref());
+        let mut named = None;
+        if self.ranks(&edit.action) && !shown.is_some_and(Precedent::proves_saving) {
+            let past = PastOf(self.id).get(self.ledger).map_err(Halt::Storage)?;
+            named = past.and_then(Past::precedent);
+        }
+        let has_proofs = self.rules >= ranking::SINCE_RULES && self.ledger.head() > 0;
+        match (named.as_ref().or(shown), &edit.action) {
+            (Some(it), &Action::Prove { edit: id }) if has_proofs && it.first_seq > 0 => {
+                self.prove(id, it)
+            }
+            (Some(it @ Precedent { voucher: None, .. }), _) => self.take_back(edit, it),
+            (
+                Some(
+                    it @ &Precedent {
+                        voucher: Some(key), ..
+                    },
+                ),
+                action,
+            ) if has_proofs && action.is_ranked() => {
+                self.await_conditions(run, place)?;
+                self.take_on_trust(edit, it, key)
+            }
+            _ => {
+                self.await_conditions(run, place)?;
+                self.not_marked(&edit.action)?;
+                self.decide(edit)
+            }
+        }
+    }
+
+    fn ranks(&self, action: &Action) -> bool {
+        self.rules >= ranking::SINCE_RULES && action.is_ranked()
+    }
+
     /// Decides an edit that had a verdict in an earlier epoch.
-    pub(super) fn take_back(&mut self, edit: &Edit, precedent: Precedent) -> Ruling<Effect, L> {
+    fn take_back(&mut self, edit: &Edit, precedent: &Precedent) -> Ruling<Effect, L> {
         // Nothing can stand in a founding's way, and all else waits for it.
         if self.ledger.head() == 0 {
             return self.effect(edit);
@@ -64,15 +102,28 @@ impl<L: Ledger> Case<'_, L> {
         let since = match self.rules >= seal::SINCE_RULES {
             true => {
                 let lineage = seal::lineage(self.ledger).map_err(Halt::Storage)?;
-                Since::Entry(lineage.shared_with(&precedent, seq))
+                Since::Entry(lineage.shared_with(precedent, seq))
             }
             false => Since::Time,
         };
-        let rank = Rank::of(&precedent).expect("it was saved");
-        let rank = Rank { since, ..rank };
+        let rank = Rank {
+            first: (precedent.first_epoch, precedent.first_seq),
+            latest: (precedent.epoch, seq),
+            time_ms: precedent.time,
+            since,
+        };
         self.returned_ms = Some(self.now_ms);
         self.now_ms = self.now_ms.min(precedent.first_time);
-        let mut effect = match self.effect_again(&edit.action, rank) {
+        let effect = match self.ranks(&edit.action) {
+            true => self.rank_again(&edit.action, precedent),
+            false => self.effect_again(&edit.action, rank),
+        };
+        self.or_void(effect)
+    }
+
+    /// Completes the effect of an edit that is saved, whether or not it can have one.
+    fn or_void(&mut self, effect: Ruling<Effect, L>) -> Ruling<Effect, L> {
+        let mut effect = match effect {
             Err(Halt::Rejected(_)) => void(self.id),
             other => other?,
         };
@@ -85,6 +136,9 @@ impl<L: Ledger> Case<'_, L> {
     pub(super) fn follow_returned(&mut self, edit: &Edit, effect: &Effect) -> Ruling<(), L> {
         self.check_invite(effect)?;
         let is_void = *effect == void(self.id);
+        if self.ranks(&edit.action) {
+            return self.rank_anew(edit, is_void);
+        }
         self.mark_anew(edit, is_void)?;
         if is_void {
             tightened::Needless(self.id).put(self.ledger, &true);

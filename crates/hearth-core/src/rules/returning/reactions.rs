@@ -1,6 +1,6 @@
 //! A returning clearing of a reaction, which must leave those who gave it afterwards.
 
-use super::trail::{Place, Rank, Subject};
+use super::trail::{Order, Rank, Subject};
 use crate::log::entry::Reacted;
 use crate::rules::Ledger;
 use crate::rules::decide::{Case, Ruling, ensure};
@@ -46,7 +46,7 @@ impl<L: Ledger> Case<'_, L> {
         for reaction in all {
             let did = self.member(reaction.member)?.did;
             let subject = Subject::Reaction(*post, did, text::key_2(emoji).into());
-            let is_later = self.trail(&subject)?.place_of(rank) == Place::Before;
+            let is_later = self.trail(&subject)?.order_of(rank) == Order::Before;
             cleared.spares.extend(is_later.then_some(reaction));
         }
         let fits = cleared.spares.len() <= limits::SPARED_REACTIONS;

@@ -1,21 +1,76 @@
 //! Returning edits that set someone's standing, or that rest on it.
 
-use super::trail::{Place, Rank, Subject};
+use super::ranking::severity;
+use super::trail::{Order, Rank, Subject};
 use super::wait;
 use crate::rules::Ledger;
 use crate::rules::decide::{Case, Ruling, ensure};
-use crate::{Did, Effect, MemberNo, Reason, Standing};
+use crate::{Did, Effect, MemberNo, Reason, RoleNo, Standing};
 
-/// How far a standing keeps someone out against their will.
-fn strictness(standing: Option<Standing>, hides: bool) -> u8 {
-    match standing {
-        Some(Standing::Banned) => 2 + u8::from(hides),
-        Some(Standing::Removed) => 1,
-        _ => 0,
-    }
+/// The effect that takes these roles from a member, if there are any.
+pub(super) fn taking(member: MemberNo, roles: &[RoleNo]) -> Option<Effect> {
+    let (&role, also) = roles.split_first()?;
+    Some(Effect::AssignRole {
+        member,
+        role,
+        on: false,
+        also: also.to_vec(),
+        ends: Vec::new(),
+    })
 }
 
 impl<L: Ledger> Case<'_, L> {
+    /// Gives `did` a standing, and hides their posts or shows them.
+    pub(super) fn stand_hiding(&mut self, did: Did, to: Standing, on: bool) -> Ruling<Effect, L> {
+        let mut effect = self.stand(&did, to, None)?;
+        if let Effect::Standing {
+            hides,
+            hides_reactions,
+            ..
+        } = &mut effect
+        {
+            (*hides, *hides_reactions) = (on, on);
+        }
+        Ok(effect)
+    }
+
+    /// The roles that `did` holds.
+    pub(super) fn holdings(&mut self, did: Did) -> Ruling<Vec<(RoleNo, Subject)>, L> {
+        let Some(number) = self.number_of(&did)? else {
+            return Ok(Vec::new());
+        };
+        let held = self.member(number)?.roles.clone();
+        let roles = &self.core()?.roles;
+        let holding = |role| (role, Subject::Holding(roles[usize::from(role)].id, did));
+        Ok(held.into_iter().map(holding).collect())
+    }
+
+    pub(super) fn own_again(&mut self, member: MemberNo) -> Ruling<Effect, L> {
+        ensure(self.core()?.owner != member, Reason::NoChange)?;
+        Ok(Effect::Owner {
+            member,
+            lifts: self.member(member)?.timeout.is_some(),
+            ends: Vec::new(),
+        })
+    }
+
+    pub(super) fn assign_again(
+        &mut self,
+        member: MemberNo,
+        role: RoleNo,
+        on: bool,
+    ) -> Ruling<Effect, L> {
+        let holds = self.member(member)?.roles.contains(&role);
+        ensure(holds != on, Reason::NoChange)?;
+        Ok(Effect::AssignRole {
+            member,
+            role,
+            on,
+            also: Vec::new(),
+            ends: Vec::new(),
+        })
+    }
+
     /// Gives `did` the standing that an edit left them with, whatever they had before it.
     pub(super) fn stand_again(
         &mut self,
@@ -24,20 +79,12 @@ impl<L: Ledger> Case<'_, L> {
         hiding: bool,
         rank: Rank,
     ) -> Ruling<Effect, L> {
-        let mut effect = self.stand(&did, to, None)?;
-        let Effect::Standing {
-            member,
-            from,
-            hides,
-            hides_reactions,
-            ..
-        } = &mut effect
-        else {
+        let effect = self.stand_hiding(did, to, hiding)?;
+        let Effect::Standing { member, from, .. } = &effect else {
             unreachable!("it was just made so")
         };
-        (*hides, *hides_reactions) = (hiding, hiding);
         let hidden = self.core()?.hides(&did).is_some();
-        let order = strictness(Some(to), hiding).cmp(&strictness(*from, hidden));
+        let order = severity(Some(to), hiding).cmp(&severity(*from, hidden));
         self.must_prevail(Subject::Standing(did), rank, order)?;
         if let Some(outdone) = self.outdone_by_a_role(did, *member, *from, rank)? {
             return Ok(outdone);
@@ -63,22 +110,15 @@ impl<L: Ledger> Case<'_, L> {
         }
         let held = self.member(member)?.roles.clone();
         let mut earlier = Vec::new();
-        for &role in &held {
-            let subject = Subject::Holding(self.core()?.roles[usize::from(role)].id, did);
-            let is_earlier = self.trail(&subject)?.place_of(rank) != Place::Before;
+        for (role, subject) in self.holdings(did)? {
+            let is_earlier = self.trail(&subject)?.order_of(rank) != Order::Before;
             earlier.extend(is_earlier.then_some(role));
         }
         match earlier[..] {
             _ if earlier == held => Ok(None),
             [] => Err(Reason::Conflict.into()),
-            [role, ref also @ ..] if also.is_empty() || self.rules >= 3 => {
-                Ok(Some(Effect::AssignRole {
-                    member,
-                    role,
-                    on: false,
-                    also: also.to_vec(),
-                    ends: Vec::new(),
-                }))
+            [_, ref also @ ..] if also.is_empty() || self.rules >= 3 => {
+                Ok(taking(member, &earlier))
             }
             _ => self.stand(&did, Standing::Active, None).map(Some),
         }
@@ -87,14 +127,14 @@ impl<L: Ledger> Case<'_, L> {
     /// The number of `did`, whom the edit found active. It waits for their joining, and is void if
     /// their standing has changed since.
     pub(super) fn still_active(&mut self, did: &Did, rank: Rank) -> Ruling<MemberNo, L> {
-        let place = self.trail(&Subject::Standing(*did))?.place_of(rank);
-        ensure(place != Place::Before, Reason::NoSuchMember)?;
+        let place = self.trail(&Subject::Standing(*did))?.order_of(rank);
+        ensure(place != Order::Before, Reason::NoSuchMember)?;
         let Some(number) = self.number_of(did)? else {
             return wait();
         };
         match self.member(number)?.standing {
             Standing::Active => Ok(number),
-            _ if place == Place::Beside => Err(Reason::NoSuchMember.into()),
+            _ if place == Order::Beside => Err(Reason::NoSuchMember.into()),
             _ => wait(),
         }
     }

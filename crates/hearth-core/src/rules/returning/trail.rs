@@ -1,4 +1,5 @@
-//! Which of the edits that set one thing prevails.
+//! Which of the edits that set one thing prevails, where only the winner is remembered. That is so for
+//! reactions, and before version 5 of the rules it was so for all that is now [ranked](super::ranking).
 //!
 //! Edits that were saved in one epoch have an order, and the last prevails. Edits of different
 //! epochs may each have been written in ignorance of the other: a banned member joins again before
@@ -6,13 +7,13 @@
 
 use std::cmp::Ordering;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
 use super::tightened;
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Ledger, Memo, seal};
-use crate::{Action, Did, Edit, EditId, Precedent, Reason, Seq, Verdict, text};
+use crate::{Action, Did, Edit, EditId, Place, Reason, Seq, text};
 
 /// Where an edit stood in the logs that were lost.
 #[derive(Clone, Copy, Debug, Serialize_tuple, Deserialize_tuple)]
@@ -39,17 +40,9 @@ pub(super) enum Since {
 }
 
 impl Rank {
-    /// The rank of an edit that was saved, with nothing known of what it came after.
-    pub(super) fn of(precedent: &Precedent) -> Option<Self> {
-        let Verdict::Saved(seq) = precedent.verdict else {
-            return None;
-        };
-        Some(Self {
-            first: (precedent.first_epoch, precedent.first_seq),
-            latest: (precedent.epoch, seq),
-            time_ms: precedent.time,
-            since: Since::Entry(0),
-        })
+    /// Where it was first saved, and where last.
+    pub(super) fn places(&self) -> [Place; 2] {
+        [self.first, self.latest].map(|(epoch, seq)| Place { epoch, seq })
     }
 
     /// The order of two edits, if some log held both. Edits return in any order, so the first log
@@ -62,7 +55,7 @@ impl Rank {
 }
 
 /// Something that edits can set, and set back.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Subject {
     Profile,
     Owner,
@@ -86,14 +79,14 @@ pub(super) enum Subject {
 #[derive(Clone, Copy, Debug, Default, Serialize_tuple, Deserialize_tuple)]
 pub(super) struct Trail {
     /// When the last of them entered this log.
-    placed_ms: u64,
+    pub(super) placed_ms: u64,
     /// The one that prevails among those that were taken back.
-    returned: Option<Rank>,
+    pub(super) returned: Option<Rank>,
     /// Whether the one that prevails was decided by the usual rules.
-    anew: bool,
+    pub(super) anew: bool,
     /// The number of the last of them, or 0 if version 2 of the rules placed it.
     #[serde(default)]
-    placed: Seq,
+    pub(super) placed: Seq,
 }
 
 impl Memo for Subject {
@@ -103,7 +96,7 @@ impl Memo for Subject {
 
 /// How a returning edit stands to those that have set the same thing.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Place {
+pub(super) enum Order {
     Before,
     After,
     /// Neither came after the other in any one log.
@@ -111,29 +104,24 @@ pub(super) enum Place {
 }
 
 impl Trail {
-    pub(super) fn place_of(&self, rank: Rank) -> Place {
+    pub(super) fn order_of(&self, rank: Rank) -> Order {
         let order = self.returned.and_then(|it| rank.order(&it));
         let is_shared = match rank.since {
             Since::Entry(last) => self.placed <= last,
             Since::Time => self.placed_ms <= rank.time_ms,
         };
         if order == Some(Ordering::Less) {
-            Place::Before
+            Order::Before
         } else if is_shared || order.is_some() && !self.anew {
-            Place::After
+            Order::After
         } else {
-            Place::Beside
+            Order::Beside
         }
     }
 
     /// Whether the edit that prevails is a new one, and later than the entry `after`.
     pub(super) fn is_new_after(&self, after: Seq) -> bool {
         self.anew && self.placed > after
-    }
-
-    /// The number of the last of these edits, if that is so.
-    pub(super) fn last_if_new_after(&self, after: Seq) -> Option<Seq> {
-        self.is_new_after(after).then_some(self.placed)
     }
 
     /// Whether the edit that prevails was taken back, and is not known to have come before an invite,
@@ -204,6 +192,19 @@ impl Subject {
     }
 }
 
+/// Whether an action can lift what another has imposed on someone.
+pub(super) fn may_lift(action: &Action) -> bool {
+    matches!(
+        action,
+        Action::Join { .. }
+            | Action::Approve { on: true, .. }
+            | Action::Ban { on: false, .. }
+            | Action::Hide { on: false, .. }
+            | Action::AssignRole { on: true, .. }
+            | Action::Timeout { .. }
+    )
+}
+
 impl<L: Ledger> Case<'_, L> {
     pub(super) fn trail(&mut self, subject: &Subject) -> Ruling<Trail, L> {
         let trail = subject.get(self.ledger).map_err(Halt::Storage)?;
@@ -226,10 +227,10 @@ impl<L: Ledger> Case<'_, L> {
         strictness: Ordering,
     ) -> Ruling<bool, L> {
         let old = self.trail(&subject)?;
-        let prevails = match old.place_of(rank) {
-            Place::Before => return Ok(false),
-            Place::After => true,
-            Place::Beside => {
+        let prevails = match old.order_of(rank) {
+            Order::Before => return Ok(false),
+            Order::After => true,
+            Order::Beside => {
                 let is_newer = !old.anew && old.returned.is_none_or(|it| it.latest < rank.latest);
                 strictness.is_gt() || strictness.is_eq() && is_newer
             }
@@ -263,22 +264,13 @@ impl<L: Ledger> Case<'_, L> {
     /// Any member can keep a signed run and send it without its attestation. So an edit may not lift
     /// what a returned one imposed, if it was written before that.
     pub(super) fn mark_anew(&mut self, edit: &Edit, is_void: bool) -> Ruling<(), L> {
-        let may_lift = matches!(
-            edit.action,
-            Action::Join { .. }
-                | Action::Approve { on: true, .. }
-                | Action::Ban { on: false, .. }
-                | Action::Hide { on: false, .. }
-                | Action::AssignRole { on: true, .. }
-                | Action::Timeout { .. }
-        );
         for subject in Subject::all_of(&edit.action, self.signer.did)
             .iter()
             .flatten()
         {
             let old = self.trail(subject)?;
             let is_old = old.returned_from_ms() > Some(edit.created_us / 1000);
-            ensure(!(may_lift && is_old), Reason::Conflict)?;
+            ensure(!(may_lift(&edit.action) && is_old), Reason::Conflict)?;
             // Whatever was tightened has a trail, so most edits need no second look.
             if self.rules >= tightened::SINCE_RULES
                 && (old.placed > 0 || self.core()?.seal.is_some())

@@ -33,6 +33,9 @@ impl<L: Ledger> Case<'_, L> {
         }
         if missing.is_empty() {
             ensure(!outdone.is_empty(), Reason::NoChange)?;
+            for closing in &outdone {
+                returning::stand_in(self.ledger, closing, since.seq).map_err(Halt::Storage)?;
+            }
             let closings = outdone.iter().map(|it| it.id).collect();
             let devices = Vec::new();
             return Ok(SealStep::Met { closings, devices }.into_effect(self.id));

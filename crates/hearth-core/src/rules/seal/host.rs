@@ -8,7 +8,7 @@ use crate::page::{Awaited, Claimed, PAGE_ROWS, Role, SealStep};
 use crate::rules::{Barred, Decided, Ledger, Memo, reset, returning};
 use crate::{
     Action, Class, Closes, Did, Entry, NamedClosing, OpenRun, Page, PageKey, Permission, Place,
-    RoleSpec, Standing, Verdict, limits,
+    Precedent, RoleSpec, Standing, limits,
 };
 
 /// Whoever has one of these can make a closing, or can let someone else.
@@ -32,7 +32,7 @@ pub fn before_run<L: Ledger>(
         return Ok(None);
     }
     let lineage = lineage(ledger)?;
-    let returns = (run.precedent).is_some_and(|it| matches!(it.verdict, Verdict::Saved(_)));
+    let returns = run.precedent.as_ref().is_some_and(Precedent::proves_saving);
     let begins = if lineage.is_due(epoch) {
         Some(ledger.head())
     } else {
@@ -102,9 +102,7 @@ pub fn after_run<L: Ledger>(
     let may_be_met = |it: &NamedClosing| {
         is_listing || is_touched(&it.closes) || run.edits.iter().any(|(id, _)| *id == it.id)
     };
-    let missing = Vec::from_iter(seal.missing.iter().copied().filter(may_be_met));
-    let claimed = seal.claimed.iter().copied();
-    let claimed = Vec::from_iter(claimed.filter(|it| may_be_met(&it.closing)));
+    let (missing, claimed) = (seal.missing.clone(), seal.claimed.clone());
     let awaited =
         Vec::from_iter(seal.awaited.iter().copied().filter(|it| {
             (it.key).is_some_and(|key| is_touched(&Closes::Key { did: it.did, key }))
@@ -116,10 +114,14 @@ pub fn after_run<L: Ledger>(
     }
     let (mut closings, mut devices) = (Vec::new(), Vec::new());
     for closing in missing {
-        closings.extend(returning::is_met(ledger, &closing, after)?.then_some(closing.id));
+        let is_met = may_be_met(&closing) && returning::is_met(ledger, &closing, after)?
+            || returning::is_replaced_by(ledger, &closing, run)?;
+        closings.extend(is_met.then_some(closing.id));
     }
     for Claimed { id, closing } in claimed {
-        closings.extend(returning::is_claim_met(ledger, &closing, after)?.then_some(id));
+        let is_met = may_be_met(&closing) && returning::is_claim_met(ledger, &closing, after)?
+            || returning::is_replaced_by(ledger, &closing, run)?;
+        closings.extend(is_met.then_some(id));
     }
     for device in awaited {
         let key = Barred::Key(device.key.expect("it was chosen for its key"));

@@ -61,6 +61,19 @@ impl Lineage {
         logs.into_iter().map(reach).max().unwrap_or(0)
     }
 
+    /// The place of an entry of this log. All that came before the first seal counts as of epoch 1.
+    pub(in crate::rules) fn place(&self, seq: Seq) -> Place {
+        let stretch = self.seals.iter().rfind(|it| it.seq < seq);
+        let epoch = stretch.map_or(1, |it| it.epoch);
+        Place { epoch, seq }
+    }
+
+    /// How far this log agrees with one that had an entry with such a [place](Self::place).
+    pub(in crate::rules) fn reach_of(&self, Place { epoch, seq }: Place) -> Seq {
+        let epoch = if epoch == 1 { 0 } else { epoch };
+        self.reach(Place { epoch, seq })
+    }
+
     /// How far this log agrees with one that passed through `place`.
     fn reach(&self, place: Place) -> Seq {
         let own = self.seals.iter().position(|it| it.epoch == place.epoch);

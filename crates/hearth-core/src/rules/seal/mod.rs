@@ -21,7 +21,7 @@ use serde::Serialize;
 pub use self::host::{after_run, before_run, entry_for, may_take};
 pub use self::lineage::{Lineage, LineageOf};
 pub use self::passing::outlasts_a_closing;
-use super::{Barred, Ledger, Memo};
+use super::{Barred, Ledger, Memo, returning};
 use crate::page::{Awaited, Seal, SealStep};
 use crate::{Did, EditId, Entry, PageKey, PublicKey};
 
@@ -84,6 +84,16 @@ pub(super) fn note<L: Ledger>(ledger: &mut L, entry: &Entry) -> Result<(), L::Er
             members.chain(closings).for_each(|it| it.put(ledger, &true));
         }
         SealStep::Met { ref closings, .. } => {
+            let (mut met, mut after) = (Vec::new(), 0);
+            if let Some(seal) = state(ledger)? {
+                let claimed = seal.claimed.iter().filter(|it| closings.contains(&it.id));
+                met.extend(seal.missing.iter().filter(|it| closings.contains(&it.id)));
+                met.extend(claimed.map(|it| it.closing));
+                after = seal.after;
+            }
+            for closing in &met {
+                returning::stand_in(ledger, closing, after)?;
+            }
             let closings = closings.iter().map(|&id| Waived::Closing(id));
             closings.for_each(|it| it.put(ledger, &true));
         }

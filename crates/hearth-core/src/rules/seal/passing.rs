@@ -15,26 +15,28 @@ pub(super) fn sealed<E>() -> Halt<E> {
 }
 
 /// Whether a closing that the seal waits for would stop an edit, were it back.
-fn would_stop(core: &Core, seal: &Seal, did: Did, key: PublicKey, action: &Action) -> bool {
+fn would_stop(seal: &Seal, did: Did, key: PublicKey, action: &Action) -> bool {
     let is_revoked = seal.misses_revocation_of(did, key);
-    let shuts_the_way = |invite| {
-        seal.claimed.iter().any(|it| match it.closing.closes {
-            Closes::Profile { open } => core.profile.open && !open,
-            Closes::Door {} => !core.door.approval,
-            Closes::Invite { invite: revoked } => invite == Some(revoked),
-            Closes::Standing { .. } | Closes::Key { .. } => false,
-        })
-    };
     match action {
         // These only bring a closing back, and a doubted device's `endSeal` is told so at once.
         Action::Recall { .. } | Action::RevokeKey { .. } | Action::EndSeal { .. } => false,
         Action::Leave {} => is_revoked,
         _ if action.class() == Class::Withdrawal => is_revoked,
-        Action::Join { invitation } if shuts_the_way(invitation.as_ref().map(|it| it.invite)) => {
-            true
-        }
         _ => is_revoked || seal.misses_parting_of(did),
     }
+}
+
+/// Whether an action is a join by a way that a claimed closing would shut.
+fn would_shut_out(core: &Core, seal: &Seal, action: &Action) -> bool {
+    let Action::Join { invitation } = action else {
+        return false;
+    };
+    seal.claimed.iter().any(|it| match it.closing.closes {
+        Closes::Profile { open } => core.profile.open && !open,
+        Closes::Door {} => !core.door.approval,
+        Closes::Invite { invite } => invitation.as_ref().is_some_and(|it| it.invite == invite),
+        Closes::Standing { .. } | Closes::Key { .. } => false,
+    })
 }
 
 /// Whether an action lets someone read or rule, or cannot be undone. A closing that returned after it
@@ -77,11 +79,14 @@ impl<L: Ledger> Case<'_, L> {
         usual: impl FnOnce(&mut Self) -> Ruling<Effect, L>,
     ) -> Ruling<Effect, L> {
         let (id, did, key) = (self.id, self.signer.did, self.signer.key);
+        let is_welcome = matches!(action, Action::Join { .. })
+            && self.core()?.seal.is_some()
+            && self.is_welcome(id)?;
         let core = self.core()?;
         let Some(seal) = core.seal.as_deref() else {
             return usual(self);
         };
-        if would_stop(core, seal, did, key, action) {
+        if would_stop(seal, did, key, action) || !is_welcome && would_shut_out(core, seal, action) {
             return Err(sealed());
         }
         if action.class() == Class::Withdrawal {

@@ -69,7 +69,13 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("10-uploads.sql"),
         ],
     ),
-    (11, &[]),
+    (
+        11,
+        &[
+            // Proofs that the host has yet to be shown.
+            include_str!("11-late-proofs.sql"),
+        ],
+    ),
 ];
 const OLDEST: u32 = FORMATS[0].0;
 const NEWEST: u32 = FORMATS[FORMATS.len() - 1].0;

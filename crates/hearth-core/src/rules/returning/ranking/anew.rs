@@ -1,0 +1,130 @@
+//! Ranking an edit that the usual rules save. It comes after all that this log holds, until a proof shows
+//! that it is a copy of a lost one.
+
+use serde::Serialize;
+
+use super::{Contest, Past, Ranking, SINCE_RULES, Value};
+use crate::rules::decide::{Case, Halt, Ruling, ensure};
+use crate::rules::returning::trail::{Subject, may_lift};
+use crate::rules::{Ledger, Memo};
+use crate::{Action, Earlier, Edit, Entry, Origin, Reason};
+
+/// Names the time at which a member last took a step in a seal. Any lost edit was written before that.
+#[derive(Serialize)]
+struct Resumed;
+
+impl Memo for Resumed {
+    const KIND: &str = "resumed";
+    type Value = u64;
+}
+
+/// Remembers the time of an edit about the seal.
+pub(in crate::rules) fn note_resumption(ledger: &mut impl Ledger, entry: &Entry, rules: u16) {
+    if rules >= SINCE_RULES && entry.seal_step().is_some() {
+        Resumed.put(ledger, &entry.time_ms);
+    }
+}
+
+impl<L: Ledger> Case<'_, L> {
+    /// Checks a new edit against those that have set the same things since a loss, and notes what it sets.
+    pub(in crate::rules::returning) fn rank_anew(
+        &mut self,
+        edit: &Edit,
+        is_void: bool,
+    ) -> Ruling<(), L> {
+        let mut ranking = self.ranking()?;
+        let mut contests = Vec::new();
+        for (subject, value) in self.settings(&edit.action) {
+            contests.push((self.contest(&ranking, subject)?, value));
+        }
+        if let Some(loss) = ranking.lineage.latest() {
+            for (contest, value) in &contests {
+                self.not_outdated(edit, contest, value, loss.seq)?;
+            }
+            for (contest, _) in &contests {
+                self.keep_tight(&contest.subject, edit, is_void)?;
+            }
+        }
+        let mut supports = Vec::new();
+        for subject in self.supports(&edit.action)? {
+            supports.push(self.contest(&ranking, subject)?);
+        }
+        let named = contests.iter().map(|it| &it.0).chain(&supports);
+        let past = Past {
+            time_ms: self.now_ms,
+            after: Some(self.names_from(&ranking, named)?),
+            ..Past::default()
+        };
+        let stamp = self.arrive(&mut ranking, &edit.action, past);
+        for (mut contest, value) in contests {
+            contest.enter(stamp.clone(), value);
+            ranking.settle(contest);
+        }
+        ranking.store(self.ledger);
+        Ok(())
+    }
+
+    /// Any member can keep a signed run, and nothing may ever prove that it is a copy of a lost edit. So an
+    /// edit that may be one does not loosen what was written after it, and has come since the entry `survived`.
+    fn not_outdated(
+        &mut self,
+        edit: &Edit,
+        contest: &Contest,
+        value: &Value,
+        survived: u64,
+    ) -> Ruling<(), L> {
+        let Some((winner, in_force)) = contest.winner() else {
+            return Ok(());
+        };
+        let (created_ms, admitted_ms) = (edit.created_us / 1000, winner.past.time_ms);
+        let mut least_ms = 0;
+        if winner.was_lost() && may_lift(&edit.action) {
+            least_ms = admitted_ms;
+        } else if winner.past.seq > survived && in_force.is_stricter(value) {
+            let resumed_ms = Resumed.get(self.ledger).map_err(Halt::Storage)?;
+            least_ms = (winner.id.created_us() / 1000).min(admitted_ms);
+            least_ms = least_ms.min(resumed_ms.unwrap_or(0));
+        }
+        Ok(ensure(created_ms >= least_ms, Reason::Conflict)?)
+    }
+
+    /// The things that an edit's effect rests on, or that it changes in passing.
+    fn supports(&mut self, action: &Action) -> Ruling<Vec<Subject>, L> {
+        let author = self.signer.did;
+        let (mut supports, holder) = match (action, Subject::all_of(action, author)) {
+            (&Action::AssignRole { member, .. } | &Action::HandOver { member }, _) => {
+                return Ok(vec![Subject::Standing(member)]);
+            }
+            (Action::Timeout { .. }, _) => return Ok(vec![Subject::Owner]),
+            (Action::CreateInvite { .. }, _) => {
+                (vec![Subject::Standing(author), Subject::Owner], author)
+            }
+            (_, [Some(Subject::Standing(did)), _]) => (Vec::new(), did),
+            _ => return Ok(Vec::new()),
+        };
+        supports.extend(self.holdings(holder)?.into_iter().map(|it| it.1));
+        Ok(supports)
+    }
+
+    /// What an attestation is to name of these contests.
+    fn names_from<'a>(
+        &mut self,
+        ranking: &Ranking,
+        contests: impl Iterator<Item = &'a Contest> + Clone,
+    ) -> Ruling<Vec<Earlier>, L> {
+        let mut all = Vec::from_iter(contests.clone().flat_map(Contest::names));
+        for id in contests.flat_map(Contest::hearsay) {
+            let past = ranking.past(self.ledger, id).map_err(Halt::Storage)?;
+            all.extend(
+                past.lost
+                    .filter(|_| past.seq == 0)
+                    .map(|it| Earlier::at(id, it)),
+            );
+        }
+        let mut names = Vec::new();
+        for name in all {
+            names.extend((names.len() < Origin::NAMES && !names.contains(&name)).then_some(name));
+        }
+        Ok(names)
+    }
+}

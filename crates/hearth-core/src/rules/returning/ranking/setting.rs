@@ -1,0 +1,280 @@
+//! Bringing the pages into line with the edits that prevail. A rejection here makes an entry void.
+//!
+//! An entry's effect need not be what its own edit asked for. An unban that replaces a ban leaves its
+//! member removed, if a removal is the strictest edit that is left.
+
+use super::{Contest, Past, Ranking, Stamp, Value};
+use crate::rules::Ledger;
+use crate::rules::decide::{Case, Halt, Ruling, ensure, unless};
+use crate::rules::returning::standing::taking;
+use crate::rules::returning::trail::{Order, Subject};
+use crate::rules::returning::wait;
+use crate::{Action, Did, Effect, MemberNo, Precedent, Reason, Standing};
+
+impl<L: Ledger> Case<'_, L> {
+    /// The effect of a ranked edit that was saved before.
+    pub(in crate::rules::returning) fn rank_again(
+        &mut self,
+        action: &Action,
+        precedent: &Precedent,
+    ) -> Ruling<Effect, L> {
+        let mut ranking = self.ranking()?;
+        (ranking.learn_from(self.ledger, self.id, precedent)).map_err(Halt::Storage)?;
+        let past = ranking.past(self.ledger, self.id).map_err(Halt::Storage)?;
+        let stamp = self.arrive(&mut ranking, action, past);
+        let effect = self.set_again(&mut ranking, action, &stamp);
+        if matches!(effect, Ok(_) | Err(Halt::Rejected(_))) {
+            ranking.store(self.ledger);
+        }
+        match action {
+            Action::Join {
+                invitation: Some(given),
+            } => self.use_again(given.invite, effect),
+            _ => effect,
+        }
+    }
+
+    fn set_again(
+        &mut self,
+        ranking: &mut Ranking,
+        action: &Action,
+        stamp: &Stamp,
+    ) -> Ruling<Effect, L> {
+        let settings = self.settings(action);
+        if !matches!(settings[..], [(Subject::Standing(_), _)]) {
+            self.own_number()?;
+        }
+        match *action {
+            Action::CreateInvite {
+                key,
+                uses,
+                expires,
+                lasts,
+            } => {
+                let actor = self.own_number()?;
+                ensure(self.spent(self.id)? < uses, Reason::InviteInvalid)?;
+                self.still_invites(actor, |case, it| {
+                    Ok(case.contest(ranking, it)?.order_of(stamp))
+                })?;
+                return self.create_invite(actor, key, uses, self.end(expires, lasts));
+            }
+            // One that cannot take effect must not replace an earlier one that can.
+            Action::HandOver { member }
+                if !self.contest(ranking, Subject::Owner)?.replaces(stamp) =>
+            {
+                self.active_since(ranking, member, stamp)?;
+            }
+            Action::Join { .. } | Action::SetProfile { .. } => {}
+            _ => {
+                if let [Some(object), _] = action.names() {
+                    self.needs(object)?;
+                }
+            }
+        }
+        let mut contests = Vec::new();
+        for (subject, value) in settings {
+            let mut contest = self.contest(ranking, subject)?;
+            contest.enter(stamp.clone(), value);
+            contests.push(contest);
+        }
+        self.settle(ranking, contests, stamp)
+    }
+
+    /// The effect that gives the things which `edit` sets the values that now prevail.
+    pub(super) fn settle(
+        &mut self,
+        ranking: &mut Ranking,
+        contests: Vec<Contest>,
+        edit: &Stamp,
+    ) -> Ruling<Effect, L> {
+        let effect = self.effect_of(ranking, &contests, edit);
+        contests.into_iter().for_each(|it| ranking.settle(it));
+        effect
+    }
+
+    fn effect_of(
+        &mut self,
+        ranking: &Ranking,
+        contests: &[Contest],
+        edit: &Stamp,
+    ) -> Ruling<Effect, L> {
+        let contest = contests.first().ok_or(Reason::NoChange)?;
+        let (mut forbids, mut amount) = (None, None);
+        for (_, value) in contests.iter().filter_map(Contest::new_winner) {
+            match *value {
+                Value::Forbids(on) => forbids = Some(on),
+                Value::Slow(it) | Value::Joins(it) => amount = Some(it),
+                _ => {}
+            }
+        }
+        match contest.subject {
+            Subject::Standing(did) => self.settle_standing(ranking, did, contest, edit),
+            Subject::Approval | Subject::JoinLimit => {
+                self.set_door(self.own_number()?, forbids, amount)
+            }
+            Subject::ReadOnly(id) | Subject::Slow(id) => {
+                self.limit_channel(self.own_number()?, &id, forbids, amount)
+            }
+            Subject::Profile => {
+                // Its author's next change names it as the version that it replaces.
+                let is_own = contest.winner().is_some_and(|it| it.0.id == self.id);
+                let present = &self.core()?.profile;
+                let profile = contest.profile(present);
+                ensure(is_own || profile != *present, Reason::NoChange)?;
+                Ok(Effect::Profile { profile })
+            }
+            _ => {
+                // A change of standing that seemed to be beside it may have taken the role that it gave.
+                let gives_again = |it: &(&Stamp, _)| {
+                    it.0.id == edit.id && matches!(contest.subject, Subject::Holding(..))
+                };
+                let due = (contest.new_winner()).or_else(|| contest.winner().filter(gives_again));
+                let (winner, value) = due.ok_or(Reason::NoChange)?;
+                self.put_in_force(ranking, &contest.subject, winner, value)
+            }
+        }
+    }
+
+    fn put_in_force(
+        &mut self,
+        ranking: &Ranking,
+        subject: &Subject,
+        winner: &Stamp,
+        value: &Value,
+    ) -> Ruling<Effect, L> {
+        let actor = self.own_number()?;
+        match (subject, value) {
+            (&Subject::Hiding(post), &Value::Forbids(on)) => {
+                let names = self.needs_post(post)?;
+                self.hide(actor, post, on, names)
+            }
+            (&Subject::Pin(_, post), Value::Pinned(list, below)) => {
+                self.pin_again(actor, list, post, *below)
+            }
+            (&Subject::Pin(_, post), Value::Unpinned(list)) => {
+                let names = self.needs_post(post)?;
+                self.unpin(actor, list, post, names)
+            }
+            (Subject::Name(_), Value::Name(name)) => self.set_name(name),
+            (Subject::Timeout(did), &Value::Until(until)) => {
+                // It outlasts leaving and joining again. Only becoming the owner lifts it.
+                let member = self.number_of(did)?.map_or_else(wait, Ok)?;
+                let is_lifted = self.core()?.owner == member
+                    && self.contest(ranking, Subject::Owner)?.order_of(winner) != Order::After;
+                ensure(!is_lifted, Reason::Conflict)?;
+                Ok(Effect::Timeout { member, until })
+            }
+            (Subject::Owner, &Value::Owner(did)) => {
+                let member = self.active_since(ranking, did, winner)?;
+                self.own_again(member)
+            }
+            (&Subject::Holding(id, did), &Value::Forbids(is_withheld)) => {
+                let role = self.needs_role(id)?;
+                let member = self.active_since(ranking, did, winner)?;
+                self.assign_again(member, role, !is_withheld)
+            }
+            (&Subject::Version(id), Value::Name(name)) => {
+                let (channel, name) = (self.needs_channel(id)?, name.clone());
+                let closed = self.core()?.channels[usize::from(channel)].closed;
+                unless(closed, Reason::ChannelClosed)?;
+                Ok(Effect::Channel { channel, name })
+            }
+            (&Subject::Version(id), Value::Role(spec)) => Ok(Effect::Role {
+                role: self.needs_role(id)?,
+                spec: spec.clone(),
+                ends: Vec::new(),
+            }),
+            _ => Err(Reason::WrongTarget.into()),
+        }
+    }
+
+    /// Whether or not `edit` prevails, it takes the roles that were given before it. If it put its member
+    /// out, it also takes those that are not known to have been given after it.
+    fn settle_standing(
+        &mut self,
+        ranking: &Ranking,
+        did: Did,
+        contest: &Contest,
+        edit: &Stamp,
+    ) -> Ruling<Effect, L> {
+        let (mut due, mut taken) = (contest.new_winner(), Vec::new());
+        for (role, subject) in self.holdings(did)? {
+            let holding = self.contest(ranking, subject)?;
+            // A role that was given later shows that its holder was a member again by then.
+            due = due.filter(|(winner, _)| !holding.replaces(winner));
+            let is_kept = match holding.winner() {
+                Some((giving, _)) => is_unbroken(contest, giving),
+                None => !edit.was_lost(),
+            };
+            taken.extend((!is_kept).then_some(role));
+        }
+        let present = Value::present(self.ledger, &contest.subject).map_err(Halt::Storage)?;
+        match due
+            .map(|it| it.1)
+            .filter(|it| Some(*it) != present.as_ref())
+        {
+            Some(&Value::Standing(to, hides)) => self.stand_hiding(did, to, hides),
+            _ => Ok((self.number_of(&did)?)
+                .and_then(|member| taking(member, &taken))
+                .ok_or(Reason::NoChange)?),
+        }
+    }
+
+    /// The number of `did`, whom `edit` found active. It waits for their joining, and is void if they may
+    /// have been out since.
+    fn active_since(&mut self, ranking: &Ranking, did: Did, edit: &Stamp) -> Ruling<MemberNo, L> {
+        let standings = self.contest(ranking, Subject::Standing(did))?;
+        ensure(is_unbroken(&standings, edit), Reason::NoSuchMember)?;
+        let number = self.number_of(&did)?.map_or_else(wait, Ok)?;
+        match self.member(number)?.standing {
+            Standing::Active => Ok(number),
+            _ => wait(),
+        }
+    }
+
+    /// The author's number, whatever their standing is now. It waits for their joining.
+    fn own_number(&self) -> Ruling<MemberNo, L> {
+        self.signer.known.member.map_or_else(wait, Ok)
+    }
+
+    pub(in crate::rules::returning) fn ranking(&mut self) -> Ruling<Ranking, L> {
+        Ranking::of(self.ledger).map_err(Halt::Storage)
+    }
+
+    pub(in crate::rules::returning) fn contest(
+        &mut self,
+        ranking: &Ranking,
+        subject: Subject,
+    ) -> Ruling<Contest, L> {
+        (ranking.contest(self.ledger, subject)).map_err(Halt::Storage)
+    }
+
+    /// What an action sets, and to what.
+    pub(super) fn settings(&self, action: &Action) -> Vec<(Subject, Value)> {
+        let values = Value::all_of(action, |until, lasts| self.end(until, lasts));
+        let both = Subject::all_of(action, self.signer.did)
+            .into_iter()
+            .zip(values);
+        both.filter_map(|(subject, value)| subject.zip(value))
+            .collect()
+    }
+
+    /// Notes that the edit which is being decided, and has this past, is the next entry.
+    pub(super) fn arrive(&self, ranking: &mut Ranking, action: &Action, past: Past) -> Stamp {
+        let sets = Subject::all_of(action, self.signer.did);
+        let past = Past {
+            seq: self.ledger.head() + 1,
+            author: Some(self.signer.did),
+            sets: sets.into_iter().flatten().collect(),
+            ..past
+        };
+        ranking.pasts.insert(self.id, past.clone());
+        ranking.stamp_with(self.id, past)
+    }
+}
+
+/// Whether, by these changes of their standing, someone whom `edit` found active has been so ever since.
+fn is_unbroken(standings: &Contest, edit: &Stamp) -> bool {
+    let is_active = |it: &Value| matches!(it, Value::Standing(Standing::Active, _));
+    !standings.replaces(edit) && standings.not_before(edit).all(is_active)
+}

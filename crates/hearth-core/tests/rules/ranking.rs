@@ -1,0 +1,291 @@
+//! Lost edits that come back with no proof, or with one whose key was replaced.
+
+use hearth_core::*;
+
+use crate::losses::{Host, Kept};
+use crate::sealing::{ban, is_rejected, is_sealed};
+use crate::stage::{JOIN, device, did, key, profile};
+
+impl Host {
+    pub(crate) fn slow(&self, seconds: u16) -> Action {
+        Action::LimitChannel {
+            channel: self.general,
+            read_only: None,
+            slow: Some(seconds),
+        }
+    }
+
+    pub(crate) fn slowness(&self) -> u16 {
+        self.core().channels[0].slow
+    }
+
+    fn slows<const N: usize>(&mut self, seconds: [u16; N]) -> [Kept; N] {
+        seconds.map(|it| self.keep("mod", self.slow(it)))
+    }
+
+    /// An edit with a proof by the host's own key, which says what its author likes.
+    fn forge(&mut self, name: &str, action: Action, after: &[&Kept]) -> Kept {
+        let mut kept = self.draft(name, action);
+        let (epoch, seq) = (1, 1_000_000);
+        let named = after.iter().map(|it| it.written.id);
+        let origin = Origin {
+            place: Place { epoch, seq },
+            after: Some(named.map(|id| Earlier { id, epoch, seq: 1 }).collect()),
+        };
+        let row = Attested {
+            id: kept.written.id,
+            verdict: Verdict::Saved(seq),
+            time_ms: 0,
+        };
+        let said = Attestation::all_of(self.group.unwrap(), (epoch, None), &[(row, Some(origin))]);
+        kept.attestations.push(Signed::new(&said[0], &key("host")));
+        kept
+    }
+
+    fn revoke(&mut self, name: &str, lost: &str) {
+        let (key, sig) = (device(lost).key.public(), None);
+        self.keep(&format!("{name}/root"), Action::RevokeKey { key, sig });
+    }
+}
+
+#[test]
+fn a_lifting_prevails_over_a_copy_with_no_proof_whichever_is_back_first() {
+    for (kind, is_copy_first) in (0..7).flat_map(|it| [(it, true), (it, false)]) {
+        let mut host = Host::new();
+        let post = host.keep("bob", host.post()).written.id;
+        host.back_up();
+        let (role, member) = (host.moderators, did("mod"));
+        let [first, second] = [true, false].map(|on| match kind {
+            0 => host.slow(on.into()),
+            1 => Action::Hide { post, on },
+            2 => Action::AssignRole {
+                role,
+                member,
+                on: !on,
+            },
+            3 => Action::Timeout {
+                member,
+                until: u64::from(on) * 60_000,
+                lasts: None,
+            },
+            4 => Action::SetDoor {
+                approval: on.then_some(true),
+                joins_per_minute: Some(on.into()),
+            },
+            5 => ban("bob", on),
+            _ => Action::SetName {
+                name: on.to_string(),
+            },
+        });
+        let (first, mut second) = (host.keep("owner/phone", first), host.keep("owner", second));
+        let seen = |host: &mut Host| {
+            let (door, row) = (host.core().door.clone(), host.member("mod").unwrap());
+            let name = &host.ledger.pages.get(&PageKey::names(&did("owner")));
+            let name = name.and_then(|it| it.name(&did("owner")).map(String::from));
+            let limits = (door.approval, door.joins_per_minute, host.slowness());
+            let until_ms = row.timeout.map_or(0, |it| it.until_ms);
+            (
+                limits,
+                name,
+                row.roles,
+                until_ms,
+                host.mark(post).hidden,
+                host.standing("bob"),
+            )
+        };
+        let before = seen(&mut host);
+        host.restore();
+        is_copy_first.then(|| host.replay(&first));
+        host.take_back(&mut second);
+        assert!(matches!(host.replay(&first), Answer::Saved(_)));
+        assert_eq!(seen(&mut host), before, "kind {kind}");
+    }
+}
+
+#[test]
+fn a_lifting_does_not_outrank_a_new_limit_whenever_that_comes() {
+    for turn in 0..3 {
+        let mut host = Host::new();
+        let [limit, mut lifting] = host.slows([60, 0]);
+        host.restore_sealed();
+        let limit_anew =
+            |host: &mut Host, now| (now == turn).then(|| host.keep("owner", host.slow(60)));
+        limit_anew(&mut host, 0);
+        host.replay(&limit);
+        limit_anew(&mut host, 1);
+        host.take_back(&mut lifting);
+        limit_anew(&mut host, 2);
+        assert_eq!(host.slowness(), 60);
+    }
+}
+
+#[test]
+fn a_new_removal_is_in_force_again_once_an_old_ban_is_lifted() {
+    let mut host = Host::new();
+    let [mut banning, mut unban] = [true, false].map(|on| host.keep("mod", ban("bob", on)));
+    let mut join = host.keep("bob", JOIN);
+    host.restore_sealed();
+    host.keep("owner", Action::Remove { member: did("bob") });
+    assert!(host.take_back(&mut banning) && host.take_back(&mut unban));
+    assert!(!host.take_back(&mut join));
+    assert_eq!(host.standing("bob"), Some(Standing::Removed));
+}
+
+#[test]
+fn a_late_proof_moves_a_copy_to_where_its_edit_was() {
+    let mut host = Host::new();
+    let [mut high, low] = host.slows([600, 5]);
+    host.restore_sealed();
+    host.replay(&low);
+    host.take_back(&mut high);
+    assert_eq!(host.slowness(), 600);
+    assert!(is_rejected(host.prove("ann", &low), Reason::NotOwner));
+    assert!(matches!(host.prove("mod", &low), Answer::Saved(_)));
+    assert_eq!(host.slowness(), 5);
+    assert!(is_rejected(host.prove("mod", &low), Reason::NoChange));
+    let edit = high.written.id;
+    assert!(is_rejected(
+        host.attempt("mod", Action::Prove { edit }),
+        Reason::NoChange
+    ));
+}
+
+#[test]
+fn an_unban_does_not_lift_a_ban_that_stands_in_for_a_later_one() {
+    for is_listed_first in [false, true] {
+        let mut host = Host::new();
+        let [first, mut unban, last] =
+            [true, false, true].map(|on| host.keep("mod", ban("bob", on)));
+        let recall = host.word_on(&last);
+        host.restore_sealed();
+        is_listed_first.then(|| host.keep("ann", recall.clone()));
+        host.replay(&first);
+        // The seal will not wait for the last ban, since Bob is banned already.
+        host.attempt("ann", recall);
+        host.take_back(&mut unban);
+        host.report_moderators();
+        assert!(is_rejected(host.attempt("bob", JOIN), Reason::Banned));
+        host.keep("owner", ban("bob", false));
+        host.keep("bob", JOIN);
+    }
+}
+
+#[test]
+fn a_missing_closing_is_met_once_a_later_edit_is_back() {
+    let mut host = Host::new();
+    let set = |host: &mut Host, name, public| {
+        let replaces = host.core().profile_version.unwrap().id;
+        let profile = Profile {
+            public,
+            ..profile(true)
+        };
+        host.keep(name, Action::SetProfile { replaces, profile })
+    };
+    let mut earlier = set(&mut host, "owner", true);
+    let closing = set(&mut host, "mod", false);
+    let recall = host.word_on(&closing);
+    let mut later = set(&mut host, "owner", true);
+    host.restore_sealed();
+    host.keep("ann", recall);
+    for (opening, is_missing) in [(&mut earlier, true), (&mut later, false)] {
+        host.take_back(opening);
+        assert_eq!(host.seal().unwrap().misses_privacy(), is_missing);
+    }
+}
+
+#[test]
+fn what_version_4_left_in_force_is_ranked_with_what_returns_later() {
+    let mut host = Host::under(4);
+    let [mut high, mut off, mut low] = host.slows([600, 0, 5]);
+    let [mut banning, mut unban] = [true, false].map(|on| host.keep("mod", ban("bob", on)));
+    host.restore_sealed();
+    host.take_back(&mut off);
+    host.keep("owner", Action::Remove { member: did("bob") });
+    host.rules = 5;
+    assert!(!host.take_back(&mut high) && host.take_back(&mut low));
+    assert!(host.take_back(&mut banning) && host.take_back(&mut unban));
+    assert_eq!(
+        (host.slowness(), host.standing("bob")),
+        (5, Some(Standing::Removed))
+    );
+}
+
+#[test]
+fn a_live_device_brings_back_a_revoked_ones_edits_in_their_order() {
+    for count in [2, 3] {
+        let mut host = Host::new();
+        let each = (0..count).map(|it| host.keep("mod/phone", ban("bob", it != 1)));
+        let mut lost = Vec::from_iter(each);
+        let mut join = (count == 2).then(|| host.keep("bob", JOIN));
+        host.restore_sealed();
+        host.replace_key();
+        host.revoke("mod", "mod/phone");
+        for (at, edit) in lost.iter_mut().enumerate().rev() {
+            assert_eq!(is_sealed(host.vouch("mod", edit)), at == 1);
+        }
+        host.report_moderators();
+        if let Some(join) = &mut join {
+            assert!(host.vouch("bob", join).verdict().is_none());
+        }
+        assert!(is_rejected(
+            host.vouch("mod/phone", &mut lost[1].clone()),
+            Reason::KeyRevoked
+        ));
+        assert!(matches!(host.vouch("mod", &mut lost[1]), Answer::Saved(_)));
+        let joined = join.map(|mut it| host.vouch("bob", &mut it));
+        let expected = joined.map_or(Standing::Banned, |_| Standing::Active);
+        assert_eq!(host.standing("bob"), Some(expected));
+    }
+}
+
+#[test]
+fn a_proof_that_is_forged_with_a_replaced_key_gives_its_member_nothing() {
+    let mut host = Host::new();
+    let mut banning = host.keep("mod", ban("bob", true));
+    host.restore();
+    host.replace_key();
+    let (role, member, on) = (host.moderators, did("bob"), true);
+    let promotion = host.forge("bob", Action::AssignRole { role, member, on }, &[]);
+    let name = Action::SetName { name: "Bob".into() };
+    let mut naming = host.forge("bob", name, &[&promotion, &banning]);
+    assert!(is_rejected(
+        host.prove("bob", &naming),
+        Reason::NotPermitted
+    ));
+    assert!(matches!(host.vouch("bob", &mut naming), Answer::Saved(_)));
+    assert!(is_rejected(
+        host.vouch("bob", &mut promotion.clone()),
+        Reason::NotPermitted
+    ));
+    let mut leaving = host.forge("bob", Action::Leave {}, &[&banning]);
+    assert!(matches!(host.vouch("bob", &mut leaving), Answer::Saved(_)));
+    host.vouch("mod", &mut banning);
+    assert_eq!(host.standing("bob"), Some(Standing::Banned));
+    // Nor does the true proof that he now holds of the change of name.
+    host.audit();
+    host.restore();
+    host.take_back(&mut naming);
+    assert!(is_rejected(
+        host.vouch("bob", &mut promotion.clone()),
+        Reason::NotPermitted
+    ));
+    let stranger = Grounds::vouched(&device("ann"), promotion.written.id, promotion.attestations);
+    let run = &promotion.written.run;
+    assert!(
+        stranger
+            .apply(run, &Run::open(run).unwrap(), host.trust())
+            .is_err()
+    );
+}
+
+#[test]
+fn a_copy_that_nothing_proves_does_not_loosen_what_was_written_since() {
+    let mut host = Host::new();
+    let [low] = host.slows([5]);
+    host.restore_sealed();
+    host.report_moderators();
+    let offline = host.draft("mod", host.slow(10));
+    host.keep("owner", host.slow(600));
+    assert!(is_rejected(host.replay(&low), Reason::Conflict));
+    assert!(matches!(host.replay(&offline), Answer::Saved(_)));
+}
