@@ -203,6 +203,9 @@ await assertFails("getOwnPosts", { group }, "AuthRequired");
 const asked = { group, ids: [idToText(post)], closingsAfter: 0 };
 const attested = await send("getAttestations", asked, { authorization });
 assert.equal(attested.attestations.length, 1);
+const texts = [{ edit: idToText(post), seq: 0, revises: idToText(post) }];
+const kept = await send("keepTexts", { group, texts }, { authorization });
+assert.equal(kept.texts.length, 1);
 assert.deepEqual([...uncalled], []);
 
 // What a Lexicon forbids, the server refuses; and it fails only with the errors that are declared.

@@ -30,6 +30,7 @@ impl Client {
             session.link.deadline_ms(),
             session.outbox.deadline_ms(&session.flow),
             session.oldest_call().map(|(_, at_ms)| at_ms),
+            self.next_payment_ms(),
             self.due.first().map(|(at_ms, _)| *at_ms),
             Some(session.views.paused_ms).filter(|at_ms| *at_ms > session.now_ms),
         ];
@@ -233,6 +234,8 @@ impl Client {
                 ..Hold::default()
             }));
         }
+        // The last server may have crashed with the only copies.
+        self.pay_now();
         for group in self.followers.keys().copied().collect::<Vec<_>>() {
             self.with_follower(group, |it, session| it.reconnected(session.now_ms));
         }
@@ -301,6 +304,7 @@ impl Client {
 
     fn reply(&mut self, token: u64, reply: Reply) {
         match self.session.end_call(token, &reply) {
+            Some(Asker::Caller(_)) if self.hear_of_payment(token, &reply) => {}
             Some(Asker::Caller(_)) => {
                 self.session.events.push_back(Event::Reply { token, reply });
             }
@@ -330,6 +334,7 @@ impl Client {
         {
             self.with_follower(group, |_, _| {});
         }
+        self.pay();
         while let Some(group) = self.session.views.next(now_ms) {
             self.with_follower(group, |follower, _| follower.take_turn());
         }

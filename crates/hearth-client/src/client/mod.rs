@@ -2,6 +2,7 @@
 
 mod barring;
 mod io;
+mod owing;
 mod peer;
 mod seeking;
 mod showing;
@@ -42,6 +43,7 @@ pub struct Client {
     held: BTreeMap<Did, Device>,
     /// Whether some of those are in no cache.
     watches: bool,
+    debts: owing::Debts,
     /// Until when the caller counts as waiting for a connection.
     awaited_until_ms: u64,
     /// What the server in use has said of the others, until the driver takes it.
@@ -64,6 +66,7 @@ impl Client {
             expectant: 0,
             skims: false,
             held: BTreeMap::new(),
+            debts: owing::Debts::default(),
             watches: false,
             awaited_until_ms: 0,
             directions: None,

@@ -1,12 +1,13 @@
 //! What a personal server asks of its host while nobody is looking.
 //!
 //! `hearth home` and the load tool's simulated servers both run this, so a host gets the same
-//! traffic from either. It has no disk, socket or clock. A server does four things:
+//! traffic from either. It has no disk, socket or clock. A server does five things:
 //!
 //! - It [holds](Client::hold) every member's records, and [names](Client::set_epoch) the host's epoch.
 //! - It keeps one [`Subscription`] for each group of its members, and a [`Seat`] for each of them in it.
 //! - It makes an [`Inquiry`] for a member of a private group whom the view cannot vouch for.
 //! - It makes a [`Sweep`] for a member whose retractions the view may have skipped.
+//! - It asks whether the host has its saved texts safely, by [`Client::owe`] or from a list on its disk.
 //!
 //! [`Duties`] says which of these each of the client's events calls for. Resuming needs no more:
 //! the client subscribes again from where each view stopped, and a jump is an event like any other.
@@ -23,6 +24,12 @@ pub use self::seat::{Admission, Seat, standing_after};
 pub use self::subscription::{Room, Subscription};
 pub use self::sweep::{SWEEP_PAUSE, SWEEPS_AT_ONCE, Sweep, Swept, next_sweep_pause};
 use crate::{Applied, Client, Event};
+
+/// The longest that a server waits before it asks whether a saved text is safe. By then the host has
+/// synced it anyway, and one call covers a burst of posts.
+pub const LINGER_MS: u64 = 10_000;
+/// The most texts that it asks about in one call.
+pub const TEXTS_AT_ONCE: usize = 256;
 
 /// What one event calls for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

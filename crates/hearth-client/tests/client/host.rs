@@ -349,6 +349,10 @@ impl Host {
                     precedents: Vec::new(),
                 }))
             }
+            Call::KeepTexts(keep) => Reply::KeepTexts(Box::new(call::KeptTexts {
+                stale: false,
+                texts: vec![call::Keeping::Stored; keep.texts.len()],
+            })),
             Call::GetBodies(ask) => {
                 let bodies = ask.refs.iter().filter_map(|wanted| {
                     let Ok(Some(Decided::Saved { made, .. })) =

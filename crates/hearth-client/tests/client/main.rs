@@ -10,6 +10,7 @@ mod offered;
 mod old_hosts;
 mod order;
 mod outbox;
+mod owing;
 mod random;
 mod replay;
 mod sockets;

@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 pub use super::attest::{Attestations, GetAttestations, Proof, Readers};
+pub use super::keep::{KeepTexts, Keeping, KeptTexts, OwnText};
 pub use super::own::{GetOwnPosts, OwnPost, OwnPosts, PostList};
 use super::{PostView, Problem};
 use crate::page::{Core, Member};
@@ -123,6 +124,8 @@ calls! {
     GetOwnPosts -> OwnPosts,
     /// Proof of the verdicts on the asker's own edits.
     GetAttestations -> Attestations,
+    /// Whether the asker's own texts are safe with the host.
+    KeepTexts -> KeptTexts,
 }
 
 impl Call {
@@ -131,7 +134,7 @@ impl Call {
     pub fn needs_access(&self) -> bool {
         match self {
             Self::GetVerdicts(get) => !get.ids.is_empty() || get.runs.is_empty(),
-            Self::GetOwnPosts(_) | Self::GetAttestations(_) => false,
+            Self::GetOwnPosts(_) | Self::GetAttestations(_) | Self::KeepTexts(_) => false,
             _ => true,
         }
     }

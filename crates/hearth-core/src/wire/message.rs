@@ -178,10 +178,14 @@ impl Hello {
         self.rules >= Some(crate::rules::ORDER_SINCE_RULES)
     }
 
-    /// Whether the server can read a call. It would end the connection on one that it cannot. These
-    /// two calls came with `#piece`.
+    /// Whether the server can read a call. It would end the connection on one that it cannot.
     pub fn knows(&self, call: &Call) -> bool {
-        self.pieces || !matches!(call, Call::GetOwnPosts(_) | Call::GetAttestations(_))
+        match call {
+            // These two came with `#piece`.
+            Call::GetOwnPosts(_) | Call::GetAttestations(_) => self.pieces,
+            Call::KeepTexts(_) => self.rules >= Some(super::keep::SINCE_RULES),
+            _ => true,
+        }
     }
 
     /// The server's clock, in milliseconds since 1970. A challenge begins with it, in seconds.

@@ -6,6 +6,7 @@
 mod attest;
 pub mod call;
 mod identity;
+mod keep;
 mod message;
 mod own;
 mod pass;

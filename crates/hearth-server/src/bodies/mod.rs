@@ -11,12 +11,14 @@
 
 mod blank;
 mod caught_up;
+mod copies;
 mod debts;
 mod detour;
 mod epoch;
 mod fetch;
 mod holders;
 mod inherit;
+mod keeping;
 mod leaving;
 mod lending;
 mod owners;
@@ -171,6 +173,9 @@ impl Bodies {
         let this = bodies.clone();
         node.peers().on_request(move |_, vet| this.clone().vet(vet));
         detour::serve(node.peers());
+        let this = bodies.clone();
+        node.peers()
+            .on_request(move |_, find| this.clone().find_copies(find));
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, share| this.clone().take_share(share));

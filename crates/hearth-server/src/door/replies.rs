@@ -1,7 +1,9 @@
 //! Gives a reply its bodies, and then judges its asker.
 
 use foldhash::HashSet;
-use hearth_core::wire::call::{Absence, Bodies, Body, BodyRef, GetParts, Groups, Part, PlacedBody};
+use hearth_core::wire::call::{
+    Absence, Bodies, Body, BodyRef, GetParts, Groups, Keeping, Part, PlacedBody,
+};
 use hearth_core::wire::{Call, Problem, Reply};
 use hearth_core::{Blob, Cid, PostAt, limits};
 
@@ -215,6 +217,14 @@ impl Cleared<Reply> {
             ),
             ..**all
         })))
+    }
+
+    /// Fills in the reply to `keepTexts`, which tells only of the asker's own texts.
+    pub(crate) fn with_kept(mut self, texts: Vec<Keeping>) -> Self {
+        if let Reply::KeepTexts(kept) = &mut self.0 {
+            kept.texts = texts;
+        }
+        self
     }
 
     pub(crate) fn mark_stale(&mut self) {

@@ -132,7 +132,7 @@ impl Door<'_> {
 
     /// The same for an owner's offer, which takes what replicas [may keep](Self::kept) too. But a
     /// text that a seal withholds is not asked for, and a halted host asks for none.
-    pub(super) fn taken(&self, refs: &[BodyRef]) -> Vec<Result<Shown, Refusal>> {
+    pub(crate) fn taken(&self, refs: &[BodyRef]) -> Vec<Result<Shown, Refusal>> {
         let posts = Vec::from_iter(refs.iter().map(|asked| asked.uri.post));
         let judge = |(asked, now): (&BodyRef, Option<Version>)| {
             let now = now.filter(|now| now.shown.reference == *asked);

@@ -9,7 +9,8 @@ use hearth_core::proof::sign_view;
 use hearth_core::rules::Barred;
 use hearth_core::wire::call::{
     Bodies, EditVerdict, GetLog, GetMembers, GetOwnPosts, GetPages, GetPosts, GetVerdicts, GetView,
-    Group, Log, MemberView, Members, OwnPost, OwnPosts, Pages, Parts, PostList, Posts, Verdicts,
+    Group, KeptTexts, Log, MemberView, Members, OwnPost, OwnPosts, Pages, Parts, PostList, Posts,
+    Verdicts,
 };
 use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply};
 use hearth_core::{
@@ -93,6 +94,11 @@ impl Answerer<'_> {
             Call::GetVerdicts(get) => Reply::GetVerdicts(self.verdicts(get)?.into()),
             Call::GetOwnPosts(get) => Reply::GetOwnPosts(self.own_posts(get)?.into()),
             Call::GetAttestations(get) => Reply::GetAttestations(self.attestations(get)?.into()),
+            Call::KeepTexts(_) => {
+                access::check_author(self.group, self.asker, self.stale)?;
+                let (stale, texts) = (self.stale, Vec::new());
+                Reply::KeepTexts(Box::new(KeptTexts { stale, texts }))
+            }
             Call::ListGroups(_) => {
                 return Err(Invalid::Shape("this call is not about one group").into());
             }

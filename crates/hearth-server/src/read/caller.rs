@@ -199,13 +199,13 @@ impl Caller {
             return self.reads.source.call(call, &Asker::Anyone, line).await;
         };
         let asker = self.identify(pass)?;
-        if let (Call::GetOwnPosts(_), Asker::Anyone) = (&call, &asker) {
+        if let (Call::GetOwnPosts(_) | Call::KeepTexts(_), Asker::Anyone) = (&call, &asker) {
             return Err(ProblemCode::AuthRequired.because("send the author's pass with this call"));
         }
         self.check_route(&group)?;
         let needs_access = call.needs_access();
         let is_revoked = matches!(&asker, Asker::Member(pass) if self.is_revoked(pass));
-        if is_revoked && matches!(call, Call::GetOwnPosts(_)) {
+        if is_revoked && matches!(call, Call::GetOwnPosts(_) | Call::KeepTexts(_)) {
             return Err(super::access::unknown_group(false));
         }
         let asker = if is_revoked { Asker::Anyone } else { asker };

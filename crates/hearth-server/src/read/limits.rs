@@ -18,6 +18,7 @@ pub(super) fn check(call: &Call) -> Result<(), Invalid> {
         Call::GetGroup(_) | Call::GetLog(_) => return Ok(()),
         Call::GetOwnPosts(get) => ("the number of posts asked about", get.rejected.len()),
         Call::GetAttestations(get) => ("the number of edits asked about", get.ids.len()),
+        Call::KeepTexts(keep) => ("the number of texts asked about", keep.texts.len()),
         Call::GetMembers(get) => ("the number of members asked for", rows(get.limit)),
         Call::GetPosts(get) => ("the number of posts asked for", rows(get.limit)),
         Call::GetBodies(get) => ("the number of bodies asked for", get.refs.len()),

@@ -232,6 +232,17 @@ impl Replica {
         if matches!(*call, Call::GetOwnPosts(_)) && !stale {
             self.all.bodies.recall(origin, asker);
         }
+        if let (Call::KeepTexts(keep), Asker::Member(pass)) = (&*call, asker) {
+            let empty = self.build(&call, &fetched, asker, stale, line).await?;
+            let kept = self
+                .all
+                .bodies
+                .keep(origin, pass.author, keep.texts.clone(), line);
+            let kept = Box::pin(kept)
+                .await
+                .ok_or_else(|| unreadable("it is busy"))?;
+            return Ok(empty.reply.with_kept(kept));
+        }
         // Records are sought once, and so are the parts that one of them pins.
         let (mut seeks_records, mut seeks_parts) = (true, true);
         // Once an offer has been shared: the bodies that the replicas have stored, unless that failed.

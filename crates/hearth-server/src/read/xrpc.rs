@@ -12,7 +12,7 @@ use data_encoding::BASE64URL_NOPAD;
 use hearth_core::cbor;
 use hearth_core::wire::call::{
     GetAttestations, GetBodies, GetGroup, GetLog, GetMembers, GetOwnPosts, GetPages, GetParts,
-    GetPosts, GetVerdicts, GetView, ListGroups, Method,
+    GetPosts, GetVerdicts, GetView, KeepTexts, ListGroups, Method,
 };
 use hearth_core::wire::{Pass, Problem, ProblemCode};
 use serde::de::DeserializeOwned;
@@ -36,6 +36,7 @@ pub(crate) fn routes(reads: Arc<Reads>) -> Router {
         ("getPages", post(procedure::<GetPages>)),
         ("getBodies", post(procedure::<GetBodies>)),
         ("getParts", post(procedure::<GetParts>)),
+        ("keepTexts", post(procedure::<KeepTexts>)),
         ("listGroups", get(query::<ListGroups>)),
         ("getVerdicts", post(procedure::<GetVerdicts>)),
     ];

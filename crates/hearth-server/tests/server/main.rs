@@ -16,6 +16,7 @@ mod founding;
 mod giving_up;
 mod inheriting;
 mod joining;
+mod keeping;
 mod lagging;
 mod limits;
 mod lines;

@@ -259,6 +259,7 @@ fn holds_bodies(message: &ServerMessage) -> bool {
         | Reply::GetOwnPosts(_)
         | Reply::ListGroups(_)
         | Reply::GetAttestations(_)
+        | Reply::KeepTexts(_)
         | Reply::Problem(_) => false,
     }
 }

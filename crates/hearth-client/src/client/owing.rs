@@ -1,0 +1,146 @@
+//! Owing texts to the host, for a caller that keeps no list of its own. See [`KeepTexts`].
+//!
+//! One call is under way at a time. Each member's texts in a group have a turn, which comes when the
+//! oldest has [lingered](LINGER_MS), and ever more rarely while turns gain nothing.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use hearth_core::backoff::Backoff;
+use hearth_core::wire::call::{KeepTexts, Keeping, OwnText};
+use hearth_core::wire::{Call, ProblemCode, Reply};
+use hearth_core::{Did, GroupId};
+
+use super::Client;
+use crate::home::{LINGER_MS, TEXTS_AT_ONCE};
+
+/// The most texts that are owed at once. Later ones are left to the copy that went with the edit.
+const OWED_TEXTS: usize = 1 << 20;
+const FIRST_RETRY_MS: u64 = 1_000;
+const LONGEST_RETRY_MS: u64 = 600_000;
+
+type Debtor = (GroupId, Did);
+
+#[derive(Default)]
+pub(super) struct Debts {
+    all: BTreeMap<Debtor, Debt>,
+    /// When each has its turn, but for the one that is being asked about.
+    turns: BTreeSet<(u64, Debtor)>,
+    /// The token of the call that is under way.
+    asking: Option<(u64, Debtor)>,
+    count: usize,
+}
+
+#[derive(Default)]
+struct Debt {
+    texts: VecDeque<OwnText>,
+    /// How many of them the last call named.
+    asked: usize,
+    /// How many turns in a row have gained nothing.
+    failures: u32,
+}
+
+impl Client {
+    /// Owes the host a saved, cacheable text of a member who is [held](Client::hold), until the host
+    /// says that it is safe or needless. Go on answering [`Want`](crate::Event::Want) meanwhile.
+    pub fn owe(&mut self, group: GroupId, author: Did, text: OwnText) {
+        let debts = &mut self.debts;
+        if debts.count < OWED_TEXTS {
+            let debt = debts.all.entry((group, author)).or_insert_with(|| {
+                let at_ms = self.session.now_ms + self.session.jitter(LINGER_MS);
+                debts.turns.insert((at_ms, (group, author)));
+                Debt::default()
+            });
+            debt.texts.push_back(text);
+            debts.count += 1;
+        }
+    }
+
+    /// How many texts are [owed](Client::owe).
+    pub fn texts_owed(&self) -> usize {
+        self.debts.count
+    }
+
+    /// Asks about all that is owed without delay, as before going offline.
+    pub fn pay_now(&mut self) {
+        let turns = self
+            .debts
+            .turns
+            .iter()
+            .map(|(_, debtor)| (self.session.now_ms, *debtor));
+        self.debts.turns = turns.collect();
+    }
+
+    pub(super) fn next_payment_ms(&self) -> Option<u64> {
+        let is_free = self.is_connected() && self.debts.asking.is_none();
+        self.debts.turns.first().filter(|_| is_free).map(|it| it.0)
+    }
+
+    /// Makes the call that is due, if there is one.
+    pub(super) fn pay(&mut self) {
+        while self
+            .next_payment_ms()
+            .is_some_and(|at_ms| at_ms <= self.session.now_ms)
+            && let Some((_, debtor @ (group, author))) = self.debts.turns.pop_first()
+        {
+            let debt = self.debts.all.entry(debtor).or_default();
+            debt.asked = debt.texts.len().min(TEXTS_AT_ONCE);
+            let texts = debt.texts.iter().take(debt.asked).copied().collect();
+            let call = Call::KeepTexts(KeepTexts { group, texts });
+            match self
+                .held
+                .get(&author)
+                .filter(|_| !self.is_too_old_for(&call))
+                .cloned()
+            {
+                None => self.debts.cancel(debtor),
+                device => self.debts.asking = Some((self.session.call(call, device), debtor)),
+            }
+        }
+    }
+
+    /// Takes a reply, if it is to that call.
+    pub(super) fn hear_of_payment(&mut self, token: u64, reply: &Reply) -> bool {
+        let debts = &mut self.debts;
+        let Some((_, debtor)) = debts.asking.take_if(|it| it.0 == token) else {
+            return false;
+        };
+        let debt = debts.all.entry(debtor).or_default();
+        let before = debt.texts.len();
+        match reply {
+            Reply::KeepTexts(kept) if !kept.stale => {
+                for state in kept.texts.iter().take(debt.asked) {
+                    let text = debt.texts.pop_front();
+                    debt.texts.extend(text.filter(|_| *state == Keeping::Owed));
+                }
+            }
+            // The group is gone, or this device is revoked.
+            Reply::Problem(problem) if problem.error == ProblemCode::NotFound => debt.texts.clear(),
+            _ => {}
+        }
+        let paid = before - debt.texts.len();
+        debts.count -= paid;
+        let retry_ms = Backoff::new(FIRST_RETRY_MS, LONGEST_RETRY_MS).ms(debt.failures);
+        debt.failures = if paid == 0 { debt.failures + 1 } else { 0 };
+        let pause_ms = match paid {
+            0 => retry_ms,
+            // All that is left was saved during the call.
+            _ if paid == debt.asked && paid < TEXTS_AT_ONCE => LINGER_MS,
+            _ => 0,
+        };
+        match debt.texts.is_empty() {
+            true => debts.cancel(debtor),
+            false => {
+                _ = debts
+                    .turns
+                    .insert((self.session.now_ms + self.session.jitter(pause_ms), debtor))
+            }
+        }
+        true
+    }
+}
+
+impl Debts {
+    fn cancel(&mut self, debtor: Debtor) {
+        self.count -= self.all.remove(&debtor).map_or(0, |it| it.texts.len());
+    }
+}

@@ -1,0 +1,82 @@
+//! Texts that are owed to the host.
+
+use hearth_client::home::{LINGER_MS, TEXTS_AT_ONCE};
+use hearth_client::*;
+use hearth_core::wire::call::{Keeping, OwnText};
+use hearth_core::wire::*;
+use hearth_core::*;
+
+use crate::host::{Host, device};
+use crate::world::{World, config};
+
+fn owe(world: &mut World, count: usize) {
+    let (owner, edit, revises) = (device("owner"), EditId([1; _]), None);
+    world.client.hold(owner.clone());
+    for seq in 0..count as Seq {
+        (world.client).owe(
+            GroupId([1; _]),
+            owner.author,
+            OwnText { edit, seq, revises },
+        );
+    }
+}
+
+/// How many texts each call has named.
+fn calls(world: &World) -> Vec<usize> {
+    let named = |message: &ClientMessage| match message {
+        ClientMessage::Call(request) => match &request.call {
+            Call::KeepTexts(keep) => Some(keep.texts.len()),
+            _ => None,
+        },
+        _ => None,
+    };
+    world.sent.iter().filter_map(named).collect()
+}
+
+#[test]
+fn a_burst_of_texts_is_asked_about_later_and_in_few_calls() {
+    let mut world = World::online();
+    owe(&mut world, TEXTS_AT_ONCE + 1);
+    world.run(LINGER_MS / 4);
+    assert!(calls(&world).is_empty());
+    world.until(|world| world.client.texts_owed() == 0);
+    assert_eq!(calls(&world), [TEXTS_AT_ONCE, 1]);
+    assert_eq!(world.count(|it| matches!(it, Event::Reply { .. })), 0);
+}
+
+#[test]
+fn only_a_confirmed_word_ends_a_debt_which_is_raised_ever_more_rarely_and_on_each_connection() {
+    for is_stale in [false, true] {
+        let mut world = World::online();
+        world.meddler = Box::new(move |message| {
+            if let ServerMessage::Reply(response) = message
+                && let Reply::KeepTexts(kept) = &mut response.reply
+            {
+                match is_stale {
+                    true => kept.stale = true,
+                    false => kept.texts.fill(Keeping::Owed),
+                }
+            }
+            true
+        });
+        owe(&mut world, 2);
+        world.run(300_000);
+        assert_eq!(world.client.texts_owed(), 2);
+        assert!((5..12).contains(&calls(&world).len()));
+
+        world.meddler = Box::new(|_| true);
+        world.client.disconnect();
+        world.client.connect();
+        world.run(1_000);
+        assert_eq!(world.client.texts_owed(), 0);
+    }
+}
+
+#[test]
+fn a_host_that_cannot_read_the_call_is_not_sent_it() {
+    let mut world = World::with(Host::under(4), config());
+    world.client.connect();
+    owe(&mut world, 1);
+    world.until(|world| world.client.texts_owed() == 0);
+    assert!(calls(&world).is_empty());
+}

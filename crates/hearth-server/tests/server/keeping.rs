@@ -1,0 +1,141 @@
+//! An owner is told that a text is stored only once a majority has it on disk.
+
+use hearth_core::wire::call::{KeepTexts, Keeping, Method, OwnText};
+use hearth_core::wire::{ClientMessage, Problem, ProblemCode, Request, ServerMessage};
+use hearth_core::{Action, Content};
+
+use crate::bodies::{TEXT, attach, setting};
+use crate::offers::while_supplying;
+use crate::support::{Client, Cluster, Group, Member, eventually};
+
+/// Saves a post, with its text unless it is `bare`.
+pub(crate) async fn save(
+    client: &mut Client,
+    owner: &Member,
+    group: Group,
+    text: &[u8],
+    bare: bool,
+) -> OwnText {
+    let (edit, run) = owner.edit(group.id, group.post(text));
+    let run = if bare { run } else { attach(run, text, false) };
+    let (seq, revises) = (client.save(&[run]).await[0], None);
+    OwnText { edit, seq, revises }
+}
+
+/// Asks the first node, until it can answer.
+pub(crate) async fn keep(
+    cluster: &Cluster,
+    asker: &Member,
+    group: Group,
+    texts: &[OwnText],
+) -> Result<Vec<Keeping>, Problem> {
+    eventually("the node answers", async || {
+        let mut client = cluster.connect(1).await;
+        let (group, texts) = (group.id, texts.to_vec());
+        let (call, pass) = (
+            KeepTexts { group, texts }.into_call(),
+            Some(client.pass(&asker.device)),
+        );
+        client
+            .send(ClientMessage::Call(
+                Request {
+                    token: 0,
+                    call,
+                    pass,
+                }
+                .into(),
+            ))
+            .await;
+        let ServerMessage::Reply(response) = client.receive().await? else {
+            return None;
+        };
+        match KeepTexts::output(response.reply) {
+            Ok(kept) => (!kept.stale).then_some(Ok(kept.texts)),
+            Err(problem) => (problem.error != ProblemCode::Unavailable).then_some(Err(problem)),
+        }
+    })
+    .await
+}
+
+pub(crate) async fn until_kept(
+    cluster: &Cluster,
+    owner: &Member,
+    group: Group,
+    texts: &[OwnText],
+    states: &[Keeping],
+) {
+    let is_so =
+        async || (keep(cluster, owner, group, texts).await.unwrap() == states).then_some(());
+    eventually(&format!("the texts are {states:?}"), is_so).await;
+}
+
+#[tokio::test]
+async fn a_text_that_came_bare_is_owed_until_its_owner_has_supplied_it_to_a_majority() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let texts = [
+        save(&mut client, &owner, group, b"came with its edit", false).await,
+        save(&mut client, &owner, group, TEXT, true).await,
+    ];
+    until_kept(
+        &cluster,
+        &owner,
+        group,
+        &texts,
+        &[Keeping::Stored, Keeping::Owed],
+    )
+    .await;
+    let paid = until_kept(&cluster, &owner, group, &texts, &[Keeping::Stored; 2]);
+    while_supplying(&cluster, 2, &owner, TEXT, paid).await;
+    assert!(
+        (1..=3)
+            .filter(|it| cluster.copies_on(*it, TEXT) > 0)
+            .count()
+            >= 2
+    );
+
+    let stranger = keep(&cluster, &Member::new(), group, &texts).await;
+    assert_eq!(stranger.unwrap_err().error, ProblemCode::NotFound);
+    let too_many = keep(&cluster, &owner, group, &[texts[0]; 1001]).await;
+    assert_eq!(too_many.unwrap_err().error, ProblemCode::InvalidRequest);
+}
+
+#[tokio::test]
+async fn a_text_that_is_withdrawn_or_replaced_is_needless_and_a_call_takes_in_only_so_much() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (long, mut texts) = (vec![b'x'; 20_000], Vec::new());
+    for _ in 0..6 {
+        texts.push(save(&mut client, &owner, group, &long, true).await);
+    }
+    let [first, second, post] = [0, 1, 2].map(|it| texts[it].edit);
+    client
+        .act(&owner, group, Action::Retract { post: first })
+        .await;
+    client
+        .act(
+            &owner,
+            group,
+            Action::Hide {
+                post: second,
+                on: true,
+            },
+        )
+        .await;
+    let content = Content::of(TEXT);
+    let (edit, run) = owner.edit(
+        group.id,
+        Action::Revise {
+            post,
+            replaces: post,
+            content,
+        },
+    );
+    let (seq, revises) = (
+        client.save(&[attach(run, TEXT, false)]).await[0],
+        Some(post),
+    );
+    texts.insert(0, OwnText { edit, seq, revises });
+
+    use Keeping::{Needless, Owed, Stored};
+    let all_but_the_last = [Stored, Needless, Needless, Needless, Owed, Owed];
+    until_kept(&cluster, &owner, group, &texts, &all_but_the_last).await;
+}
