@@ -100,6 +100,7 @@ pub(super) fn write(out: &Path) {
         dev.kill("keeper");
         lose_all_since_the_backup(&mut dev);
         until_back(&dev, owner, group, &waiting);
+        dev.order(NODE, &["unseal", "--all"]);
         if is_last {
             break;
         }
@@ -175,7 +176,7 @@ fn edit_after_the_backup(
         "role create {group} keeper --rank 5 --permissions pin,hide,ban,remove,profile,channels
          role give {group} keeper {keeper_did}
          channel create {group} Ilgın
-         channel create {group} ILGIN"
+         channel create {group} ILGAZ"
     );
     save_all(owner, &lines);
     let (first, regret) = (owner.post(group, "first"), keeper.post(group, "a regret"));
