@@ -1,4 +1,4 @@
-//! Has `cargo test` run the stories. It tests packages in the order of their names, so these come last.
+//! Runs the stories with the other tests.
 
 use std::path::Path;
 use std::process::Command;

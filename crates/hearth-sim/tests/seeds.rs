@@ -2,12 +2,24 @@
 
 use hearth_sim::{Commands, Edits, Workload, overload, run};
 
-fn try_seeds<W: Workload>(count: u64) {
-    let snapshots = |seed| {
-        println!("seed {seed}");
-        run::<W>(seed).snapshots
+const THREADS: usize = 4;
+
+/// Tries the first `count` seeds side by side, and returns the highest result.
+fn most_of(count: u64, try_seed: fn(u64) -> u64) -> u64 {
+    let named = |seed| {
+        std::panic::catch_unwind(|| try_seed(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"))
     };
-    assert!((0..count).map(snapshots).sum::<u64>() > 0);
+    std::thread::scope(|scope| {
+        let shares: [_; THREADS] = std::array::from_fn(|first| {
+            scope.spawn(move || (first as u64..count).step_by(THREADS).map(named).max())
+        });
+        let results = shares.map(|share| share.join().unwrap());
+        results.into_iter().flatten().max().unwrap()
+    })
+}
+
+fn try_seeds<W: Workload>(count: u64) {
+    assert!(most_of(count, |seed| run::<W>(seed).snapshots) > 0);
 }
 
 #[test]
@@ -17,10 +29,7 @@ fn consensus_keeps_one_log_under_every_fault() {
 
 #[test]
 fn a_grown_cluster_keeps_one_log_though_its_first_node_goes_back_to_when_it_was_alone() {
-    for seed in 0..40 {
-        println!("seed {seed}");
-        hearth_sim::run_grown(seed);
-    }
+    most_of(40, |seed| hearth_sim::run_grown(seed).snapshots);
 }
 
 /// In the first, a survey must prefer the copy that has state. In the second, a moved folder must
@@ -54,14 +63,8 @@ fn members_keep_their_promises_under_every_fault() {
 
 #[test]
 fn work_is_back_to_normal_within_ten_seconds_of_each_overload() {
-    let slowest_ms = |seed| {
-        println!("seed {seed}");
-        overload(seed).slowest_ms
-    };
-    assert!(
-        (0..12).map(slowest_ms).max() > Some(1_000),
-        "nothing was overloaded"
-    );
+    let slowest_ms = most_of(12, |seed| overload(seed).slowest_ms);
+    assert!(slowest_ms > 1_000, "nothing was overloaded");
 }
 
 #[test]

@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# Runs all tests in one pool, and installs the runner if it is missing. Arguments go to `cargo nextest run`.
+set -euo pipefail
+cd "$(dirname "$0")"
+
+type cargo-nextest >/dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143
+# Tests of real processes mostly wait, so there are more of them than cores.
+export NEXTEST_TEST_THREADS=${NEXTEST_TEST_THREADS:-$(($(nproc) * 3 / 2))}
+status=0
+cargo nextest run --locked --workspace "$@" || status=$?
+# That runner has no way to run the examples in comments.
+(($#)) || cargo test --locked --workspace --doc --quiet
+exit $status
