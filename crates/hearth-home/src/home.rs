@@ -14,7 +14,8 @@ use crate::members::Members;
 use crate::peers::Peers;
 use crate::store::settings::Host;
 use crate::store::{
-    Database, attestations, edits, groups, parcels, records, retractions, returning, sweeps,
+    Database, attestations, edits, forgotten, groups, parcels, records, retractions, returning,
+    sweeps,
 };
 use crate::web::Site;
 
@@ -63,6 +64,9 @@ impl Home {
         }
         for (membership, admitted) in db.read(groups::memberships).await? {
             link.restore(membership, admitted);
+        }
+        for (group, member) in db.read(forgotten::all).await? {
+            link.keep_seat(group, member).forgotten = true;
         }
         for (group, member, swept) in db.read(sweeps::all).await? {
             link.restore_sweep(group, &member, swept);

@@ -100,7 +100,10 @@ impl HomeArgs {
             browser_port: Some(browser_port),
         })?;
 
-        let host = self.host(&db).await?;
+        let remembered = db.read(settings::host).await?;
+        let mut new_servers = self.servers.clone();
+        new_servers.retain(|it| !remembered.servers.contains(&it.to_string()));
+        let host = self.host(&db, remembered).await?;
         let network = host.network()?;
         let (peers, door) = Peers::open(self.peers).await?;
         let entrance = web::entrance().await.filter(|_| self.web_origin.is_none());
@@ -108,6 +111,7 @@ impl HomeArgs {
         let site = Site::new(address, browser_port, entrance_address, self.web_origin);
         listeners.extend(entrance);
         let home = Home::open(db, KeyFiles(folder.keys()), host, network, peers, site).await?;
+        tokio::spawn(home.clone().check_addresses(new_servers));
         let methods = routes::router(home.clone(), token);
         let routes = |way| web::around(home.clone(), methods.clone(), way);
         let ports = listeners.into_iter().map(|listener| {
@@ -154,8 +158,7 @@ impl HomeArgs {
     }
 
     /// What was remembered of the host, changed by what was given.
-    async fn host(&self, db: &Database) -> Result<Host> {
-        let remembered = db.read(settings::host).await?;
+    async fn host(&self, db: &Database, remembered: Host) -> Result<Host> {
         let mut host = remembered.clone();
         host.key = self.host_key.or(host.key);
         if let Some(old) = remembered.key.filter(|old| Some(*old) != host.key) {

@@ -20,6 +20,8 @@ pub struct Seat {
     pub refused: bool,
     /// Whether it is there for good. One that is not lasts only for a read that may yet fail.
     pub kept: bool,
+    /// Whether the member has asked that the group be followed no longer.
+    pub forgotten: bool,
 }
 
 /// What the host has said of one member's right to read one group.
@@ -34,6 +36,17 @@ pub struct Admission {
 }
 
 impl Seat {
+    /// Whether the member was in the group, or was turned away, and is not asking to come back.
+    pub fn is_past(&self) -> bool {
+        use Standing::{Banned, Left, Removed};
+        matches!(self.standing, Some(Left | Removed | Banned))
+    }
+
+    /// Whether the group is not followed for this member. Joining again ends that.
+    pub fn is_forgotten(&self) -> bool {
+        self.forgotten && self.is_past()
+    }
+
     /// Whether the member is in the group, as far as is known.
     pub fn seems_inside(&self) -> bool {
         self.standing == Some(Standing::Active) && !self.refused

@@ -121,7 +121,10 @@ impl Subscription {
 
     /// The member whose pass is most likely to be taken: the present reader, if none is likelier.
     fn best_reader(&self) -> Option<Did> {
-        let willing = self.seats.iter().filter(|(_, seat)| !seat.refused);
+        let willing = self
+            .seats
+            .iter()
+            .filter(|(_, seat)| !seat.refused && !seat.is_forgotten());
         let best = willing.max_by_key(|(did, seat)| {
             let active = seat.standing == Some(Standing::Active);
             (active, self.reader == Some(**did))

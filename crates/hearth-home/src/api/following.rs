@@ -36,6 +36,10 @@ pub struct Line {
     pub group: GroupId,
     /// The epoch that its numbers belong to.
     pub epoch: u32,
+    /// Its text, if it has one, was not withdrawn by this entry or any before. It is ahead of the
+    /// line's own number while a resumed stream catches up.
+    #[serde(default)]
+    pub checked: Seq,
 }
 
 /// An update as a [`Follower`] gives it.
@@ -102,9 +106,10 @@ impl Withdrawals {
         seq >= self.after && !uri.is_none_or(is_withdrawn)
     }
 
-    /// Takes an entry's text and attachments away, unless they may still be shown.
-    pub fn apply(&self, entry: &mut NewEntry) {
-        if !self.allows(entry.uri, entry.seq) {
+    /// Takes an entry's text and attachments away, unless they may still be shown. They were
+    /// current at the entry `checked`, or at their own.
+    pub fn apply(&self, entry: &mut NewEntry, checked: Seq) {
+        if !self.allows(entry.uri, entry.seq.max(checked)) {
             (entry.text, entry.attachments) = (None, Vec::new());
         }
     }
@@ -113,7 +118,7 @@ impl Withdrawals {
     /// it still tells anything.
     pub(crate) fn apply_to(&self, update: &mut Update, seq: Seq) -> bool {
         match update {
-            Update::Entry(entry) => self.apply(entry),
+            Update::Entry(entry) => self.apply(entry, seq),
             Update::Text(entry) => return self.allows(entry.uri, seq),
             _ => {}
         }
@@ -209,8 +214,9 @@ impl Follower {
                     let seq = self.said.seq.max(entry.seq);
                     if age_ms > CURRENT_MS && entry.text.is_some() {
                         let (patience, asked) = (self.patience(), Instant::now());
-                        match self.withdrawn_after(line.group, epoch, seq) {
-                            Ok(withdrawn) if withdrawn.apply_to(&mut line.update, seq) => {}
+                        let checked = seq.max(line.checked);
+                        match self.withdrawn_after(line.group, epoch, checked) {
+                            Ok(withdrawn) if withdrawn.apply_to(&mut line.update, checked) => {}
                             Ok(_) => continue,
                             Err(_) if patience.is_some_and(|it| asked.elapsed() >= it) => {
                                 self.held = Some(line);

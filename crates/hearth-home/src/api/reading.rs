@@ -50,6 +50,12 @@ pub struct ServerStatus {
     pub epoch: Option<u32>,
     /// The host's addresses.
     pub servers: Vec<String>,
+    /// The one that last showed the host's key, since this server started.
+    #[serde(default)]
+    pub reached: Option<String>,
+    /// The addresses that this server was started with, and has dropped since they are another host's.
+    #[serde(default)]
+    pub foreign: Vec<String>,
     /// Whether one of them is connected.
     pub connected: bool,
     /// Why none is.
@@ -365,6 +371,10 @@ pub struct Follow {
     pub group: String,
     /// Only this channel, and what every reader gets.
     pub channel: Option<String>,
+    /// The last entry that the caller has handled. Without it, the stream begins at the newest.
+    pub after: Option<Seq>,
+    /// That entry's epoch. It is needed once the host has been restored or recovered.
+    pub epoch: Option<u32>,
     /// Whether to repeat the `view` line after each quiet second, so that a reader that has lagged
     /// can tell when it has caught up.
     #[serde(default)]
@@ -425,6 +435,8 @@ pub struct NewEntry {
     pub channel: Option<String>,
     /// The post that it makes, revises or retracts.
     pub uri: Option<PostUri>,
+    /// The post that it reacts to, pins, unpins, hides or shows again, if that could be looked up.
+    pub subject: Option<PostUri>,
     /// The text that it brings.
     pub text: Option<String>,
     /// The attachments that go with that text.
@@ -449,6 +461,7 @@ impl NewEntry {
             author: owner,
             channel: None,
             uri: post.map(|post| PostUri { owner, post }),
+            subject: None,
             text: None,
             attachments: Vec::new(),
             summary: String::new(),

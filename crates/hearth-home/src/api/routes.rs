@@ -209,13 +209,23 @@ async fn parse<M: Method>(request: Request) -> Result<(Option<String>, M), Error
             "the request is cut short, or past the limit of {REQUEST_BYTES} bytes"
         ))
     })?;
-    let input = serde_json::from_slice(&body).map_err(|error| {
+    let input = strictly(&body).map_err(|error| {
         Error::Invalid(format!(
             "this is not the JSON that {} takes: {error}",
             M::NAME
         ))
     })?;
     Ok((named, input))
+}
+
+/// Refuses a field that the method does not know, since its caller would take it to be obeyed.
+fn strictly<M: Method>(json: &[u8]) -> serde_json::Result<M> {
+    let (mut reader, mut unknown) = (serde_json::Deserializer::from_slice(json), None);
+    let input = serde_ignored::deserialize(&mut reader, |field| {
+        unknown.get_or_insert_with(|| format!("it has no field `{field}`"));
+    })?;
+    reader.end()?;
+    unknown.map_or(Ok(input), |why| Err(serde::de::Error::custom(why)))
 }
 
 fn json(status: StatusCode, value: &impl Serialize) -> Response {

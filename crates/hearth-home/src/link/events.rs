@@ -233,7 +233,9 @@ impl Link {
     }
 
     fn connected(&mut self, server: usize) {
-        tracing::info!("connected to {}", self.network().servers()[server]);
+        let address = self.network().servers()[server].to_string();
+        tracing::info!("connected to {address}");
+        self.addresses.reached = Some(address);
         if self.has_failed_to_connect() {
             (self.groups.values_mut()).for_each(|it| it.was_awaited = false);
         }

@@ -4,6 +4,7 @@
 //! takes its events (`events`), and another writes what must last to disk (`saving`). Requests lock
 //! the link for a moment, and wait on [`Home::until`] for what they asked of it.
 
+mod addresses;
 mod attesting;
 mod door;
 mod epoch;
@@ -62,6 +63,7 @@ const CONNECTING: &str = "connecting";
 pub(crate) struct Link {
     connection: Connection,
     host: Host,
+    pub(crate) addresses: addresses::Addresses,
     /// The host's time less the client's steady clock, as of the last greeting.
     greeting_offset_ms: Option<u64>,
     /// Since when there has been no connection, and the last reason why.
@@ -117,6 +119,7 @@ impl Link {
         Self {
             connection,
             host,
+            addresses: Default::default(),
             greeting_offset_ms: None,
             offline: Some((Instant::now(), why.into())),
             hurried: Instant::now(),

@@ -7,7 +7,7 @@ use std::io;
 use futures_util::{StreamExt, stream};
 use hearth_client::View;
 use hearth_client::peer::{Failure, Genuine, Item, Peer, Session, TlsLine};
-use hearth_core::{Action, Blob, GroupId, Invalid, PublicKey, Seq, Standing, limits};
+use hearth_core::{Action, Blob, EditId, GroupId, Invalid, PublicKey, Seq, Standing, limits};
 use serde::{Deserialize, Serialize};
 
 use super::site::Resident;
@@ -15,7 +15,7 @@ use crate::Error;
 use crate::api::KnownDevice;
 use crate::link::Note;
 use crate::store::edits::{self, DISOWNED, Fate, Stored};
-use crate::store::{groups, members, settings};
+use crate::store::{forgotten, groups, members, settings};
 use crate::views::CONFIRM_PATIENCE;
 
 /// The groups that are asked at once whether a device is revoked.
@@ -38,6 +38,9 @@ struct Account {
     /// What the member last saw those called that they are out of.
     #[serde(default)]
     names: Vec<(GroupId, String)>,
+    /// The edits that were dropped with a group that the member forgot.
+    #[serde(default)]
+    dropped: Vec<(GroupId, EditId)>,
     /// Whether it asks to be [told of news](super::nudging), since it cannot be dialled.
     #[serde(default)]
     waits: bool,
@@ -75,7 +78,8 @@ impl Resident {
             }
         }
         let account = self.account(&known).await.map_err(io::Error::from)?;
-        let theirs = session.swap(&account).await?;
+        let mut theirs = session.swap(&account).await?;
+        let dropped = Vec::from_iter(theirs.dropped.drain(..).take(forgotten::TOLD));
         let lingers = match session.dialled() {
             true => account.waits && theirs.nudges,
             false => theirs.waits,
@@ -92,6 +96,8 @@ impl Resident {
             }
         }
         session.sync_own(self).await?;
+        let forgetting = self.home.forget_likewise(&self.member, dropped);
+        forgetting.await.map_err(io::Error::from)?;
         let spread = self.home.spread_revocations(&self.member).await;
         Ok(spread.map(|_| lingers).map_err(io::Error::from)?)
     }
@@ -124,7 +130,13 @@ impl Resident {
         let mut names = self.last_names().await?;
         let past = (memberships.iter()).filter(|it| it.standing != Some(Standing::Active));
         let names = past.filter_map(|it| names.remove_entry(&it.group));
+        let did = self.member.did;
         Ok(Account {
+            dropped: (self
+                .home
+                .db
+                .read(move |db| forgotten::dropped_edits(db, &did)))
+            .await?,
             names: names.collect(),
             waits: self.home.peers.args.peer_listen.is_none(),
             nudges: true,

@@ -9,6 +9,7 @@ pub(crate) mod closings;
 mod committing;
 mod database;
 pub(crate) mod edits;
+pub(crate) mod forgotten;
 pub(crate) mod groups;
 pub(crate) mod guesses;
 pub(crate) mod journal;

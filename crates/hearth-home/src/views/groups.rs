@@ -5,7 +5,6 @@ use std::collections::HashSet;
 use futures_util::{StreamExt, stream};
 use hearth_client::home::INQUIRIES_AT_ONCE;
 use hearth_core::page::Core;
-use hearth_core::wire::ProblemCode;
 use hearth_core::{GroupId, PageKey};
 use tokio::time::{Instant, timeout_at};
 
@@ -17,7 +16,7 @@ use crate::api::{
     Members, PAGE_ITEMS, RoleInfo, SealInfo, ServerStatus,
 };
 use crate::home::Home;
-use crate::link::{Link, Note};
+use crate::link::Link;
 use crate::members::Member;
 use crate::store::edits;
 
@@ -26,6 +25,7 @@ impl Home {
     pub(crate) async fn list_groups(&self, member: &Member) -> Result<Groups, Error> {
         let confirmed = self.confirm_all(member).await;
         let mut listed = self.groups(member).await?;
+        (listed.groups).retain(|it| !self.link.lock().has_forgotten(it.group, &member.did));
         for it in &mut listed.groups {
             it.as_of.stale |= !confirmed.contains(&it.group);
         }
@@ -122,6 +122,8 @@ impl Home {
             host: link.host_key(),
             epoch: link.host().epoch,
             servers: link.servers(),
+            reached: link.addresses.reached.clone(),
+            foreign: link.addresses.foreign.clone(),
             connected: trouble.is_none(),
             trouble,
             pending,
@@ -202,51 +204,6 @@ impl Home {
             members,
             next,
         })
-    }
-
-    /// A group that the member ever joined is never forgotten: a revocation must reach it.
-    pub(crate) async fn forget_group(&self, member: &Member, group: &str) -> Result<Groups, Error> {
-        let (group, did) = (self.group_named(member, group).await?, member.did);
-        let _turn = member.turn.lock().await;
-        self.visit(member, group, CONFIRM_PATIENCE).await?;
-        let pending = self
-            .db
-            .read(move |db| edits::pending_in(db, &did, group))
-            .await?;
-        {
-            let mut link = self.link.lock();
-            let problem = link
-                .followed(group)
-                .and_then(|followed| followed.problem.as_ref());
-            let unknown = problem.is_some_and(|problem| problem.error == ProblemCode::NotFound);
-            let founding = pending
-                .iter()
-                .any(|edit| edit.id().founded_group() == group);
-            if link
-                .seat(group, &did)
-                .is_some_and(|seat| seat.standing.is_some())
-            {
-                return Err(Error::Invalid(
-                    "you are or were a member of this group, so it is kept; `hearth leave` ends a \
-                     membership"
-                        .into(),
-                ));
-            }
-            if founding || !(pending.is_empty() || unknown) {
-                return Err(Error::Invalid(
-                    "your edits to this group may yet be saved; try again when they have verdicts"
-                        .into(),
-                ));
-            }
-            link.note(Note::NoSuchGroup(
-                group,
-                did,
-                "The host knows of no such group.".into(),
-            ));
-            link.drop_seat(group, did);
-        }
-        self.save(false).await?;
-        self.list_groups(member).await
     }
 }
 

@@ -8,6 +8,7 @@ mod attachments;
 pub(crate) mod deeds;
 mod finding;
 mod follow;
+mod forgetting;
 mod groups;
 pub(crate) mod intents;
 mod invites;
@@ -83,6 +84,9 @@ impl Home {
         patience: Duration,
     ) -> Result<Visit<'a>, Error> {
         let began = Instant::now();
+        if self.link.lock().has_forgotten(group, &member.did) {
+            self.set_forgotten(group, member.did, false).await?;
+        }
         let ticket = self.link.lock().ask(group, member.did);
         let hopeful = |link: &mut Link| {
             let offline = link

@@ -55,7 +55,8 @@ impl Home {
             it.name.is_none() && it.standing.is_some_and(|it| rival.contains(&it))
         };
         let mut groups = self.named_groups(member).await?;
-        let unseen = groups.iter().filter(|it| is_rival(it));
+        let unseen = (groups.iter())
+            .filter(|it| is_rival(it) && !self.link.lock().has_forgotten(it.group, &member.did));
         let visits = unseen.map(|it| self.visit(member, it.group, CONFIRM_PATIENCE));
         if !futures_util::future::join_all(visits).await.is_empty() {
             groups = self.named_groups(member).await?;

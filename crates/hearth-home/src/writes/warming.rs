@@ -121,7 +121,8 @@ impl Home {
             self.db.read(move |db| edits::of_post(db, &uri)),
         );
         let is_later = |it: &Stored| it.seq() > replaced.seq();
-        let is_forgotten = self.link.lock().seat(group, &member.did).is_none();
+        let is_forgotten =
+            (self.link.lock().seat(group, &member.did)).is_none_or(|it| it.is_forgotten());
         if is_forgotten || versions.await?.iter().any(is_later) {
             return Ok(true);
         }

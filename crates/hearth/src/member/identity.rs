@@ -195,11 +195,10 @@ struct Revoked {
 
 /// Where a revocation from this server does not go, and how to send it there.
 fn unreached(status: &ServerStatus, key: &str) -> String {
-    let (groups, servers) = (status.groups.len(), status.servers.join(", "));
+    let at = status.reached.as_ref().map(|it| format!(" ({it})"));
+    let at = at.unwrap_or_default();
     let reach = match status.host {
-        Some(host) => format!(
-            "only the host {host} ({servers}), in the groups that this server knows ({groups})"
-        ),
+        Some(host) => format!("only the host {host}{at}, in the groups that this server knows"),
         None => "no host, since this server has never met one".into(),
     };
     format!(

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
+use hearth_core::Seq;
 use hearth_home::api::{
     AsOf, Follow, GetStatus, ListMembers, ListPins, Members, NewEntry, Pins, Post, Read,
     ServerStatus, Timeline, Update,
@@ -35,6 +36,12 @@ pub(crate) enum Command {
         group: String,
         /// Leave out the posts of other channels
         channel: Option<String>,
+        /// Begin after this entry, and not at the newest
+        #[arg(long, value_name = "SEQ")]
+        after: Option<Seq>,
+        /// That entry's epoch
+        #[arg(long, requires = "after")]
+        epoch: Option<u32>,
     },
     /// List a group's members, past and present
     Members {
@@ -77,10 +84,17 @@ impl Command {
                 })?;
                 session.show(&timeline, show_timeline)
             }
-            Self::Follow { group, channel } => {
+            Self::Follow {
+                group,
+                channel,
+                after,
+                epoch,
+            } => {
                 for update in home.follow(&Follow {
                     group,
                     channel,
+                    after,
+                    epoch,
                     beats: true,
                     late_texts: true,
                 })? {
@@ -196,6 +210,9 @@ fn show_status(status: &ServerStatus) -> io::Result<()> {
         status.did, status.members
     ))?;
     output::line(format!("host     {link}: {}", status.servers.join(" ")))?;
+    for address in &status.foreign {
+        output::line(format!("dropped  {address}, which is another host's"))?;
+    }
     output::line(format!("outbox   {} pending", status.pending))?;
     groups::show_groups(&status.groups)
 }

@@ -4,6 +4,7 @@ mod attachments;
 mod audit;
 mod backups;
 mod behind_peers;
+mod bots;
 mod browser;
 mod carriers;
 #[cfg(target_os = "linux")]
@@ -19,6 +20,7 @@ mod false_peers;
 mod finding;
 mod folders;
 mod following;
+mod forgetting;
 mod formats;
 mod harness;
 mod home_disks;

@@ -74,6 +74,8 @@ const FORMATS: &[(u32, &[&str])] = &[
         &[
             // Proofs that the host has yet to be shown.
             include_str!("11-late-proofs.sql"),
+            // Groups that a member has forgotten.
+            include_str!("11-forgetting.sql"),
         ],
     ),
 ];

@@ -4,6 +4,9 @@
 //! that it has skipped ahead. One that lags is marked stale, and gets no text that has been withdrawn
 //! in the meantime. It is told of an entry only once the view on disk has that, so no crash takes it back.
 
+mod resuming;
+mod subjects;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +19,7 @@ use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::subjects::Subjects;
 use super::deeds::deed;
 use super::late_bodies::{self, LOOK_PERIOD, Late, Owed};
 use super::{CONFIRM_PATIENCE, Visit, text_of};
@@ -47,6 +51,12 @@ struct Listener {
     /// A frame that waits for bodies, ahead of the other news.
     held: Option<News>,
     owed: Owed,
+    subjects: Subjects,
+    /// Whether entries from before `news` began are still to be fetched from the host.
+    is_resuming: bool,
+    /// Where the view was when `news` began. Texts of earlier entries are taken from the view, so
+    /// only later withdrawals can concern them.
+    checked: Seq,
     /// The ticket that the host has yet to confirm, if it did not confirm the stream's beginning.
     unconfirmed: Option<u64>,
     /// What the member was last told, and when they last heard anything.
@@ -73,35 +83,38 @@ impl Home {
     ) -> Result<impl Stream<Item = Vec<Line>>, Error> {
         let group = self.group_named(&member, &request.group).await?;
         let visit = self.visit(&member, group, CONFIRM_PATIENCE).await?;
-        let (told, epoch, channel, news) = {
+        let (now, epoch, channel, news) = {
             let mut link = self.link.lock();
-            let (view, told) = visit.view(&mut link)?;
+            let (view, now) = visit.view(&mut link)?;
             let core = view.core().expect("a shown view has its core");
             let named = request
                 .channel
-                .map(|name| channel_in(core, &name))
+                .as_ref()
+                .map(|name| channel_in(core, name))
                 .transpose()?;
             let channel = named.and_then(|named| Some([core.channel(&named.id)?.0]));
             (
-                told,
+                now,
                 view.epoch(),
                 channel,
-                link.followed(group)
-                    .expect("it has a view")
-                    .listen(told.seq),
+                link.followed(group).expect("it has a view").listen(now.seq),
             )
         };
+        let (rewound, told) = resuming::beginning(&request, now)?;
         let unconfirmed = (!visit.confirmed).then(|| self.link.lock().client().sync(group));
         self.save_view(group).await;
         let listener = Listener {
             saved: Place {
                 epoch: epoch.unwrap_or_default(),
-                seq: told.seq,
+                seq: now.seq,
             },
             rest_ends: Instant::now(),
             ending: None,
             held: None,
             owed: Owed::default(),
+            subjects: Subjects::default(),
+            is_resuming: told.seq < now.seq,
+            checked: now.seq,
             unconfirmed,
             heard: Instant::now(),
             home: self,
@@ -114,7 +127,7 @@ impl Home {
             beats: request.beats,
             late_texts: request.late_texts,
         };
-        let first = listener.lines(vec![told.into()]);
+        let first = listener.lines(Vec::from_iter(rewound.into_iter().chain([told.into()])));
         let updates = stream::unfold(Some(listener), async |listener| {
             let mut listener = listener?;
             Some(match listener.next_saved().await {
@@ -158,6 +171,7 @@ impl Listener {
             sent,
             group,
             epoch,
+            checked: self.checked,
         };
         updates.into_iter().map(line).collect()
     }
@@ -165,6 +179,15 @@ impl Listener {
     fn place(&self) -> Place {
         let (epoch, seq) = (self.epoch.unwrap_or_default(), self.told.seq);
         Place { epoch, seq }
+    }
+
+    /// The place after which a withdrawal can concern a text that is yet to be told.
+    fn checked_place(&self) -> Place {
+        let seq = self.told.seq.max(self.checked);
+        Place {
+            seq,
+            ..self.place()
+        }
     }
 
     /// Where the view is.
@@ -175,7 +198,7 @@ impl Listener {
     /// The next updates, once the view that has them is on disk.
     async fn next_saved(&mut self) -> Result<Vec<Update>, Error> {
         self.ending.take().map_or(Ok(()), Err)?;
-        let before = self.place();
+        let before = self.checked_place();
         let mut updates = self.next().await?;
         if self.place() <= self.saved {
             return Ok(updates);
@@ -248,6 +271,12 @@ impl Listener {
     }
 
     async fn take_news(&mut self) -> Result<Vec<Update>, Error> {
+        if self.is_resuming && self.held.is_none() {
+            self.held = self.missed().await;
+            if self.held.is_none() {
+                return Ok(Vec::new());
+            }
+        }
         // No news tells of a body or of a confirmation.
         let looks = !self.owed.is_empty() || self.unconfirmed.is_some();
         let patience = match (looks, self.beats) {
@@ -267,6 +296,9 @@ impl Listener {
             }
             Ok(news) => news.unwrap_or(News::Changed),
         };
+        if let News::Entries(entries, ..) = &news {
+            self.look_up_subjects(entries).await;
+        }
         if let News::Entries(entries, _, applied) = &news
             && let Some(waiting) = self.first_waiting(entries, applied.elapsed())
         {
@@ -298,7 +330,7 @@ impl Listener {
     fn tell(&mut self, news: &News) -> Result<Vec<Update>, Error> {
         let (home, member, group) = (self.home.clone(), self.member.clone(), self.group);
         let mut link = home.link.lock();
-        let withdrawn = withdrawn_after(&mut link, group, self.place());
+        let withdrawn = withdrawn_after(&mut link, group, self.checked_place());
         let current = link.followed(group).map_or(0, |it| it.current);
         self.unconfirmed.take_if(|ticket| current >= *ticket);
         if self.unconfirmed.is_some() && matches!(news, News::Changed) {
@@ -318,6 +350,8 @@ impl Listener {
         if now.epoch > self.epoch && std::mem::replace(&mut self.epoch, now.epoch).is_some() {
             (self.told, self.news) = (now, self.news.resubscribe());
             (self.owed, self.held) = (Owed::default(), None);
+            (self.is_resuming, self.checked) = (false, now.seq);
+            self.subjects.clear();
             return Ok(vec![Update::Rewound { seq: now.seq }, now.into()]);
         }
         let (entries, from, to, is_behind) = match news {
@@ -361,7 +395,8 @@ impl Listener {
                 }
             };
             let mut shown = shown(view, entry, body.as_ref());
-            withdrawn.apply(&mut shown);
+            shown.subject = self.subjects.remove(&entry.seq).flatten();
+            withdrawn.apply(&mut shown, self.checked);
             updates.push(Update::Entry(shown));
         }
         self.told.seq = self.told.seq.max(to);

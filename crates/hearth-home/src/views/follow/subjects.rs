@@ -1,0 +1,65 @@
+//! Naming the post that a reaction, a pin or a hiding is about.
+//!
+//! Such an entry has only the post's place or its id, and a URI needs its owner too. That is on a
+//! page of the timeline, which the view may have to fetch.
+
+use std::collections::HashMap;
+
+use futures_util::future::join_all;
+use hearth_client::Applied;
+use hearth_core::{Effect, Entry, PageKey, PostAt, PostUri, Seq};
+
+use super::{Listener, MOST_HELD_UP};
+use crate::views::Visit;
+
+/// The entries that are looked up at a time, so that the view has room for all their pages.
+const AT_ONCE: usize = 64;
+
+/// What was found for the entries that are about to be told, by their numbers.
+pub(super) type Subjects = HashMap<Seq, Option<PostUri>>;
+
+/// Where the post is that an entry is about, if the entry says so.
+fn place_of(entry: &Entry) -> Option<PostAt> {
+    match entry.effect {
+        Effect::React(ref reaction) => Some(reaction.at),
+        Effect::Pin { at, .. } | Effect::Hide { at, .. } => Some(at),
+        _ => None,
+    }
+}
+
+impl Listener {
+    pub(super) async fn look_up_subjects(&mut self, entries: &[Applied]) {
+        let sought = entries.iter().map(|it| &it.entry).filter(|entry| {
+            (place_of(entry).is_some() || matches!(entry.effect, Effect::Unpin { .. }))
+                && self.wants(entry)
+                && !self.subjects.contains_key(&entry.seq)
+        });
+        for some in Vec::from_iter(sought).chunks(AT_ONCE) {
+            let visit = Visit {
+                member: &self.member,
+                group: self.group,
+                confirmed: self.unconfirmed.is_none(),
+            };
+            if self.news.len() < MOST_HELD_UP {
+                let places = some.iter().filter_map(|entry| place_of(entry));
+                let pages = places.flat_map(|at| [PageKey::timeline(at), PageKey::marks(at)]);
+                let pages = Vec::from_iter(pages);
+                self.home.load(visit, &pages).await;
+            }
+            let found = Vec::from_iter(some.iter().map(|entry| self.subject_of(visit, entry)));
+            let found = join_all(found).await;
+            self.subjects
+                .extend(some.iter().map(|it| it.seq).zip(found));
+        }
+    }
+
+    async fn subject_of(&self, visit: Visit<'_>, entry: &Entry) -> Option<PostUri> {
+        if let Effect::Unpin { post, .. } = entry.effect {
+            let owner = self.home.entry_of(visit, post).await?.author;
+            return Some(PostUri { owner, post });
+        }
+        let mut link = self.home.link.lock();
+        let (wrapper, _) = link.client().view(self.group)?.marked(place_of(entry)?)?;
+        Some(wrapper.uri())
+    }
+}

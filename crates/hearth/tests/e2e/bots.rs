@@ -1,0 +1,83 @@
+//! What a program that mirrors a group needs of its personal server.
+
+use std::io::{BufRead, BufReader};
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cli, Dev, Fields, agent};
+
+/// The lines of `follow --after`, until it says that it has caught up.
+fn catch_up(bot: &Cli, group: &str, after: &Value) -> Vec<Value> {
+    let args = ["follow", group, "--json", "--after", &after.to_string()];
+    let mut follower = bot.command(&args).spawn().unwrap();
+    let lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let lines = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+    let lines = lines.take_while(|it| it["stale"] != false).collect();
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+    lines
+}
+
+#[test]
+fn a_bot_that_resumes_gets_each_missed_entry_with_its_post_and_no_withdrawn_text() {
+    let mut dev = Dev::start();
+    let (ann, _) = dev.members();
+    let group = &ann.found_with(&[]);
+    let copied = &ann.post(group, "copied");
+    let handled = &ann.fresh(&["read", group])["seq"];
+    let [regret, spam] = &["regret", "spam"].map(|text| ann.post(group, text));
+    for args in [
+        &["react", copied, "👍"][..],
+        &["pin", copied],
+        &["unpin", copied],
+        &["hide", spam],
+        &["retract", regret],
+    ] {
+        ann.ok(args);
+    }
+    let texts = ann.queue_posts(group, 1100);
+    ann.ok(&["flush"]);
+
+    let lines = catch_up(&dev.add_home("bot"), group, handled);
+    let entries = Vec::from_iter(lines.iter().filter(|it| it["event"] == "entry"));
+    let numbers = (handled.as_u64().unwrap() + 1..).take(7 + texts.len());
+    assert!(
+        entries
+            .iter()
+            .map(|it| it["seq"].as_u64().unwrap())
+            .eq(numbers)
+    );
+    let subjects = Vec::from_iter(entries.iter().filter_map(|it| it["subject"].as_str()));
+    assert_eq!(subjects, [copied, copied, copied, spam]);
+    assert_eq!(&entries[6].text("uri"), regret);
+    let mut told = Vec::from_iter(lines.iter().filter(|it| it["text"].is_string()));
+    told.sort_by_key(|it| it["seq"].as_u64());
+    assert_eq!(Vec::from_iter(told.iter().map(|it| it.text("text"))), texts);
+
+    let refusal = ann.fails(&["follow", group, "--after", "5000"]);
+    assert!(refusal.contains("of epoch 1"), "{refusal}");
+}
+
+#[test]
+fn the_local_api_refuses_a_field_that_it_does_not_know() {
+    let mut dev = Dev::empty();
+    let ann = dev.add_home("ann");
+    let contact = std::fs::read(ann.home.join("api.json")).unwrap();
+    let contact: Value = serde_json::from_slice(&contact).unwrap();
+    let call = |input: Value| {
+        let call = agent().post(format!("http://{}/api/whoami", contact.text("address")));
+        let call = call.header("authorization", format!("Bearer {}", contact.text("token")));
+        let call = call.config().http_status_as_error(false).build();
+        let reply = call.send(input.to_string()).unwrap();
+        (
+            reply.status().as_u16(),
+            reply.into_body().read_to_string().unwrap(),
+        )
+    };
+    assert_eq!(call(json!({})).0, 200);
+    let (status, refusal) = call(json!({"as": "bob"}));
+    assert!(
+        status == 400 && refusal.contains("no field `as`"),
+        "{refusal}"
+    );
+}
