@@ -1,6 +1,7 @@
 //! The operator's orders, and the backup that follows. Release 0.1.0 had neither.
 
 use std::fs;
+use std::io::BufRead;
 
 use serde_json::{Value, json};
 
@@ -13,6 +14,13 @@ fn releases() -> impl Iterator<Item = (Dev, Expected)> {
 }
 
 impl Dev {
+    /// Where an upgrade will keep the release's backup. The name has the format that its index begins with.
+    fn way_back(&self) -> String {
+        let index = fs::read(self.file("backup/index")).unwrap();
+        let head = index.lines().next().unwrap().unwrap();
+        self.file(&head.replace("hearth backup ", "backup/format-"))
+    }
+
     /// Checks that the purge, the suspension and the revocation of a relay are in force.
     #[track_caller]
     fn check_orders(&self) {
@@ -48,6 +56,7 @@ fn a_following_backups_folder_is_taken_up_where_it_ended() {
         fs::remove_dir_all(dev.file("backup")).unwrap();
         fs::rename(dev.file("backup-behind"), dev.file("backup")).unwrap();
         let old_index = fs::read(dev.file("backup/index")).unwrap();
+        let way_back = dev.way_back();
         let follower = Backup::of_nodes(&dev, "", &[NODE]);
         let member = dev.add_reader(&expected.phrase);
         let post = member.ok(&["post", &expected.public, "general", "after the upgrade"]);
@@ -63,13 +72,10 @@ fn a_following_backups_folder_is_taken_up_where_it_ended() {
         assert_eq!(verdicts.len(), 1);
 
         // What the release wrote is kept as it was, as the way back.
-        assert_eq!(
-            fs::read(dev.file("backup/format-2/index")).unwrap(),
-            old_index
-        );
+        assert_eq!(fs::read(format!("{way_back}/index")).unwrap(), old_index);
         let mut restore = Cli::new(dev.dir()).command(&["cluster", "restore"]);
         restore
-            .arg(dev.file("backup/format-2"))
+            .arg(way_back)
             .arg("--host-key")
             .arg(dev.file("authority/host.key"));
         restore.args([
@@ -85,7 +91,7 @@ fn a_following_backups_folder_is_taken_up_where_it_ended() {
 #[test]
 fn the_way_back_is_the_backup_as_it_was_when_the_nodes_were_upgraded() {
     for (mut dev, _) in releases() {
-        let (way_back, log) = (dev.file("backup/format-2"), dev.file("logs/backup.log"));
+        let (way_back, log) = (dev.way_back(), dev.file("logs/backup.log"));
         let old_index = fs::read(dev.file("backup/index")).unwrap();
         dev.add_lone_node(NODE);
         fs::create_dir_all(dev.file("logs")).unwrap();
