@@ -200,10 +200,12 @@ impl Running {
     fn serve(&self, stop: &mut oneshot::Receiver<bool>) -> Result<()> {
         let node = &self.host.node;
         let stopped = async {
-            if stop.await == Ok(true) {
+            let hands_over = stop.await == Ok(true);
+            if hands_over {
                 timeout(HAND_OVER_WAIT, node.hand_over()).await.ok();
                 sleep(LAST_ANSWERS_WAIT).await;
             }
+            self.host.bodies.stop(hands_over).await;
         };
         let served = self.runtime.block_on(async {
             tokio::select! {
@@ -215,8 +217,6 @@ impl Running {
         if node.is_removed(node.id()) {
             let erased = self.host.bodies.leave_for_good();
             erased.context("this node was removed, and cannot erase its cached bodies")?;
-        } else if served.is_ok() {
-            self.host.bodies.cache_waiting();
         }
         served
     }

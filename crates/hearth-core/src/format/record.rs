@@ -68,7 +68,9 @@ impl Record {
 
     /// What pins each part of each of a body's attachments, in order.
     pub fn parts_of(body: &[u8]) -> Vec<Content> {
-        let attachments = Self::read(body).map(|record| record.attachments);
+        static WORD: LazyLock<Finder> = LazyLock::new(|| Finder::new(b"attachments"));
+        let record = WORD.find(body).and_then(|_| Self::read(body));
+        let attachments = record.map(|record| record.attachments);
         attachments
             .iter()
             .flatten()

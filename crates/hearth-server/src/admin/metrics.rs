@@ -46,6 +46,7 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
         ("connections", "Clients' open connections", clients.open),
         ("half_received_bytes", "Long messages that have begun to arrive", clients.half_received_bytes),
         ("unsent_bytes", "Calls, and replies that clients have yet to take", clients.unsent_bytes),
+        ("body_holes", "The posts whose text or files this node should have, and lacks", admin.bodies.holes() as usize),
         ("disk_free_bytes", "The room on the data folder's disk", free_bytes as usize),
     ];
     let counters = [

@@ -21,6 +21,7 @@ use super::announcing::Announcements;
 use super::attest;
 use super::delays::Delays;
 use super::gate::suspension;
+use super::shipping::Shipped;
 use super::ticket::{Courier, Tempo, Ticket, retry};
 use super::undecided::Undecided;
 use super::window::Window;
@@ -265,7 +266,8 @@ impl<'a> Forwarder<'a> {
             self.answered.insert(batch.shard, now);
         }
         match fate {
-            Fate::Applied(answers, queued, added) => {
+            Fate::Applied(answers, queued, added, intake) => {
+                Shipped::note(&mut batch.tickets, from, intake);
                 let late = self.delays.lateness(from, now - batch.made, now);
                 self.windows[tempo as usize].note_answer(late, queued, now);
                 if tempo == Tempo::Live {

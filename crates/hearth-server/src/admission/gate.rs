@@ -20,7 +20,7 @@ use super::founding::Foundings;
 use super::inbox::Inbox;
 use super::lobby::Lobby;
 use super::queue::Queue;
-use super::shipping::Shipper;
+use super::shipping::{Shipped, Shipper};
 use super::ticket::{Courier, Size, Tempo, Ticket, busy, retry};
 use crate::bodies::Shipment;
 use crate::spare::Chore;
@@ -130,7 +130,7 @@ impl<'a> Gate<'a> {
                     self.round(tempo, now);
                 }
             }
-            (self.shipper).make_up(std::mem::take(&mut self.courier.saved), now);
+            self.shipper.hand_over(&mut self.courier);
             self.courier.wake();
         }
     }
@@ -160,6 +160,7 @@ impl<'a> Gate<'a> {
 
     fn review(&mut self) {
         self.is_blocked = [false; 2];
+        self.shipper.release(&mut self.courier);
         self.forwarder.review(&mut self.courier);
         self.inbox.is_stuck.store(self.forwarder.is_stuck, Relaxed);
         if self.foundings.is_empty() {
@@ -291,20 +292,22 @@ impl<'a> Gate<'a> {
         let checks = self.checker.check(runs);
 
         let mut genuine = Vec::with_capacity(opened.len());
-        let (mut shipment, now) = (Shipment::default(), Instant::now());
+        let mut shipment = Shipment::default();
         for ((shard, mut ticket, open), check) in opened.into_iter().zip(checks) {
             let check = check.map_err(|invalid| Outcome::Refused(invalid.into()));
             match check.and_then(|()| attest::prepare(&self.admission.node, &mut ticket, &open)) {
                 Ok(()) => {
-                    let bodies = &ticket.submission.bodies;
-                    ticket.shipped = (!bodies.is_empty()).then(|| self.shipper.stamp(shard, now));
-                    shipment.add(shard, &open, bodies);
+                    shipment.add(shard, &open, &ticket.submission.bodies);
                     genuine.push((shard, ticket));
                 }
                 Err(outcome) => self.courier.answer(ticket, outcome),
             }
         }
-        self.admission.bodies.ship(shipment);
+        let ahead = self.admission.bodies.ship(shipment);
+        for (shard, ticket) in &mut genuine {
+            let has_texts = !ticket.submission.bodies.is_empty();
+            ticket.shipped = has_texts.then(|| Shipped::new(*shard, ahead.get(shard).copied()));
+        }
         self.forwarder.forward(tempo, genuine, &mut self.courier);
     }
 }

@@ -1,88 +1,140 @@
-//! Sending a run's bodies to the replicas, and again if they may have been lost.
+//! Holding back "saved" until the replicas have a run's texts.
 //!
-//! A run is proposed again after a link has broken, and may be decided after the replicas have stopped
-//! waiting for it, or its shard has moved. Its sender is then told that it is saved, and sends it no
-//! more. So its bodies stay with its ticket until it is answered.
+//! A sender that is told "saved" may never send those texts again. So they stay with their ticket, and
+//! the ticket in its sender's budget, until they are known to have arrived or have been handed over. If
+//! no replica can be given them, the sender is told to try again, and is then given the stored verdicts.
 
-use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
 
-use hearth_core::Run;
-use hearth_core::wire::Submission;
-use hearth_replica::ShardId;
+use hearth_core::wire::Outcome;
+use hearth_core::{Answer, Run, Seq, Wait};
+use hearth_replica::{NodeId, ShardId};
+use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::Admission;
+use super::announcing::Decided;
+use super::ticket::{Courier, Ticket, retry};
 use crate::bodies::Shipment;
+use crate::node::proposal::Intake;
 
-/// The links of a node that has woken come back one by one, within this time.
-const RELINKING: Duration = Duration::from_secs(1);
+const UNDELIVERED_RETRY_MS: u32 = 500;
 
-/// When a run's bodies were sent.
-#[derive(Clone, Copy)]
+/// What has become of a run's texts.
 pub(super) struct Shipped {
     shard: ShardId,
-    at: Instant,
-    /// How many links had been opened before.
-    openings: u64,
-    /// The version of the shard's placement.
-    placed: Option<u64>,
+    /// The version of the placement, if they went ahead of the run to a majority of its nodes.
+    ahead: Option<u64>,
+    /// The leader that has applied the run, and what it says of that command's texts.
+    applied: Option<(NodeId, Option<Arc<Intake>>)>,
+}
+
+impl Shipped {
+    pub(super) fn new(shard: ShardId, ahead: Option<u64>) -> Self {
+        let applied = None;
+        Self {
+            shard,
+            ahead,
+            applied,
+        }
+    }
+
+    /// Notes a leader's word in the tickets of the batch that it has applied.
+    pub(super) fn note(tickets: &mut [Ticket], leader: NodeId, intake: Option<Intake>) {
+        let intake = intake.map(Arc::new);
+        for shipped in tickets.iter_mut().filter_map(|it| it.shipped.as_mut()) {
+            shipped.applied = Some((leader, intake.clone()));
+        }
+    }
+}
+
+/// The number of the edit at `place` in a run, if it is saved.
+fn saved_as(outcome: &Outcome, place: u8) -> Option<Seq> {
+    match outcome {
+        Outcome::Answers(all) if let Answer::Saved(seq) = all.get(usize::from(place))? => {
+            Some(*seq)
+        }
+        _ => None,
+    }
+}
+
+/// Whether an answer must wait, since the replicas may lack a text that it calls saved.
+pub(super) fn must_wait(ticket: &Ticket, outcome: &Outcome) -> bool {
+    let Some(Shipped {
+        ahead,
+        applied: Some((_, intake)),
+        ..
+    }) = &ticket.shipped
+    else {
+        return false;
+    };
+    let intake = intake
+        .as_ref()
+        .filter(|it| Some(it.placement.version) == *ahead);
+    let cacheable = ticket.submission.bodies.iter().filter(|it| !it.uncached);
+    let mut saved = cacheable.filter_map(|it| saved_as(outcome, it.edit));
+    saved.any(|seq| !intake.is_some_and(|it| it.has(ticket.group, seq)))
 }
 
 pub(super) struct Shipper<'a> {
     admission: &'a Admission,
-    /// What goes once more, for the links that were not yet back.
-    later: VecDeque<(Instant, Shipment)>,
+    /// The answers that wait, each for word of whether any replica has its texts.
+    waiting: Vec<(Decided, oneshot::Receiver<bool>)>,
 }
 
 impl<'a> Shipper<'a> {
     pub(super) fn new(admission: &'a Admission) -> Self {
-        let later = VecDeque::new();
-        Self { admission, later }
+        let waiting = Vec::new();
+        Self { admission, waiting }
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.later.is_empty()
+        self.waiting.is_empty()
     }
 
-    /// What to note of bodies that are about to be sent.
-    pub(super) fn stamp(&self, shard: ShardId, at: Instant) -> Shipped {
-        let openings = self.admission.node.peers().openings();
-        Shipped {
-            shard,
-            at,
-            openings,
-            placed: self.placed(shard),
-        }
-    }
-
-    fn placed(&self, shard: ShardId) -> Option<u64> {
-        let catalog = self.admission.node.catalog();
-        catalog.placements().get(&shard).map(|it| it.version)
-    }
-
-    /// Sends again the bodies of those `saved` runs that the replicas may lack.
-    pub(super) fn make_up(&mut self, saved: Vec<(Shipped, Submission)>, now: Instant) {
-        let Admission { node, bodies, .. } = self.admission;
-        let (mut relinked, mut late) = (Shipment::default(), Shipment::default());
-        let openings = node.peers().openings();
-        for (shipped, submission) in saved {
-            let shipment = match shipped.openings == openings {
-                false => &mut relinked,
-                true if now - shipped.at > Shipment::KEPT => &mut late,
-                true if shipped.placed != self.placed(shipped.shard) => &mut late,
-                true => continue,
+    /// Begins to hand over the texts of the answers that `courier` has held back.
+    pub(super) fn hand_over(&mut self, courier: &mut Courier) {
+        for (mut ticket, outcome, proof) in std::mem::take(&mut courier.held) {
+            let Some(Shipped {
+                shard,
+                applied: Some((leader, intake)),
+                ..
+            }) = ticket.shipped.take()
+            else {
+                unreachable!("only the answer to a run that was shipped and applied is held");
             };
-            if let Ok(run) = Run::open(&submission.run) {
-                shipment.add(shipped.shard, &run, &submission.bodies);
-            }
+            let (bodies, run) = (self.admission.bodies.clone(), ticket.submission.run.clone());
+            let placed = intake.map(|it| it.placement.nodes.clone());
+            let placed = placed.unwrap_or_else(|| self.admission.node.replicas(shard));
+            let (origin, mut saved) = (
+                bodies.origin(shard, ticket.group),
+                ticket.submission.bodies.clone(),
+            );
+            saved.retain(|it| saved_as(&outcome, it.edit).is_some());
+            let last = saved
+                .iter()
+                .filter_map(|it| saved_as(&outcome, it.edit))
+                .max();
+            let (sender, is_over) = oneshot::channel();
+            tokio::spawn(async move {
+                let (run, last) = (Run::open(&run).ok()?, last?);
+                let texts =
+                    Vec::from_iter(saved.iter().filter_map(|it| Shipment::cacheable(&run, it)));
+                let to = (leader, &placed[..]);
+                let has_arrived =
+                    texts.is_empty() || bodies.hand_over(origin, last, &texts, to).await;
+                sender.send(has_arrived).ok()
+            });
+            self.waiting.push(((ticket, outcome, proof), is_over));
         }
-        if !relinked.is_empty() {
-            self.later.push_back((now + RELINKING, relinked.clone()));
-        }
-        let due = std::iter::from_fn(|| self.later.pop_front_if(|(due, _)| *due <= now));
-        for shipment in due.map(|it| it.1).chain([relinked, late]) {
-            if !shipment.is_empty() {
-                bodies.ship(shipment);
+    }
+
+    /// Gives the answers whose wait is over.
+    pub(super) fn release(&mut self, courier: &mut Courier) {
+        for ((ticket, outcome, proof), mut is_over) in std::mem::take(&mut self.waiting) {
+            match is_over.try_recv() {
+                Ok(true) => courier.answer_with(ticket, outcome, proof),
+                Err(TryRecvError::Empty) => self.waiting.push(((ticket, outcome, proof), is_over)),
+                _ => courier.answer(ticket, retry(Wait::NoMajority, UNDELIVERED_RETRY_MS)),
             }
         }
     }

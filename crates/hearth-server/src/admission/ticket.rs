@@ -10,10 +10,11 @@ use hearth_core::wire::{Answered, Outcome, Submission};
 use hearth_core::{Answer, Did, GroupId, PublicKey, Retry, Wait};
 use parking_lot::Mutex;
 
+use super::announcing::Decided;
 use super::attest::ToAttest;
 use super::budget::Budget;
 use super::pace::Pacer;
-use super::shipping::Shipped;
+use super::shipping::{self, Shipped};
 use crate::node::Revoked;
 
 /// How a run is served under overload. Each class has its own budget and allowance.
@@ -164,7 +165,7 @@ pub(super) struct Ticket {
     pub(super) is_extra: bool,
     /// The newest epoch that its sender has dealt with, if they said.
     pub(super) epoch: Option<u32>,
-    /// When its bodies were sent to the replicas, if it has any.
+    /// What has become of its texts, while the replicas may lack any.
     pub(super) shipped: Option<Shipped>,
     /// What its verdicts' proof will need, once its signatures are checked.
     pub(super) to_attest: Option<ToAttest>,
@@ -223,8 +224,8 @@ impl Ticket {
 pub(super) struct Courier {
     pacer: Arc<Pacer>,
     wakers: Vec<Waker>,
-    /// The runs with bodies of which something has just been saved.
-    pub(super) saved: Vec<(Shipped, Submission)>,
+    /// The answers that must wait until their runs' texts have been handed over.
+    pub(super) held: Vec<Decided>,
     /// How long backlog has lately waited for its turn, and when that was last seen.
     backlog_wait: (Duration, Instant),
     /// How long the last live run waited for its verdicts.
@@ -236,7 +237,7 @@ impl Courier {
         Self {
             pacer,
             wakers: Vec::new(),
-            saved: Vec::new(),
+            held: Vec::new(),
             backlog_wait: (Duration::ZERO, Instant::now()),
             live_wait: Duration::ZERO,
         }
@@ -283,6 +284,9 @@ impl Courier {
         mut outcome: Outcome,
         proof: Option<Box<Proof>>,
     ) {
+        if shipping::must_wait(&ticket, &outcome) {
+            return self.held.push((ticket, outcome, proof));
+        }
         let storm_wait = self.storm_wait().filter(|_| ticket.class == Class::Backlog);
         if ticket.class == Class::Backlog
             && let Outcome::Answers(answers) = &mut outcome
@@ -308,9 +312,6 @@ impl Courier {
                 .refund(ticket.group, ticket.size.edits - saved, Instant::now());
         }
         let (class, token) = (ticket.class, ticket.submission.token);
-        if let Some(shipped) = ticket.shipped.filter(|_| saved > 0) {
-            self.saved.push((shipped, ticket.submission));
-        }
         let mut mailbox = ticket.sender.mailbox.lock();
         mailbox.aside_edits -= usize::from(ticket.is_aside) * ticket.size.edits;
         let aside_edits = mailbox.aside_edits;

@@ -173,7 +173,7 @@ impl Bodies {
         result.send(Arc::new(found)).ok();
         let Ask { origin, wanted, .. } = ask;
         if !cacheable.is_empty() {
-            let refill = move |this: &Self| this.refill_any(origin, cacheable);
+            let refill = move |this: &Self| this.refill(origin, &cacheable);
             self.read(Line::Bodies, refill).await.ok();
         }
         sleep(RESULT_STAY).await;

@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use futures_util::future::join_all;
 use hearth_replica::NodeId;
 use hearth_replica::catalog::Duty;
+use hearth_store::bodies::BodyCache;
 use serde::{Deserialize, Serialize};
 
 use super::{Bodies, detour};
@@ -68,7 +69,9 @@ impl Bodies {
                 return false;
             }
             self.left_at.fetch_max(revision, SeqCst);
+            let is_clear = |cache: &&BodyCache| cache.usage().unerased_files == 0;
             self.erase_all().map_err(|error| self.fail(error)).is_ok()
+                && [&self.cache, &self.parts].iter().all(is_clear)
         };
         tokio::task::spawn_blocking(erase).await.unwrap_or(false)
     }

@@ -2,27 +2,34 @@
 //!
 //! This alone does not pass the door, since a lender has no vote and may not answer from its state.
 //! No reader gets what is lent. The borrower keeps it only if its own confirmed state allows that.
-//!
-//! A lender may have the only copy of a body that came behind its entry. So it lets its links bring
-//! in what is on its way before the borrowing begins, and lends from [`transit`](super::transit) too.
+//! A lender may have the only copy of a body that came behind its entry, so it lends from
+//! [`transit`](super::transit) too.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures_util::future::join_all;
-use hearth_core::Blob;
 use hearth_core::wire::call::Body;
-use hearth_replica::ShardId;
+use hearth_core::{Blob, GroupId, Seq};
+use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
+use super::marks::GainsRead;
 use super::{Bodies, Origin, Shown, parts};
 use crate::door::REQUEST_BYTES;
 use crate::node::Request;
 use crate::read::Line;
 
-/// Asks for those of some records, or of some parts, that a replica has cached.
+/// A fellow is silent once it has been found quiet so many times in a row, this far apart.
+const SILENT_LOOKS: u32 = 10;
+const LOOK_PERIOD: Duration = Duration::from_millis(100);
+
+/// Asks for those of some records and parts that a replica has cached.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Borrow {
     pub(super) origin: Origin,
+    /// The last of the entries that made their versions.
+    pub(super) seq: Seq,
     pub(super) wanted: Vec<Shown>,
 }
 
@@ -32,56 +39,103 @@ impl Request for Borrow {
     type Reply = Option<Vec<Body>>;
 }
 
-/// Asks whether a replica has filled its own cache of a shard. Each round of borrowing begins with it.
+/// Asks a replica which of a shard's bodies it has gained late. Each round of borrowing begins with it.
 #[derive(Serialize, Deserialize)]
-pub(super) struct IsFilled(pub(super) ShardId);
+pub(super) struct WhatIsNew {
+    pub(super) shard: ShardId,
+    pub(super) since: Option<GainsRead>,
+}
 
-impl Request for IsFilled {
-    const NAME: &'static str = "is the cache filled";
-    type Reply = bool;
+#[derive(Serialize, Deserialize)]
+pub(super) struct News {
+    pub(super) end: GainsRead,
+    /// `None` if it may have gained anything.
+    pub(super) gains: Option<Vec<(GroupId, Seq)>>,
+    pub(super) is_filled: bool,
+}
+
+impl Request for WhatIsNew {
+    const NAME: &'static str = "gained bodies";
+    /// `None` means "try later".
+    type Reply = Option<News>;
 }
 
 impl Bodies {
-    pub(super) async fn is_filled(self: Arc<Self>, IsFilled(shard): IsFilled) -> bool {
-        if shard != ShardId::CATALOG && self.node.catalog().lenders(shard).contains(&self.node.id())
-        {
-            // Any reply comes behind the long bodies that its node has sent here.
-            let (peers, probe) = (self.node.peers().linked(), IsFilled(ShardId::CATALOG));
-            join_all(peers.into_iter().map(|it| self.ask_lender(it, &probe))).await;
+    /// The reply of this node or another, unless that is or falls silent.
+    pub(super) async fn ask_fellow<R: Request>(
+        &self,
+        node: NodeId,
+        request: &R,
+    ) -> Option<R::Reply> {
+        let peers = self.node.peers();
+        let silence = async {
+            // On a busy machine or a full line, a node is often quiet for a moment.
+            let mut quiet = 0;
+            while quiet < SILENT_LOOKS {
+                sleep(LOOK_PERIOD).await;
+                quiet = if peers.is_heard(node) { 0 } else { quiet + 1 };
+            }
+        };
+        tokio::select! {
+            reply = peers.ask(node, request) => reply.ok(),
+            () = silence, if node != self.node.id() => None,
         }
-        self.debts.is_filled(shard)
+    }
+
+    pub(super) fn news(&self, WhatIsNew { shard, since }: WhatIsNew) -> Option<News> {
+        let ward = self.ward(shard).filter(|_| self.is_indexed(shard))?;
+        let marks = ward.marks.lock();
+        let ((end, gains), is_filled) = (marks.gains.since(since), marks.is_filled);
+        Some(News {
+            end,
+            gains,
+            is_filled,
+        })
     }
 
     pub(super) async fn lend(self: Arc<Self>, borrow: Borrow) -> Option<Vec<Body>> {
-        let Borrow { origin, mut wanted } = borrow;
+        let Borrow {
+            origin,
+            seq,
+            mut wanted,
+        } = borrow;
+        {
+            let ward = self.ward(origin.shard)?;
+            let mut marks = ward.marks.lock();
+            let asked_to = &mut marks.of(origin.group).asked_to;
+            *asked_to = seq.max(*asked_to);
+        }
         // First, since a body moves from there to the shelf.
+        let waiting = self.waiting(&mut wanted).into_iter();
+        let mut lent = Vec::from_iter(waiting.map(|(shown, bytes)| cacheable(&shown, bytes)));
+        let lend = move |this: &Self| this.held(origin, &wanted);
+        let held = self.read(Line::Upkeep, lend).await.ok()??;
+        lent.extend(held.into_iter().map(|(_, body)| body));
+        Some(lent)
+    }
+
+    /// Takes from `wanted` the records that are in transit here and may be cached, and gives them.
+    pub(super) fn waiting(&self, wanted: &mut Vec<Shown>) -> Vec<(Shown, Blob)> {
         let waiting = self.transit.peek(wanted.iter().map(|it| &it.version));
-        let (mut waiting, mut lent) = (waiting.into_iter(), Vec::new());
+        let (mut waiting, mut found) = (waiting.into_iter(), Vec::new());
         wanted.retain(|shown| match waiting.next().flatten() {
             Some((bytes, false)) if shown.part.is_none() => {
-                lent.push(cacheable(shown, bytes));
+                found.push((*shown, bytes));
                 false
             }
             _ => true,
         });
-        let lend = move |this: &Self| this.held(origin, &wanted);
-        let held = self.read(Line::Relays, lend).await.ok()??;
-        lent.extend(held.into_iter().map(|(_, body)| body));
-        Some(lent)
+        found
     }
 
     /// Those of `wanted` that are cached here, unless that cannot be told now.
     pub(super) fn held(&self, origin: Origin, wanted: &[Shown]) -> Option<Vec<(Shown, Body)>> {
         let size_bytes: usize = wanted.iter().map(|it| it.size as usize).sum();
-        let is_sure = || self.is_in(origin.epoch) && self.has_read_files(origin.shard);
+        let is_sure = || self.is_in(origin.epoch) && self.is_indexed(origin.shard);
         (size_bytes <= REQUEST_BYTES && is_sure()).then_some(())?;
-        let [records, files] = self.shelves(origin.shard).ok()?;
+        let shelves = self.shelves(origin.shard).ok()?;
         let find = |shown: &Shown| {
-            let uri = shown.reference.uri;
-            let bytes = match shown.part {
-                None => records.get(&uri.post),
-                Some(place) => files.get(&parts::part_id(&uri.post, place)),
-            };
+            let bytes = shelves[usize::from(shown.part.is_some())].get(&parts::cached_as(shown));
             let bytes = Blob(bytes.filter(|it| shown.matches(it))?);
             Some((*shown, cacheable(shown, bytes)))
         };

@@ -1,9 +1,16 @@
-//! Bodies on a group server: beside the log, never in it, and never waited for.
+//! Bodies on a group server: beside the log, and never in it. The cache follows the log.
 //!
-//! A body comes with its edit, and is sent straight to the shard's replicas, where it waits in
-//! [`transit`] for the entry. It then moves to the cache, until its post is revised, hidden or
-//! retracted. A body that is missing is [`fetch`]ed from other nodes or from its owner. All go when
-//! an [`epoch`] ends, or the node is [`leaving`]. After a snapshot, the node must [`sift`] them.
+//! | Step | Where |
+//! |---|---|
+//! | A text goes ahead of its edit to the replicas, and waits there. | [`transit`] |
+//! | Applying the entry caches it, erases what it outdates, and moves the group's mark. | [`intake`], [`marks`] |
+//! | What the replicas lacked is given to them before the sender hears "saved". | [`handover`] |
+//! | The shelves are synced, and then the marks are stored. | [`ward`] |
+//! | Entries that the cache has not followed are read from the log and compared with it. | [`sweep`], [`compare`] |
+//! | What is missing is borrowed from the other replicas. | [`mend`], [`lending`] |
+//! | A reader's miss is sought from its owner, whose offer goes to every replica. | [`fetch`], [`share`] |
+//!
+//! All go when an [`epoch`] ends, or the node is [`leaving`].
 //!
 //! Safety: the cache changes with the log, in [`Observer::applied`]. Any other way in takes a
 //! ticket, checks the post's state, and is refused if the post was erased meanwhile. The only way
@@ -11,70 +18,74 @@
 
 mod blank;
 mod caught_up;
+mod compare;
 mod copies;
-mod debts;
 mod detour;
 mod epoch;
 mod fetch;
+mod handover;
 mod holders;
-mod inherit;
+mod intake;
 mod keeping;
 mod leaving;
 mod lending;
+mod marks;
+mod mend;
+mod moves;
 mod owners;
 mod parts;
-mod persist;
 mod purge;
-mod recipients;
-mod repeats;
 mod reshown;
-mod revised;
 mod room;
 mod share;
-mod sift;
+mod stalled;
 mod stock;
+mod stopping;
+mod sweep;
+mod tending;
 mod timeline;
 mod transit;
-mod unsifted;
 mod wants;
+mod ward;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::future::ready;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use hearth_core::GroupId;
 use hearth_core::wire::Problem;
-use hearth_core::{Blob, EditId, GroupId};
 use hearth_replica::ShardId;
 use hearth_replica::machine::Applied;
-use hearth_store::bodies::{BodyCache, Shelf, Ticket};
-use parking_lot::Mutex;
+use hearth_store::bodies::{BodyCache, Shelf};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
 pub(crate) use self::blank::Blanks;
 use self::caught_up::CaughtUp;
 pub(crate) use self::caught_up::{CONFIRMED_FOR_MS, RENEWED_AFTER_MS};
-use self::debts::Debts;
 use self::epoch::CacheEpoch;
 use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
-use self::inherit::Arrears;
-pub(crate) use self::inherit::Inheritance;
-use self::persist::Persisting;
-use self::recipients::Recipients;
-use self::repeats::Repeats;
+pub(crate) use self::moves::Inheritance;
 pub(crate) use self::transit::Shipment;
 use self::transit::{Parcels, Transit};
-use self::unsifted::Unsifted;
+use self::ward::Ward;
 use crate::Config;
-use crate::door::{Door, Shown};
+use crate::door::Shown;
+use crate::node::proposal::Intake;
 use crate::node::{Node, Observer};
 use crate::read::{Line, Turns};
 
 /// How often the cache's disk work is done, and late bodies are seen to. A body that is erased
 /// sooner never reaches the disk.
 const TEND_PERIOD: Duration = Duration::from_millis(500);
+/// How many requests for bodies to mend with may be under way, for all shards together.
+const BORROWS: usize = 4;
 
 /// A node's bodies.
 pub(crate) struct Bodies {
@@ -85,11 +96,13 @@ pub(crate) struct Bodies {
     epoch: CacheEpoch,
     node: Arc<Node>,
     transit: Transit,
-    recipients: Mutex<Recipients>,
-    repeats: Mutex<Repeats>,
+    wards: RwLock<BTreeMap<ShardId, Arc<Ward>>>,
+    unwritten: tending::Unwritten,
+    borrowing: Semaphore,
     flights: Flights,
     turns: Turns,
-    persisting: Persisting,
+    /// Tells this run of the node from earlier ones.
+    run: u64,
     recalls: reshown::Recalls,
     unreached: share::Unreached,
     caught_up: CaughtUp,
@@ -97,12 +110,8 @@ pub(crate) struct Bodies {
     orders_done: AtomicU64,
     /// The catalog's revision at which the node was last told to erase its bodies, or 0.
     left_at: AtomicU64,
-    doubts: revised::Doubts,
-    debts: Debts,
-    unsifted: Unsifted,
-    /// The shards that have cached a body late, which a replica that stands still must check again.
-    refilled: Mutex<BTreeSet<ShardId>>,
-    arrears: Mutex<BTreeMap<ShardId, Arrears>>,
+    /// What it takes to start a new ward's tasks from any thread.
+    tasks: (Weak<Self>, Handle),
     /// The connections that have offered their members' bodies.
     pub(crate) holders: Arc<Holders>,
 }
@@ -119,38 +128,40 @@ impl Bodies {
     /// It must be called inside the server's runtime, before the node starts.
     pub(crate) fn start(node: &Arc<Node>, config: &Config, turns: Turns) -> io::Result<Arc<Self>> {
         let descriptors = crate::node::descriptors();
-        let parts = node.data().folder("bodies")?.folder("parts")?;
-        let bodies = Arc::new(Self {
+        let folder = node.data().folder("bodies")?;
+        let parts = folder.folder("parts")?;
+        let epoch = CacheEpoch::open(folder.clone(), node.epoch())?;
+        let bodies = Arc::new_cyclic(|this| Self {
             node: node.clone(),
-            cache: BodyCache::new(node.data().folder("bodies")?).with_file_limit(descriptors / 4),
-            parts: BodyCache::new(parts.clone()).with_file_limit(descriptors / 8),
-            epoch: CacheEpoch::open(node.data().folder("bodies")?, node.epoch())?,
+            cache: BodyCache::new(folder).with_file_limit(descriptors / 4),
+            parts: BodyCache::new(parts).with_file_limit(descriptors / 8),
+            epoch,
             left_at: AtomicU64::new(0),
             transit: Transit::default(),
-            recipients: Mutex::default(),
-            repeats: Mutex::default(),
+            wards: RwLock::default(),
+            unwritten: Default::default(),
+            borrowing: Semaphore::new(BORROWS),
             flights: Flights::default(),
             turns,
-            persisting: Persisting::new(),
+            run: rand::random(),
             recalls: Default::default(),
             unreached: Default::default(),
             caught_up: CaughtUp::default(),
             orders_done: AtomicU64::new(0),
-            debts: Debts::open(node.data().folder("bodies")?, &*parts)?,
-            unsifted: Unsifted::open(node.data().folder("bodies")?)?,
-            refilled: Mutex::default(),
-            arrears: Mutex::default(),
-            doubts: revised::Doubts::open(node.data().folder("bodies")?)?,
+            tasks: (this.clone(), Handle::current()),
             holders: Arc::default(),
         });
         // Only shelves that are open have their files read.
         let shards = [bodies.cache.open_all()?, bodies.parts.open_all()?].concat();
-        bodies.doubt_those_with_no_log(shards)?;
+        for shard in shards {
+            let ward = bodies.open_ward(shard)?;
+            if !node.had_log(shard) {
+                ward.void()?;
+            }
+        }
         tokio::spawn(bodies.clone().keep_catching_up());
         tokio::spawn(bodies.clone().keep_to_the_epoch());
-        tokio::spawn(bodies.clone().keep_inheriting());
-        tokio::spawn(bodies.clone().keep_erasing_the_hidden());
-        tokio::spawn(bodies.clone().keep_sifting());
+        tokio::spawn(bodies.clone().keep_erasing_while_stalled());
         tokio::spawn(bodies.clone().keep_within(room::Limits::of(config)));
         let this = bodies.clone();
         node.peers()
@@ -165,8 +176,13 @@ impl Bodies {
         node.peers()
             .on_request(move |_, borrow| this.clone().lend(borrow));
         let this = bodies.clone();
+        node.peers().on_request(move |_, ask| ready(this.news(ask)));
+        let this = bodies.clone();
         node.peers()
-            .on_request(move |_, ask| this.clone().is_filled(ask));
+            .on_request(move |_, ask| this.clone().list_lacked(ask));
+        let this = bodies.clone();
+        node.peers()
+            .on_request(move |from, stopping::LastCall| this.clone().answer_last_call(from));
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, ask| this.clone().has_post(ask));
@@ -181,58 +197,48 @@ impl Bodies {
             .on_request(move |_, share| this.clone().take_share(share));
         let this = bodies.clone();
         node.peers()
-            .on_request(move |_, receipt| this.clone().persist(receipt));
+            .on_request(move |_, receipt| this.clone().honour(receipt));
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, leave| this.clone().leave(leave));
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, count| this.clone().count(count));
-        let this = bodies.clone();
-        tokio::spawn(async move {
-            loop {
-                let tender = this.clone();
-                match tokio::task::spawn_blocking(move || tender.tend()).await {
-                    Ok(Ok(true)) => continue,
-                    Ok(Err(error)) => this.fail(error),
-                    _ => {}
-                }
-                tokio::time::sleep(TEND_PERIOD).await;
-            }
-        });
+        bodies.start_tending();
         Ok(bodies)
     }
 
-    /// Caches records that did not come with their entries, if each is its post's current one. Says
-    /// whether none of those was left out.
-    fn refill(&self, origin: Origin, bodies: &[(EditId, Blob)]) -> bool {
-        let Some((shelf, ticket, door)) = self.way_in(&self.cache, origin) else {
-            return false;
-        };
-        // Most are duplicates, and a post's state is dearer to read than its body.
-        let is_new =
-            |(post, body): &&(EditId, Blob)| shelf.get(post).is_none_or(|held| held != body.0);
-        let new: Vec<_> = bodies.iter().filter(is_new).collect();
-        let posts: Vec<_> = new.iter().map(|(post, _)| *post).collect();
-        let Some(kept) = door.kept(&posts) else {
-            return false;
-        };
-        let mut is_whole = true;
-        for ((post, body), shown) in new.into_iter().zip(kept) {
-            if shown.is_some_and(|shown| shown.matches(body)) {
-                is_whole &= shelf.refill(ticket, post, body);
-                self.refilled.lock().insert(origin.shard);
-            }
-        }
-        is_whole
+    /// A shard's ward. If its folders cannot be read, the node stops.
+    fn ward(&self, shard: ShardId) -> Option<Arc<Ward>> {
+        self.open_ward(shard).map_err(|error| self.fail(error)).ok()
     }
 
-    /// What it takes to cache bodies from `origin`, unless none may be.
-    fn way_in(&self, cache: &BodyCache, origin: Origin) -> Option<(Arc<Shelf>, Ticket, Door<'_>)> {
-        let shelf = cache.shelf(origin.shard).ok()?;
-        let ticket = shelf.ticket();
-        let door = self.inward_door(origin.shard, origin.group).ok()?;
-        (self.is_in(origin.epoch) && !self.has_left()).then_some((shelf, ticket, door))
+    fn open_ward(&self, shard: ShardId) -> io::Result<Arc<Ward>> {
+        if let Some(ward) = self.wards.read().get(&shard) {
+            return Ok(ward.clone());
+        }
+        let (folder, shelves) = (self.node.data().folder("bodies")?, self.shelves(shard)?);
+        let open = || {
+            let (ward, (this, runtime)) =
+                (Arc::new(Ward::open(folder, shard, shelves)), &self.tasks);
+            if let Some(this) = this.upgrade() {
+                runtime.spawn(this.clone().keep_sweeping(ward.clone()));
+                runtime.spawn(this.clone().keep_mending(ward.clone()));
+                runtime.spawn(this.keep_storing(ward.clone()));
+            }
+            ward
+        };
+        Ok(self.wards.write().entry(shard).or_insert_with(open).clone())
+    }
+
+    fn wards(&self) -> Vec<Arc<Ward>> {
+        self.wards.read().values().cloned().collect()
+    }
+
+    /// How many posts lack their text or some part of their files on this node.
+    pub(crate) fn holes(&self) -> u64 {
+        let holes = |ward: Arc<Ward>| ward.marks.lock().count(|it| &it.holes);
+        self.wards().into_iter().map(holes).sum()
     }
 
     /// The origin of a group's bodies that are sought from now on.
@@ -243,22 +249,6 @@ impl Bodies {
             group,
             epoch,
         }
-    }
-
-    fn tend(&self) -> io::Result<bool> {
-        self.repeat_long_bodies();
-        self.cache_latecomers();
-        self.erase_purged()?;
-        self.settle_due_doubts()?;
-        for shard in [self.cache.take_damaged(), self.parts.take_damaged()].concat() {
-            // The other replicas may have what was lost. If this fails, a reader's call fetches it.
-            self.debts.incur(shard).ok();
-        }
-        self.tend_caches()
-    }
-
-    fn tend_caches(&self) -> io::Result<bool> {
-        Ok(self.cache.tend()? | self.parts.tend()?)
     }
 
     /// Runs what may read the disk, in its turn.
@@ -276,36 +266,23 @@ impl Bodies {
         Ok([self.cache.shelf(shard)?, self.parts.shelf(shard)?])
     }
 
-    /// Whether a shard's files have all been read and sifted. Until then a miss proves nothing.
-    pub(crate) fn is_indexed(&self, shard: ShardId) -> bool {
-        self.has_read_files(shard) && !self.unsifted.has(shard)
-    }
-
     /// Whether anything of a shard may be cached here.
     pub(crate) fn has_any(&self, shard: ShardId) -> bool {
         !(self.shelves(shard)).is_ok_and(|shelves| shelves.iter().all(|it| it.is_empty()))
     }
 
-    fn has_read_files(&self, shard: ShardId) -> bool {
+    /// Whether a shard's files have all been read. Until then a miss proves nothing.
+    pub(crate) fn is_indexed(&self, shard: ShardId) -> bool {
         (self.shelves(shard)).is_ok_and(|shelves| shelves.iter().all(|it| it.is_indexed()))
-    }
-
-    fn with_shelves(&self, shard: ShardId, work: impl FnOnce([&Shelf; 2]) -> io::Result<()>) {
-        if let Err(error) = self
-            .shelves(shard)
-            .and_then(|[texts, parts]| work([&texts, &parts]))
-        {
-            self.fail(error);
-        }
     }
 
     /// Gives up every body that is here or on its way, durably. The files are overwritten later.
     fn discard_all(&self) -> io::Result<()> {
         // A command that is being applied has now put its bodies.
         *self.transit.lock() = Default::default();
-        *self.repeats.lock() = Default::default();
         self.flights.clear();
-        self.cache.discard().and(self.parts.discard())
+        self.cache.discard().and(self.parts.discard())?;
+        self.wards().iter().try_for_each(|ward| ward.void())
     }
 
     fn fail(&self, error: io::Error) {
@@ -316,52 +293,41 @@ impl Bodies {
 
 impl Observer for Bodies {
     fn applied(&self, shard: ShardId, applied: &Applied) {
-        self.with_shelves(shard, |[shelf, parts]| {
-            let mut transit = self.transit.lock();
-            let (catalog, has_left) = (self.node.catalog(), self.has_left());
-            for entry in applied
-                .groups
-                .iter()
-                .flat_map(|(_, entries)| entries.entries())
-            {
-                let content = entry.content().filter(|_| !has_left);
-                let body = content.and_then(|_| transit.take_cacheable(&entry.id));
-                if let Some(post) = &self.outdated_by(shard, entry, body.is_some()) {
-                    shelf.erase(post);
-                    parts::erase(parts, post);
-                }
-                if let Some(((post, _), body)) = content.zip(body)
-                    && !catalog.orders().purged.contains_key(&post)
-                {
-                    match post == entry.id {
-                        true => shelf.put_first(&post, &body),
-                        false => shelf.put(&post, &body),
-                    }
-                }
-            }
-            Ok(())
-        });
+        if let Some(ward) = self.ward(shard) {
+            self.follow(&ward, applied);
+        }
+    }
+
+    fn intake(&self, shard: ShardId, applied: &Applied) -> Option<Intake> {
+        self.intake_of(shard, applied)
     }
 
     fn confirmed(&self, shard: ShardId) {
+        if !self.caught_up.has(shard)
+            && let Some(ward) = self.ward(shard)
+        {
+            ward.marks.lock().is_level = true;
+            ward.to_sweep.notify_one();
+        }
         self.caught_up.add(shard);
     }
 
     fn before_flush(&self, shard: ShardId) -> io::Result<()> {
-        self.secure(shard)
+        (self.shelves(shard)?.iter()).try_for_each(|shelf| shelf.secure())
     }
 
     fn before_replace(&self, shard: ShardId) -> io::Result<()> {
         self.caught_up.remove(shard);
-        self.put_in_doubt(shard)
+        self.open_ward(shard)?.void()
     }
 
     fn before_leave(&self, shard: ShardId) -> io::Result<()> {
         self.caught_up.remove(shard);
-        self.give_up(shard)
+        self.give_up(&*self.open_ward(shard)?)
     }
 
     fn replaced(&self, shard: ShardId) {
-        self.with_shelves(shard, |_| self.put_in_doubt(shard));
+        self.before_replace(shard)
+            .unwrap_or_else(|error| self.fail(error));
     }
 }

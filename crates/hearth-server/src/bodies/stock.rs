@@ -15,6 +15,7 @@ use crate::door::{Door, Stock};
 struct OfShard<'a> {
     bodies: &'a Bodies,
     shard: ShardId,
+    group: GroupId,
     epoch: u32,
     records: Option<Arc<Shelf>>,
 }
@@ -25,11 +26,9 @@ impl Bodies {
         self.door_if(shard, id, || self.node.route(shard).answers)
     }
 
-    /// The same for a body on its way into the cache. A lender may not answer, but may be sent the only
-    /// copy. It applies every entry, so its state will do until that is replaced or leaves.
+    /// The same whether or not it may, for judging what the cache may keep.
     pub(super) fn inward_door(&self, shard: ShardId, id: GroupId) -> Result<Door<'_>, Problem> {
-        let is_sound = || self.node.route(shard).answers || self.caught_up.has(shard);
-        self.door_if(shard, id, is_sound)
+        self.door_if(shard, id, || true)
     }
 
     fn door_if(
@@ -46,6 +45,7 @@ impl Bodies {
         let stock = OfShard {
             bodies: self,
             shard,
+            group: id,
             epoch: catalog.epoch() as u32,
             records: self.cache.shelf(shard).ok(),
         };
@@ -58,14 +58,19 @@ impl Stock for OfShard<'_> {
         self.bodies.is_caught_up(self.shard) && self.bodies.is_in(self.epoch)
     }
 
+    fn is_swept(&self) -> bool {
+        self.bodies.ward(self.shard).is_some_and(|ward| {
+            let marks = ward.marks.lock();
+            let mark = marks.groups.get(&self.group);
+            marks.is_surveyed && mark.is_some_and(|it| it.unswept.is_empty())
+        })
+    }
+
     fn in_transit(&self, edits: &mut dyn Iterator<Item = &EditId>) -> Vec<Option<(Blob, bool)>> {
         self.bodies.transit.peek(edits)
     }
 
     fn cached(&self, post: &EditId, part: Option<u8>) -> Option<Bytes> {
-        if self.bodies.unsifted.has(self.shard) {
-            return None;
-        }
         match part {
             None => self.records.as_ref()?.get(post),
             Some(place) => {

@@ -1,53 +1,78 @@
-//! Bodies on their way from the node that took an edit to the replicas that will apply it.
+//! Texts on their way from the node that took an edit to the replicas that will apply it.
 //!
-//! A body takes one hop and its entry at least two. Short bodies share the link that carries Raft,
-//! so they cost no send of their own and cannot fall behind it. What the entry does not take is
-//! looked at once more and dropped within seconds: a body that came late, a duplicate's, a rejected
-//! edit's, or one that its owner forbids to cache.
+//! A text takes one hop and its entry at least two. Short texts share the link that carries Raft, so
+//! they cost no send of their own and cannot fall behind it. This is only the quick way: a text is
+//! left out if its link or the room here is full, and is [handed over](super::handover) once it is saved.
+//!
+//! Nothing that has been let in is pushed out. What no entry takes is looked at again, and cached if
+//! it was saved. The rest is dropped within seconds, but those count only while the replica is in step.
 
 use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use hearth_client::count;
 use hearth_core::rules::Decided;
 use hearth_core::wire::AttachedBody;
-use hearth_core::{Action, Blob, EditId, GroupId, OpenRun, Record};
+use hearth_core::{Action, Blob, Content, Did, EditId, GroupId, OpenRun, PostUri, Record};
 use hearth_replica::{NodeId, ShardId};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
-use super::Bodies;
+use super::{Bodies, Shown};
 use crate::node::{Lane, Message};
 
-/// Past this much memory, bodies that arrive are dropped.
+/// Past this much memory, texts that arrive are left out.
 const TRANSIT_BYTES: usize = 128 << 20;
-/// What a body that waits takes beside its bytes.
+/// The second half of that is only for groups that have less than this waiting.
+const LITTLE_BYTES: usize = 1 << 20;
+/// What a text that waits takes beside its bytes.
 const HELD_BYTES: usize = 2 * size_of::<(EditId, Held)>() + size_of::<Parcel>();
-/// A load is light if it is within this size, and this much more for each body.
+/// No undecided text is sent on a link that has this much queued.
+pub(super) const QUEUED_BYTES: usize = 4 << 20;
+/// A load is light if it is within this size, and this much more for each text.
 const LIGHT_BYTES: (usize, usize) = (8 << 10, 1 << 10);
-/// How often the bodies that are still here are checked against their edits' verdicts.
+/// How often the texts that are still here are reviewed.
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
-/// A body that no entry has taken after this long may have come behind its entry.
+/// A text that no entry has taken after this long may have come behind its entry.
 const LATE: Duration = Duration::from_millis(500);
-/// How long a body waits for a verdict, and how long an uncached one is there for live readers.
+/// How long an uncached text is there for live readers.
 const STAY: Duration = Duration::from_secs(6);
+/// For how many reviews a text waits for a verdict.
+const REVIEWS: u8 = 6;
+/// How long it waits in all, for a replica that has no leader or takes nothing.
+const LONGEST_STAY: Duration = Duration::from_secs(3600);
 
-/// One edit's body, already checked against that edit.
+/// One edit's text, already checked against that edit.
 #[derive(Serialize, Deserialize)]
 struct Parcel<'a> {
     edit: EditId,
-    label: Label,
+    address: Address,
     #[serde(with = "serde_bytes")]
     body: &'a [u8],
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Label {
+struct Address {
     shard: ShardId,
     group: GroupId,
-    post: EditId,
-    uncached: bool,
+    owner: Did,
+    /// The post that it revises, unless it is a first version.
+    revises: Option<EditId>,
+    kind: Kind,
+}
+
+/// What a replica is to do with a text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Kind {
+    Plain,
+    /// It pins files, which come by themselves.
+    WithParts,
+    /// Its sender asks that it not be cached. Its owner may yet offer it.
+    Uncached,
+    /// It forbids that itself, for good.
+    Uncacheable,
 }
 
 /// Encoded parcels, back to back. A light load goes with Raft, which a heavy one would hold up.
@@ -59,18 +84,18 @@ impl<const LIGHT: bool> Message for Parcels<LIGHT> {
     const LANE: Lane = if LIGHT { Lane::Quick } else { Lane::Bulk };
 }
 
-/// The bodies of one round of admission.
-#[derive(Clone, Default)]
+/// The texts of one round of admission.
+#[derive(Default)]
 pub(crate) struct Shipment(HashMap<ShardId, Load>);
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Load {
     parcels: Vec<u8>,
     count: usize,
 }
 
-/// Edits whose bodies wait, each with its post, by group.
-type Due = HashMap<(ShardId, GroupId), Vec<(EditId, EditId)>>;
+/// Edits whose texts wait, by group, each with whether this is its last look.
+type Due = HashMap<(ShardId, GroupId), Vec<(EditId, bool)>>;
 
 #[derive(Default)]
 pub(super) struct Transit(Mutex<Waiting>);
@@ -78,50 +103,118 @@ pub(super) struct Transit(Mutex<Waiting>);
 #[derive(Default)]
 pub(super) struct Waiting {
     by_edit: HashMap<EditId, Held>,
-    size_bytes: usize,
+    room: Room,
     reviewed: Option<Instant>,
 }
+
+/// The memory that is in use, in all and by each group.
+#[derive(Default)]
+struct Room(usize, HashMap<GroupId, usize>);
 
 struct Held {
     /// Until it is late, a slice of the message that brought it.
     body: Bytes,
-    label: Label,
+    address: Address,
     came: Instant,
+    /// How many reviews have counted against it.
+    reviews: u8,
+}
+
+impl Kind {
+    fn of(attached: &AttachedBody) -> Self {
+        if Record::forbids_caching(&attached.bytes) {
+            Self::Uncacheable
+        } else if attached.uncached {
+            Self::Uncached
+        } else if Record::parts_of(&attached.bytes).is_empty() {
+            Self::Plain
+        } else {
+            Self::WithParts
+        }
+    }
+
+    fn is_cached(self) -> bool {
+        matches!(self, Self::Plain | Self::WithParts)
+    }
+}
+
+/// What names a text that came with a genuine run. One that its edit does not pin is ignored, so a
+/// carrier's damage costs the edit nothing.
+fn pinned(run: &OpenRun, attached: &AttachedBody) -> Option<Shown> {
+    let (id, edit) = run.edits.get(usize::from(attached.edit))?;
+    let content = edit
+        .action
+        .content()
+        .filter(|it| it.matches(&attached.bytes))?;
+    let post = match edit.action {
+        Action::Revise { post, .. } => post,
+        _ => *id,
+    };
+    let owner = run.run.author;
+    Some(Shown::record(PostUri { owner, post }, *id, *content))
 }
 
 impl Shipment {
-    /// An entry that is decided within this time finds its body at each replica that keeps up.
-    pub(crate) const KEPT: Duration = STAY.saturating_sub(REVIEW_PERIOD);
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// A text that came with a genuine run, if the replicas are to keep it.
+    pub(crate) fn cacheable(run: &OpenRun, attached: &AttachedBody) -> Option<(Shown, Blob)> {
+        let shown = pinned(run, attached).filter(|_| Kind::of(attached).is_cached())?;
+        Some((shown, attached.bytes.clone()))
     }
 
-    /// Adds the bodies that came with a genuine run. One that its edit does not pin is ignored, so a
-    /// carrier's damage costs the edit nothing.
+    /// Adds the texts that came with a genuine run.
     pub(crate) fn add(&mut self, shard: ShardId, run: &OpenRun, bodies: &[AttachedBody]) {
         for attached in bodies {
-            let Some((id, edit)) = run.edits.get(usize::from(attached.edit)) else {
+            let Some(shown) = pinned(run, attached) else {
                 continue;
             };
-            let body = &attached.bytes[..];
-            if !edit.action.content().is_some_and(|it| it.matches(body)) {
-                continue;
-            }
-            let label = Label {
+            let (edit, PostUri { owner, post }) = (shown.version, shown.reference.uri);
+            let address = Address {
                 shard,
                 group: run.group,
-                post: match edit.action {
-                    Action::Revise { post, .. } => post,
-                    _ => *id,
-                },
-                uncached: attached.uncached || Record::forbids_caching(body),
+                owner,
+                revises: (post != edit).then_some(post),
+                kind: Kind::of(attached),
             };
-            let (edit, load) = (*id, self.0.entry(shard).or_default());
-            postcard::to_io(&Parcel { edit, label, body }, &mut load.parcels)
-                .expect("memory takes every byte");
+            let (body, load) = (&attached.bytes[..], self.0.entry(shard).or_default());
+            postcard::to_io(
+                &Parcel {
+                    edit,
+                    address,
+                    body,
+                },
+                &mut load.parcels,
+            )
+            .expect("memory takes every byte");
             load.count += 1;
         }
+    }
+}
+
+impl Room {
+    fn take(&mut self, held: &Held) -> bool {
+        let own = self.1.get(&held.address.group).copied().unwrap_or(0);
+        let fits = self.0 < TRANSIT_BYTES / if own < LITTLE_BYTES { 1 } else { 2 };
+        if fits {
+            self.0 += held.size_bytes();
+            self.1.insert(held.address.group, own + held.size_bytes());
+        }
+        fits
+    }
+
+    fn free(&mut self, held: &Held) {
+        self.0 -= held.size_bytes();
+        if let Entry::Occupied(mut own) = self.1.entry(held.address.group) {
+            *own.get_mut() -= held.size_bytes();
+            if *own.get() == 0 {
+                own.remove();
+            }
+        }
+    }
+}
+
+impl Held {
+    fn size_bytes(&self) -> usize {
+        HELD_BYTES + self.body.len()
     }
 }
 
@@ -132,19 +225,40 @@ impl Transit {
 
     pub(super) fn receive(&self, Blob(parcels): Blob) {
         let (mut waiting, came, mut rest) = (self.lock(), Instant::now(), &parcels[..]);
-        while waiting.size_bytes < TRANSIT_BYTES
-            && let Ok((Parcel { edit, label, body }, after)) = postcard::take_from_bytes(rest)
+        let Waiting { by_edit, room, .. } = &mut *waiting;
+        while let Ok((
+            Parcel {
+                edit,
+                address,
+                body,
+            },
+            after,
+        )) = postcard::take_from_bytes(rest)
         {
             rest = after;
-            let body = parcels.slice_ref(body);
-            waiting.size_bytes += HELD_BYTES + body.len();
-            if let Some(old) = waiting.by_edit.insert(edit, Held { body, label, came }) {
-                waiting.size_bytes -= HELD_BYTES + old.body.len();
+            let (body, reviews) = (parcels.slice_ref(body), 0);
+            let held = Held {
+                body,
+                address,
+                came,
+                reviews,
+            };
+            match by_edit.entry(edit) {
+                // The bytes are the same. A copy that may be cached may have been counted on.
+                Entry::Occupied(mut old) => {
+                    let old = old.get_mut();
+                    (old.came, old.reviews) = (came, reviews);
+                    if address.kind.is_cached() {
+                        old.address = address;
+                    }
+                }
+                Entry::Vacant(place) if room.take(&held) => _ = place.insert(held),
+                Entry::Vacant(_) => count!("texts_left_out.room_full"),
             }
         }
     }
 
-    /// Each edit's body and whether it is uncached. The caller checks the post's state.
+    /// Each edit's text and whether it is uncached. The caller checks the post's state.
     pub(super) fn peek<'a>(
         &self,
         edits: impl Iterator<Item = &'a EditId>,
@@ -152,46 +266,80 @@ impl Transit {
         let waiting = self.lock();
         let body = |edit| {
             let held = waiting.by_edit.get(edit)?;
-            Some((Blob(held.body.clone()), held.label.uncached))
+            Some((Blob(held.body.clone()), !held.address.kind.is_cached()))
         };
         edits.map(body).collect()
+    }
+
+    /// An edit's text, with what names it.
+    fn text(&self, edit: EditId) -> Option<(Shown, Blob)> {
+        let held = self
+            .lock()
+            .by_edit
+            .get(&edit)
+            .map(|it| (it.address, it.body.clone()));
+        let (Address { owner, revises, .. }, body) = held?;
+        let post = revises.unwrap_or(edit);
+        let shown = Shown::record(PostUri { owner, post }, edit, Content::of(&body));
+        Some((shown, Blob(body)))
     }
 }
 
 impl Waiting {
-    /// Takes an edit's body, unless it is uncached.
-    pub(super) fn take_cacheable(&mut self, edit: &EditId) -> Option<Blob> {
-        match self.by_edit.entry(*edit) {
-            Entry::Occupied(held) if !held.get().label.uncached => {
-                let Held { body, .. } = held.remove();
-                self.size_bytes -= HELD_BYTES + body.len();
-                Some(Blob(body))
-            }
-            _ => None,
-        }
+    pub(super) fn kind_of(&self, edit: &EditId) -> Option<Kind> {
+        Some(self.by_edit.get(edit)?.address.kind)
     }
 
-    /// If a review is due, drops what has stayed too long and gives the edits to look at. One look
-    /// at each is enough: if it has no verdict yet, its entry will find its body here.
-    fn review(&mut self) -> Due {
-        let (now, mut due) = (Instant::now(), Due::default());
-        let before = self.reviewed;
-        if before.is_some_and(|at| now - at < REVIEW_PERIOD) {
+    /// Lets go of an edit's text if it may be cached, and `cache` does that. Gives its kind, unless it
+    /// is not here or `cache` has refused it.
+    pub(super) fn take_if(
+        &mut self,
+        edit: &EditId,
+        cache: impl FnOnce(&[u8]) -> bool,
+    ) -> Option<Kind> {
+        let Entry::Occupied(held) = self.by_edit.entry(*edit) else {
+            return None;
+        };
+        let kind = held.get().address.kind;
+        if kind.is_cached() {
+            cache(&held.get().body).then(|| self.room.free(&held.remove()))?;
+        }
+        Some(kind)
+    }
+
+    /// If a review is due, drops what has stayed too long and gives the edits to look at. Each has a
+    /// look when it is late, and a last one. In between, its entry would find its text here.
+    fn review(&mut self, now: Instant, is_in_step: impl Fn(ShardId) -> bool) -> Due {
+        let mut due = Due::default();
+        if self.reviewed.is_some_and(|at| now - at < REVIEW_PERIOD) {
             return due;
         }
         self.reviewed = Some(now);
-        self.by_edit.retain(|edit, Held { body, label, came }| {
-            let late_at = *came + LATE;
-            let is_due = late_at <= now && before.is_none_or(|at| at < late_at);
-            // Even after a pause of the node, one that may be cached has its look first.
-            if now - *came > STAY && (label.uncached || !is_due) {
-                self.size_bytes -= HELD_BYTES + body.len();
+        self.by_edit.retain(|edit, held| {
+            let (
+                Address {
+                    shard, group, kind, ..
+                },
+                age,
+            ) = (held.address, now - held.came);
+            if age > if kind.is_cached() { LONGEST_STAY } else { STAY } {
+                self.room.free(held);
                 return false;
             }
-            if is_due {
-                // It must not keep the bodies that came with it in memory.
-                *body = Bytes::copy_from_slice(body);
-                label.list(*edit, &mut due);
+            if age < LATE || held.reviews > 0 && !is_in_step(shard) {
+                held.reviews = held.reviews.min(1);
+                return true;
+            }
+            held.reviews = held.reviews.saturating_add(1);
+            if held.reviews == 1 {
+                // It must not keep the texts that came with it in memory.
+                held.body = Bytes::copy_from_slice(&held.body);
+            }
+            let is_last = held.reviews >= REVIEWS;
+            if kind.is_cached() && (held.reviews == 1 || is_last) {
+                due.entry((shard, group))
+                    .or_default()
+                    .push((*edit, is_last));
             }
             true
         });
@@ -199,93 +347,154 @@ impl Waiting {
     }
 }
 
-impl Label {
-    /// Adds its edit to `due`, unless the body is uncached.
-    fn list(&self, edit: EditId, due: &mut Due) {
-        if !self.uncached {
-            let edits = due.entry((self.shard, self.group)).or_default();
-            edits.push((edit, self.post));
-        }
-    }
-}
-
 impl Bodies {
-    /// Sends bodies to their shards' replicas. Call it before forwarding their runs.
-    pub(crate) fn ship(&self, shipment: Shipment) {
+    /// Sends texts to their shards' replicas. Call it before forwarding their runs.
+    ///
+    /// It gives the shards whose texts have gone ahead of those runs to a majority, each with the
+    /// version of the placement that this is a majority of.
+    pub(crate) fn ship(&self, shipment: Shipment) -> HashMap<ShardId, u64> {
         // Shards with the same replicas share one message.
-        let mut loads = HashMap::<Vec<NodeId>, Load>::default();
-        let (now, catalog) = (Instant::now(), self.node.catalog());
+        let mut loads = HashMap::<Vec<NodeId>, (Load, Vec<ShardId>)>::default();
+        let catalog = self.node.catalog();
         for (shard, load) in shipment.0 {
-            let replicas = (self.recipients.lock()).of(shard, &catalog.holders(shard), now);
+            let mut replicas = catalog.holders(shard);
+            replicas.sort_unstable();
             match loads.entry(replicas) {
-                Entry::Vacant(room) => drop(room.insert(load)),
-                Entry::Occupied(mut all) => {
-                    all.get_mut().parcels.extend(load.parcels);
-                    all.get_mut().count += load.count;
+                Entry::Vacant(room) => drop(room.insert((load, vec![shard]))),
+                Entry::Occupied(all) => {
+                    let (all, shards) = all.into_mut();
+                    all.parcels.extend(load.parcels);
+                    all.count += load.count;
+                    shards.push(shard);
                 }
             }
         }
-        let (me, peers) = (self.node.id(), self.node.peers());
-        for (replicas, Load { parcels, count }) in loads {
-            let others = replicas.iter().copied().filter(|node| *node != me);
-            let parcels = Blob::from(parcels);
-            match parcels.len() <= LIGHT_BYTES.0 + count * LIGHT_BYTES.1 {
-                true => peers.send_to_all(others, &Parcels::<true>(parcels.clone())),
-                false => {
-                    (self.repeats.lock()).note(others.clone().collect(), parcels.clone(), now);
-                    peers.send_to_all(others, &Parcels::<false>(parcels.clone()));
-                }
+        let mut ahead = HashMap::default();
+        for (mut replicas, (Load { parcels, count }, shards)) in loads {
+            if parcels.len() > LIGHT_BYTES.0 + count * LIGHT_BYTES.1 {
+                self.send(&mut replicas, Parcels::<false>(parcels.into()));
+                continue;
             }
-            if replicas.contains(&me) {
-                self.transit.receive(parcels);
-            }
+            self.send(&mut replicas, Parcels::<true>(parcels.into()));
+            ahead.extend(shards.into_iter().filter_map(|shard| {
+                let placement = catalog.placements().get(&shard)?;
+                let reached = placement.nodes.iter().filter(|it| replicas.contains(it));
+                (2 * reached.count() > placement.nodes.len()).then_some((shard, placement.version))
+            }));
+        }
+        ahead
+    }
+
+    /// Sends parcels to those of `nodes` whose links have room, and leaves only those in the list.
+    fn send<const LIGHT: bool>(&self, nodes: &mut Vec<NodeId>, parcels: Parcels<LIGHT>) {
+        let (me, peers, lane) = (self.node.id(), self.node.peers(), Parcels::<LIGHT>::LANE);
+        nodes.retain(|node| {
+            peers
+                .queued_bytes(*node, lane)
+                .is_some_and(|it| it < QUEUED_BYTES)
+        });
+        peers.send_to_all(nodes.iter().copied().filter(|node| *node != me), &parcels);
+        if nodes.contains(&me) {
+            self.transit.receive(parcels.0);
         }
     }
 
-    /// Sends again what a bulk link may have [lost](super::repeats).
-    pub(super) fn repeat_long_bodies(&self) {
-        let peers = self.node.peers();
-        let due = (self.repeats.lock()).take_due(|node| peers.bulk_opened(node), Instant::now());
-        for (nodes, parcels) in due {
-            peers.send_to_all(nodes, &Parcels::<false>(parcels));
-        }
-    }
-
-    /// Lets go of the bodies whose edits have verdicts, caching those that are current.
+    /// Lets go of the texts whose edits have verdicts, caching those that are current.
     pub(super) fn cache_latecomers(&self) {
-        let due = self.transit.lock().review();
+        let is_in_step = |shard| self.node.route(shard).is_in_step();
+        let due = self.transit.lock().review(Instant::now(), is_in_step);
         self.cache_decided(due);
     }
 
     /// The same for a node that is stopping, and so cannot wait for them to be late.
-    pub(crate) fn cache_waiting(&self) {
+    pub(super) fn cache_waiting(&self) -> bool {
         let mut due = Due::default();
-        for (edit, held) in &self.transit.lock().by_edit {
-            held.label.list(*edit, &mut due);
+        for (edit, Held { address, .. }) in &self.transit.lock().by_edit {
+            let edits = due.entry((address.shard, address.group)).or_default();
+            edits.extend(address.kind.is_cached().then_some((*edit, false)));
         }
-        self.cache_decided(due);
+        self.cache_decided(due)
     }
 
-    /// A body leaves only once it is on the shelf, so that a lender always finds it in one of the two.
-    fn cache_decided(&self, due: Due) {
-        for ((shard, group), parcels) in due {
-            let origin = self.origin(shard, group);
-            let edits: Vec<_> = parcels.iter().map(|(edit, _)| *edit).collect();
+    /// A saved text leaves only once it is on the shelf, so that it is always found in one of the two.
+    /// Says whether all the saved ones have.
+    fn cache_decided(&self, due: Due) -> bool {
+        let mut is_whole = true;
+        for ((shard, group), due) in due {
+            let (origin, edits) = (
+                self.origin(shard, group),
+                Vec::from_iter(due.iter().map(|it| it.0)),
+            );
             let reader = self.node.machine().group(shard, group);
-            let Ok((_, verdicts)) = reader.and_then(|reader| reader.decided(&edits)) else {
-                continue;
-            };
-            let (mut saved, bodies) = (Vec::new(), self.transit.peek(edits.iter()));
-            for (((_, post), verdict), body) in parcels.into_iter().zip(&verdicts).zip(bodies) {
-                if let (Some(Decided::Saved { .. }), Some((body, false))) = (verdict, body) {
-                    saved.push((post, body));
+            let verdicts = reader.and_then(|reader| reader.decided(&edits));
+            let verdicts = verdicts.map_or_else(|_| vec![None; edits.len()], |it| it.1);
+            let (mut saved, mut over) = (Vec::new(), Vec::new());
+            for ((edit, is_last), verdict) in due.into_iter().zip(verdicts) {
+                match verdict {
+                    Some(Decided::Saved { .. }) => saved.extend(self.transit.text(edit)),
+                    verdict => over.extend((verdict.is_some() || is_last).then_some(edit)),
                 }
             }
-            self.refill(origin, &saved);
+            let is_cached = saved.is_empty() || self.refill(origin, &saved);
+            is_whole &= is_cached;
+            if is_cached {
+                over.extend(saved.iter().map(|(shown, _)| shown.version));
+            }
             let mut waiting = self.transit.lock();
-            for (edit, _) in edits.iter().zip(verdicts).filter(|it| it.1.is_some()) {
-                waiting.take_cacheable(edit);
+            for edit in over {
+                waiting.take_if(&edit, |_| true);
             }
         }
+        is_whole
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::PublicKey;
+
+    use super::*;
+
+    /// Has a text of a group arrive, and gives its edit if there was room.
+    fn receive(transit: &Transit, group: u8, body: &[u8]) -> Option<EditId> {
+        let address = Address {
+            shard: ShardId(0),
+            group: GroupId([group; _]),
+            owner: Did::of(&PublicKey([0; _])),
+            revises: None,
+            kind: Kind::Plain,
+        };
+        let edit = EditId(rand::random());
+        let parcel = postcard::to_stdvec(&Parcel {
+            edit,
+            address,
+            body,
+        });
+        transit.receive(parcel.unwrap().into());
+        transit.lock().kind_of(&edit).map(|_| edit)
+    }
+
+    #[test]
+    fn a_flood_of_undecided_texts_pushes_none_out_and_leaves_other_groups_room() {
+        let transit = Transit::default();
+        let first = receive(&transit, 1, b"first").unwrap();
+        while receive(&transit, 1, &[0; 60_000]).is_some() {}
+        assert!(receive(&transit, 2, b"another group's").is_some());
+        assert_eq!(transit.lock().take_if(&first, |_| false), None);
+        assert_eq!(transit.lock().take_if(&first, |_| true), Some(Kind::Plain));
+    }
+
+    #[test]
+    fn a_text_has_its_last_look_only_once_its_replica_has_been_in_step_for_a_while() {
+        let transit = Transit::default();
+        receive(&transit, 1, b"text");
+        let mut now = Instant::now();
+        let mut is_last = |is_in_step| {
+            now += REVIEW_PERIOD;
+            let due = transit.lock().review(now, |_| is_in_step);
+            due.values().flatten().any(|(_, is_last)| *is_last)
+        };
+        assert!((0..100).all(|_| !is_last(false)));
+        assert!((2..REVIEWS).all(|_| !is_last(true)) && is_last(true));
     }
 }

@@ -28,7 +28,7 @@ impl Door<'_> {
         if !self.stock.is_caught_up() {
             return Unsealed::bare(entries);
         }
-        let all = entries.entries();
+        let (all, leads) = (entries.entries(), leads && self.stock.is_swept());
         let withdrawn: HashSet<_> = all.iter().filter_map(Entry::withdraws).collect();
         let in_transit = self.stock.in_transit(&mut all.iter().map(|it| &it.id));
         let (mut doubtful, mut posts) = (Vec::new(), Vec::new());

@@ -78,6 +78,8 @@ pub(crate) trait Stock {
     /// Whether the replica was confirmed lately, and the cache is of the present epoch. Otherwise either may
     /// have missed a retraction that readers have seen.
     fn is_caught_up(&self) -> bool;
+    /// Whether the cache has followed every entry of the group, and so holds nothing that is withdrawn.
+    fn is_swept(&self) -> bool;
     /// The body that came with each edit, and whether it is uncached, while it is in transit.
     fn in_transit(&self, edits: &mut dyn Iterator<Item = &EditId>) -> Vec<Option<(Blob, bool)>>;
     /// A post's cached record, or one of its parts. This may read the disk.

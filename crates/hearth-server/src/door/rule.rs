@@ -144,7 +144,8 @@ impl Door<'_> {
         refs.iter().zip(self.versions(&posts)).map(judge).collect()
     }
 
-    fn may_keep(&self, version: &Version) -> bool {
+    /// Whether replicas may keep a version's body.
+    pub(crate) fn may_keep(&self, version: &Version) -> bool {
         let post = &version.shown.reference.uri.post;
         !version.is_withdrawn && !self.catalog.orders().purged.contains_key(post)
     }

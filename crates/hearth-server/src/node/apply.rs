@@ -109,7 +109,11 @@ impl Applier {
                     let added =
                         groups.filter_map(|(id, entries)| self.addition(shard, *id, entries));
                     let added = added.collect();
-                    replies.push(origin, Fate::Applied(applied.answers, queued, added));
+                    let intake = self.herald.intake(shard, &applied);
+                    replies.push(
+                        origin,
+                        Fate::Applied(applied.answers, queued, added, intake),
+                    );
                 }
             }
             (Outcome::Read(_), Some(Waiter::Read(reader))) => {

@@ -5,12 +5,13 @@ use std::sync::Weak;
 
 use hearth_replica::ShardId;
 use hearth_replica::consensus::Report;
-use hearth_replica::machine::{Checkpointed, Listener};
+use hearth_replica::machine::{Applied, Checkpointed, Listener};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::Observer;
 use super::driver::Input;
+use super::proposal::Intake;
 
 pub(super) struct Herald {
     inputs: UnboundedSender<Input>,
@@ -42,6 +43,11 @@ impl Herald {
         let observers = self.observers.read();
         let mut observers = observers.iter().filter_map(Weak::upgrade);
         observers.try_for_each(|observer| news(&*observer))
+    }
+
+    pub(super) fn intake(&self, shard: ShardId, applied: &Applied) -> Option<Intake> {
+        let observers = self.observers.read();
+        (observers.iter()).find_map(|observer| observer.upgrade()?.intake(shard, applied))
     }
 
     pub(super) fn announce(&self, news: impl Fn(&dyn Observer)) {

@@ -67,6 +67,11 @@ impl Outlet {
         true
     }
 
+    /// How much has been queued and not yet written.
+    pub(super) fn queued_bytes(&self) -> usize {
+        self.queue.lock().1
+    }
+
     /// Whether the other end of a quick link has missed some heartbeats. The link is given up only
     /// some seconds later.
     pub(super) fn is_quiet(&self) -> bool {

@@ -77,6 +77,10 @@ pub(crate) fn descriptors() -> u64 {
 pub trait Observer: Send + Sync {
     /// A command was applied, and readers of the machine can see its entries.
     fn applied(&self, shard: ShardId, applied: &Applied) {}
+    /// What this node has of the texts of a command that it proposed, and has just applied.
+    fn intake(&self, shard: ShardId, applied: &Applied) -> Option<proposal::Intake> {
+        None
+    }
     /// A majority has confirmed that this replica holds all that was committed a moment ago.
     fn confirmed(&self, shard: ShardId) {}
     /// A flush is about to become real, after which its commands are never applied again.
@@ -136,11 +140,6 @@ impl Node {
     /// This node's number.
     pub fn id(&self) -> NodeId {
         self.credentials.id
-    }
-
-    /// Whether a checkpoint now holds all of a shard's commands that an earlier run may have applied.
-    pub(crate) fn has_replayed(&self, shard: ShardId) -> bool {
-        self.machine.flushed().get(&shard) >= self.replay_ends.get(&shard)
     }
 
     /// Whether the node started with a log of a shard.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use foldhash::HashMap;
@@ -61,7 +61,6 @@ pub struct Peers {
     /// Starts at random, so that a reply to an earlier process matches nothing.
     next_request: AtomicU64,
     openings: AtomicU64,
-    bulk_opened: Mutex<HashMap<NodeId, Instant>>,
 }
 
 impl Peers {
@@ -73,7 +72,6 @@ impl Peers {
             handlers: Default::default(),
             waiting: Default::default(),
             openings: 0.into(),
-            bulk_opened: Default::default(),
             next_request: rand::random::<u64>().into(),
         }
     }
@@ -113,9 +111,10 @@ impl Peers {
         self.openings.load(Ordering::Relaxed)
     }
 
-    /// When the last bulk link to a node was opened.
-    pub(crate) fn bulk_opened(&self, node: NodeId) -> Option<Instant> {
-        self.bulk_opened.lock().get(&node).copied()
+    /// How much waits to be written to a link, if that is open.
+    pub(crate) fn queued_bytes(&self, node: NodeId, lane: Lane) -> Option<usize> {
+        let queued = (self.outlets.read().get(&(node, lane))).map(|it| it.queued_bytes());
+        queued.or((node == self.me).then_some(0))
     }
 
     /// Queues a message, without blocking.
@@ -236,9 +235,8 @@ impl Peers {
             old.close();
             self.fail_requests(node, lane);
         }
-        match lane {
-            Lane::Quick => _ = self.openings.fetch_add(1, Ordering::Relaxed),
-            Lane::Bulk => _ = self.bulk_opened.lock().insert(node, Instant::now()),
+        if lane == Lane::Quick {
+            self.openings.fetch_add(1, Ordering::Relaxed);
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use hearth_core::wire::call::Readers;
 use hearth_core::{Answer, Blob, GroupId, NamedClosing, Place, Seq, Verdict};
+use hearth_replica::catalog::Placement;
 use hearth_replica::consensus::Refusal;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -71,12 +72,30 @@ impl Addition {
     }
 }
 
+/// What a leader says of the texts of a command that it has applied.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Intake {
+    /// Where the shard is. The node that took the runs may have an old catalog.
+    pub(crate) placement: Placement,
+    /// For each group that got entries, the first of them, and those whose texts the leader lacks.
+    pub(crate) groups: Vec<(GroupId, Seq, Vec<Seq>)>,
+}
+
+impl Intake {
+    /// Whether the command made entry `seq`, and the leader cached the text with it.
+    pub(crate) fn has(&self, group: GroupId, seq: Seq) -> bool {
+        let of_group = self.groups.iter().find(|it| it.0 == group);
+        of_group
+            .is_some_and(|(_, first, lacked)| seq >= *first && lacked.binary_search(&seq).is_err())
+    }
+}
+
 /// What became of a proposal.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Fate {
     /// It was committed and applied. These are the answers for each run, how long it waited to be
-    /// applied, and what it added to each group if it is to be attested.
-    Applied(Vec<Vec<Answer>>, Duration, Vec<Addition>),
+    /// applied, what it added to each group if it is to be attested, and which texts the leader has.
+    Applied(Vec<Vec<Answer>>, Duration, Vec<Addition>, Option<Intake>),
     /// The node does not lead the shard, or stopped before it knew the outcome.
     NotLeader,
     /// The leader has too much to do.

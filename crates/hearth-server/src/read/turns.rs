@@ -47,6 +47,8 @@ pub(crate) enum Line<'a> {
     /// Missing bodies that one of those asks for, or that were fetched. A crowd can lack many, and
     /// no feed or check of access may wait behind them.
     Bodies,
+    /// Sweeping and mending the body cache, here or for another node. No reader waits for it.
+    Upkeep,
     /// A first view that one of those asks for. A storm brings so many that they must wait with
     /// the clients', or readers' bodies would wait behind them.
     Views,
@@ -137,7 +139,7 @@ impl<'a> Line<'a> {
 /// A node's lines. Clones share them.
 #[derive(Clone)]
 pub(crate) struct Turns {
-    lines: [Arc<Semaphore>; 6],
+    lines: [Arc<Semaphore>; 7],
     threads: Handle,
     urgent_threads: Handle,
 }
@@ -164,6 +166,7 @@ impl Turns {
             Line::Relays => (&self.lines[1], &self.threads),
             Line::Views | Line::Client(_) => (&self.lines[2], &self.threads),
             Line::Bodies => (&self.lines[5], &self.threads),
+            Line::Upkeep => (&self.lines[6], &self.threads),
             Line::Behind => (&self.lines[3], &self.threads),
             Line::ServerBehind => (&self.lines[4], &self.urgent_threads),
         };

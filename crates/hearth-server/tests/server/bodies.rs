@@ -574,7 +574,8 @@ async fn an_offer_reaches_every_replica_though_a_reader_has_had_one_fetch_the_bo
         let want = want(&mut client).await;
         supply(&mut client, want, TEXT, false).await;
     });
-    until_copies(&cluster, TEXT, 1).await;
+    let is_cached = async || (cluster.copies_on(1, TEXT) == 1).then_some(());
+    eventually("the reader's replica has it", is_cached).await;
     let offer = GetBodies {
         group: group.id,
         refs: vec![reference],

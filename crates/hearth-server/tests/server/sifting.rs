@@ -202,7 +202,7 @@ async fn erases_the_cache_of_a_shard_that_has_left(lost: &[&str]) {
     cluster.start_node(3);
     let is_erased = async || (copies(&cluster, 3) == [0, 0]).then_some(());
     eventually("its cache is erased", is_erased).await;
-    assert!(!data.join("bodies/filled-0").exists());
+    assert!(!data.join("bodies/marks-0").exists());
     assert_eq!(copies(&cluster, 4), [1, 1]);
 }
 
@@ -252,7 +252,7 @@ async fn sifting_goes_on_after_a_restart_and_erases_without_a_majority() {
     // As if it had stopped just after that state came as a snapshot.
     fs::remove_dir_all(&bodies).unwrap();
     fs::rename(cached, &bodies).unwrap();
-    fs::write(bodies.join("unsifted-0"), "").unwrap();
+    fs::remove_file(bodies.join("marks-0")).ok();
     scene.cluster.cache(1, 0, STRAY);
     scene.cluster.start_node(1);
     scene.until_erased(&[RETRACTED, HIDDEN, OUTDATED]).await;

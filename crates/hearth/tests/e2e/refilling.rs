@@ -215,7 +215,15 @@ fn the_files_of_another_devices_revision_are_copied_though_that_device_is_gone()
     phone.add_peer(&b);
     dev.kill("phone");
     eventually("it is saved", || b.texts(group) == ["typo"]);
-    (NODES.iter()).for_each(|node| dev.until_erased(node, "plans 0"));
+    // The host keeps a file that the new version pins too, so it has to lose it in another way.
+    until_cached(&dev, "typo");
+    until_cached(&dev, "plans 0");
+    for node in NODES {
+        dev.kill(node);
+        std::fs::remove_dir_all(dev.process(node).dir.join("data/bodies/parts")).unwrap();
+        dev.until_erased(node, "plans 0");
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
     dev.restart("home-a");
     until_cached(&dev, "plans 0");
 }

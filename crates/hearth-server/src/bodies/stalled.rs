@@ -12,13 +12,15 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::future::join_all;
-use hearth_core::{EditId, Effect, Entry, GroupId, Seq};
+use hearth_core::{EditId, GroupId, Seq};
 use hearth_replica::ShardId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::bodies::caught_up::RENEWED_AFTER_MS;
-use crate::bodies::{Bodies, Shown, parts};
+use super::caught_up::RENEWED_AFTER_MS;
+use super::compare::touched;
+use super::marks::GainsRead;
+use super::{Bodies, Shown, parts};
 use crate::node::Request;
 use crate::read::Line;
 
@@ -63,6 +65,7 @@ struct Watch {
     applied: Option<Option<u64>>,
     /// How far another's log of each group has been gone through.
     read_to: HashMap<GroupId, Seq>,
+    gains: Option<GainsRead>,
 }
 
 impl Bodies {
@@ -94,7 +97,9 @@ impl Bodies {
             return None;
         }
         // Its own state lets in a late copy of what an earlier round has erased.
-        if self.refilled.lock().remove(&shard) {
+        let (end, gains) = self.ward(shard)?.marks.lock().gains.since(watch.gains);
+        watch.gains = Some(end);
+        if gains.is_none_or(|it| !it.is_empty()) {
             watch.read_to.clear();
         }
         let heads = move |this: &Self| {
@@ -117,7 +122,7 @@ impl Bodies {
                     })
                     .await?;
                 let read_to = Vec::from_iter(news.iter().map(|it| (it.group, it.read_to)));
-                let erase = move |this: &Self| this.erase_outdated(shard, epoch, news);
+                let erase = move |this: &Self| this.erase_listed(shard, epoch, news);
                 self.read(Line::Relays, erase).await.ok()??;
                 watch.read_to.extend(read_to);
             }
@@ -145,10 +150,10 @@ impl Bodies {
         None
     }
 
-    fn erase_outdated(&self, shard: ShardId, epoch: u32, news: Vec<Outdated>) -> Option<()> {
+    fn erase_listed(&self, shard: ShardId, epoch: u32, news: Vec<Outdated>) -> Option<()> {
         let [records, files] = self.shelves(shard).ok()?;
         // Until then a record that is not found may be the current one.
-        self.has_read_files(shard).then_some(())?;
+        self.is_indexed(shard).then_some(())?;
         for Outdated {
             group, head, posts, ..
         } in news
@@ -206,10 +211,7 @@ impl Bodies {
         let head = self.head_of(shard, group).filter(|head| *head > after)?;
         let reader = self.node.machine().group(shard, group).ok()?;
         let (_, log) = reader.log(after, count).ok()?;
-        let touched = |entry: &Entry| match &entry.effect {
-            Effect::Revise(revised) => Some(revised.post),
-            _ => entry.withdraws(),
-        };
+        let touched = |entry| touched(entry).filter(|post| *post != entry.id);
         let posts = Vec::from_iter(log.entries().iter().filter_map(touched));
         let kept = self.door(shard, group).ok()?.kept(&posts)?;
         let mut posts = Vec::from_iter(posts.into_iter().zip(kept));

@@ -1,0 +1,168 @@
+//! The two ways into the cache: with an entry, and after it.
+//!
+//! Applying an entry does at once what a [sweep](super::sweep) would do later, and moves the mark
+//! past it. So a replica that keeps up never reads its log again for its bodies' sake.
+
+use hearth_core::{Blob, EditId, Effect, Entry, GroupId};
+use hearth_replica::ShardId;
+use hearth_replica::machine::Applied;
+use hearth_store::bodies::Label;
+
+use super::marks::GroupMark;
+use super::transit::{Kind, Waiting};
+use super::ward::Ward;
+use super::{Bodies, Origin, Shown, parts};
+use crate::node::proposal::Intake;
+
+impl Bodies {
+    /// Brings the cache in line with the entries of a command.
+    pub(super) fn follow(&self, ward: &Ward, applied: &Applied) {
+        let marks = &mut *ward.marks.lock();
+        let mut transit = self.transit.lock();
+        let (catalog, has_left) = (self.node.catalog(), self.has_left());
+        for (group, entries) in &applied.groups {
+            let mark = marks.groups.entry(*group).or_default();
+            for entry in entries.entries() {
+                // A restart replays entries that the cache has followed already.
+                if entry.seq <= mark.seq && !marks.is_level {
+                    continue;
+                }
+                mark.advance(entry.seq, entry.id);
+                erase_outdated(ward, mark, entry, marks.is_level, &transit);
+                let Some((post, _)) = entry.content() else {
+                    continue;
+                };
+                if !has_left && !catalog.orders().purged.contains_key(&post) {
+                    self.shelve(ward, (*group, mark), (entry, post), &mut transit);
+                }
+                if entry.seq <= mark.asked_to {
+                    marks.gains.add(*group, entry.seq);
+                }
+            }
+        }
+    }
+
+    /// Moves an entry's text from transit to the shelf, or notes a hole. It waits on if that is full.
+    fn shelve(
+        &self,
+        ward: &Ward,
+        (group, mark): (GroupId, &mut GroupMark),
+        (entry, post): (&Entry, EditId),
+        transit: &mut Waiting,
+    ) {
+        let label = Label::new(&group, &entry.author, entry.seq);
+        let taken = transit.take_if(&entry.id, |body| {
+            self.unwritten.note(body.len());
+            match post == entry.id {
+                true => ward.records.store_first(label, &post, body),
+                false => ward.records.store(label, &post, body),
+            }
+        });
+        if !matches!(taken, Some(Kind::Plain | Kind::Uncacheable)) {
+            mark.add_hole(entry.seq);
+        }
+    }
+
+    /// Call it after [`Self::follow`], and before the shard's next command.
+    pub(super) fn intake_of(&self, shard: ShardId, applied: &Applied) -> Option<Intake> {
+        let ward = self.ward(shard)?;
+        let placement = self.node.catalog().placements().get(&shard)?.clone();
+        let marks = Some(ward.marks.lock()).filter(|it| it.is_level && !self.has_left())?;
+        let groups = applied.groups.iter().filter_map(|(group, entries)| {
+            let (holes, entries) = (&marks.groups.get(group)?.holes, entries.entries());
+            let lacks_text = |it: &&Entry| {
+                holes.contains(it.seq)
+                    && it
+                        .content()
+                        .is_some_and(|(post, _)| !ward.records.has(&post))
+            };
+            let lacked = entries.iter().filter(lacks_text).map(|entry| entry.seq);
+            Some((*group, entries.first()?.seq, lacked.collect()))
+        });
+        let groups = groups.collect();
+        Some(Intake { placement, groups })
+    }
+
+    /// Caches records and parts that did not come with their entries, if each is of its post's current
+    /// version. Says whether none of those was left out.
+    pub(super) fn refill(&self, origin: Origin, bodies: &[(Shown, Blob)]) -> bool {
+        self.try_refill(origin, bodies) == Some(true)
+    }
+
+    fn try_refill(&self, origin: Origin, bodies: &[(Shown, Blob)]) -> Option<bool> {
+        let (ward, group) = (self.ward(origin.shard)?, origin.group);
+        let tickets = ward.shelves().map(|shelf| shelf.ticket());
+        let (marked, is_level) = {
+            let mut marks = ward.marks.lock();
+            (marks.of(group).seq, marks.is_level)
+        };
+        let posts = Vec::from_iter(bodies.iter().map(|(it, _)| it.reference.uri.post));
+        let (head, posts) = self.standing(origin.shard, group, &posts)?;
+        // A lender may not answer, but may be sent the only copy.
+        let is_sound = is_level || self.node.route(origin.shard).answers;
+        (is_sound && head >= marked && self.is_in(origin.epoch) && !self.has_left())
+            .then_some(())?;
+        let mut is_whole = true;
+        for ((shown, body), now) in bodies.iter().zip(posts) {
+            let is_current = |(_, it): &(_, Shown)| it.version == shown.version;
+            let Some((seq, _)) = now.and_then(|it| it.kept).filter(is_current) else {
+                continue;
+            };
+            let (uri, id) = (shown.reference.uri, parts::cached_as(shown));
+            let number = usize::from(shown.part.is_some());
+            let (shelf, label) = (ward.shelves()[number], Label::new(&group, &uri.owner, seq));
+            if shelf.get(&id).is_some_and(|held| held == body.0) || !shown.matches(body) {
+                continue;
+            }
+            let mut marks = ward.marks.lock();
+            // After a crash the hiding might be replayed without the unhiding, and erase it again.
+            let is_early = marks.of(group).reshown.iter().any(|it| it.1 == uri.post);
+            if is_early || !shelf.restock(tickets[number], label, &uri.post, &id, body) {
+                is_whole = false;
+                continue;
+            }
+            self.unwritten.note(body.len());
+            marks.of(group).ask_again(seq);
+            marks.gains.add(group, seq);
+        }
+        Some(is_whole)
+    }
+}
+
+/// Erases what `entry` has outdated for certain, and leaves the rest to a sweep. Unless the state
+/// `is_level`, the cache may hold a later version, or a text that was offered after an unhiding.
+fn erase_outdated(
+    ward: &Ward,
+    mark: &mut GroupMark,
+    entry: &Entry,
+    is_level: bool,
+    transit: &Waiting,
+) {
+    let (post, erases_text, erases_parts) = match &entry.effect {
+        Effect::Retract { post, at: Some(_) } => (*post, true, true),
+        Effect::Hide { post, on: true, .. } => (*post, is_level, is_level),
+        Effect::Hide { post, .. } => {
+            mark.reshown.retain(|it| it.1 != *post);
+            mark.reshown.push((entry.seq, *post));
+            ward.to_store.notify_one();
+            (*post, false, false)
+        }
+        Effect::Revise(revised) => {
+            // The new version may pin the same files.
+            let has_parts = transit.kind_of(&entry.id) == Some(Kind::WithParts);
+            (revised.post, is_level, is_level && !has_parts)
+        }
+        _ => return,
+    };
+    if erases_parts && !mark.holes.is_empty() && !ward.records.has(&post) {
+        // The post's hole is closed when this entry is looked at.
+        mark.unasked.insert(entry.seq);
+    }
+    // Either way, no body that was checked against an earlier state gets in.
+    (ward.records).erase_as(&post, erases_text.then_some(post));
+    (ward.parts).erase_as(&post, parts::ids(&post).take_while(|_| erases_parts));
+    if !erases_parts {
+        mark.unswept.insert(entry.seq);
+        ward.to_sweep.notify_one();
+    }
+}

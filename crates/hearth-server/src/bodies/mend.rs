@@ -1,0 +1,278 @@
+//! Filling a replica's holes from its *fellows*: the shard's other replicas, and its lenders.
+//!
+//! Each hole is asked about once. It is asked about again only when a fellow says that it has gained
+//! that body, or cannot say what it has gained, as after a restart. So a text that nobody has costs
+//! one short question for each shard every few seconds, however many such there are.
+//!
+//! Safety: what is lent comes in as any late body does, by a state that a majority has just confirmed.
+//! No write waits for any of this.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures_util::future::join_all;
+use hearth_client::count;
+use hearth_core::backoff::Backoff;
+use hearth_core::{GroupId, Seq};
+use hearth_replica::NodeId;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::compare::STEP_ENTRIES;
+use super::fetch::genuine;
+use super::lending::{Borrow, WhatIsNew};
+use super::marks::{GainsRead, Seqs};
+use super::ward::Ward;
+use super::{Bodies, Origin, Shown, TEND_PERIOD};
+use crate::read::Line;
+
+/// How often the fellows are asked what they have gained, while there are holes.
+const NEWS_PERIOD: Duration = Duration::from_secs(4);
+/// How long a text that is only a little behind its entry is given to arrive by itself.
+const GRACE: Duration = Duration::from_millis(250);
+const CONFIRM_WAIT: Duration = Duration::from_secs(10);
+/// The pause after a round has failed, as it does each time on a full disk.
+const AFTER_FAILURE: Backoff = Backoff::new(100, 5_000);
+/// A request ends with the body that takes it past this size.
+const BATCH_BYTES: usize = 1 << 20;
+/// Nothing is borrowed with less free space than this, which is more than the log's own reserve.
+const ROOM_BYTES: u64 = 320 << 20;
+/// A hole is looked at for its record, then for the parts that this pins, and last to close it.
+const PASSES: usize = 3;
+
+/// A whole round: every hole of the entries before it was asked about, and what came is on the disk.
+#[derive(Clone)]
+pub(super) struct Mended {
+    /// The round of the marks.
+    pub(super) round: u64,
+    /// The version of the placement, if that had lenders.
+    pub(super) lent_at: Option<u64>,
+    /// The fellows that could not be asked though holes are left, each with the time since when.
+    pub(super) absent: BTreeMap<NodeId, Instant>,
+    /// Whether it stopped short, since the rest would not fit on the disk.
+    pub(super) lacks_room: bool,
+}
+
+struct Mender {
+    bodies: Arc<Bodies>,
+    ward: Arc<Ward>,
+    /// The fellows that have been asked about every hole but the unasked, each with how far its gains
+    /// have been read, and whether its own cache was filled.
+    present: BTreeMap<NodeId, (GainsRead, bool)>,
+    absent: BTreeMap<NodeId, Instant>,
+    /// When the fellows are next asked for news.
+    news_at: Instant,
+    lacks_room: bool,
+}
+
+impl Bodies {
+    pub(super) async fn keep_mending(self: Arc<Self>, ward: Arc<Ward>) {
+        let mut mender = Mender {
+            bodies: self,
+            ward: ward.clone(),
+            present: BTreeMap::new(),
+            absent: BTreeMap::new(),
+            news_at: Instant::now(),
+            lacks_room: false,
+        };
+        let mut failures = 0;
+        loop {
+            let began = Instant::now();
+            failures = mender.mend().await.map_or(failures + 1, |()| 0);
+            ward.tried.send_replace(began);
+            let pause = match failures {
+                0 => TEND_PERIOD,
+                _ => Duration::from_millis(AFTER_FAILURE.ms(failures)),
+            };
+            if timeout(pause, ward.to_mend.notified()).await.is_ok() {
+                mender.news_at = Instant::now();
+            }
+        }
+    }
+}
+
+impl Mender {
+    /// Makes a round if one is due. After `None` it must be made again.
+    async fn mend(&mut self) -> Option<()> {
+        let (bodies, ward, began) = (self.bodies.clone(), self.ward.clone(), Instant::now());
+        let (round, is_ready, holes, unasked) = {
+            let marks = ward.marks.lock();
+            let (holes, unasked) = (marks.count(|it| &it.holes), marks.count(|it| &it.unasked));
+            (marks.round, marks.is_surveyed, holes, unasked)
+        };
+        let catalog = bodies.node.catalog();
+        let awaited = bodies.awaited(&catalog, ward.shard);
+        let is_awaited = awaited.is_some_and(|lent_at| {
+            (ward.mended_for(lent_at)).is_none_or(|it| !it.absent.is_empty() || it.lacks_room)
+        });
+        let is_due = is_awaited || unasked > 0 || holes > 0 && began >= self.news_at;
+        if !is_ready || !is_due || !bodies.is_replica(&catalog, ward.shard) {
+            return Some(());
+        }
+        if is_awaited {
+            // A saved text is sure to be on the leader, so a lender that leads may yet get the only copy.
+            let leader = bodies.node.route(ward.shard).leader;
+            if leader.is_none_or(|it| catalog.lenders(ward.shard).contains(&it)) {
+                return Some(());
+            }
+            self.confirm().await?;
+        }
+        let heads = ward.marks_in(round)?.heads();
+        if !is_awaited && unasked > 0 {
+            sleep(GRACE).await;
+        }
+        let mut fellows = catalog.holders(ward.shard);
+        fellows.retain(|node| *node != bodies.node.id());
+        self.read_news(&fellows, round).await?;
+        self.lacks_room = false;
+        loop {
+            let is_last = !is_awaited || ward.marks_in(round)?.is_swept_to(&heads);
+            for _ in 0..PASSES {
+                for &(group, head) in &heads {
+                    self.fill_group(round, group, head).await?;
+                }
+            }
+            if is_last {
+                break;
+            }
+            sleep(GRACE).await;
+        }
+        // A long round is followed by as long a rest.
+        self.news_at = Instant::now() + NEWS_PERIOD.max(began.elapsed());
+        let has_holes = ward.marks_in(round)?.count(|it| &it.holes) > 0;
+        fellows.retain(|node| has_holes && !self.present.contains_key(node));
+        let since = |node| {
+            (
+                node,
+                self.absent.get(&node).copied().unwrap_or_else(Instant::now),
+            )
+        };
+        self.absent = fellows.into_iter().map(since).collect();
+        match awaited.filter(|_| is_awaited) {
+            Some(lent_at) => self.report(round, lent_at).await,
+            None => Some(()),
+        }
+    }
+
+    async fn confirm(&self) -> Option<()> {
+        let confirmed = timeout(CONFIRM_WAIT, self.bodies.confirm(self.ward.shard));
+        confirmed.await.ok()?
+    }
+
+    /// Gets what was borrowed onto the disk, and only then lets moves go on.
+    async fn report(&self, round: u64, lent_at: Option<u64>) -> Option<()> {
+        let (ward, absent, lacks_room) = (&self.ward, self.absent.clone(), self.lacks_room);
+        (self.bodies.store(ward).await || lacks_room).then_some(())?;
+        let mut marks = ward.marks_in(round)?;
+        let has_all = absent.is_empty() || self.present.values().any(|(_, is_filled)| *is_filled);
+        if has_all && !lacks_room && !std::mem::replace(&mut marks.is_filled, true) {
+            ward.to_store.notify_one();
+        }
+        *ward.mended.lock() = Some(Mended {
+            round,
+            lent_at,
+            absent,
+            lacks_room,
+        });
+        Some(())
+    }
+
+    async fn read_news(&mut self, fellows: &[NodeId], round: u64) -> Option<()> {
+        let (bodies, shard, known) = (
+            &self.bodies,
+            self.ward.shard,
+            std::mem::take(&mut self.present),
+        );
+        let ask = |node: &NodeId| {
+            let (node, since) = (*node, known.get(node).map(|it| it.0));
+            async move {
+                (
+                    node,
+                    bodies.ask_fellow(node, &WhatIsNew { shard, since }).await,
+                )
+            }
+        };
+        for (node, news) in join_all(fellows.iter().map(ask)).await {
+            if let Some(Some(news)) = news {
+                self.ward.marks_in(round)?.ask_again(news.gains);
+                self.present.insert(node, (news.end, news.is_filled));
+            }
+        }
+        Some(())
+    }
+
+    /// Asks about a group's unasked holes up to `head`, newest first.
+    async fn fill_group(&mut self, round: u64, group: GroupId, head: Seq) -> Option<()> {
+        let mut due = self.ward.marks_in(round)?.of(group).unasked.clone();
+        due.remove_range(head + 1..);
+        while !due.is_empty() && !self.lacks_room {
+            let free_bytes = self.bodies.node.data().free_bytes();
+            self.lacks_room = free_bytes.unwrap_or(0) < ROOM_BYTES;
+            if self.lacks_room {
+                break;
+            }
+            let seqs = Seqs::from_iter(due.iter().rev().take(STEP_ENTRIES));
+            due -= &seqs;
+            self.ward.marks_in(round)?.of(group).unasked -= &seqs;
+            if self
+                .fill(round, group, Vec::from_iter(&seqs))
+                .await
+                .is_none()
+            {
+                self.ward.marks_in(round)?.of(group).unasked |= seqs;
+                return None;
+            }
+        }
+        Some(())
+    }
+
+    async fn fill(&mut self, round: u64, group: GroupId, seqs: Vec<Seq>) -> Option<()> {
+        let (bodies, ward) = (self.bodies.clone(), self.ward.clone());
+        let origin = bodies.origin(ward.shard, group);
+        let compare = move |this: &Bodies| this.compare(&ward, round, group, &seqs);
+        let lacking = bodies.read(Line::Upkeep, compare).await.ok()??.lacking;
+        let mut lacking = lacking.into_iter().peekable();
+        while lacking.peek().is_some() {
+            let (mut last, mut wanted, mut size_bytes) = (0, Vec::new(), 0);
+            while let Some((seq, shown)) = lacking.next_if(|_| size_bytes < BATCH_BYTES) {
+                (last, size_bytes) = (last.max(seq), size_bytes + shown.size as usize);
+                wanted.push(shown);
+            }
+            let _turn = bodies.borrowing.acquire().await.ok()?;
+            self.borrow(origin, last, wanted).await?;
+        }
+        Some(())
+    }
+
+    /// Caches those of `wanted` that wait here in transit, or that any fellow has.
+    async fn borrow(&mut self, origin: Origin, seq: Seq, wanted: Vec<Shown>) -> Option<()> {
+        let mut borrow = Borrow {
+            origin,
+            seq,
+            wanted,
+        };
+        let mut found = self.bodies.waiting(&mut borrow.wanted);
+        for node in Vec::from_iter(self.present.keys().copied()) {
+            if borrow.wanted.is_empty() {
+                break;
+            }
+            let Some(Some(lent)) = self.bodies.ask_fellow(node, &borrow).await else {
+                self.present.remove(&node);
+                continue;
+            };
+            let mut lent: HashMap<_, _> = genuine(&borrow.wanted, lent).collect();
+            lent.retain(|_, body| !body.uncached);
+            let came = (borrow.wanted).extract_if(.., |it| lent.contains_key(&it.reference));
+            found.extend(came.map(|it| (it, lent[&it.reference].bytes.clone())));
+        }
+        if found.is_empty() {
+            return Some(());
+        }
+        // The lender may have missed a retraction too.
+        self.confirm().await?;
+        count!("bodies_mended", found.len());
+        let refill = move |this: &Bodies| this.refill(origin, &found);
+        (self.bodies.read(Line::Upkeep, refill).await.ok()?).then_some(())
+    }
+}

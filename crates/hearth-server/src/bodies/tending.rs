@@ -1,0 +1,66 @@
+//! The loops that write the caches' files, and see to late texts and purges.
+//!
+//! Texts and attachments may be on different disks. Each cache has a loop of its own, so that one disk
+//! that hangs stops no write or erasure on the other.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use hearth_store::bodies::BodyCache;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::{Bodies, TEND_PERIOD};
+
+/// The loops are woken early after this much has been cached, so that a burst goes at the disk's pace.
+const WAKE_BYTES: usize = 4 << 20;
+
+/// Counts what is put on the shelves.
+#[derive(Default)]
+pub(super) struct Unwritten(AtomicUsize, watch::Sender<()>);
+
+impl Unwritten {
+    pub(super) fn note(&self, size_bytes: usize) {
+        if self.0.fetch_add(size_bytes, Relaxed) % WAKE_BYTES + size_bytes >= WAKE_BYTES {
+            self.1.send_replace(());
+        }
+    }
+}
+
+impl Bodies {
+    pub(super) fn start_tending(self: &Arc<Self>) {
+        self.repeat(|this| this.tend(&this.cache));
+        self.repeat(|this| this.tend(&this.parts));
+        self.repeat(|this| this.erase_purged().map(|()| false));
+        self.repeat(|this| {
+            this.cache_latecomers();
+            Ok(false)
+        });
+    }
+
+    /// Does `work` each period, and again at once if it gives `true`.
+    fn repeat(self: &Arc<Self>, work: fn(&Self) -> io::Result<bool>) {
+        let (this, mut wakes) = (self.clone(), self.unwritten.1.subscribe());
+        tokio::spawn(async move {
+            loop {
+                let worker = this.clone();
+                match spawn_blocking(move || work(&worker)).await {
+                    Ok(Ok(true)) => continue,
+                    Ok(Err(error)) => this.fail(error),
+                    _ => {}
+                }
+                timeout(TEND_PERIOD, wakes.changed()).await.ok();
+            }
+        });
+    }
+
+    fn tend(&self, cache: &BodyCache) -> io::Result<bool> {
+        let has_more = cache.tend()?;
+        for shard in cache.take_damaged() {
+            self.open_ward(shard)?.void()?;
+        }
+        Ok(has_more)
+    }
+}

@@ -1,0 +1,221 @@
+//! One shard's [`Marks`], shared between threads and kept in a file.
+//!
+//! Safety: the file never claims more than the disk holds. The marks are copied first, then the
+//! shelves are synced, and only then is the copy stored, with the lengths of the shelves' files. It
+//! counts at a start only if those files are still as long. An older copy is as good, since all
+//! after it is swept again. With none, everything is, so a file that cannot be written costs only time.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hearth_core::GroupId;
+use hearth_replica::ShardId;
+use hearth_store::bodies::{Extent, Shelf};
+use hearth_store::disk::Disk;
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, timeout};
+
+use super::Bodies;
+use super::marks::{GroupMark, Marks};
+use super::mend::Mended;
+
+/// How often the texts that came with their edits are synced.
+const SYNC_PERIOD: Duration = Duration::from_secs(2);
+/// How often the marks are stored. A start sweeps the entries of this long again.
+const STORE_PERIOD: Duration = Duration::from_secs(30);
+
+/// All that a node has of one shard's bodies.
+pub(super) struct Ward {
+    pub(super) shard: ShardId,
+    pub(super) records: Arc<Shelf>,
+    pub(super) parts: Arc<Shelf>,
+    /// The lock is held while a body is put on a shelf or erased from it.
+    pub(super) marks: Mutex<Marks>,
+    /// How the last round of mending ended, if it was whole.
+    pub(super) mended: Mutex<Option<Mended>>,
+    /// When the last round of mending that has ended was begun.
+    pub(super) tried: watch::Sender<Instant>,
+    pub(super) to_sweep: Notify,
+    pub(super) to_mend: Notify,
+    pub(super) to_store: Notify,
+    /// One for each shelf and one for the file, so that a hung disk ties up only a thread for each.
+    turns: [Arc<tokio::sync::Mutex<()>>; 3],
+    disk: Arc<dyn Disk>,
+    /// What the file holds. The lock is held while that changes.
+    stored: Mutex<Option<Stored>>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Stored {
+    groups: BTreeMap<GroupId, GroupMark>,
+    is_filled: bool,
+    extents: [Extent; 2],
+}
+
+impl Ward {
+    /// Nothing may have been written to the shelves since they were opened.
+    pub(super) fn open(
+        disk: Arc<dyn Disk>,
+        shard: ShardId,
+        [records, parts]: [Arc<Shelf>; 2],
+    ) -> Self {
+        let is_whole = |it: &Stored| records.covers(&it.extents[0]) && parts.covers(&it.extents[1]);
+        let stored = read(&*disk, &file_name(shard)).filter(is_whole);
+        let mut marks = Marks::default();
+        match stored.clone() {
+            Some(it) => {
+                (marks.groups, marks.is_filled, marks.is_sifted) = (it.groups, it.is_filled, true)
+            }
+            // The files may grow as long again.
+            None => drop(remove(&*disk, shard)),
+        }
+        marks.ask_again(None);
+        Self {
+            shard,
+            records,
+            parts,
+            marks: Mutex::new(marks),
+            mended: Mutex::default(),
+            tried: watch::Sender::new(Instant::now()),
+            to_sweep: Notify::new(),
+            to_mend: Notify::new(),
+            to_store: Notify::new(),
+            turns: Default::default(),
+            disk,
+            stored: Mutex::new(stored),
+        }
+    }
+
+    pub(super) fn shelves(&self) -> [&Arc<Shelf>; 2] {
+        [&self.records, &self.parts]
+    }
+
+    pub(super) fn losses(&self) -> [u64; 2] {
+        self.shelves().map(|shelf| shelf.losses())
+    }
+
+    /// The marks, unless `round` is over.
+    pub(super) fn marks_in(&self, round: u64) -> Option<MutexGuard<'_, Marks>> {
+        Some(self.marks.lock()).filter(|marks| marks.round == round)
+    }
+
+    /// Forgets the marks, durably. That needs no room on the disk.
+    pub(super) fn void(&self) -> io::Result<()> {
+        let mut stored = self.stored.lock();
+        // A body on its way in may have been checked against the old state.
+        self.shelves().iter().for_each(|shelf| shelf.void_tickets());
+        self.marks.lock().void();
+        *stored = None;
+        remove(&*self.disk, self.shard)
+    }
+
+    /// Syncs the shelves and stores the marks. Says whether the disk now holds all that they claim.
+    fn store(&self) -> io::Result<bool> {
+        let marks = self.marks.lock();
+        let (round, losses, is_sifted) = (marks.round, marks.losses, marks.is_sifted);
+        let draft = Stored {
+            groups: marks.groups.clone(),
+            is_filled: marks.is_filled,
+            extents: self.shelves().map(|shelf| shelf.extent()),
+        };
+        drop(marks);
+        for (shelf, losses) in self.shelves().into_iter().zip(losses) {
+            shelf.secure()?;
+            if !is_sifted || !shelf.is_indexed() || !shelf.persist(losses)? {
+                return Ok(false);
+            }
+        }
+        let mut stored = self.stored.lock();
+        if self.marks_in(round).is_none() {
+            return Ok(false);
+        }
+        if stored.as_ref() != Some(&draft) && self.write(&draft).is_ok() {
+            let mut marks = self.marks.lock();
+            for (group, passed) in &draft.groups {
+                (marks.of(*group).reshown).retain(|(seq, _)| *seq > passed.seq);
+            }
+            *stored = Some(draft);
+        }
+        Ok(true)
+    }
+
+    fn write(&self, stored: &Stored) -> io::Result<()> {
+        let mut bytes = postcard::to_stdvec(stored).map_err(io::Error::other)?;
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        let name = file_name(self.shard);
+        let draft = format!("{name}.draft");
+        let file = self.disk.create(&draft)?;
+        file.write_at(0, &bytes).and_then(|()| file.sync())?;
+        self.disk.rename(&draft, &name)?;
+        self.disk.sync()
+    }
+}
+
+fn file_name(shard: ShardId) -> String {
+    format!("marks-{shard}")
+}
+
+fn read(disk: &dyn Disk, name: &str) -> Option<Stored> {
+    let file = disk.open(name).ok()?;
+    let mut bytes = vec![0; file.size_bytes().ok()? as usize];
+    file.read_at(0, &mut bytes).ok()?;
+    let (bytes, checksum) = bytes.split_last_chunk()?;
+    (crc32fast::hash(bytes).to_le_bytes() == *checksum).then_some(())?;
+    postcard::from_bytes(bytes).ok()
+}
+
+fn remove(disk: &dyn Disk, shard: ShardId) -> io::Result<()> {
+    match disk.remove(&file_name(shard)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| disk.sync()),
+    }
+}
+
+impl Bodies {
+    pub(super) async fn keep_storing(self: Arc<Self>, ward: Arc<Ward>) {
+        // The shards of a node take turns with its disk.
+        let mut sync_in = SYNC_PERIOD.mul_f64(rand::random());
+        let mut stored_at = Instant::now();
+        loop {
+            let is_urgent = timeout(sync_in, ward.to_store.notified()).await.is_ok();
+            let is_awaited = (ward.marks.lock().groups.values()).any(|it| !it.reshown.is_empty());
+            self.sync(&ward, false, ward.records.losses()).await;
+            if is_urgent || is_awaited || stored_at.elapsed() >= STORE_PERIOD {
+                // Attachments may be on another disk, which must not stop the syncing of texts.
+                timeout(SYNC_PERIOD, self.store(&ward)).await.ok();
+                stored_at = Instant::now();
+            }
+            sync_in = SYNC_PERIOD;
+        }
+    }
+
+    /// Syncs the records, or else the parts. Says whether that shelf's losses are still `losses`.
+    pub(super) async fn sync(&self, ward: &Ward, has_parts: bool, losses: u64) -> bool {
+        let shelf = ward.shelves()[usize::from(has_parts)].clone();
+        let turn = &ward.turns[usize::from(has_parts)];
+        self.in_turn(turn, move || shelf.persist(losses)).await
+    }
+
+    /// See [`Ward::store`].
+    pub(super) async fn store(&self, ward: &Arc<Ward>) -> bool {
+        let own = ward.clone();
+        self.in_turn(&ward.turns[2], move || own.store()).await
+    }
+
+    /// This takes no reader's turn: it may wait for a checkpoint, and a checkpoint for it.
+    async fn in_turn(
+        &self,
+        turn: &Arc<tokio::sync::Mutex<()>>,
+        write: impl FnOnce() -> io::Result<bool> + Send + 'static,
+    ) -> bool {
+        let turn = turn.clone().lock_owned().await;
+        let written = spawn_blocking(move || (write(), turn).0).await;
+        let written = written.unwrap_or(Ok(false));
+        written.map_err(|error| self.fail(error)) == Ok(true)
+    }
+}

@@ -1,0 +1,148 @@
+//! Every replica comes to have each text and file that any of them has, with the owners offline.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use hearth_core::Action;
+use tokio::time::sleep;
+
+use crate::bodies::{FILE, TEXT, body, offer, post, post_with_file, until_copies};
+use crate::loss::copy_folder;
+use crate::offers::while_supplying;
+use crate::support::{Client, Cluster, Group, Member, eventually};
+
+const RETRACTED: &[u8] = b"a text that is retracted";
+
+/// Three nodes with one shard, whose first filling is over.
+async fn setting() -> (Cluster, Client, Member, Group) {
+    let cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    cluster.until_at_rest(1).await;
+    (cluster, client, owner, group)
+}
+
+fn shelf(cluster: &Cluster, node: usize) -> PathBuf {
+    cluster.configs[&node].data.join("bodies/0")
+}
+
+/// Saves a post with no text, and has only node 1 get that, for a reader.
+async fn fetch_to_first(cluster: &Cluster, owner: &Member, group: Group) {
+    let (reference, bare) = post(owner, group);
+    let seq = cluster.connect(1).await.save(&[bare]).await[0];
+    let is_read = async || body(cluster, 1, group, seq, reference).await.map(drop);
+    while_supplying(cluster, 1, owner, TEXT, eventually("it is read", is_read)).await;
+}
+
+#[tokio::test]
+async fn a_replica_gets_what_was_saved_while_it_was_away_but_nothing_that_was_retracted() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    cluster.kill(3);
+    let (post, _) = client.post(&owner, group, RETRACTED).await;
+    client.post(&owner, group, TEXT).await;
+    until_copies(&cluster, TEXT, 2).await;
+    client.act(&owner, group, Action::Retract { post }).await;
+    cluster.start_node(3);
+    until_copies(&cluster, TEXT, 3).await;
+    until_copies(&cluster, RETRACTED, 0).await;
+}
+
+#[tokio::test]
+async fn a_cache_that_has_gone_back_gets_the_texts_and_files_since_and_erases_what_was_retracted() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let (post, _) = client.post(&owner, group, RETRACTED).await;
+    until_copies(&cluster, RETRACTED, 3).await;
+    let [bodies, earlier] = ["bodies", "../earlier"].map(|it| cluster.configs[&3].data.join(it));
+    cluster.stop(3);
+    copy_folder(&bodies, &earlier);
+    cluster.start_node(3);
+    cluster.ready().await;
+    post_with_file(&cluster, &mut client, &owner, group).await;
+    let (_, seq) = client.act(&owner, group, Action::Retract { post }).await;
+    drop(client);
+    cluster.until_checkpoint(3, group, seq).await;
+    cluster.kill(3);
+    fs::remove_dir_all(&bodies).unwrap();
+    fs::rename(earlier, bodies).unwrap();
+    cluster.start_node(3);
+    until_copies(&cluster, FILE, 3).await;
+    until_copies(&cluster, RETRACTED, 0).await;
+}
+
+#[tokio::test]
+async fn a_file_that_is_shorter_than_the_marks_say_is_made_up_for() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    client.post(&owner, group, TEXT).await;
+    until_copies(&cluster, TEXT, 3).await;
+    cluster.stop(3);
+    fs::write(shelf(&cluster, 3).join("0"), "").unwrap();
+    assert_eq!(cluster.copies_on(3, TEXT), 0);
+    cluster.start_node(3);
+    until_copies(&cluster, TEXT, 3).await;
+}
+
+#[tokio::test]
+async fn a_text_whose_write_failed_is_copied_once_the_disk_works_again() {
+    let (cluster, mut client, owner, group) = setting().await;
+    // No file can be made under a name that leads nowhere. Each failure uses up a name.
+    let names = Vec::from_iter((0..2).map(|it| shelf(&cluster, 3).join(it.to_string())));
+    (names.iter()).for_each(|name| symlink("missing/file", name).unwrap());
+    client.post(&owner, group, TEXT).await;
+    until_copies(&cluster, TEXT, 3).await;
+    assert!(names.iter().all(|name| !name.is_symlink()));
+}
+
+#[tokio::test]
+async fn a_text_that_no_replica_had_reaches_all_once_one_has_it() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let (reference, bare) = post(&owner, group);
+    let seq = client.save(&[bare]).await[0];
+    // By the time that node 3 has borrowed a later text, it has asked for that one in vain.
+    cluster.stop(3);
+    client.post(&owner, group, FILE).await;
+    cluster.start_node(3);
+    until_copies(&cluster, FILE, 3).await;
+    let is_read = async || body(&cluster, 1, group, seq, reference).await.map(drop);
+    while_supplying(&cluster, 1, &owner, TEXT, eventually("it is read", is_read)).await;
+    until_copies(&cluster, TEXT, 3).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_told_to_stop_first_lends_what_only_it_has() {
+    let (mut cluster, _, owner, group) = setting().await;
+    // It waits only for seconds, which a busy machine can outlast.
+    for posts in 1..=5 {
+        fetch_to_first(&cluster, &owner, group).await;
+        (1..=3).for_each(|node| cluster.stop(node));
+        if [2, 3].map(|node| cluster.copies_on(node, TEXT)) == [posts; 2] {
+            return;
+        }
+        (1..=3).for_each(|node| cluster.start_node(node));
+        cluster.ready().await;
+    }
+    panic!("the others never had the text");
+}
+
+#[tokio::test]
+async fn a_text_that_is_offered_after_an_unhiding_outlasts_a_crash_and_a_start_with_no_majority() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let (reference, bare) = post(&owner, group);
+    client.save(&[bare]).await;
+    for on in [true, false] {
+        let post = reference.uri.post;
+        client.act(&owner, group, Action::Hide { post, on }).await;
+    }
+    offer(&cluster, 1, &owner, group, reference).await;
+    (1..=3).rev().for_each(|node| cluster.kill(node));
+    let node = [3, 2]
+        .into_iter()
+        .find(|it| cluster.copies_on(*it, TEXT) == 1);
+    let node = node.expect("a majority has it");
+    cluster.start_node(node);
+    // A replica with no leader goes by its own state after two seconds.
+    sleep(Duration::from_secs(4)).await;
+    cluster.stop(node);
+    assert_eq!(cluster.copies_on(node, TEXT), 1);
+}
