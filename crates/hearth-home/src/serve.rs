@@ -179,8 +179,11 @@ impl HomeArgs {
             let cannot = || format!("cannot read certificates from {}", path.display());
             host.roots = Some(certificates_in(path).with_context(cannot)?);
         }
-        if host != remembered {
+        // What was learned through other servers may lead to a cluster that a restore has replaced.
+        if (&host.servers, host.key) != (&remembered.servers, remembered.key) {
             host.learned.clear();
+        }
+        if host != remembered {
             let host = host.clone();
             db.write_urgently(move |db| settings::set_host(db, &host))
                 .await?;

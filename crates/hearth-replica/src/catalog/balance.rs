@@ -66,8 +66,8 @@ pub struct Outlook {
     pub surge: bool,
     /// Whether shards have moved since the cluster was last at rest. The margin is then dropped.
     pub is_moving: bool,
-    /// The nodes that have left a data folder for the one that they run on.
-    pub on_other_folders: Vec<NodeId>,
+    /// The nodes that run on another folder than [their own](Catalog::folder). They get no only copy.
+    pub stand_ins: Vec<NodeId>,
 }
 
 /// The moves to make now. Call it again once they are in the catalog.
@@ -105,17 +105,6 @@ impl Outlook {
         catalog: &'a Catalog,
     ) -> impl Iterator<Item = (&'a ShardId, &'a Placement)> {
         (catalog.placements.iter()).filter(|(shard, _)| !self.is_lost(catalog, **shard))
-    }
-
-    /// Whether a node's own disk may return with the only copy of a shard. The only copy of any that
-    /// it took meanwhile would then be left behind, so it is given none.
-    pub fn stands_in(&self, catalog: &Catalog, node: NodeId) -> bool {
-        let is_awaited = |shard: &ShardId| {
-            !self.shards.contains_key(shard) && catalog.holders(*shard).contains(&node)
-        };
-        catalog.policy.replicas == 1
-            && self.on_other_folders.contains(&node)
-            && catalog.placements.keys().any(is_awaited)
     }
 
     /// Whether a shard is given up, and has no leader.
@@ -303,25 +292,20 @@ impl<'a> Board<'a> {
         others.filter(|other| zone(*other) == zone(&node)).count()
     }
 
-    /// Whether the only disk of a lost shard may return to `node`, in the place of its present folder.
-    fn may_stand_in(&self, node: NodeId) -> bool {
-        self.outlook.stands_in(self.catalog, node)
-            || self.catalog.given_up().iter().any(|shard| {
-                self.outlook.is_lost(self.catalog, *shard) && self.catalog.holders(*shard) == [node]
-            })
+    /// Whether `nodes` would keep the only copy in a folder that its node's own may yet hide.
+    fn is_at_risk(&self, nodes: &[NodeId]) -> bool {
+        matches!(nodes, [node] if self.outlook.stand_ins.contains(node))
     }
 
     /// The best node to add to `nodes`. One that votes already has nothing to copy.
     fn recruit(&self, nodes: &[NodeId], voters: &[NodeId]) -> Option<NodeId> {
         let free = self.takers.iter().filter(|node| !nodes.contains(node));
         free.copied().min_by_key(|node| {
-            let (is_unsafe, held) = (self.may_stand_in(*node), self.share(*node).held);
             (
-                self.outlook.stands_in(self.catalog, *node),
-                is_unsafe,
+                self.outlook.stand_ins.contains(node),
                 self.neighbours(*node, nodes),
                 !voters.contains(node),
-                held,
+                self.share(*node).held,
             )
         })
     }
@@ -333,8 +317,7 @@ impl<'a> Board<'a> {
         let may_take = |node: &NodeId| {
             progress.voters.contains(node)
                 || self.placed(shard).contains(node)
-                || self.share(*node).arrivals < ARRIVALS
-                    && !self.outlook.stands_in(self.catalog, *node)
+                || self.share(*node).arrivals < ARRIVALS && !self.is_at_risk(&nodes)
         };
         if nodes != self.placed(shard) && nodes.iter().all(may_take) {
             self.place(shard, nodes);
@@ -416,7 +399,7 @@ impl<'a> Board<'a> {
     fn even_replicas(&mut self) -> Option<()> {
         let margin = self.margin(|share| share.held);
         let mut takers = self.takers.clone();
-        takers.retain(|node| !self.may_stand_in(*node));
+        takers.retain(|node| !self.outlook.stand_ins.contains(node));
         takers.sort_by_key(|node| self.share(*node).held);
         let best_for = |to: NodeId| {
             let movable = self.movable().filter(|(.., nodes)| !nodes.contains(&to));

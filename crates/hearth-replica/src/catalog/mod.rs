@@ -6,6 +6,7 @@
 
 mod balance;
 mod book;
+mod folders;
 mod heritage;
 mod orders;
 mod plan;
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use balance::{Health, Outlook, Progress, balance, is_at_rest};
 pub use book::{Given, OrderBook};
+pub use folders::FolderName;
 use hearth_core::GroupId;
 use hearth_store::ShardId;
 pub use heritage::Heritage;
@@ -83,6 +85,10 @@ pub enum Change {
     TakeBack(ShardId),
     /// The same as `AddGroup`, but takes one of these shards only if there is no other.
     AddGroupApartFrom(GroupId, Vec<ShardId>),
+    /// Records a folder as a node's own, if the node [may claim](Catalog::may_claim) it.
+    ClaimFolder(NodeId, FolderName),
+    /// The same on the operator's word, whatever folder the node has had.
+    AdoptFolder(NodeId, FolderName),
 }
 
 /// One node's copy of the catalog. It is empty until the node has heard of the cluster's founding.
@@ -110,6 +116,8 @@ pub struct Catalog {
     given_up: BTreeSet<ShardId>,
     lenders: BTreeMap<ShardId, Vec<NodeId>>,
     stopped: BTreeSet<GroupId>,
+    /// Each node's own data folder. Formats up to 5 end before it.
+    folders: BTreeMap<NodeId, FolderName>,
 }
 
 impl Catalog {
@@ -158,6 +166,12 @@ impl Catalog {
     /// Every group's shard.
     pub fn groups(&self) -> &BTreeMap<GroupId, ShardId> {
         &self.groups
+    }
+
+    /// The groups that were given to `shard`.
+    pub fn groups_in(&self, shard: ShardId) -> impl Iterator<Item = GroupId> {
+        let all = self.groups.iter();
+        all.filter_map(move |(group, its)| (*its == shard).then_some(*group))
     }
 
     /// Whether a loss has been proved in this epoch. The host then takes no writes, confirms no
@@ -230,6 +244,8 @@ impl Catalog {
                 !self.is_regrouping && !self.groups.contains_key(group)
             }
             Change::TakeBack(shard) => self.given_up.contains(shard),
+            Change::ClaimFolder(node, folder) => self.may_claim(*node, *folder),
+            Change::AdoptFolder(node, folder) => self.may_adopt(*node, *folder),
             Change::Amend(revision, amendment) => {
                 *revision == self.revision && self.check(amendment).is_ok()
             }
@@ -283,6 +299,9 @@ impl Catalog {
             Change::AddGroup(group) => self.add_group(group, &[]),
             Change::AddGroupApartFrom(group, shunned) => self.add_group(group, &shunned),
             Change::TakeBack(shard) => drop(self.given_up.remove(&shard)),
+            Change::ClaimFolder(node, folder) | Change::AdoptFolder(node, folder) => {
+                self.folders.insert(node, folder);
+            }
             Change::Amend(_, amendment) => self.amend(amendment),
             Change::Place(shard, placement) => drop(self.placements.insert(shard, placement)),
             Change::Move(shard, placement, lenders) => {

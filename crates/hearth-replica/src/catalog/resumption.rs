@@ -53,6 +53,7 @@ impl Catalog {
             halted: self.halted.clone(),
             group_counts: self.group_counts.clone(),
             recovered: self.recovered.clone(),
+            folders: self.folders.clone(),
             ..Self::default()
         }
     }

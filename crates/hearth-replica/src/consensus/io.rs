@@ -126,6 +126,9 @@ pub enum Report {
     Flawed(bool),
     /// The files of a damaged state have been mended, so it is worth reopening. This is repeated.
     Mended,
+    /// No node has the blocks that a damaged state lacks, so it would be reopened without the pages
+    /// that need them. This is repeated.
+    WrittenOff,
     /// The answer to [`Task::Weigh`]: at most how many bytes the disk would gain if the state were
     /// erased, and the snapshot that has begun to come were whole.
     Weighed(u64),
@@ -168,12 +171,8 @@ pub enum Failure {
         wal::TRACE_NAME
     )]
     OtherCluster,
-    /// The data folder is another node's, though the trace shows that this one has had its own.
-    #[error(
-        "the data folder is node {0}'s; bring back this node's own or give it an empty one, or if \
-         this node is to take the folder over, remove {name} from the credentials",
-        name = wal::TRACE_NAME
-    )]
+    /// The data folder is another node's, or a copy of that.
+    #[error("the data folder is node {0}'s; bring back this node's own, or give it an empty one")]
     OtherNode(NodeId),
 }
 

@@ -53,7 +53,7 @@ impl Keeper {
     /// Takes the catalog from an encoded flush, and gives that flush's index.
     pub(super) fn restore(&mut self, host: &mut Host, flushed: Bytes) -> Option<u64> {
         // A catalog of an older format lacks the last fields, and takes these zeros for empty ones.
-        let (index, catalog): (u64, Catalog) = decode(&[&flushed[..], &[0; 8]].concat())?;
+        let (index, catalog): (u64, Catalog) = decode(&[&flushed[..], &[0; 16]].concat())?;
         host.catalog = Arc::new(catalog);
         (self.flushed, self.flushed_index, self.changed) = (flushed, index, true);
         Some(index)
@@ -153,6 +153,10 @@ impl Keeper {
                 next_ask_ms: 0,
             });
         }
+    }
+
+    pub(super) fn wishes_for(&self, change: &Change) -> bool {
+        self.wishes.iter().any(|wish| wish.change == *change)
     }
 
     /// The changes to ask the leader for now.

@@ -151,6 +151,7 @@ impl Consensus {
     fn beat(&mut self) {
         self.judge_fitness();
         self.trim_log();
+        self.claim_folder();
         if self.record.is_copy && self.lacks_nothing() {
             // No shard counts on an identity from before the copy any more.
             self.accept_move();

@@ -42,7 +42,8 @@ impl Machine {
             let unreadable = replica.shard.unreadable().join(", ");
             tracing::error!(shard = %id, unreadable, "no node has these blocks; the rest of the shard goes on, and only a backup has what they held");
         }
-        replica.is_mended = replica.shard.damage().is_some() && replica.shard.flaw().is_none();
+        let is_settled = replica.shard.flaw().is_none() || replica.shard.is_written_off();
+        replica.is_mended = replica.shard.damage().is_some() && is_settled;
         replica.report_damage(&*self.listener);
     }
 

@@ -22,7 +22,7 @@ pub(super) struct Replica {
     pub(super) digests: VecDeque<Digest>,
     reported_damage: bool,
     reported_flaw: bool,
-    /// Whether its bad blocks were mended only after one had stopped it.
+    /// Whether its bad blocks were mended, or written off, only after one had stopped it.
     pub(super) is_mended: bool,
 }
 
@@ -90,7 +90,11 @@ impl Replica {
 
     pub(super) fn report_mended(&self, listener: &dyn Listener) {
         if self.is_mended {
-            listener.report(self.id, Report::Mended);
+            let report = match self.shard.is_written_off() {
+                true => Report::WrittenOff,
+                false => Report::Mended,
+            };
+            listener.report(self.id, report);
         }
     }
 

@@ -169,10 +169,14 @@ fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
     let Summary {
         groups,
         size_bytes,
+        reach,
         given_up,
         unreadable,
         set_aside,
     } = saved.with_context(|| format!("no backup was written to {}", file.display()))?;
+    if let Err(error) = reach.note(record, &client) {
+        eprintln!("warning: {error:#}, so `recover` will not know of this backup");
+    }
     if let Err(error) = record.end_trials(&client) {
         tracing::debug!("cannot look for trials: {error:#}");
     }

@@ -3,7 +3,7 @@
 //! Each record is its length (4 bytes, little-endian), its encoding, and a hash of that and of the
 //! hash before. So a file that is damaged, reordered or cut short is refused.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
@@ -14,6 +14,7 @@ use hearth_replica::ShardId;
 use hearth_replica::catalog::{Heritage, OrderBook};
 use serde::{Deserialize, Serialize};
 
+use super::Reach;
 use super::folder::Index;
 use super::older::Older;
 use crate::files;
@@ -140,6 +141,7 @@ impl<R: BufRead> Reader<R> {
 pub(crate) struct Summary {
     pub(crate) groups: usize,
     pub(crate) size_bytes: u64,
+    pub(crate) reach: Reach,
     /// The shards that the cluster has given up, and whether an older copy of each was kept.
     pub(crate) given_up: Vec<(ShardId, bool)>,
     /// The shards with blocks that no node could read.
@@ -160,11 +162,12 @@ pub(crate) fn save(input: impl BufRead, path: &Path, mut older: Older) -> Result
         size_bytes += bytes.len() as u64;
         anyhow::Ok(draft.write_all(&bytes)?)
     };
-    let mut given_up = Vec::new();
+    let (mut given_up, mut indexes) = (Vec::new(), BTreeMap::new());
     let (groups, epoch) = loop {
         let (record, bytes) = reader.next_with_bytes()?;
         match &record {
             Record::Start { host, .. } => ensure_replaceable(path, *host)?,
+            Record::Shard(shard, index) => drop(indexes.insert(*shard, *index)),
             Record::GivenUp(shard) => {
                 given_up.push((*shard, false));
                 continue;
@@ -186,7 +189,9 @@ pub(crate) fn save(input: impl BufRead, path: &Path, mut older: Older) -> Result
     let _lock = files::lock_folder_of(path).ok();
     let set_aside = older.make_way(path, epoch)?;
     files::keep(draft, path)?;
+    let indexes = indexes.into_iter().collect();
     Ok(Summary {
+        reach: Reach { epoch, indexes },
         groups,
         size_bytes,
         given_up,

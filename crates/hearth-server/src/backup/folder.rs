@@ -29,6 +29,7 @@ use hearth_store::disk::{self, Disk, RealDisk};
 use hearth_store::state::{Mirrored, Reading};
 use serde::{Deserialize, Serialize};
 
+use super::Reach;
 use super::file::{DAMAGED, Reader, Record, Writer};
 use super::source::CHUNK_BYTES;
 use crate::files;
@@ -58,6 +59,16 @@ pub(super) struct Whole {
     pub(super) copies: BTreeMap<ShardId, Mirrored>,
     /// The replicas that they came from.
     pub(super) sources: BTreeMap<ShardId, NodeId>,
+}
+
+impl Whole {
+    pub(super) fn reach(&self) -> Reach {
+        let copies = self.copies.iter();
+        Reach {
+            epoch: self.epoch,
+            indexes: copies.map(|(shard, it)| (*shard, it.index)).collect(),
+        }
+    }
 }
 
 /// How recent a backup is.

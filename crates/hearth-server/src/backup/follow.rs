@@ -208,6 +208,9 @@ impl Follower {
                 name: self.name,
                 lag_ms: lag.map(|lag| lag.as_millis() as u64),
                 orders: book::digest(self.records.orders()),
+                reach: (self.records.whole().filter(|_| is_sound))
+                    .map(Whole::reach)
+                    .unwrap_or_default(),
             },
             catalog: catalog.map(|it| (it.epoch, it.group_count())),
             sources: self.sources(),

@@ -5,12 +5,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use hearth_core::Hash;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::node::{Message, Node};
+use super::Reach;
+use crate::node::{Message, Node, Request};
 use crate::orders::book;
 
 /// A backup that has reported within this long is taken to be running.
@@ -30,10 +32,29 @@ pub(super) struct Report {
     pub(super) lag_ms: Option<u64>,
     /// The digest of the orders that it has stored.
     pub(super) orders: Hash,
+    /// How far it reaches. That is nowhere while the folder cannot be restored.
+    #[serde(default)]
+    pub(super) reach: Reach,
 }
 
 impl Message for Report {
     const NAME: &str = "backup's report";
+}
+
+/// Asks how far the furthest backup reaches that has reported to a node.
+#[derive(Serialize, Deserialize)]
+struct GetReach;
+
+impl Request for GetReach {
+    const NAME: &str = "backup's reach";
+    type Reply = Reach;
+}
+
+/// What each running node has heard.
+pub(crate) async fn reaches(node: &Node) -> Vec<Reach> {
+    let nodes = node.peers().linked().into_iter().chain([node.id()]);
+    let replies = join_all(nodes.map(|it| node.peers().ask(it, &GetReach))).await;
+    replies.into_iter().flatten().collect()
 }
 
 /// The reports so far.
@@ -46,6 +67,8 @@ struct Heard {
     last: Option<(Instant, Hash)>,
     /// When the freshest backup reported, its lag then, and its name.
     best: Option<(Instant, Duration, u32)>,
+    /// How far the furthest backup reaches, and its name.
+    furthest: (Reach, u32),
 }
 
 impl Heard {
@@ -61,6 +84,9 @@ impl Heard {
         if !self.best.is_some_and(stands) || lag.is_some() && lag < self.lag() {
             self.best = lag.map(|lag| (now, lag, report.name));
         }
+        if report.name == self.furthest.1 || report.reach.rank() >= self.furthest.0.rank() {
+            self.furthest = (report.reach, report.name);
+        }
     }
 }
 
@@ -71,6 +97,9 @@ impl Lag {
         node.peers().on_message(move |_, report: Report| {
             this.0.send_modify(|heard| heard.hear(report));
         });
+        let this = lag.clone();
+        (node.peers())
+            .on_request(move |_, GetReach| std::future::ready(this.0.borrow().furthest.0.clone()));
         lag
     }
 

@@ -12,6 +12,7 @@ mod follow;
 mod lag;
 pub(crate) mod look;
 mod older;
+mod reach;
 mod records;
 mod restore;
 mod source;
@@ -21,8 +22,9 @@ mod track;
 
 pub(crate) use self::cli::FollowArgs;
 pub(crate) use self::file::{Summary, save};
-pub(crate) use self::lag::Lag;
+pub(crate) use self::lag::{Lag, reaches};
 pub(crate) use self::older::Older;
+pub(crate) use self::reach::Reach;
 pub(crate) use self::restore::{Restored, refuse_older_data, restore};
 pub(crate) use self::source::serve;
 pub(crate) use self::take::take;

@@ -46,7 +46,7 @@ pub(super) struct Member {
     pub(super) duty: Duty,
     pub(super) away_s: Option<u32>,
     pub(super) full: bool,
-    /// Whether it takes no shards, since it runs on another folder than the one that a shard rests on.
+    /// Whether it takes no shards, since it runs on another folder than its own.
     #[serde(default)]
     pub(super) stands_in: bool,
     /// The shards that it has or is getting.
@@ -80,6 +80,7 @@ pub(crate) fn actions() -> Router<Admin> {
     Router::new()
         .route("/cluster/token", post(token))
         .route("/cluster/node", post(change_node))
+        .route("/cluster/adopt", post(adopt))
         .route("/cluster/drained", post(drained))
         .route("/cluster/policy", post(change_policy))
 }
@@ -131,7 +132,7 @@ fn member(census: &Census, node: NodeId) -> Member {
             Health::Up | Health::Full => None,
         },
         full: outlook.nodes[&node] == Health::Full,
-        stands_in: outlook.stands_in(catalog, node),
+        stands_in: catalog.has_only_copies() && outlook.stand_ins.contains(&node),
         shards: held.count(),
         leads: census.leaders.values().filter(|it| it.1 == node).count(),
         load: loads.sum(),
@@ -175,6 +176,13 @@ async fn change_node(
         steward.amend(assignment).await?;
     }
     Ok(Json(()))
+}
+
+async fn adopt(
+    State(Admin { steward, .. }): State<Admin>,
+    Json(node): Json<u16>,
+) -> Result<Json<()>, Failure> {
+    Ok(Json(steward.adopt(NodeId(node)).await?))
 }
 
 /// Has a node that holds no shard any more erase its bodies, and says whether that is done.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use hearth_replica::catalog::{Catalog, Health, Outlook, Progress};
+use hearth_replica::catalog::{Catalog, FolderName, Health, Outlook, Progress};
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -44,8 +44,8 @@ pub(super) struct Answer {
     last_invited: NodeId,
     /// The shards with no leader of which it has bodies.
     stranded: Vec<ShardId>,
-    /// Whether it has run on another data folder, which may return.
-    has_left_a_folder: bool,
+    /// The data folder that it runs on, unless it is stopping.
+    pub(super) folder: Option<FolderName>,
 }
 
 /// A shard that the node leads.
@@ -101,7 +101,7 @@ impl Steward {
         let catalog = node.catalog();
         let mut stranded = Vec::from_iter(catalog.placements().keys().copied());
         stranded.retain(|it| node.route(*it).leader.is_none() && self.bodies.has_any(*it));
-        let has_left_a_folder = node.with_consensus(|it| it.has_left_a_folder()).await;
+        let folder = node.with_consensus(|it| it.folder()).await;
         Answer {
             has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
             led: led.collect(),
@@ -113,7 +113,7 @@ impl Steward {
             surge,
             last_invited: self.door.last_invited(),
             stranded,
-            has_left_a_folder: has_left_a_folder.unwrap_or(true),
+            folder,
         }
     }
 
@@ -208,7 +208,9 @@ impl Census {
             *known = load.max(*known);
         }
         (self.stranded).extend(answer.stranded.iter().map(|shard| (node, *shard)));
-        (self.outlook.on_other_folders).extend(answer.has_left_a_folder.then_some(node));
+        if answer.folder.is_none() || answer.folder != self.catalog.folder(node) {
+            self.outlook.stand_ins.push(node);
+        }
         self.outlook.surge |= answer.surge;
         self.last_node = self.last_node.max(answer.last_invited);
         match answer.has_room {

@@ -66,6 +66,13 @@ pub(crate) enum Command {
         #[command(flatten)]
         admin: AdminArgs,
     },
+    /// Makes the data folder that a node runs on its own, when its former disk will not return.
+    Adopt {
+        /// The node's number.
+        node: u16,
+        #[command(flatten)]
+        admin: AdminArgs,
+    },
     /// Moves a node's shards to others, and shuts it out for good. It may be dead already.
     Remove(Removal),
     /// Changes a node's zone, or the address that clients are told.
@@ -154,6 +161,13 @@ impl Command {
             Self::Drain { emptying, admin } => drop(emptying.run(&admin, Duty::Draining, out)?),
             Self::Remove(removal) => removal.run(out)?,
             Self::Undrain { node, admin } => assign(&admin, node, Duty::Serving)?,
+            Self::Adopt { node, admin } => {
+                admin.client()?.post::<()>("/cluster/adopt", &node)?;
+                writeln!(
+                    out,
+                    "Node {node} takes shards again. Never put its former disk back."
+                )?;
+            }
             Self::Label {
                 node,
                 zone,
@@ -261,7 +275,12 @@ fn troubles(overview: &Overview) -> String {
     let counts: Vec<_> = counts
         .map(|(count, are)| format!("{count} {are}"))
         .collect();
+    let emptying = overview.nodes.iter().filter(|it| it.duty != Duty::Serving);
+    let waiting: usize = emptying.map(|it| it.shards).sum();
     match counts.is_empty() {
+        true if overview.at_rest && waiting > 0 => {
+            format!("Shards: {waiting} waiting to move, since no node can take them.")
+        }
         true if overview.at_rest => "All shards are in place.".into(),
         true => "Shards or their leads are due to move.".into(),
         false => format!("Shards: {}.", counts.join(", ")),
@@ -323,4 +342,19 @@ fn show(overview: &Overview, out: &mut impl Write) -> Result<()> {
         troubles(overview),
     )?;
     Ok(())
+}
+
+#[test]
+fn shards_are_not_said_to_be_in_place_while_a_drain_waits() {
+    let said = |duty, shards| {
+        let overview = serde_json::json!({
+            "node": 1, "nextNode": 2, "policy": {"replicas": 1, "replaceAfterS": 600}, "groups": 0,
+            "shards": 3, "leaderless": 0, "moving": 0, "short": 0, "atRest": true,
+            "nodes": [{"node": 1, "address": "", "zone": "", "duty": duty, "full": false,
+                       "shards": shards, "leads": 0, "load": 0}],
+        });
+        troubles(&serde_json::from_value(overview).unwrap())
+    };
+    assert!(said("draining", 3).contains("3 waiting") && said("leaving", 2).contains("2 waiting"));
+    assert!(said("draining", 0).contains("in place") && said("serving", 3).contains("in place"));
 }

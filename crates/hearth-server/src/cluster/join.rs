@@ -78,14 +78,9 @@ pub fn make_token(admin: &AdminClient, authority: &Path, valid_s: u32) -> Result
         files: credentials::certify(authority, node)?,
         valid_s,
     };
-    let token = admin.post::<String>("/cluster/token", &deposit)?;
-    // The authority may be kept where it can only be read.
-    if let Err(error) = numbers::note(authority, node) {
-        eprintln!(
-            "warning: {error:#}; if a recovery misses this join, remove node {node} before you add another"
-        );
-    }
-    token.parse()
+    numbers::note(authority, node)
+        .context("no token was made, since a recovery could give its number to a second node")?;
+    admin.post::<String>("/cluster/token", &deposit)?.parse()
 }
 
 #[derive(Serialize, Deserialize)]

@@ -12,7 +12,7 @@ mod guide;
 mod join;
 mod layout;
 mod load;
-mod numbers;
+pub(crate) mod numbers;
 mod steward;
 
 pub(crate) use guide::Guide;

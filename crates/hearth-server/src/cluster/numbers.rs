@@ -14,7 +14,7 @@ use crate::files;
 const FILE: &str = "last-node";
 
 /// What the folder `authority` has noted, which is 0 if it has no note.
-pub(super) fn last(authority: &Path) -> Result<NodeId> {
+pub(crate) fn last(authority: &Path) -> Result<NodeId> {
     let path = authority.join(FILE);
     let load = || match std::fs::read_to_string(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),

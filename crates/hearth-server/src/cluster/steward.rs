@@ -22,6 +22,7 @@ const SECOND: Duration = Duration::from_secs(1);
 /// The time between rounds while shards are on the move.
 const BUSY_ROUND: Duration = Duration::from_millis(200);
 const AMEND_WAIT: Duration = Duration::from_secs(10);
+const NO_MAJORITY: &str = "the catalog has no majority; see `hearth cluster status`, and try again";
 
 pub(crate) struct Steward {
     pub(super) node: Arc<Node>,
@@ -126,6 +127,20 @@ impl Steward {
         !changes.is_empty() || is_moving && census.settled() < census.leaders.len()
     }
 
+    /// Records the folder that `node` runs on now as its own.
+    pub(super) async fn adopt(&self, node: NodeId) -> Result<(), Problem> {
+        let answer = self.node.peers().ask(node, &Question).await;
+        let away = || ProblemCode::Unavailable.because(format!("node {node} does not answer"));
+        let folder = answer.ok().and_then(|it| it.folder).ok_or_else(away)?;
+        let mut catalogs = self.node.watch_catalog();
+        self.node.change_catalog(Change::AdoptFolder(node, folder));
+        let adopted = catalogs.wait_for(|it| it.folder(node) == Some(folder));
+        match timeout(AMEND_WAIT, adopted).await {
+            Ok(Ok(_)) => Ok(()),
+            _ => Err(ProblemCode::Unavailable.because(NO_MAJORITY)),
+        }
+    }
+
     /// Makes the amendment that `draft` gives for the current catalog, and gives the new catalog.
     pub(super) async fn amend(
         &self,
@@ -149,8 +164,7 @@ impl Steward {
                 drop(catalogs.wait_for(|now| now.revision() > revision).await);
             }
         };
-        let late = "the catalog has no majority; see `hearth cluster status`, and try again";
         let amended = timeout(AMEND_WAIT, amend).await;
-        amended.unwrap_or_else(|_| Err(ProblemCode::Unavailable.because(late)))
+        amended.unwrap_or_else(|_| Err(ProblemCode::Unavailable.because(NO_MAJORITY)))
     }
 }

@@ -40,7 +40,7 @@ fn has_frame(group: &GroupReader, header: &FrameHeader) -> Result<bool, Error> {
 }
 
 /// The root at `seq` follows from the subtrees that the head shares with it, and the entries since.
-fn has_root(group: &GroupReader, seq: Seq, root: Hash) -> Result<bool, Error> {
+pub(crate) fn has_root(group: &GroupReader, seq: Seq, root: Hash) -> Result<bool, Error> {
     let mut tree = group.view(&[], &[])?.log.shared_with(seq);
     let Some(parts) = read(group, tree.seq(), seq)? else {
         return Ok(true);

@@ -27,6 +27,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::compare::has_root;
 pub(crate) use self::doubts::Doubts;
 use crate::api::{Outgoing, Part};
 use crate::node::{Node, Request};

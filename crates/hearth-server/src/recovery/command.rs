@@ -2,8 +2,11 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use hearth_replica::NodeId;
 
-use super::{Report, epoch_after};
+use super::{Notes, Report, advice, epoch_after};
+use crate::backup::Reach;
+use crate::cluster::numbers;
 use crate::node::clock::own_ms;
 use crate::orders::operator::OrderArgs;
 use crate::orders::trials::Word;
@@ -17,6 +20,12 @@ pub(crate) struct RecoverArgs {
     /// shard with two histories, it gives up the one on these nodes.
     #[arg(long, value_name = "NODES", value_delimiter = ',')]
     without: Vec<u16>,
+    /// Goes on though the copies that are left have nothing of some groups.
+    #[arg(long)]
+    without_groups: bool,
+    /// Goes on though a backup has more than the copies that are left.
+    #[arg(long)]
+    without_backup: bool,
     /// Goes above this epoch, which members have seen though no note or node remembers it.
     #[arg(
         long,
@@ -44,15 +53,22 @@ impl RecoverArgs {
              to with --orders",
         )?;
         let without = Vec::from_iter(self.without.iter().map(u16::to_string)).join(",");
-        let path = format!("/epoch?epoch={epoch}&without={without}");
+        let authority = record.authority_of(&client)?;
+        let last_node = authority.map_or(Ok(NodeId(0)), |it| numbers::last(&it))?;
+        let path = format!(
+            "/epoch?epoch={epoch}&without={without}&withoutGroups={}&withoutBackup={}&lastNode={last_node}",
+            self.without_groups, self.without_backup
+        );
+        let backup = Reach::noted(record, &client)?.unwrap_or_default();
         let Report {
             epoch,
             has_new_catalog,
             lost,
+            lost_groups,
             has_given_up,
             late,
             unreadable,
-        } = client.post(&path, &key)?;
+        } = client.post(&path, &Notes { key, backup })?;
         println!("Epoch {epoch} has begun.");
         record.end_trials(&client)?;
         if has_new_catalog {
@@ -73,8 +89,10 @@ impl RecoverArgs {
         ensure!(
             lost.is_empty(),
             "these shards did not resume: {}; no running node has a copy of them, so bring back a \
-             disk of each and try again, restore a backup, or run `hearth cluster give-up`",
-            lost.join(", ")
+             disk of each and try again, restore a backup, or run `hearth cluster give-up`. Their \
+             groups are out of reach: {}",
+            lost.join(", "),
+            advice::name_groups(&lost_groups)
         );
         let which = if has_given_up {
             " that is not given up"

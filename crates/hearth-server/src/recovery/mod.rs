@@ -1,6 +1,8 @@
 //! Driving a [recovery](hearth_replica::consensus::Recovery) from the node that the operator asks.
 
+mod advice;
 pub(crate) mod command;
+mod histories;
 mod parts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,15 +10,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use hearth_core::GroupId;
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_replica::catalog::{Change, Given};
-use hearth_replica::consensus::{Inventory, Obstacle, Recovery};
+use hearth_replica::consensus::{Inventory, Recovery};
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use self::histories::Histories;
 pub(crate) use self::parts::serve;
 use self::parts::{Enter, ListGroups, Resume, Stock, TakeStock, Unreadable};
+use crate::backup::{self, Reach};
 use crate::node::Node;
 use crate::orders;
 use crate::signing::{self, KeyFile};
@@ -25,6 +30,8 @@ use crate::signing::{self, KeyFile};
 const STOCK_WAIT: Duration = Duration::from_secs(12);
 /// How long the shards then get to resume.
 const RESUME_WAIT: Duration = Duration::from_secs(45);
+/// How many plans are made at the least, however long each takes. A fork shows only in the second.
+const LEAST_PLANS: usize = 4;
 const PAUSE: Duration = Duration::from_millis(100);
 
 /// What the operator asks for.
@@ -36,8 +43,23 @@ pub(crate) struct Terms {
     pub(crate) above: u32,
     /// The nodes whose copies the operator gives up, if they are away or on one side of a fork.
     pub(crate) without: BTreeSet<NodeId>,
+    /// Whether the operator gives up groups of which no copy that goes on has anything.
+    pub(crate) without_groups: bool,
+    /// Whether the operator gives up what only a backup has.
+    pub(crate) without_backup: bool,
+    /// The highest number that the authority has made a token for.
+    pub(crate) last_node: u16,
+    pub(crate) notes: Notes,
+}
+
+/// What the operator's own machine knows.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Notes {
     /// The authority's newest signing key.
-    pub(crate) key: Option<KeyFile>,
+    key: Option<KeyFile>,
+    /// The last backup that was taken there.
+    backup: Reach,
 }
 
 /// How a recovery ended.
@@ -49,6 +71,9 @@ pub(crate) struct Report {
     has_new_catalog: bool,
     /// The shards of which no running node has a copy.
     lost: Vec<String>,
+    /// Their groups.
+    #[serde(default)]
+    lost_groups: BTreeSet<GroupId>,
     /// Whether there are more such, which the operator has given up.
     #[serde(default)]
     has_given_up: bool,
@@ -85,7 +110,7 @@ pub(crate) async fn run(node: Arc<Node>, terms: Terms) -> Result<Report, Problem
     if epoch <= last {
         return Err(refusal(format!("epoch {last} has been used; try again")));
     }
-    let (recovery, nodes) = plan(&node, epoch, &terms.without).await?;
+    let (recovery, nodes) = plan(&node, epoch, &terms).await?;
 
     // No shard resumes before its nodes have every order, and the newest key.
     let removals = recovery.removed().iter();
@@ -96,7 +121,7 @@ pub(crate) async fn run(node: Arc<Node>, terms: Terms) -> Result<Report, Problem
     }
     node.orders.clone().take(news).await;
     unite_orders(&node).await?;
-    if let Some(key) = &terms.key {
+    if let Some(key) = &terms.notes.key {
         signing::spread(&node, key, nodes.iter().copied()).await?;
     }
 
@@ -112,6 +137,10 @@ fn refusal(why: impl std::fmt::Display) -> Problem {
     ProblemCode::Unavailable.because(format!("no epoch has begun: {why}"))
 }
 
+fn silence(node: NodeId) -> Problem {
+    refusal(format!("node {node} did not answer; try again"))
+}
+
 async fn unite_orders(node: &Node) -> Result<(), Problem> {
     let united = orders::unite(node).await;
     united.map_err(|silent| refusal(format!("node {} did not answer; try again", silent.0)))
@@ -124,7 +153,7 @@ async fn take_stock(node: &Node) -> Result<BTreeMap<NodeId, Inventory>, Problem>
         match timeout_at(deadline, node.peers().ask(peer, &TakeStock)).await {
             Ok(Ok(Some(Stock(inventory)))) => return Ok((peer, inventory)),
             Ok(Ok(None)) => sleep(PAUSE).await,
-            _ => return Err(refusal(format!("node {peer} did not answer; try again"))),
+            _ => return Err(silence(peer)),
         }
     };
     (join_all(orders::everyone(node).map(ask)).await.into_iter()).collect()
@@ -132,62 +161,55 @@ async fn take_stock(node: &Node) -> Result<BTreeMap<NodeId, Inventory>, Problem>
 
 /// Gives the plan, and the nodes that take part. They are not all asked at one instant, so a shard
 /// that is changing its members may seem to have no majority. Two plans in a row must agree.
-async fn plan(
-    node: &Node,
-    epoch: u32,
-    without: &BTreeSet<NodeId>,
-) -> Result<(Recovery, Vec<NodeId>), Problem> {
+async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<NodeId>), Problem> {
+    // These come first, so that no backup is ahead only because it was asked later.
+    let mut backups = backup::reaches(node).await;
+    backups.push(terms.notes.backup.clone());
     let (deadline, mut before) = (Instant::now() + STOCK_WAIT, None);
-    while Instant::now() < deadline {
-        let stock = take_stock(node).await?;
-        let plan = Recovery::plan(epoch, &stock, &node.orders.removed(), without);
+    let (mut shards, mut nodes, mut plans) = (BTreeSet::new(), Vec::new(), 0);
+    while plans < LEAST_PLANS || Instant::now() < deadline {
+        let histories = Histories::gather(node, shards.clone(), &nodes).await?;
+        let mut stock = take_stock(node).await?;
+        histories.compare(node, &mut stock).await?;
+        let (removed, last_node) = (node.orders.removed(), NodeId(terms.last_node));
+        let plan = Recovery::plan(epoch, &stock, &removed, &terms.without, last_node);
+        if let Ok(plan) = &plan {
+            shards.extend(
+                plan.sources()
+                    .into_keys()
+                    .filter(|it| *it != ShardId::CATALOG),
+            );
+            nodes = Vec::from_iter(
+                stock
+                    .keys()
+                    .copied()
+                    .filter(|it| !plan.removed().contains(it)),
+            );
+        }
         let gist = Some(plan.as_ref().map(Recovery::sources).map_err(Clone::clone));
         if std::mem::replace(&mut before, gist.clone()) == gist {
-            let plan = plan.map_err(|obstacle| refusal(advice(obstacle)))?;
-            let nodes = stock.into_keys().filter(|it| !plan.removed().contains(it));
-            let nodes = nodes.collect();
-            return Ok((plan, nodes));
+            let plan = plan.map_err(|obstacle| refusal(advice::on_obstacle(obstacle)))?;
+            let (groups, short) = (histories.lost_by(&plan, &stock), short_of(&backups, &plan));
+            let questions = [
+                (!groups.is_empty() && !terms.without_groups).then(|| advice::on_groups(&groups)),
+                (!short.is_empty() && !terms.without_backup).then(|| advice::on_backup(&short)),
+            ];
+            return match Vec::from_iter(questions.into_iter().flatten()) {
+                questions if questions.is_empty() => Ok((plan, nodes)),
+                questions => Err(refusal(questions.join(".\nAlso, "))),
+            };
         }
+        plans += 1;
         sleep(PAUSE).await;
     }
     Err(refusal("the nodes keep changing; try again"))
 }
 
-fn advice(obstacle: Obstacle) -> String {
-    let list = |nodes: &BTreeSet<NodeId>| Vec::from_iter(nodes.iter().map(NodeId::to_string));
-    match obstacle {
-        Obstacle::Away(nodes) => {
-            let nodes = list(&nodes);
-            format!(
-                "a node that is away may hold more than the others. Try again after starting, on \
-                 an empty data folder if need be, these nodes: {}. To give up whatever only they \
-                 hold, add --without {}",
-                nodes.join(", "),
-                nodes.join(",")
-            )
-        }
-        Obstacle::Forked(fork) => {
-            let [longer, shorter, old] =
-                [fork.longer, fork.shorter, fork.old].map(|it| list(&it).join(","));
-            let old = match old.is_empty() {
-                true => "No disk is known to be old".into(),
-                false => format!("These nodes' disks are old, or are copies: {old}"),
-            };
-            format!(
-                "shard {} has two histories, and each may have saved edits that the other lacks. \
-                 {old}. Leave the nodes running, and add --without {longer} to give up the longer \
-                 history, or --without {shorter} to give up the shorter",
-                fork.shard
-            )
-        }
-        Obstacle::TooFew => "too few nodes are running for a majority; start more of them, on \
-                             empty data folders if need be"
-            .into(),
-        Obstacle::Mixed => "a node runs on another cluster's data folder; its log says so".into(),
-        Obstacle::Empty => "every running node's data folder is empty; start a node that kept its \
-                            disk, or restore a backup"
-            .into(),
-    }
+/// The shards of which some backup has more than `plan` goes on from.
+fn short_of(backups: &[Reach], plan: &Recovery) -> BTreeSet<ShardId> {
+    let all = (backups.iter()).flat_map(|it| it.indexes.iter().map(|place| (it.epoch, *place)));
+    let short = all.filter(|&(epoch, (shard, index))| plan.falls_short(shard, (epoch, index)));
+    short.map(|(_, (shard, _))| shard).collect()
 }
 
 /// Has the shards resume, and then lists their groups in the catalog.
@@ -229,9 +251,15 @@ async fn resume(node: &Node, recovery: Recovery, nodes: &[NodeId]) -> Result<Rep
     let unreadable = join_all(nodes.iter().map(|it| node.peers().ask(*it, &Unreadable))).await;
     tracing::warn!(epoch, ?lost, ?late, "a recovery has ended");
     let names = |shards: BTreeSet<ShardId>| shards.iter().map(ShardId::to_string).collect();
+    let catalog = node.catalog();
+    let missed = &lost - catalog.given_up();
     Ok(Report {
         epoch: epoch as u32,
-        lost: names(&lost - node.catalog().given_up()),
+        lost_groups: missed
+            .iter()
+            .flat_map(|it| catalog.groups_in(*it))
+            .collect(),
+        lost: names(missed),
         has_given_up: !lost.is_disjoint(node.catalog().given_up()),
         has_new_catalog,
         late: names(late),

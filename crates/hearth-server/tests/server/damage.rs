@@ -1,10 +1,12 @@
 //! A node's stored state is damaged, and its peers make it whole.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use hearth_core::wire::call::GetLog;
-use hearth_core::{Action, Verdict};
+use hearth_core::wire::Submission;
+use hearth_core::wire::call::{GetLog, GetPages, GetView};
+use hearth_core::{Action, EditId, Verdict};
 
 use crate::bodies::{FILE, post_with_file, setting};
 use crate::reader::connect;
@@ -111,29 +113,135 @@ async fn a_node_that_has_lost_only_its_attachments_copies_them_again() {
     eventually("the file is back", has_file).await;
 }
 
+/// Two groups of one shard, and a post to the first, which every node has stored in a block of its own.
+struct Neighbours {
+    cluster: Cluster,
+    owner: Member,
+    groups: [Group; 2],
+    post: (EditId, Submission),
+    /// Where that block starts.
+    start: u64,
+}
+
+impl Neighbours {
+    /// The nodes are stopped.
+    async fn new(nodes: usize) -> Self {
+        let mut cluster = Cluster::start_with(nodes, |layout| layout.shards = 1).await;
+        let (mut client, owner) = (cluster.connect(1).await, Member::new());
+        let groups = [client.found(&owner).await, client.found(&owner).await];
+        for group in groups {
+            cluster.until_checkpoint(1, group, 2).await;
+        }
+        let log = only_file(&state(&cluster, 1), "blocks");
+        let start = fs::metadata(log).unwrap().len();
+        let post = owner.edit(groups[0].id, groups[0].post(b"in the block"));
+        client.save(std::slice::from_ref(&post.1)).await;
+        for node in 1..=nodes {
+            cluster.until_checkpoint(node, groups[0], 3).await;
+        }
+        (1..=nodes).for_each(|node| cluster.stop(node));
+        Self {
+            cluster,
+            owner,
+            groups,
+            post,
+            start,
+        }
+    }
+
+    fn spoil_everywhere(&self) {
+        for node in self.cluster.configs.keys() {
+            let log = only_file(&state(&self.cluster, *node), "blocks");
+            let log = fs::OpenOptions::new().write(true).open(log).unwrap();
+            log.write_all_at(&[0; 16], self.start + 20).unwrap();
+        }
+    }
+}
+
+fn state(cluster: &Cluster, node: usize) -> PathBuf {
+    cluster.configs[&node].data.join("state")
+}
+
+async fn a_post_is_committed_before_its_block_is_found_lost(nodes: usize) {
+    let mut scene = Neighbours::new(nodes).await;
+    (1..=nodes).for_each(|node| scene.cluster.start_node(node));
+    scene.cluster.ready().await;
+    scene.spoil_everywhere();
+    let Neighbours {
+        mut cluster,
+        owner,
+        groups: [damaged, sound],
+        ..
+    } = scene;
+    let post = owner.posts(damaged, 1);
+    cluster.connect(1).await.submit(&post).await;
+    assert_eq!(
+        cluster.connect(1).await.save(&owner.posts(sound, 1)).await,
+        [3]
+    );
+
+    // The post is saved, unless a node did notice first. The group's other pages are proved either way.
+    let name = "another".into();
+    let (channel, opening) = owner.edit(damaged.id, Action::CreateChannel { name });
+    let other = Group { channel, ..damaged };
+    let mut client = cluster.connect(1).await;
+    if client.save(&[opening]).await == [5] {
+        assert_eq!(client.save(&post).await, [4]);
+    }
+    let last = client.save(&owner.posts(other, 1)).await[0];
+    for node in 1..=nodes {
+        cluster.until_checkpoint(node, damaged, last).await;
+        let mut reader = connect(cluster.configs[&node].listen).await;
+        for (channel, is_readable) in [(0, false), (1, true)] {
+            let (group, keys, newest) = (damaged.id, Vec::new(), vec![channel]);
+            let view = GetView {
+                group,
+                keys: keys.clone(),
+                newest: newest.clone(),
+                bodies: 0,
+            };
+            assert_eq!(reader.call(view, None).await.is_ok(), is_readable);
+            let pages = reader
+                .call(
+                    GetPages {
+                        group,
+                        keys,
+                        newest,
+                    },
+                    None,
+                )
+                .await;
+            assert_eq!(pages.is_ok(), is_readable);
+        }
+    }
+    (1..=nodes).for_each(|node| cluster.kill(node));
+    (1..=nodes).for_each(|node| cluster.start_node(node));
+    let next = cluster.connect(1).await.save(&owner.posts(other, 1)).await;
+    assert_eq!(next, [last + 1]);
+}
+
+#[tokio::test]
+async fn a_committed_post_that_needs_a_block_that_no_node_has_stops_no_shard() {
+    a_post_is_committed_before_its_block_is_found_lost(3).await;
+}
+
+#[tokio::test]
+async fn nor_does_such_a_post_stop_a_node_that_has_the_only_copy() {
+    a_post_is_committed_before_its_block_is_found_lost(1).await;
+}
+
 #[tokio::test]
 async fn a_post_that_needs_a_block_that_no_node_has_waits_and_stops_nothing_else() {
-    let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
-    let (mut client, owner) = (cluster.connect(1).await, Member::new());
-    let (damaged, sound) = (client.found(&owner).await, client.found(&owner).await);
-    let state = |cluster: &Cluster, node| cluster.configs[&node].data.join("state");
-    let log = |cluster: &Cluster, node| only_file(&state(cluster, node), "blocks");
-    for group in [damaged, sound] {
-        cluster.until_checkpoint(1, group, 2).await;
-    }
-    let start = fs::metadata(log(&cluster, 1)).unwrap().len() as usize;
-    let (post, run) = owner.edit(damaged.id, damaged.post(b"in the block"));
+    let scene = Neighbours::new(3).await;
+    scene.spoil_everywhere();
+    let Neighbours {
+        mut cluster,
+        owner,
+        groups: [damaged, sound],
+        post: (post, run),
+        ..
+    } = scene;
     let saved = [run];
-    client.save(&saved).await;
-    for node in 1..=3 {
-        cluster.until_checkpoint(node, damaged, 3).await;
-    }
-    (1..=3).for_each(|node| cluster.stop(node));
-    for node in 1..=3 {
-        let mut bytes = fs::read(log(&cluster, node)).unwrap();
-        bytes[start + 20] ^= 1;
-        fs::write(log(&cluster, node), bytes).unwrap();
-    }
     (1..=3).for_each(|node| cluster.start_node(node));
     let is_marked = |node| state(&cluster, node).join("0.holes").exists();
     let have_all_noticed = async || (1..=3).all(is_marked).then_some(());

@@ -84,17 +84,20 @@ pub(crate) fn back_up(cluster: &mut Cluster) {
     });
 }
 
-/// Puts the images back in place, with the credentials' trace gone, so that only a client can tell.
+/// Puts a folder's image back in place, with the credentials' trace gone.
+pub(crate) fn roll_back(data: &Path) {
+    let (image, mark) = (data.with_file_name("backup"), data.with_file_name("synced"));
+    fs::rename(data.join("wal/synced"), &mark).unwrap();
+    fs::copy(image.join("wal/synced"), &mark).unwrap();
+    fs::rename(mark, image.join("wal/synced")).unwrap();
+    fs::remove_dir_all(data).unwrap();
+    fs::rename(image, data).unwrap();
+    fs::remove_file(data.with_file_name("credentials").join("last-run")).unwrap();
+}
+
+/// Puts all the images back, so that only a client can tell.
 pub(crate) async fn restore(cluster: &mut Cluster) {
-    while_stopped(cluster, |_, data| {
-        let (image, mark) = (data.with_file_name("backup"), data.with_file_name("synced"));
-        fs::rename(data.join("wal/synced"), &mark).unwrap();
-        fs::copy(image.join("wal/synced"), &mark).unwrap();
-        fs::rename(mark, image.join("wal/synced")).unwrap();
-        fs::remove_dir_all(data).unwrap();
-        fs::rename(image, data).unwrap();
-        fs::remove_file(data.with_file_name("credentials").join("last-run")).unwrap();
-    });
+    while_stopped(cluster, |_, data| roll_back(data));
     cluster.ready().await;
 }
 

@@ -25,6 +25,7 @@ mod links;
 mod loss;
 mod mending;
 mod moves;
+mod naming;
 mod offers;
 mod overload;
 mod own_posts;

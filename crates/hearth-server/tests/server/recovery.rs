@@ -11,9 +11,16 @@ use hearth_store::disk::RealDisk;
 use hearth_store::wal::{Change, Job, Wal};
 use serde_json::Value;
 
+use crate::dropping::SmallDisk;
+use crate::loss::copy_folder;
 use crate::support::{Cluster, Group, Member, eventually, http};
 
-async fn recover(cluster: &Cluster, node: usize) {
+/// Asks for a recovery on the terms in `query`, and gives its report or its refusal.
+pub(crate) async fn recover_with(
+    cluster: &Cluster,
+    node: usize,
+    query: &str,
+) -> Result<Value, String> {
     let others = cluster.running().len() - 1;
     for node in cluster.running() {
         let is_linked = async || {
@@ -22,7 +29,14 @@ async fn recover(cluster: &Cluster, node: usize) {
         };
         eventually("all are linked", is_linked).await;
     }
-    let report: Value = cluster.admin_client(node).post("/epoch", &()).unwrap();
+    let report = cluster
+        .admin_client(node)
+        .post(&format!("/epoch?{query}"), &());
+    report.map_err(|refusal| refusal.to_string())
+}
+
+async fn recover(cluster: &Cluster, node: usize) {
+    let report = recover_with(cluster, node, "").await.unwrap();
     assert!(
         report["lost"] == report["late"] && report["late"][0].is_null(),
         "{report}"
@@ -42,7 +56,7 @@ async fn until_flushed(cluster: &Cluster, node: usize, group: Group, seq: u64) {
     eventually("it is flushed", is_flushed).await;
 }
 
-async fn head(cluster: &Cluster, node: usize, group: Group) -> u64 {
+pub(crate) async fn head(cluster: &Cluster, node: usize, group: Group) -> u64 {
     let path = format!("/xrpc/example.hearth.getGroup?group={}", group.id);
     let fresh = async || {
         let (_, reply) = http(cluster.configs[&node].listen, "GET", &path, "").await;
@@ -155,6 +169,8 @@ async fn without_a_join() -> Cluster {
         fs::remove_dir_all(&cluster.configs[&node].data).unwrap();
     }
     (1..=3).for_each(|node| cluster.start_node(node));
+    let refusal = recover_with(&cluster, 1, "lastNode=4").await.unwrap_err();
+    assert!(refusal.contains("--without 4"), "{refusal}");
     recover(&cluster, 1).await;
     cluster
 }
@@ -224,4 +240,23 @@ async fn a_catalog_that_differs_from_the_majoritys_is_fetched_again() {
     };
     eventually("it has the majority's policy", is_mended).await;
     cluster.ready().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_token_is_made_whose_number_cannot_be_noted() {
+    let cluster = Cluster::start(1).await;
+    let disk = SmallDisk(cluster.folder.path().join("offline"));
+    fs::create_dir(&disk.0).unwrap();
+    if !disk.mount("mode=700") {
+        return eprintln!("skipped: this user may not mount a small disk");
+    }
+    copy_folder(&cluster.folder.path().join("authority"), &disk.0);
+    // A process that another test is starting may still hold a file that was just written.
+    eventually("it is read-only", async || {
+        disk.mount("remount,ro").then_some(())
+    })
+    .await;
+    let refusal = make_token(&cluster.admin_client(1), &disk.0, 600).err();
+    assert!(refusal.unwrap().to_string().contains("no token was made"));
+    assert_eq!(cluster.admin(1, "/cluster").await["nextNode"], 2);
 }

@@ -53,7 +53,7 @@ impl<M: Machine> Cluster<M> {
         let epoch =
             (stock.values().map(Inventory::last_epoch)).fold(self.noted_epoch, u64::max) + 1;
         self.noted_epoch = epoch;
-        let recovery = Recovery::plan(epoch as u32, &stock, &BTreeSet::new(), without)?;
+        let recovery = Recovery::plan(epoch as u32, &stock, &BTreeSet::new(), without, NodeId(0))?;
 
         let head = |shard| {
             let views = || {

@@ -217,3 +217,18 @@ fn a_leader_whose_catalog_lags_dismisses_no_lender() {
     cluster.wait(3_000);
     assert!(cluster.applied(A, SHARD) >= index);
 }
+
+#[test]
+fn the_only_copies_leave_a_node_that_is_low_on_disk() {
+    let (replicas, small) = (1, Settings::small(3));
+    let mut cluster = Cluster::new(Settings { replicas, ..small }, 1);
+    place(&mut cluster, ShardId::CATALOG, [1]);
+    let index = write(&mut cluster, A);
+    cluster.set_free_bytes(A, Some(20_000));
+    while try_write(&mut cluster, A) != Outcome::Refused(Refusal::DiskFull) {}
+    for shard in [ShardId::CATALOG, SHARD] {
+        start_move(&mut cluster, shard, &[2]);
+        cluster.wait_until("it has moved", |it| leader(it, B, shard) == Some(B));
+    }
+    assert!(write(&mut cluster, B) > index);
+}

@@ -122,7 +122,8 @@ fn a_contradicted_log_is_kept_and_halts_its_shard() {
     cluster.wait(1_000);
     assert_stopped(&mut cluster, &ids);
     assert!(status(&cluster, A).commit_index >= index);
-    cluster.start_epoch(C);
+    assert!(cluster.recover(C, &[].into()).is_err());
+    cluster.recover(C, &[B, C].into()).unwrap();
     assert!(write(&mut cluster, C) > index);
     converge(&mut cluster);
 }
@@ -184,8 +185,12 @@ fn an_old_state_makes_room_for_its_snapshot_only_beside_a_sound_majority() {
     cluster.wait(500);
     cluster.set_free_bytes(C, Some(10_000));
     cluster.start(C);
-    cluster.wait(5_000);
-    assert!(cluster.applied(C, SHARD) > 0);
+    // What its write-ahead log frees meanwhile is taken from it.
+    for _ in 0..5_000 {
+        cluster.set_free_bytes(C, Some(10_000));
+        cluster.wait(1);
+    }
+    assert!((1..cluster.applied(A, SHARD)).contains(&cluster.applied(C, SHARD)));
     (cluster.consensus(B).unwrap()).report(SHARD, Report::Flawed(false));
     cluster.wait_until("it is erased", |cluster| cluster.applied(C, SHARD) == 0);
     converge(&mut cluster);

@@ -1,6 +1,6 @@
 //! Disks that are empty, old, moved, damaged, full or failing.
 
-use hearth_replica::consensus::{Event, Report};
+use hearth_replica::consensus::Report;
 use hearth_sim::Damage;
 use hearth_store::disk::MemoryDisk;
 
@@ -123,13 +123,17 @@ fn lost_state_is_rebuilt_from_peers() {
 }
 
 #[test]
-fn a_node_with_the_only_copy_stops_rather_than_erase_it() {
+fn an_only_copy_that_is_damaged_is_neither_served_nor_erased() {
     let mut cluster = cluster(1);
     let index = write_many(&mut cluster, A, 300);
     cluster.wait(1_000);
     cluster.consensus(A).unwrap().report(SHARD, Report::Damaged);
     let output = cluster.consensus(A).unwrap().poll(0);
-    assert!(output.tasks.is_empty() && matches!(output.events[..], [Event::Failed(_)]));
+    assert!(output.tasks.is_empty() && !answers(&cluster, A));
+    assert!(matches!(try_write(&mut cluster, A), Outcome::Refused(_)));
+    assert!(matches!(read(&mut cluster, A), Outcome::Refused(_)));
+    let node = cluster.view(A).unwrap();
+    assert!(!node.is_ready() && node.route(ShardId(1)).answers);
 
     let backup = cluster.disk(A).copy();
     cluster.damage(A, "state/0", Damage::Flip);
@@ -142,33 +146,24 @@ fn a_node_with_the_only_copy_stops_rather_than_erase_it() {
 }
 
 #[test]
-fn a_node_started_on_another_nodes_folder_catches_up_as_itself() {
-    with_3_and_5(|cluster| {
-        write(cluster, A);
-        cluster.swap_disk(C, cluster.disk(B).copy());
-        cluster.start(C);
-        write(cluster, C);
-    });
-    // What may be the folder itself is taken only by a node that has no trace of its own.
-    with_3_and_5(|cluster| {
-        write(cluster, A);
-        cluster.lose_trace(C);
-        cluster.swap_disk(C, cluster.disk(B).image());
-        cluster.start(C);
-        write(cluster, C);
-    });
-    with_3_and_5(|cluster| {
-        write(cluster, A);
-        let own = cluster.disk(C).clone();
-        cluster.swap_disk(C, cluster.disk(B).image());
-        // This lets the node stop. Its disk never gets that far.
-        cluster.fail_disk_after(C, 1_000_000);
-        cluster.start(C);
-        assert!(cluster.view(C).is_none());
-        cluster.swap_disk(C, own);
-        cluster.start(C);
-        write(cluster, C);
-    });
+fn a_node_goes_on_from_no_other_nodes_folder_or_copy_of_one() {
+    for (is_copy, has_trace) in [(false, false), (false, true), (true, false), (true, true)] {
+        with_3_and_5(|cluster| {
+            write(cluster, A);
+            let (own, other) = (cluster.disk(C).clone(), cluster.disk(B).clone());
+            if !has_trace {
+                cluster.lose_trace(C);
+            }
+            cluster.swap_disk(C, if is_copy { other.copy() } else { other.image() });
+            // This lets the node stop. Its disk never gets that far.
+            cluster.fail_disk_after(C, 1_000_000);
+            cluster.start(C);
+            assert!(cluster.view(C).is_none());
+            cluster.swap_disk(C, own);
+            cluster.start(C);
+            write(cluster, C);
+        });
+    }
 }
 
 #[test]

@@ -130,9 +130,10 @@ fn a_log_that_went_on_alone_is_not_joined_to_the_real_one_after_a_restart() {
 
 /// Checks that a recovery waits for the operator's choice, and goes on without the `longer` side.
 fn choose_the_real_history(cluster: &mut Cluster, longer: &[NodeId], real: NodeId) {
-    let Err(Obstacle::Forked(fork)) = cluster.recover(real, &BTreeSet::new()) else {
+    let Err(Obstacle::Forked(forks)) = cluster.recover(real, &BTreeSet::new()) else {
         panic!("a history was given up unasked");
     };
+    let fork = forks.iter().find(|it| it.shard == SHARD).unwrap();
     assert_eq!(Vec::from_iter(fork.longer.clone()), longer);
     assert_eq!(fork.shorter, [real].into());
     let index = status(cluster, real).commit_index;

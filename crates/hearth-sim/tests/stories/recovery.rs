@@ -249,6 +249,10 @@ fn a_log_with_no_state_passes_its_items_to_a_copy_that_lags() {
 
 #[test]
 fn no_shard_begins_again_on_folders_that_stand_in_for_the_disks_of_a_lost_one() {
+    let stands_in = |cluster: &Cluster, id| {
+        let node = cluster.view(id).unwrap();
+        node.catalog().folder(id) != Some(node.folder())
+    };
     for (nodes, replicas) in [(3, 1), (5, 3)] {
         let (shards, small) = (15, Settings::small(nodes));
         let mut cluster = Cluster::new(
@@ -280,7 +284,7 @@ fn no_shard_begins_again_on_folders_that_stand_in_for_the_disks_of_a_lost_one() 
             cluster.kill(*id);
             cluster.start(*id);
             cluster.wait(3_000);
-            assert!(cluster.view(*id).unwrap().has_left_a_folder());
+            assert!(stands_in(&cluster, *id));
         }
         for (id, [disk]) in victims.iter().zip(disks) {
             cluster.swap_disk(*id, disk);
@@ -291,7 +295,7 @@ fn no_shard_begins_again_on_folders_that_stand_in_for_the_disks_of_a_lost_one() 
         assert!(write(&mut cluster, A) > index);
         converge(&mut cluster);
         change(&mut cluster, A, Change::AddGroup(GroupId([2; 20])));
-        assert!(!cluster.view(victims[0]).unwrap().has_left_a_folder());
+        assert!(!stands_in(&cluster, victims[0]));
     }
 }
 

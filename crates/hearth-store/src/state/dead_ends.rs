@@ -1,7 +1,8 @@
 //! Edits that a copy could not apply, because they need a bad block of the log.
 //!
 //! A command is committed before it is applied, and no replica may then pass over it. If all have
-//! the same bad block, such an edit would stop the whole shard, so a leader must not propose it.
+//! the same bad block, such an edit holds up the whole shard, and then ends in a
+//! [page that nobody can read](super::lost_pages). So a leader must not propose it.
 //! Only two things are read from the log while applying: the timeline page that a post is added to,
 //! and the last entry's time in a group whose row is of format 1.
 //!
@@ -16,6 +17,7 @@ use hearth_core::page::PAGE_ROWS;
 use hearth_core::rules::{Barred, Decided};
 use hearth_core::{Action, Edit, EditId, GroupId, OpenRun, PageKey, Run};
 
+use super::stored::Stored;
 use super::{GroupReader, Shard, Store, folder};
 use crate::{Error, ShardId};
 
@@ -24,7 +26,7 @@ use crate::{Error, ShardId};
 pub struct DeadEnds(BTreeSet<(GroupId, DeadEnd)>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum DeadEnd {
+pub(super) enum DeadEnd {
     EveryEdit,
     PostsTo(EditId),
     /// The channel is closed. A new post is rejected, but one that the host had lost is taken back.
@@ -134,25 +136,38 @@ impl Shard {
             return Ok(Vec::new());
         };
         let stored = space.stored(row.number);
-        let fails = |read: &dyn Fn() -> Result<(), Error>| match space.read(read) {
-            Err(Error::Damaged(_)) => space.check().map(|()| true),
-            read => read.map(|()| false),
-        };
-        if row.time_ms == 0 && fails(&|| stored.last_time_ms(row.log.seq()).map(drop))? {
+        if row.time_ms == 0 && self.fails(|| stored.last_time_ms(row.log.seq()).map(drop))? {
             return Ok(vec![DeadEnd::EveryEdit]);
         }
+        let pages = self.unreadable_pages(&stored)?.into_iter();
+        Ok(pages.map(|(_, end)| end).collect())
+    }
+
+    /// The last page of each channel in which that cannot be made.
+    pub(super) fn unreadable_pages(
+        &self,
+        stored: &Stored,
+    ) -> Result<Vec<(PageKey, DeadEnd)>, Error> {
         let (core, mut found) = (stored.page(PageKey::Core)?, Vec::new());
         let channels = (0..).zip(core.core().into_iter().flat_map(|it| &it.channels));
         for (number, channel) in channels {
             let posts = stored.page(PageKey::Count(number))?.count().unwrap_or(0);
             let key = PageKey::Timeline(number, posts / PAGE_ROWS);
-            if fails(&|| stored.check_timeline(key))? {
-                found.push(match channel.closed {
+            if self.fails(|| stored.check_timeline(key))? {
+                let end = match channel.closed {
                     None => DeadEnd::PostsTo(channel.id),
                     Some(_) => DeadEnd::ReturningPostsTo(channel.id),
-                });
+                };
+                found.push((key, end));
             }
         }
         Ok(found)
+    }
+
+    fn fails(&self, read: impl FnOnce() -> Result<(), Error>) -> Result<bool, Error> {
+        match self.space.read(read) {
+            Err(Error::Damaged(_)) => self.space.check().map(|()| true),
+            read => read.map(|()| false),
+        }
     }
 }

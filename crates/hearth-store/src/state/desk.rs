@@ -140,7 +140,7 @@ impl Desk<'_> {
             ..
         } = &mut *self.group;
         let held = pages.get_or(key, |old| {
-            let load = || self.space.stored(*number).page(key).map(Held::Shared);
+            let load = || self.space.page_to_change(*number, key).map(Held::Shared);
             let held = old.map_or_else(load, Ok)?;
             *young_bytes += size_bytes(held.page());
             Ok::<_, Error>(held)

@@ -9,6 +9,7 @@ use hearth_core::proof::state::{self, Leaf};
 use hearth_core::{GroupId, Hash};
 
 use super::group::{Changes, FrozenGroup, is_full_timeline};
+use super::lost_pages::is_blank;
 use super::rows::{GroupRow, Head, Progress};
 use super::shard::Shard;
 use super::space::Space;
@@ -240,11 +241,13 @@ impl Writer<'_> {
         let mut bytes = Vec::with_capacity(16 << 10);
         for &(key, ref page) in pages {
             bytes.clear();
-            page.encode_into(&mut bytes);
+            if !is_blank(page) {
+                page.encode_into(&mut bytes);
+            }
             leaves.push(Leaf::new(key, &bytes));
             stored::page_row(page, &mut bytes);
             self.batch.put(keys.page(key), &bytes);
-            if is_full_timeline(page) {
+            if is_full_timeline(page) && !is_blank(page) {
                 // It is about to leave the group's memory, and readers want the newest ones most.
                 let timelines = &stored.space.commons.timelines;
                 timelines.insert((keys, key, PAGE_ROWS as usize), page.clone());

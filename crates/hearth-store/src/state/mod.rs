@@ -17,6 +17,7 @@ mod folder;
 mod group;
 mod keys;
 mod listing;
+mod lost_pages;
 mod mend;
 mod merges;
 mod proven;

@@ -16,6 +16,7 @@ use hearth_core::{
 };
 
 use super::group::{Group, Held};
+use super::lost_pages::is_blank;
 use super::proven::asked_for;
 use super::rows::GroupRow;
 use super::shard::Shard;
@@ -378,7 +379,8 @@ impl GroupReader {
 }
 
 fn held_page(group: &Group, key: &PageKey) -> Option<Arc<Page>> {
-    group.pages.peek(key).map(Held::share)
+    let held = group.pages.peek(key).filter(|it| !is_blank(it.page()));
+    held.map(Held::share)
 }
 
 fn load_page(stored: Option<&Stored>, &key: &PageKey) -> Result<Arc<Page>, Error> {

@@ -77,6 +77,8 @@ pub(super) struct Space {
     pub(super) holes: Mutex<Vec<Gap>>,
     /// Whether no node has anything better for them.
     pub(super) is_written_off: Mutex<bool>,
+    /// The pages that applying [goes on without](super::lost_pages).
+    pub(super) lost_pages: OnceLock<Vec<(GroupNo, PageKey)>>,
 }
 
 impl Space {
@@ -93,6 +95,7 @@ impl Space {
             flaw: Mutex::default(),
             holes: Mutex::default(),
             is_written_off: Mutex::default(),
+            lost_pages: OnceLock::new(),
         }
     }
 

@@ -50,7 +50,11 @@ impl Store {
         let mut space = self.new_space(id);
         space.number = number;
         let head = space.recover(&folder::log(id, number), &Name::list(&*self.commons.disk)?)?;
-        Ok(Shard::new(space, head))
+        let new = Shard::new(space, head);
+        if old.is_written_off() {
+            new.give_up_pages(old)?;
+        }
+        Ok(new)
     }
 
     /// Erases a shard's copy, durably. Files of the shard that could not be opened are set aside.

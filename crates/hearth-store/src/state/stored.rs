@@ -123,8 +123,12 @@ impl<'a> Stored<'a> {
 
     /// Fails unless a timeline page can be made from the files, whatever the cache has.
     pub(super) fn check_timeline(&self, key: PageKey) -> Result<(), Error> {
-        let numbers = self.get(&self.keys.page(key))?.unwrap_or_default();
-        self.read_timeline(key, timeline_seqs(&numbers)?).map(drop)
+        self.read_timeline(key, self.timeline_seqs(key)?).map(drop)
+    }
+
+    /// The numbers of a timeline page's entries.
+    pub(super) fn timeline_seqs(&self, key: PageKey) -> Result<Vec<Seq>, Error> {
+        timeline_seqs(&self.get(&self.keys.page(key))?.unwrap_or_default())
     }
 
     fn read_timeline(&self, key: PageKey, seqs: Vec<Seq>) -> Result<Page, Error> {

@@ -339,6 +339,25 @@ fn the_certificates_to_trust_outlast_a_restart_and_pass_to_a_paired_server() {
 }
 
 #[test]
+fn other_certificates_make_a_server_forget_no_node_that_it_has_learned_of() {
+    let mut dev = Dev::start();
+    let url = format!("ws://{}", dev.process("node-2").address);
+    dev.order("node-1", &["label", "2", "--url", &url]);
+    let server = format!("--server={}", dev.process("node-1").address);
+    let member = dev.add_home_with("first", &[server]);
+    let group = &member.found_with(&[]);
+    let knows_both = || member.ok(&["status"])["servers"].as_array().unwrap().len() > 1;
+    eventually("it has learned of another", knows_both);
+    dev.kill("node-1");
+    let mut command = dev.process("first").command.clone();
+    command.push(format!("--ca={}/authority/ca.pem", dev.dir().display()));
+    dev.kill("first");
+    dev.run("first", command);
+    assert!(knows_both());
+    member.post(group, "through the other node");
+}
+
+#[test]
 fn a_revocation_says_that_it_misses_other_hosts_and_its_advice_reaches_one() {
     let (mut first, mut second) = (Dev::start(), Dev::start());
     let ((member, _), (owner, _)) = (first.members(), second.members());

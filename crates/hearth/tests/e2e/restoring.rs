@@ -146,12 +146,39 @@ fn a_backups_file_gives_way_only_to_one_that_has_all_its_edits() {
     assert!(refused.err.contains("has lost data"), "{refused:?}");
     assert!(fs::read(&file).unwrap() == before);
 
-    dev.order("node-1", &["recover", "--accept-loss"]);
+    dev.order("node-1", &["recover", "--accept-loss", "--without-backup"]);
     let taken = back_up();
     assert!(taken.out.contains("backup.epoch-1"), "{taken:?}");
     assert!(fs::read(dev.dir().join("backup.epoch-1")).unwrap() == before);
     let again = back_up();
     assert!(again.code == 0 && !again.out.contains("epoch"), "{again:?}");
+}
+
+#[test]
+fn a_recovery_asks_before_it_goes_on_from_less_than_a_backup_has() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    dev.kill("node-1");
+    a.post(group, "only in the backup");
+    let backup = dev.dir().join("backup");
+    eventually("a backup is taken", || {
+        dev.operate("node-2", &["backup", backup.to_str().unwrap()])
+            .code
+            == 0
+    });
+    for node in ["node-2", "node-3"] {
+        dev.kill(node);
+        fs::remove_dir_all(dev.process(node).dir.join("data")).unwrap();
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+    let recover = ["recover", "--accept-loss", "--without-groups"];
+    eventually("it asks", || {
+        let refused = dev.operate("node-1", &recover);
+        assert_ne!(refused.code, 0);
+        refused.err.contains("a backup has more")
+    });
+    dev.order("node-1", &[&recover[..], &["--without-backup"]].concat());
 }
 
 /// With no command on the real cluster since, a trial looks like a real restore that was lost too.

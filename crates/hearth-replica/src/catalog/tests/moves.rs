@@ -293,6 +293,7 @@ fn a_node_whose_disk_may_return_is_given_no_only_copy() {
     world.catalog.apply(Change::Place(lost, placement));
     world.catalog.apply(Change::GiveUp(vec![lost]));
     world.outlook.shards.remove(&lost);
+    world.outlook.stand_ins.push(node);
     world.start_moves();
     assert_eq!(world.held(node), 1);
     amend(

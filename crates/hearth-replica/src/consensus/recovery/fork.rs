@@ -2,8 +2,8 @@
 //!
 //! Each may have saved edits that the other lacks, and only one can go on. The longer is not always
 //! the one to keep: it may have grown on an old image while the real one was out of reach. Nor is the
-//! real one: the image may have served for a month. So a recovery chooses only where both signs agree,
-//! and otherwise begins no epoch until the operator has named the nodes whose history is given up.
+//! real one: the image may have served for a month. So a recovery begins no epoch until the operator
+//! has named the nodes whose history is given up.
 
 use std::collections::BTreeSet;
 
@@ -19,7 +19,7 @@ type Placed<'a> = (NodeId, &'a Holding);
 /// Two histories between which the operator has to choose.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fork {
-    /// The first shard that was found to have them.
+    /// The shard.
     pub shard: ShardId,
     /// The nodes with the longer one.
     pub longer: BTreeSet<NodeId>,
@@ -54,11 +54,10 @@ impl Stock<'_> {
         let nodes = |side: &[Placed]| BTreeSet::from_iter(side.iter().map(|(node, _)| *node));
         let old = longer.iter().chain(&shorter).filter(|it| is_old(**it));
         let old = BTreeSet::from_iter(old.map(|(node, _)| *node));
-        let (longer, shorter) = (nodes(&longer), nodes(&shorter));
-        (old.is_empty() || !old.is_disjoint(&longer)).then_some(Fork {
+        Some(Fork {
             shard,
-            longer,
-            shorter,
+            longer: nodes(&longer),
+            shorter: nodes(&shorter),
             old,
         })
     }
@@ -84,5 +83,10 @@ fn have_parted(one: Placed, other: Placed) -> bool {
     let went_alone =
         ahead.is_contradicted && rests_on(ahead, ahead_node) && !rests_on(behind, ahead_node);
     let was_contradicted = behind.is_contradicted && !rests_on(behind, behind_node);
-    went_alone || (behind.extent.agrees_with(&ahead.extent)).map_or(was_contradicted, |it| !it)
+    // A copy that is contradicted may not have applied all that it has committed.
+    let have_other_roots = ahead.lacks_entries_of.contains(&behind_node)
+        && (!ahead.is_contradicted || behind.lacks_entries_of.contains(&ahead_node));
+    have_other_roots
+        || went_alone
+        || (behind.extent.agrees_with(&ahead.extent)).map_or(was_contradicted, |it| !it)
 }

@@ -20,11 +20,13 @@ mod stock;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use hearth_store::ShardId;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::extent::Extent;
+pub use self::fork::Fork;
 pub(super) use self::plan::Source;
 pub use self::plan::{Obstacle, Recovery};
 use super::members::{Members, ReplicaId};
@@ -32,12 +34,13 @@ use super::term::epoch_of;
 use super::writer::encode;
 use super::{Consensus, Leftover};
 use crate::NodeId;
-use crate::catalog::{Catalog, Change};
+use crate::catalog::{Catalog, Change, FolderName};
 
 /// All that one node holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
     cluster: Option<u64>,
+    folder: FolderName,
     catalog: Catalog,
     copies: BTreeMap<ShardId, Holding>,
     /// The last epoch that it has entered since it started.
@@ -60,6 +63,8 @@ pub(super) struct Holding {
     pub(super) is_flawed: bool,
     /// Whether a leader's log differed from what it had committed, or it may have gone on alone.
     pub(super) is_contradicted: bool,
+    /// The nodes whose copies have entries that this one's state lacks, by their groups' roots.
+    pub(super) lacks_entries_of: BTreeSet<NodeId>,
 }
 
 impl Inventory {
@@ -67,6 +72,28 @@ impl Inventory {
     pub fn last_epoch(&self) -> u64 {
         let logs = self.copies.values().map(|copy| epoch_of(copy.term));
         logs.fold(self.catalog.epoch().max(self.entered_epoch), u64::max)
+    }
+
+    /// Whether it has a copy of `shard` with its groups' state.
+    pub fn has_state(&self, shard: ShardId) -> bool {
+        (self.copies.get(&shard)).is_some_and(|it| it.has_state && !it.extent.is_empty())
+    }
+
+    /// Notes that its state of `shard` lacks entries that the copy on `other` has.
+    pub fn note_lack(&mut self, shard: ShardId, other: NodeId) {
+        if let Some(copy) = self.copies.get_mut(&shard) {
+            copy.lacks_entries_of.insert(other);
+        }
+    }
+
+    /// Whether `node` runs on another folder than its own. If `catalog` has recorded none, an empty
+    /// folder is taken for another.
+    fn stands_in(&self, node: NodeId, catalog: &Catalog) -> bool {
+        let mut data = self.copies.range(..ShardId::CATALOG);
+        match catalog.folder(node) {
+            Some(own) => own != self.folder,
+            None => data.all(|(_, copy)| copy.extent.is_empty()),
+        }
     }
 
     /// The nodes that it has heard of, removed ones too.
@@ -102,6 +129,7 @@ impl Consensus {
         let copies = self.replicas.iter();
         self.host.vouched.then(|| Inventory {
             cluster: self.record.cluster,
+            folder: self.folder(),
             catalog: self.host.catalog.outline(),
             copies: copies
                 .filter_map(|(shard, it)| Some((*shard, it.holding()?)))
@@ -109,6 +137,12 @@ impl Consensus {
             entered_epoch: self.entered_epoch,
             addresses: BTreeMap::new(),
         })
+    }
+
+    /// The commands in this node's log of a shard that it does not know to be committed.
+    pub fn uncommitted(&self, shard: ShardId) -> Vec<Bytes> {
+        let replica = self.replicas.get(&shard);
+        replica.map(|it| it.uncommitted()).unwrap_or_default()
     }
 
     /// Takes the second step of `recovery`. Says no, and does nothing, if this node has seen that

@@ -12,6 +12,7 @@ use crate::NodeId;
 use crate::catalog::{
     Catalog, Change, DEFAULT_SHARDS, Duty, NodeInfo, Placement, Plan, Resumption,
 };
+use crate::consensus::term::epoch_of;
 
 /// The plan for one recovery.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +24,10 @@ pub struct Recovery {
     pub(super) sources: BTreeMap<ShardId, Source>,
     /// The shards of which no node has a copy, and that have groups or no safe place to begin again.
     pub lost: BTreeSet<ShardId>,
+    /// The epoch that it ends.
+    ended_epoch: u64,
+    /// The last term and index of each shard's best copy.
+    ends: BTreeMap<ShardId, (u64, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,14 +36,18 @@ pub(in crate::consensus) struct Source {
     pub(super) extent: Extent,
     /// Whether the shard may have had two logs in one epoch, which can share their terms.
     is_forked: bool,
+    /// The nodes whose copies are known to be of another history.
+    rivals: BTreeSet<NodeId>,
     pub(super) placement: Placement,
 }
 
 impl Source {
-    /// Whether `copy` is a part of this one, and so can go on with it.
-    pub(in crate::consensus) fn includes(&self, copy: &Holding) -> bool {
+    /// Whether the `copy` on `node` is a part of this one, and so can go on with it.
+    pub(in crate::consensus) fn includes(&self, node: NodeId, copy: &Holding) -> bool {
         let is_twin = !copy.is_contradicted && copy.extent.end() == self.extent.end();
-        self.extent.holds(&copy.extent) && (is_twin || !self.is_forked)
+        self.extent.holds(&copy.extent)
+            && !self.rivals.contains(&node)
+            && (is_twin || !self.is_forked)
     }
 }
 
@@ -47,8 +56,8 @@ impl Source {
 pub enum Obstacle {
     /// These nodes are away, and may hold more than those that are running.
     Away(BTreeSet<NodeId>),
-    /// A shard has two histories.
-    Forked(Fork),
+    /// These shards have two histories.
+    Forked(Vec<Fork>),
     /// Too few nodes are running to make a majority of some shard.
     TooFew,
     /// The nodes' data folders are not all of one cluster.
@@ -60,11 +69,13 @@ pub enum Obstacle {
 impl Recovery {
     /// Plans `epoch` from the inventory of every running node. `removed` nodes count as empty, and
     /// so do those that the operator goes on `without`, if they are away or on one side of a fork.
+    /// Any number up to `last_node` may be that of a node, though none that runs has heard of it.
     pub fn plan(
         epoch: u32,
         inventories: &BTreeMap<NodeId, Inventory>,
         removed: &BTreeSet<NodeId>,
         without: &BTreeSet<NodeId>,
+        last_node: NodeId,
     ) -> Result<Self, Obstacle> {
         let catalogs = inventories.values().map(|it| &it.catalog);
         let listed = catalogs.flat_map(|catalog| catalog.with_duty(Duty::Removed));
@@ -76,6 +87,7 @@ impl Recovery {
             return Err(Obstacle::Mixed);
         }
         let mut away = BTreeSet::from_iter(stock.running.values().flat_map(|it| it.nodes()));
+        away.extend((1..=last_node.0).map(NodeId));
         away.retain(|it| {
             !(stock.running.contains_key(it) || removed.contains(it) || without.contains(it))
         });
@@ -104,6 +116,14 @@ impl Recovery {
         sources.map(|(shard, it)| (*shard, it.node)).collect()
     }
 
+    /// Whether `shard` would go on from less than a backup that has it up to `index` in `epoch`.
+    pub fn falls_short(&self, shard: ShardId, (epoch, index): (u64, u64)) -> bool {
+        let (term, last) = self.ends.get(&shard).copied().unwrap_or_default();
+        // A log of a later epoch than the backup has given that up already.
+        let is_behind = epoch > self.ended_epoch || epoch_of(term) <= epoch && last < index;
+        is_behind && !self.lost.contains(&shard)
+    }
+
     /// The nodes that are known to have been removed.
     pub fn removed(&self) -> &BTreeSet<NodeId> {
         &self.resumption.removed
@@ -124,16 +144,17 @@ impl Stock<'_> {
             ..Resumption::default()
         };
         let (mut sources, mut lost) = (BTreeMap::new(), BTreeSet::new());
-        // A new catalog does not know where shards were.
-        let stand_ins = match founding {
-            Some(_) => BTreeSet::new(),
-            None => self.stand_ins(&catalog),
-        };
+        // A new catalog knows no folders.
+        let stands_in =
+            |node: &NodeId| founding.is_none() && self.running[node].stands_in(*node, &catalog);
+        let stand_ins = BTreeSet::from_iter(self.running.keys().copied().filter(stands_in));
+        let fork = |shard: &ShardId| self.fork(*shard, self.best(*shard)?);
+        let forks = Vec::from_iter(catalog.placements().keys().filter_map(fork));
+        if !forks.is_empty() {
+            return Err(Obstacle::Forked(forks));
+        }
         for (&shard, listed) in catalog.placements() {
             let best = self.best(shard);
-            if let Some(fork) = best.and_then(|best| self.fork(shard, best)) {
-                return Err(Obstacle::Forked(fork));
-            }
             let is_sound = best.is_some_and(|(_, copy)| self.is_sound(shard, copy, &catalog))
                 && (shard != ShardId::CATALOG || founding.is_none());
             let own = best.and_then(|(_, copy)| Some(&copy.members.last()?.placement));
@@ -168,17 +189,17 @@ impl Stock<'_> {
                     placement.nodes.pop();
                     placement.version += 1;
                 }
-                sources.insert(
-                    shard,
-                    self.source(self.may_be_forked(shard, &catalog), best, placement.clone())?,
-                );
+                sources.insert(shard, self.source(shard, &catalog, placement.clone())?);
             }
             if placement != *listed {
                 resumption.placements.insert(shard, placement);
             }
         }
         resumption.shards = sources.keys().copied().collect();
+        let end = |shard: &ShardId| Some((*shard, self.best(*shard)?.1.extent.end()));
         Ok(Recovery {
+            ended_epoch: catalog.epoch(),
+            ends: catalog.placements().keys().filter_map(end).collect(),
             founding,
             resumption,
             sources,
@@ -192,19 +213,6 @@ impl Stock<'_> {
         self.best(shard).is_none() && (has_log || catalog.has_groups_in(shard))
     }
 
-    /// The nodes that have nothing of a lost shard of theirs. Its disks may take the place of their folders.
-    fn stand_ins(&self, catalog: &Catalog) -> BTreeSet<NodeId> {
-        let mut nodes = BTreeSet::new();
-        for (&shard, placement) in catalog.placements() {
-            if self.is_lost(shard, catalog) {
-                let has_log =
-                    |node| (self.copies(shard)).any(|(at, it)| at == node && !it.extent.is_empty());
-                nodes.extend(placement.nodes.iter().filter(|node| !has_log(**node)));
-            }
-        }
-        nodes
-    }
-
     /// The running nodes, with those that serve first.
     fn spare(&self, catalog: &Catalog) -> impl Iterator<Item = NodeId> {
         let mut spare = Vec::from_iter(self.running.keys().copied());
@@ -212,11 +220,11 @@ impl Stock<'_> {
         spare.into_iter()
     }
 
-    /// A shard that has never had a group needs no `best` copy, and begins again with an empty one.
+    /// A shard that has never had a group needs no copy, and begins again with an empty one.
     fn source(
         &self,
-        is_forked: bool,
-        best: Option<(NodeId, &Holding)>,
+        shard: ShardId,
+        catalog: &Catalog,
         placement: Placement,
     ) -> Result<Source, Obstacle> {
         let running = Vec::from_iter(
@@ -228,10 +236,13 @@ impl Stock<'_> {
         if running.len() * 2 <= placement.nodes.len() {
             return Err(Obstacle::TooFew);
         }
+        let best = self.best(shard);
+        let rivals = best.into_iter().flat_map(|it| self.rivals(shard, it));
         Ok(Source {
             node: best.map_or(*running[0], |(node, _)| node),
             extent: best.map_or(Extent::empty(), |(_, it)| it.extent.clone()),
-            is_forked,
+            is_forked: self.may_be_forked(shard, catalog),
+            rivals: rivals.map(|(node, _)| node).collect(),
             placement,
         })
     }

@@ -241,9 +241,10 @@ impl Replica {
         }
     }
 
-    /// Acts on the machine's word that it cannot go on with its state.
+    /// Acts on the machine's word that it cannot go on with its state. A node cannot go on without the
+    /// only copy of the catalog, but its other shards can without that of another.
     pub(super) fn on_damaged(&mut self, host: &mut Host) {
-        if self.is_only_copy(host) {
+        if self.shard == crate::ShardId::CATALOG && self.is_only_copy(host) {
             let failure = Failure::OnlyCopy(self.shard);
             host.output.events.push(Event::Failed(failure));
         } else if self.custody == Custody::Whole {

@@ -4,11 +4,13 @@
 //! that. So a replica takes a term of a later epoch only if it holds nothing, or if the recovery has
 //! found its committed items in the log that goes on. Any other copy is set aside.
 
+use bytes::Bytes;
 use hearth_store::ShardId;
 
 use super::{Custody, Replica};
 use crate::catalog::Placement;
 use crate::consensus::host::Host;
+use crate::consensus::log::kind;
 use crate::consensus::packet::Body;
 use crate::consensus::recovery::{Extent, Holding, Source};
 use crate::consensus::term::{epoch_of, first_of};
@@ -84,7 +86,16 @@ impl Replica {
             has_state: self.has_state(),
             is_flawed: self.is_flawed,
             is_contradicted: self.custody == Custody::Contradicted || self.may_be_forked,
+            lacks_entries_of: Default::default(),
         })
+    }
+
+    /// The commands past the commit index, which are always in memory.
+    pub(in crate::consensus) fn uncommitted(&self) -> Vec<Bytes> {
+        let log = self.log();
+        let is_command = |at: &u64| log.stub(*at).is_some_and(|it| it.kind == kind::COMMAND);
+        let indexes = (self.raft.raft_log.committed + 1..=log.last()).filter(is_command);
+        indexes.filter_map(|at| log.content(at).cloned()).collect()
     }
 
     fn has_state(&self) -> bool {
@@ -104,7 +115,7 @@ impl Replica {
         epoch: u64,
         source: &Source,
     ) {
-        let is_part = |it: Holding| source.includes(&it);
+        let is_part = |it: Holding| source.includes(host.node, &it);
         let has_log = matches!(self.custody, Custody::Whole | Custody::Stateless);
         if source.node == host.node
             || has_log && self.fetch.is_none() && self.holding().is_some_and(is_part)

@@ -102,7 +102,9 @@ impl Replica {
                 .stub(index)
                 .expect("nothing is compacted before it is given");
             if stub.kind == kind::CHECKPOINT {
-                if self.feed.checkpoint_index > self.feed.flushed_index || !host.can_flush() {
+                if self.feed.checkpoint_index > self.feed.flushed_index
+                    || !host.can_flush(self.shard)
+                {
                     return;
                 }
                 (self.feed.checkpoint_index, self.feed.checkpoint_ms) = (index, host.now_ms);

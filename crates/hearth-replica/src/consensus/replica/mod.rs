@@ -261,6 +261,7 @@ impl Replica {
             }
             Report::Weighed(gain_bytes) => self.spare = Spare::Bytes(gain_bytes),
             Report::Mended => self.on_mended(host),
+            Report::WrittenOff => self.on_written_off(host),
             Report::Reopened(index) => self.on_reopened(host, index),
             Report::Discarded => self.on_cleared(host),
         }

@@ -1,0 +1,73 @@
+//! What the operator is told when a recovery would give something up, or cannot begin.
+
+use std::collections::BTreeSet;
+
+use hearth_core::GroupId;
+use hearth_replica::ShardId;
+use hearth_replica::consensus::{Fork, Obstacle};
+
+/// The most groups that are named in one message.
+const NAMED_GROUPS: usize = 1000;
+
+fn list<T: ToString>(items: impl IntoIterator<Item = T>, between: &str) -> String {
+    Vec::from_iter(items.into_iter().map(|it| it.to_string())).join(between)
+}
+
+pub(super) fn name_groups(groups: &BTreeSet<GroupId>) -> String {
+    let named = list(groups.iter().take(NAMED_GROUPS), ", ");
+    match groups.len().saturating_sub(NAMED_GROUPS) {
+        0 => named,
+        more => format!("{named} and {more} more"),
+    }
+}
+
+pub(super) fn on_obstacle(obstacle: Obstacle) -> String {
+    match obstacle {
+        Obstacle::Away(nodes) => format!(
+            "a node that is away may hold more than the others. Try again after starting, on an \
+             empty data folder if need be, these nodes: {}. To give up whatever only they hold, or \
+             if their tokens were never used, add --without {}",
+            list(&nodes, ", "),
+            list(&nodes, ",")
+        ),
+        Obstacle::Forked(forks) => list(forks.into_iter().map(on_fork), ".\n"),
+        Obstacle::TooFew => "too few nodes are running for a majority; start more of them, on \
+                             empty data folders if need be"
+            .into(),
+        Obstacle::Mixed => "a node runs on another cluster's data folder; its log says so".into(),
+        Obstacle::Empty => "every running node's data folder is empty; start a node that kept its \
+                            disk, or restore a backup"
+            .into(),
+    }
+}
+
+fn on_fork(fork: Fork) -> String {
+    let [longer, shorter, old] = [fork.longer, fork.shorter, fork.old].map(|it| list(it, ","));
+    let old = match old.is_empty() {
+        true => "No disk is known to be old".into(),
+        false => format!("These nodes' disks are old, or are copies: {old}"),
+    };
+    format!(
+        "shard {} has two histories, and each may have saved edits that the other lacks. {old}. \
+         Leave the nodes running, and add --without {longer} to give up the longer history, or \
+         --without {shorter} to give up the shorter",
+        fork.shard
+    )
+}
+
+pub(super) fn on_groups(groups: &BTreeSet<GroupId>) -> String {
+    format!(
+        "the best copies that are left have nothing of these groups: {}. If a node has run on \
+         another data folder, put that back, or restore a backup. To go on without them until their \
+         members bring them back, add --without-groups",
+        name_groups(groups)
+    )
+}
+
+pub(super) fn on_backup(shards: &BTreeSet<ShardId>) -> String {
+    format!(
+        "a backup has more of these shards than the running nodes have: {}. Restore that backup \
+         instead. To give up what only it holds, add --without-backup",
+        list(shards, ", ")
+    )
+}

@@ -1,0 +1,71 @@
+//! Applying a post that was committed before anyone knew that its page is lost.
+//!
+//! No replica may pass over the post, since one that had the page in memory may have acknowledged it.
+//! But no verdict depends on a timeline page, and its row holds only its entries' numbers. So once every
+//! node has said that it lacks the block, the post is added to a *blank*: a page with the right numbers
+//! and nothing else. No reader is given a blank. The state's root has the hash of no bytes in its place,
+//! so every other page is proved as before, and reads of this one go on failing.
+
+use std::sync::Arc;
+
+use hearth_core::page::Wrapper;
+use hearth_core::{Cid, Did, EditId, Page, PageKey, PublicKey, Seq};
+
+use super::Shard;
+use super::keys::GroupNo;
+use super::space::Space;
+use crate::Error;
+
+/// The time of a blank's posts, which no entry has.
+const NEVER_MS: u64 = u64::MAX;
+
+pub(super) fn is_blank(page: &Page) -> bool {
+    matches!(page, Page::Timeline(rows) if rows.first().is_some_and(|it| it.time_ms == NEVER_MS))
+}
+
+fn blank(seqs: Vec<Seq>) -> Page {
+    let wrapper = |seq| Wrapper {
+        seq,
+        time_ms: NEVER_MS,
+        id: EditId(Default::default()),
+        owner: Did::of(&PublicKey(Default::default())),
+        cid: Cid::of(&[]),
+        size: 0,
+        parent: None,
+    };
+    Page::Timeline(seqs.into_iter().map(wrapper).collect())
+}
+
+impl Space {
+    /// A stored page, or its blank if it is lost.
+    pub(super) fn page_to_change(&self, group: GroupNo, key: PageKey) -> Result<Arc<Page>, Error> {
+        let stored = self.stored(group);
+        match (self.lost_pages.get()).is_some_and(|lost| lost.contains(&(group, key))) {
+            true => Ok(Arc::new(blank(stored.timeline_seqs(key)?))),
+            false => stored.page(key),
+        }
+    }
+}
+
+impl Shard {
+    /// Has this copy, which was just opened on the files of `old`, go on without the pages that need the
+    /// blocks which `old` has written off.
+    pub(super) fn give_up_pages(&self, old: &Self) -> Result<(), Error> {
+        let (space, mut lost) = (&self.space, Vec::new());
+        *space.flaw.lock() = old.flaw();
+        space.holes.lock().clone_from(&old.space.holes.lock());
+        self.write_off(true);
+        for group in self.groups()? {
+            if let Some(row) = space.group(&space.rows(), &group)? {
+                let pages = self.unreadable_pages(&space.stored(row.number))?;
+                lost.extend(pages.into_iter().map(|(key, _)| (row.number, key)));
+            }
+        }
+        // Applying would stop at the same edit again.
+        if old.space.lost_pages.get() == Some(&lost) {
+            return Err(Error::Damaged("an edit needs a row that no node has"));
+        }
+        space.lost_pages.get_or_init(|| lost);
+        Ok(())
+    }
+}
