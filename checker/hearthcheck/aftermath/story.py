@@ -326,7 +326,7 @@ class Story:
 
         async def recovers() -> bool:
             with suppress(Stuck):
-                return bool(await self.cluster.operate("recover", "--accept-loss"))
+                return bool(await self.cluster.recover())
             return False
 
         await until(recovers, "`hearth cluster recover` to work")

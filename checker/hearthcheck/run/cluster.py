@@ -160,6 +160,11 @@ class Cluster:
             node.process.command = self._command(node.folder)
         await self._write_and_start("restore", str(backup), host_key)
 
+    async def recover(self) -> str:
+        """Begins a new epoch from the disks that are left, whatever they lack."""
+        answers = ("--without-groups", "--without-backup")
+        return await self.operate("recover", "--accept-loss", *answers)
+
     async def _write_and_start(self, *how: str) -> None:
         nodes = [f"--node={node.addresses}" for node in self.nodes]
         await self.run("cluster", *how, f"--dir={self.folder}", *self._policy, *nodes)

@@ -121,7 +121,7 @@ class Disaster:
 
     async def _recover(self) -> bool:
         try:
-            await self.cluster.operate("recover", "--accept-loss")
+            await self.cluster.recover()
         except Stuck as refusal:
             log.info("  %s", refusal)
             return False

@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -57,6 +57,21 @@ pub(crate) fn write_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut draft = draft_of(path)?;
     draft.write_all(bytes)?;
     keep(draft, path)
+}
+
+/// Removes a file, if there is one, and overwrites it first unless it has another name too.
+pub(crate) fn erase(path: &Path) -> io::Result<()> {
+    let found = match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        found => found?,
+    };
+    if found.is_file() && found.nlink() == 1 {
+        let mut file = fs::OpenOptions::new().write(true).open(path)?;
+        file.write_all(&vec![0; found.len() as usize])?;
+        file.sync_all()?;
+    }
+    fs::remove_file(path)?;
+    sync_name(path)
 }
 
 /// A file beside `path` that is removed unless it is [kept](keep).

@@ -217,6 +217,8 @@ impl Running {
         if node.is_removed(node.id()) {
             let erased = self.host.bodies.leave_for_good();
             erased.context("this node was removed, and cannot erase its cached bodies")?;
+            let erased = node.credentials.keyring.erase();
+            erased.context("this node was removed, and cannot erase its key and its token")?;
         }
         served
     }

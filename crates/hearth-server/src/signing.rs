@@ -17,6 +17,7 @@ use hearth_replica::{NodeId, ShardId};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
+use crate::credentials::ADMIN_TOKEN;
 use crate::node::{Node, Request};
 use crate::{files, trust};
 
@@ -31,6 +32,10 @@ const OFFER_PERIOD: Duration = Duration::from_millis(200);
 pub(crate) struct KeyFile {
     pub(crate) host: PublicKey,
     seed: Hash,
+    /// The last admin token that came with a key. It travels with each later one, so it reaches a node
+    /// that was away.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) admin_token: Option<String>,
     pub(crate) warrant: Warrant,
 }
 
@@ -47,8 +52,13 @@ impl KeyFile {
         let now_s = SystemTime::UNIX_EPOCH
             .elapsed()
             .map_or(0, |it| it.as_secs());
-        let (seed, serial) = (rand::random(), last.saturating_add(1).max(now_s as u32));
+        Self::with_serial(host, last.saturating_add(1).max(now_s as u32))
+    }
+
+    pub(crate) fn with_serial(host: &SecretKey, serial: u32) -> Self {
+        let seed = rand::random();
         Self {
+            admin_token: None,
             host: host.public(),
             seed: Hash(seed),
             warrant: SigningKey::issue(host, serial, SecretKey::from_seed(&seed)).warrant(),
@@ -83,6 +93,8 @@ pub(crate) struct Keyring {
     current: RwLock<(KeyFile, SigningKey)>,
     /// The serial of the key on the disk. It is locked while that is written.
     saved: Mutex<u32>,
+    /// The admin token, if one has come with a key since the start.
+    new_admin_token: Mutex<Option<String>>,
     /// For how long the node can be sure that it knows which keys are replaced.
     pub(crate) lease: trust::Lease,
 }
@@ -96,6 +108,7 @@ impl Keyring {
             folder: folder.into(),
             saved: file.warrant.serial.into(),
             current: (file, key).into(),
+            new_admin_token: Mutex::default(),
             lease: trust::Lease::default(),
         })
     }
@@ -104,17 +117,39 @@ impl Keyring {
         self.current.read().1.clone()
     }
 
+    pub(crate) fn new_admin_token(&self) -> Option<String> {
+        self.new_admin_token.lock().clone()
+    }
+
+    /// Overwrites and removes the key and the admin token, and saves neither again.
+    pub(crate) fn erase(&self) -> std::io::Result<()> {
+        *self.saved.lock() = u32::MAX;
+        [FILE, ADMIN_TOKEN]
+            .iter()
+            .try_for_each(|it| files::erase(&self.folder.join(it)))
+    }
+
     /// A key that cannot be saved is used all the same, since readers will soon refuse the old one.
-    fn take(&self, file: KeyFile) -> Result<()> {
+    fn take(&self, mut file: KeyFile) -> Result<()> {
         let (key, serial) = (file.open(self.host)?, file.warrant.serial);
         let mut saved = self.saved.lock();
         if serial > self.key().warrant().serial {
+            let last_token = self.current.read().0.admin_token.clone();
+            file.admin_token = file.admin_token.or(last_token.clone());
+            if file.admin_token != last_token {
+                self.new_admin_token.lock().clone_from(&file.admin_token);
+            }
             *self.current.write() = (file, key);
             tracing::info!(serial, "signing with a new key");
         }
         let file = self.current.read().0.clone();
         if file.warrant.serial > *saved {
-            file.save(&self.folder)
+            // The token goes first, since a node that has the key is never given it again.
+            let token = self.new_admin_token().map(|it| it + "\n");
+            let save_token =
+                |it: String| files::write_private(&self.folder.join(ADMIN_TOKEN), it.as_bytes());
+            (token.map_or(Ok(()), save_token).context(ADMIN_TOKEN))
+                .and_then(|()| file.save(&self.folder))
                 .inspect_err(|error| tracing::error!("{error:#}"))?;
             *saved = file.warrant.serial;
         }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_client::now_ms;
+use hearth_core::Warrant;
 use hearth_core::format::admitted::Trust;
 use hearth_replica::ShardId;
 use parking_lot::Mutex;
@@ -33,7 +34,11 @@ pub(crate) fn current(node: &Node) -> Option<Trust> {
     (is_confirmed || catalog.epoch() == 1).then(|| Trust {
         host: node.host(),
         epoch: catalog.epoch() as u32,
-        least_serial: catalog.least_serial(),
+        // A trial's own key is below every one that was replaced.
+        least_serial: match node.signing_key().warrant().serial {
+            Warrant::TRIAL_SERIAL => 0,
+            _ => catalog.least_serial(),
+        },
     })
 }
 

@@ -212,6 +212,14 @@ impl Client {
                 "its key is not this host's; check the server's address",
             ));
         }
+        let is_trial = hello
+            .warrant
+            .is_some_and(|it| it.serial == hearth_core::Warrant::TRIAL_SERIAL);
+        if is_trial && self.serial() > hearth_core::Warrant::TRIAL_SERIAL {
+            return Err(Invalid::Shape(
+                "it is only a trial restore of this host; check the server's address",
+            ));
+        }
         let in_use = self.session.hello.as_ref().and_then(|it| it.node);
         if self.seeks_another(socket) && in_use.is_some() && in_use == hello.node {
             self.closed(socket, "it is the node in use".into());

@@ -21,6 +21,10 @@ pub struct Warrant {
 }
 
 impl Warrant {
+    /// The serial of a trial restore's key. It is below that of every real key, so whoever knows one of
+    /// those believes nothing that a trial has signed.
+    pub const TRIAL_SERIAL: u32 = 1;
+
     /// Checks that `host` issued it.
     pub fn verify(&self, host: PublicKey) -> Result<(), Invalid> {
         thread_local! {

@@ -167,7 +167,8 @@ pub enum Failure {
     /// The data folder and the trace beside the credentials name different clusters.
     #[error(
         "the data folder is not of the cluster that this node last ran in; bring back the right \
-         one or empty it, or if it is the right one, remove {} from the credentials",
+         one or empty it, or if it is the right one, remove {} from the credentials, and from \
+         any second folder that the log names",
         wal::TRACE_NAME
     )]
     OtherCluster,

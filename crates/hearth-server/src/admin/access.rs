@@ -9,6 +9,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::net::IpAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use axum::extract::{Request, State};
@@ -21,6 +22,7 @@ use crate::Config;
 use crate::api::xrpc::Failure;
 use crate::credentials::{ADMIN_TOKEN, new_admin_token};
 use crate::files;
+use crate::node::Node;
 
 const SHORTEST: usize = 32;
 
@@ -51,25 +53,22 @@ pub(super) fn view_token(token: &str) -> String {
     Hash::of(&[b"hearth.view-token.1\0", token.as_bytes()]).to_string()
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Access {
-    /// Hashes are compared, so the time that this takes says nothing of the token.
-    token: Hash,
-    view_token: Hash,
-    is_local: bool,
+    /// The admin token as it was at the start.
+    pub(super) first_token: Arc<str>,
+    /// It has any that has come since.
+    pub(super) node: Arc<Node>,
+    pub(super) is_local: bool,
 }
 
 impl Access {
-    pub(super) fn new(token: &str, is_local: bool) -> Self {
-        let hash = |token: &str| Hash::of(&[b"Bearer ", token.as_bytes()]);
-        Self {
-            token: hash(token),
-            view_token: hash(&view_token(token)),
-            is_local,
-        }
+    fn token(&self) -> String {
+        let newer = self.node.credentials.keyring.new_admin_token();
+        newer.unwrap_or_else(|| self.first_token.to_string())
     }
 
-    fn is_local(self, request: &Request) -> bool {
+    fn is_local(&self, request: &Request) -> bool {
         // A web page can reach a loopback port under a name of its own, and then read the answer.
         let host = request.headers().get(header::HOST);
         let host = host.and_then(|host| Authority::try_from(host.as_bytes()).ok());
@@ -77,14 +76,20 @@ impl Access {
     }
 }
 
+/// Whether the request shows `token`, if it shows any. Hashes are compared, so the time that this
+/// takes says nothing of the token.
+fn shows(request: &Request, token: &str) -> Option<bool> {
+    let shown = request.headers().get(header::AUTHORIZATION)?;
+    Some(Hash::of(&[shown.as_bytes()]) == Hash::of(&[b"Bearer ", token.as_bytes()]))
+}
+
 pub(super) async fn to_act(
     State(access): State<Access>,
     request: Request,
 ) -> Result<Request, Failure> {
-    let shown = request.headers().get(header::AUTHORIZATION);
-    let why = match shown.map(|shown| Hash::of(&[shown.as_bytes()])) {
-        Some(shown) if shown == access.token => return Ok(request),
-        Some(_) => "that is not this node's admin token; it is in credentials/admin.token",
+    let why = match shows(&request, &access.token()) {
+        Some(true) => return Ok(request),
+        Some(false) => "that is not this node's admin token; it is in credentials/admin.token",
         None => "send credentials/admin.token in the header `Authorization: Bearer TOKEN`",
     };
     Err(ProblemCode::AuthRequired.because(why).into())
@@ -113,8 +118,7 @@ pub(super) async fn to_survey(access: State<Access>, request: Request) -> Result
 }
 
 pub(super) async fn to_view(access: State<Access>, request: Request) -> Result<Request, Failure> {
-    let shown = request.headers().get(header::AUTHORIZATION);
-    if shown.is_some_and(|shown| Hash::of(&[shown.as_bytes()]) == access.view_token) {
+    if shows(&request, &view_token(&access.token())) == Some(true) {
         return Ok(request);
     }
     to_act(access, request).await

@@ -110,6 +110,12 @@ impl AdminClient {
         }
     }
 
+    /// Shows this token from now on.
+    pub(super) fn use_token(&mut self, token: &str) {
+        (self.view_token, self.authorization) =
+            (access::view_token(token), format!("Bearer {token}"));
+    }
+
     /// The link that opens the status page, signed in.
     pub fn page(&self) -> String {
         format!("{}/#{}", self.url, self.view_token)

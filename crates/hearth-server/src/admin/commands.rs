@@ -2,25 +2,23 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use hearth_core::{GroupId, PostUri, Warrant};
+use hearth_core::{GroupId, PostUri};
 use hearth_replica::NodeId;
 use hearth_replica::catalog::Order;
-use serde_json::Value;
 
 use super::unsealing::{SealsArgs, UnsealArgs};
 use super::{AdminArgs, AdminClient};
 use crate::backup::{self, Summary};
 use crate::bodies::Blanks;
 use crate::cli::InitArgs;
-use crate::credentials::{HOST_KEY, HostKey};
 use crate::orders::book;
 use crate::orders::operator::OrderArgs;
 use crate::orders::trials::EarlierRestores;
 use crate::recovery::command::RecoverArgs;
-use crate::signing::{KeyFile, Spread};
-use crate::{cluster, credentials, trust};
+use crate::signing::KeyFile;
+use crate::{cluster, credentials};
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Command {
@@ -64,7 +62,13 @@ pub(crate) enum Command {
     },
     /// Gives every node a new key to sign with. Readers then refuse the old one.
     #[command(mut_arg("authority", |it| it.required(true).help("The cluster's authority/ folder")))]
-    ReplaceKey(OrderArgs),
+    ReplaceKey {
+        /// Also gives every node a new admin token.
+        #[arg(long)]
+        with_token: bool,
+        #[command(flatten)]
+        record: OrderArgs,
+    },
     /// Stops a group's writes, but for retractions and moderation, and serves none of its bodies.
     Suspend(GroupArgs),
     /// Ends a group's suspension.
@@ -95,6 +99,8 @@ pub(crate) struct RestoreArgs {
     #[arg(long, value_name = "FILE")]
     host_key: PathBuf,
     #[command(flatten)]
+    purpose: backup::Purpose,
+    #[command(flatten)]
     earlier: EarlierRestores,
     #[command(flatten)]
     cluster: InitArgs,
@@ -112,8 +118,15 @@ impl Command {
             Self::Backup { file, record } => back_up(&record, &file),
             Self::Follow(args) => args.run(),
             Self::Restore(args) => args.cluster.write(|layout, folder| {
-                backup::restore(&args.file, &args.host_key, &args.earlier, layout, folder)
-                    .with_context(|| format!("cannot restore {}", args.file.display()))
+                backup::restore(
+                    &args.file,
+                    &args.host_key,
+                    &args.purpose,
+                    &args.earlier,
+                    layout,
+                    folder,
+                )
+                .with_context(|| format!("cannot restore {}", args.file.display()))
             }),
             Self::Recover(args) => args.run(),
             Self::Moved(node) => crate::moved::run(&node),
@@ -130,7 +143,9 @@ impl Command {
                 authority,
                 out,
             } => reissue(NodeId(node), &authority, &out),
-            Self::ReplaceKey(record) => replace_key(&record),
+            Self::ReplaceKey { with_token, record } => {
+                super::secrets::replace_key(&record, with_token)
+            }
             Self::Suspend(args) => args.order(Order::Suspend, "The group is suspended."),
             Self::Resume(args) => args.order(Order::Resume, "The group is not suspended."),
             Self::Purge { group, post } => group.order(
@@ -225,46 +240,5 @@ fn reissue(node: NodeId, authority: &Path, out: &Path) -> Result<()> {
              own, and refuses the one that your backup and Prometheus have."
         );
     }
-    Ok(())
-}
-
-fn replace_key(record: &OrderArgs) -> Result<()> {
-    let client = record.node.client()?;
-    let authority = record.authority.as_deref().context("give --authority")?;
-    let host = HostKey::load(&authority.join(HOST_KEY))?.key();
-    let status: Value = client.get("/status")?;
-    ensure!(
-        status["host"] == host.public().to_string(),
-        "{} is another cluster's authority",
-        authority.display()
-    );
-    // The node that is asked may have missed the last key, which the authority's folder has.
-    let last = serde_json::from_value::<u32>(status["serial"].clone())?;
-    let last = KeyFile::load(authority).map_or(last, |it| it.warrant.serial.max(last));
-    let file = KeyFile::issue(&host, last);
-    let Spread { away, failed } = client.post("/signing-key", &file)?;
-    let Warrant { serial, key, .. } = file.warrant;
-    if record.has_authority(&client)? {
-        file.save(authority)?;
-    }
-    let done = format!("The signing key is now {key}, serial {serial}.");
-    record.give(&client, Order::ReplaceKey(serial), &done)?;
-    if !away.is_empty() {
-        // By then a node that is cut off believes no attestation.
-        std::thread::sleep(trust::LEASE);
-    }
-    for node in away {
-        println!("Node {node} cannot be reached. It takes the key when it is back.");
-    }
-    let failed = failed
-        .iter()
-        .map(|(node, why)| format!("node {node}: {why}"));
-    let failed = failed.collect::<Vec<_>>().join("; ");
-    ensure!(
-        failed.is_empty(),
-        "a node signs with the key but could not keep it ({failed}); copy signing.key from {} into \
-         its credentials",
-        authority.display()
-    );
     Ok(())
 }

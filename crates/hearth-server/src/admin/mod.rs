@@ -9,6 +9,7 @@ mod giving_up;
 mod metrics;
 pub(crate) mod page;
 pub(crate) mod seals;
+pub(crate) mod secrets;
 pub(crate) mod serving;
 pub(crate) mod set_aside;
 mod short_id;
@@ -55,7 +56,8 @@ pub(crate) struct Admin {
 /// The bound admin port.
 pub(crate) struct AdminListener {
     listener: Listener,
-    access: Access,
+    token: String,
+    is_local: bool,
 }
 
 impl AdminListener {
@@ -64,11 +66,17 @@ impl AdminListener {
         let tls = config.tls.as_ref().filter(|_| !is_local);
         Ok(Self {
             listener: Listener::bind(config.admin_listen, tls, &config.limits(), false)?,
-            access: Access::new(&access::own_token(config)?, is_local),
+            token: access::own_token(config)?,
+            is_local,
         })
     }
 
     pub(crate) async fn serve(self, admin: Admin) {
+        let guard = Access {
+            first_token: self.token.into(),
+            node: admin.node.clone(),
+            is_local: self.is_local,
+        };
         let actions = Router::new()
             .merge(cluster::admin::actions())
             .route("/epoch", get(actions::last_epoch).post(actions::epoch))
@@ -85,17 +93,17 @@ impl AdminListener {
             .route("/seals/end", post(seals::end))
             .route("/orders", post(actions::order))
             .route("/orders/book", get(actions::book).post(actions::remind))
-            .route_layer(map_request_with_state(self.access, access::to_act));
+            .route_layer(map_request_with_state(guard.clone(), access::to_act));
         let views = Router::new()
             .route("/status", get(status::status))
             .route("/metrics", get(metrics::metrics))
-            .route_layer(map_request_with_state(self.access, access::to_look));
+            .route_layer(map_request_with_state(guard.clone(), access::to_look));
         let group = get(status::group);
-        let group = group.route_layer(map_request_with_state(self.access, access::to_locate));
+        let group = group.route_layer(map_request_with_state(guard.clone(), access::to_locate));
         let cluster = get(cluster::admin::overview);
-        let cluster = cluster.route_layer(map_request_with_state(self.access, access::to_survey));
+        let cluster = cluster.route_layer(map_request_with_state(guard.clone(), access::to_survey));
         let content = get(page::content);
-        let content = content.route_layer(map_request_with_state(self.access, access::to_view));
+        let content = content.route_layer(map_request_with_state(guard.clone(), access::to_view));
         let unknown = async || Failure(ProblemCode::NotFound.because("there is no such request"));
         let router = (actions.merge(views).merge(page::files()))
             .route("/groups/{group}", group)

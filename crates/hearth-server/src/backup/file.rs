@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::Reach;
 use super::folder::Index;
 use super::older::Older;
+use super::purpose::Sites;
 use crate::files;
 use crate::format::{self, FORMAT};
 
@@ -48,6 +49,8 @@ pub(super) enum Record {
     GivenUp(ShardId),
     /// The snapshot before it has blocks that no node could read.
     Unreadable(ShardId),
+    /// The second. Formats up to 5 have none.
+    Sites(Sites),
 }
 
 /// Encodes records, in their order.

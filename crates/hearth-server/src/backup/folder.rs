@@ -6,6 +6,7 @@
 //! | `catalog-EPOCH` | Each group's shard. It is written before an index that needs it. |
 //! | `shard-N/` | A [mirror](hearth_store::state::Mirror) of a shard |
 //! | `given-up` | The shards that the index's time does not hold for, one number a line |
+//! | `sites` | Where the nodes are. Without it a restore [asks](super::purpose) whether it is real. |
 //! | `orders.json` | The operator's [orders](crate::orders) |
 //! | `epoch-EPOCH/` | A folder like this one, with the backup of an epoch whose end was lost |
 //! | `before-damage/` | Another, with the backup from before a file came with blocks that no node can read |
@@ -31,6 +32,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Reach;
 use super::file::{DAMAGED, Reader, Record, Writer};
+use super::purpose::Sites;
 use super::source::CHUNK_BYTES;
 use crate::files;
 use crate::format::FORMAT;
@@ -38,6 +40,7 @@ use crate::orders::book;
 
 const INDEX: &str = "index";
 const CATALOG: &str = "catalog-";
+const SITES: &str = "sites";
 const GIVEN_UP: &str = "given-up";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -139,6 +142,10 @@ impl Folder {
         self.write(INDEX, &Record::Index(index.clone()))
     }
 
+    pub(super) fn write_sites(&self, sites: Sites) -> Result<()> {
+        self.write(SITES, &Record::Sites(sites))
+    }
+
     pub(super) fn catalog(&self, epoch: u64) -> Result<Heritage> {
         match self.read(&format!("{CATALOG}{epoch}"))? {
             Some(Record::End(heritage)) => Ok(heritage),
@@ -216,7 +223,9 @@ impl Folder {
             &aside.catalog_path(whole.epoch),
         )?;
         duplicate(&self.orders(), &aside.orders())?;
-        duplicate(&self.0.join(GIVEN_UP), &aside.0.join(GIVEN_UP))?;
+        for name in [GIVEN_UP, SITES] {
+            duplicate(&self.0.join(name), &aside.0.join(name))?;
+        }
         RealDisk::new(&aside.0)?.sync()?;
         files::write_private(&aside.index_path(), &index)?;
         Ok(aside.0)
@@ -283,10 +292,11 @@ impl Folder {
             serial,
             shards,
         });
+        let mut sites = self.read(SITES).ok().flatten();
         let orders = Record::Orders(self.all_orders(host)?);
         let (mut end, mut current) = ([orders, Record::End(heritage)].into_iter(), None);
         let next = move || {
-            if let Some(due) = due.take() {
+            if let Some(due) = due.take().or_else(|| sites.take()) {
                 return Ok(due);
             }
             let Some((shard, mut reading)) = current.take() else {

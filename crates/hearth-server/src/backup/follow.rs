@@ -258,6 +258,9 @@ impl Follower {
         if catalogs.is_some_and(|(new, old)| !new.has_the_groups_of(old)) {
             return Err(refusal(OTHER_HISTORY));
         }
+        self.records
+            .put_sites(sight.sites)
+            .map_err(Setback::Folder)?;
         let is_seen = |shard: &u16| cluster.heads.iter().any(|it| it.1.shard.0 == *shard);
         let unseen = (0..cluster.shards).filter(|it| !is_seen(it));
         let unseen = unseen.map(|it| it.to_string()).collect();

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::lag::Report;
+use super::purpose::Sites;
 use super::source::{CONFIRM_WAIT, Head, Heads, Next};
 use super::take::{data_shards, given_up};
 use crate::admin::Admin;
@@ -46,12 +47,16 @@ pub(super) struct Sight {
     /// It takes a majority of the catalog.
     pub(super) cluster: Option<Cluster>,
     /// The format of the node's data, or 0 from a release that does not say.
-    #[serde(deserialize_with = "or_zero")]
+    #[serde(deserialize_with = "or_default")]
     pub(super) format: u32,
+    #[serde(deserialize_with = "or_default")]
+    pub(super) sites: Sites,
 }
 
-fn or_zero<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
-    Ok(u32::deserialize(from).unwrap_or(0))
+fn or_default<'de, T: Default + Deserialize<'de>, D: serde::Deserializer<'de>>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 /// The cluster, as majorities confirmed it after the request had come.
@@ -99,6 +104,7 @@ pub(crate) async fn look(
         orders: book::digest(&node.orders.book()),
         cluster,
         format: FORMAT,
+        sites: Sites::of(node.catalog().nodes().values()),
     }))
 }
 

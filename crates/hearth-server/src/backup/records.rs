@@ -9,6 +9,7 @@ use hearth_core::PublicKey;
 use hearth_replica::catalog::{Heritage, OrderBook};
 
 use super::folder::{Folder, Index, Whole};
+use super::purpose::Sites;
 use super::stamps::Stamps;
 use crate::orders::book;
 
@@ -18,6 +19,8 @@ pub(super) struct Records {
     /// That of the index, and any newer, by epoch.
     catalogs: BTreeMap<u64, Heritage>,
     orders: OrderBook,
+    /// Where the nodes are, as this process last wrote it.
+    sites: Sites,
     stamps: Stamps,
 }
 
@@ -40,6 +43,7 @@ impl Records {
             index,
             catalogs: catalog.into_iter().collect(),
             orders,
+            sites: Sites::default(),
             stamps,
         })
     }
@@ -94,6 +98,14 @@ impl Records {
         book::save(&self.folder.orders(), host, orders.clone())?;
         self.stamps.note(self.folder.orders());
         self.orders = orders;
+        Ok(())
+    }
+
+    pub(super) fn put_sites(&mut self, sites: Sites) -> Result<()> {
+        if sites != self.sites {
+            self.folder.write_sites(sites.clone())?;
+            self.sites = sites;
+        }
         Ok(())
     }
 

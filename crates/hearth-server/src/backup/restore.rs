@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use hearth_core::Warrant;
 use hearth_replica::ShardId;
 use hearth_replica::catalog::{Catalog, Given, Heritage, OrderBook};
 use hearth_replica::consensus::Consensus;
@@ -20,6 +21,7 @@ use hearth_store::state::{Import, Store};
 use serde::{Deserialize, Serialize};
 
 use super::file::{DAMAGED, Reader, Record};
+use super::purpose::{Purpose, Sites};
 use crate::cluster::{Layout, ensure_empty};
 use crate::credentials::{FIRST_EPOCH, HostKey, write_all};
 use crate::node::clock::own_ms;
@@ -102,6 +104,7 @@ pub(crate) fn refuse_older_data(node: &Arc<Node>) -> Result<()> {
 pub(crate) fn restore(
     backup: &Path,
     host_key: &Path,
+    purpose: &Purpose,
     earlier: &EarlierRestores,
     mut layout: Layout,
     folder: &Path,
@@ -129,6 +132,14 @@ pub(crate) fn restore(
          public key is {host}",
         host_key.display()
     );
+    // A backup of an earlier release does not say where its nodes were.
+    let (old_sites, mut ahead) = match next()? {
+        Record::Sites(sites) => (sites, None),
+        other => (Sites::default(), Some(other)),
+    };
+    let next = move || ahead.take().map_or_else(&mut next, Ok);
+    let sites = Sites::of(layout.plan()?.nodes.values());
+    let is_trial = purpose.is_trial(&sites, &old_sites, backed_up == Warrant::TRIAL_SERIAL)?;
     // Of two restores at once, the second reads what the first has noted.
     let turn = File::open(host_key)?;
     turn.lock()?;
@@ -157,7 +168,11 @@ pub(crate) fn restore(
     }
     earlier.add_orders(host, &old_authority, restored.heritage.epoch, &mut orders)?;
     let serial = serial.max(orders.last_serial()).max(reached.serial);
-    let (authority, mut shared) = (draft.path().join("authority"), key.for_nodes(serial));
+    let signing_key = match is_trial {
+        true => KeyFile::with_serial(&key.key(), Warrant::TRIAL_SERIAL),
+        false => KeyFile::issue(&key.key(), serial),
+    };
+    let (authority, mut shared) = (draft.path().join("authority"), key.for_nodes(&signing_key));
     write_all(&authority, [key.file()].into())?;
     // The epoch is chosen here and not at the founding, so that the note below is exact.
     let last = restored.heritage.epoch.max(orders.last_epoch());
@@ -168,7 +183,7 @@ pub(crate) fn restore(
         write_all(&holder, shared.clone())?;
         book::add(&holder.join(book::FILE), host, &orders)?;
     }
-    let serial = KeyFile::load(&authority)?.warrant.serial;
+    let serial = signing_key.warrant.serial;
     // The old authority may be read-only. The new one takes its place, and has just been written.
     (record.note(host, Some(&old_authority), Reached { serial, epoch })).ok();
     record.note(host, Some(&authority), Reached { serial, epoch })?;
@@ -199,6 +214,11 @@ pub(crate) fn restore(
                  was saved before {as_of}."
             ),
         }
+    }
+    if is_trial {
+        println!(
+            "This is a trial. Only personal servers that never met the real host will use it."
+        );
     }
     Ok(paths)
 }

@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::file::{Record, Writer};
+use super::purpose::Sites;
 use super::source::{CHUNK_SIZES, Next, Settle};
 use crate::node::Node;
 
@@ -63,6 +64,8 @@ impl Taking<'_> {
             shards,
         })
         .await?;
+        let sites = Sites::of(node.catalog().nodes().values());
+        self.send(Record::Sites(sites)).await?;
         let (mut live, given_up) = (all.clone(), given_up(node));
         live.retain(|shard| !given_up.contains(shard));
         for shard in given_up {

@@ -14,7 +14,7 @@ use serde_json::Value;
 use super::admin::{Member, NodeChange, Overview, PolicyChange};
 use super::{Addresses, Token};
 use crate::Config;
-use crate::admin::AdminArgs;
+use crate::admin::{AdminArgs, secrets};
 use crate::cli::TlsArgs;
 use crate::orders::operator::OrderArgs;
 
@@ -114,6 +114,9 @@ pub(crate) struct Emptying {
 pub(crate) struct Removal {
     #[command(flatten)]
     emptying: Emptying,
+    /// Keeps the signing key and the admin token, though the node is away and cannot erase them.
+    #[arg(long)]
+    keep_secrets: bool,
     #[command(flatten)]
     record: OrderArgs,
 }
@@ -214,7 +217,11 @@ impl Removal {
         let (node, admin) = (NodeId(self.emptying.node), self.record.node.client()?);
         let listed = admin.get::<Overview>("/cluster")?.nodes;
         let is_listed = listed.iter().any(|it| it.node == node);
-        if is_listed && !self.emptying.run(&self.record.node, Duty::Leaving, out)? {
+        let ending = match is_listed {
+            true => self.emptying.run(&self.record.node, Duty::Leaving, out)?,
+            false => Ending::Unseen,
+        };
+        if ending == Ending::Stays {
             return Ok(());
         }
         if !is_listed {
@@ -222,36 +229,54 @@ impl Removal {
         }
         let cluster = serde_json::from_value(admin.get::<Value>("/status")?["cluster"].take())?;
         let done = format!("Node {node} is removed. Erase its folder.");
-        (self.record).give(&admin, Order::RemoveNode(cluster, node), &done)
+        (self.record).give(&admin, Order::RemoveNode(cluster, node), &done)?;
+        if ending == Ending::Unseen && !self.keep_secrets {
+            secrets::replace_after_removal(&self.record, node)?;
+        }
+        Ok(())
     }
 }
 
+/// What became of a node that was emptied.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    Stays,
+    /// It was removed while it ran, so it erases its secrets.
+    Left,
+    /// It was removed, and may never hear of that.
+    Unseen,
+}
+
 impl Emptying {
-    /// Says whether the node is gone.
-    fn run(&self, args: &AdminArgs, duty: Duty, out: &mut impl Write) -> Result<bool> {
+    fn run(&self, args: &AdminArgs, duty: Duty, out: &mut impl Write) -> Result<Ending> {
         let (node, admin) = (self.node, args.client()?);
+        let before: Overview = admin.get("/cluster")?;
+        let of = |member: &Member| member.away_s.map_or(Ending::Left, |_| Ending::Unseen);
+        let member = before.nodes.iter().find(|it| it.node.0 == node);
+        let mut ending = member.map_or(Ending::Unseen, of);
         ensure!(
-            duty != Duty::Leaving || admin.get::<Overview>("/cluster")?.node.0 != node,
+            duty != Duty::Leaving || before.node.0 != node,
             "node {node} cannot see its own removal through; ask another node"
         );
         assign(args, node, duty)?;
         if self.no_wait {
-            return Ok(false);
+            return Ok(Ending::Stays);
         }
         let mut said = String::new();
         loop {
             let overview: Overview = admin.get("/cluster")?;
             let Some(member) = overview.nodes.iter().find(|it| it.node.0 == node) else {
                 ensure!(duty == Duty::Leaving, "node {node} was removed");
-                return Ok(true);
+                return Ok(ending);
             };
+            ending = of(member);
             ensure!(member.duty == duty, "node {node} was given another duty");
             if duty == Duty::Draining
                 && member.shards + overview.moving + overview.leaderless == overview.given_up
                 && admin.post("/cluster/drained", &node)?
             {
                 writeln!(out, "Node {node} is drained, and can be stopped.")?;
-                return Ok(false);
+                return Ok(Ending::Stays);
             }
             let (shards, others) = (member.shards, troubles(&overview));
             let news = format!("Node {node} has {shards} shard(s) left. {others}");

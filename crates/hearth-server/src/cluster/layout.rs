@@ -176,7 +176,7 @@ impl Layout {
         write().with_context(|| format!("cannot write the cluster into {}", folder.display()))
     }
 
-    fn plan(&self) -> Result<Plan> {
+    pub(crate) fn plan(&self) -> Result<Plan> {
         let mut plan = Plan {
             nodes: Default::default(),
             replicas: self.replicas,

@@ -37,13 +37,10 @@ impl HostKey {
         (HOST_KEY.into(), HEXLOWER.encode(&self.0) + "\n")
     }
 
-    /// What nodes get in its place, with a signing key whose serial is above `last`.
-    pub(crate) fn for_nodes(&self, last: u32) -> Files {
+    /// What nodes get in its place, with a signing key that it has warranted.
+    pub(crate) fn for_nodes(&self, key: &KeyFile) -> Files {
         Files::from([
-            (
-                signing::FILE.into(),
-                KeyFile::issue(&self.key(), last).text(),
-            ),
+            (signing::FILE.into(), key.text()),
             (SECRET.into(), HEXLOWER.encode(&self.secret().0) + "\n"),
         ])
     }
@@ -63,7 +60,7 @@ impl Authority {
         let host = HostKey(rand::random());
         Ok(Self {
             issuer: CertifiedIssuer::self_signed(authority_params(), KeyPair::generate()?)?,
-            shared: host.for_nodes(0),
+            shared: host.for_nodes(&KeyFile::issue(&host.key(), 0)),
             admin_token: new_admin_token(),
             host,
         })

@@ -22,6 +22,7 @@ mod directory;
 mod driver;
 mod folder;
 mod herald;
+mod last_run;
 mod link;
 mod mend;
 mod mesh;

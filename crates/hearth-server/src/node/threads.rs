@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Context, Result};
 use hearth_replica::consensus::Consensus;
 use hearth_replica::machine::{Ahead, Budget, Machine};
-use hearth_store::disk::{Disk, RealDisk};
+use hearth_store::disk::Disk;
 use hearth_store::wal::Wal;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
@@ -68,7 +68,7 @@ impl Opened {
             let (mut consensus, mut wal) =
                 Consensus::open(id, budgets, disk, &flushed, rand::random())?;
             consensus.date_state(machine.terms());
-            let beside = Arc::new(RealDisk::new(&config.credentials)?);
+            let beside = super::last_run::folders(config, &credentials)?;
             consensus.consult_trace(&mut wal, beside, credentials.cluster())?;
             anyhow::Ok((consensus, wal, machine))
         };

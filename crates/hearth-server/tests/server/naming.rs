@@ -64,12 +64,12 @@ async fn a_recovery_names_the_groups_of_an_adopted_folder_that_the_old_volume_hi
     let refusal = recover_with(&cluster, 1, "").await.unwrap_err();
     let report = recover_with(&cluster, 1, "withoutGroups=true").await;
     let out_of_reach = report.unwrap()["lostGroups"].to_string();
-    let named_in = |words: &str| {
-        let is_named = groups.iter().map(|it| words.contains(&it.id.to_string()));
-        is_named.filter(|it| *it).count()
-    };
-    // The volume has empty copies of two shards, and nothing of the other four.
-    assert_eq!([named_in(&refusal), named_in(&out_of_reach)], [2, 4]);
+    let ids = Vec::from_iter(groups.iter().map(|it| it.id.to_string()));
+    // The volume has empty copies of two shards. The drained nodes may still have some of the others.
+    assert!(ids.iter().filter(|id| refusal.contains(*id)).count() >= 2);
+    for id in ids {
+        assert_ne!(refusal.contains(&id), out_of_reach.contains(&id));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

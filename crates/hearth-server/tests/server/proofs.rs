@@ -242,7 +242,7 @@ async fn a_senders_writes_wait_while_its_proof_cannot_be_judged_and_others_go_on
 }
 
 #[tokio::test]
-async fn what_a_rehearsed_restore_has_signed_stops_no_more_than_a_group_that_was_followed_there() {
+async fn a_real_restore_stops_only_a_group_that_was_followed_there_and_a_trial_none() {
     let (cluster, owner) = (Cluster::start(3).await, Member::new());
     let [viewed, followed] = found(&cluster, &owner).await;
     let header = header_after(&cluster, followed, 0).await;
@@ -255,7 +255,13 @@ async fn what_a_rehearsed_restore_has_signed_stops_no_more_than_a_group_that_was
     let mut frame = header.unverified().unwrap();
     (view.epoch, frame.epoch) = (9, 9);
     let mut reader = cluster.connect(1).await;
+    let trial = key_with_serial(&cluster, hearth_core::Warrant::TRIAL_SERIAL);
+    let rehearsed = FrameHeader {
+        group: viewed.id,
+        ..frame.clone()
+    };
     for seen in [
+        Signed::new(&rehearsed, &trial).into(),
         Signed::new(&view, &key).into(),
         Signed::new(&frame, &key).into(),
     ] {

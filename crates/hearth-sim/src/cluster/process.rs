@@ -60,7 +60,11 @@ impl<M: Machine> Process<M> {
         let (mut consensus, mut wal) =
             Consensus::open(node, config, disk.folder("wal")?, &flushed, seed)?;
         consensus.date_state(machine.terms());
-        consensus.consult_trace(&mut wal, Arc::new(credentials), hearth_core::Hash::of(&[]))?;
+        consensus.consult_trace(
+            &mut wal,
+            vec![Arc::new(credentials)],
+            hearth_core::Hash::of(&[]),
+        )?;
         oracle.start(node, &flushed, disk);
         Ok(Self {
             consensus,

@@ -39,7 +39,7 @@ fn a_new_leader_knows_a_right_clock_from_its_first_moment() {
         cluster.kill(C);
         cluster.kill(A);
         // A packet that is still on its way would tell C of a third clock.
-        cluster.cut(A, C);
+        cluster.wait(10);
         cluster.start(C);
         cluster.wait_until("one of the two leads", |cluster| {
             [B, C]

@@ -53,7 +53,7 @@ pub struct Wal {
     spares: Vec<u64>,
     /// Holds the frame being written.
     buffer: Vec<u8>,
-    tracer: Option<Tracer>,
+    tracers: Vec<Tracer>,
 }
 
 struct Segment {
@@ -113,14 +113,15 @@ impl Wal {
             fingerprint,
             spares: Vec::new(),
             buffer: Vec::new(),
-            tracer: None,
+            tracers: Vec::new(),
         };
         Ok((wal, recovered))
     }
 
-    /// Keeps each job's [`Job::trace`] in `folder` from now on, and gives the one that is there.
-    pub fn keep_trace(&mut self, folder: Arc<dyn Disk>) -> Option<Trace> {
-        self.tracer.insert(Tracer::new(folder)).read()
+    /// Keeps each job's [`Job::trace`] in all `folders` from now on, and gives those that are there.
+    pub fn keep_trace(&mut self, folders: Vec<Arc<dyn Disk>>) -> Vec<Trace> {
+        self.tracers = folders.into_iter().map(Tracer::new).collect();
+        self.tracers.iter().filter_map(Tracer::read).collect()
     }
 
     /// Does a job. When this returns, its changes are durable, unless it is handed back as
@@ -132,8 +133,8 @@ impl Wal {
             self.reclaim(&mut done.unreadable)?;
         }
         if written {
-            if let (Some(tracer), Some(trace)) = (&mut self.tracer, job.trace) {
-                tracer.write(trace);
+            if let Some(trace) = job.trace {
+                (self.tracers.iter_mut()).try_for_each(|it| it.write(trace.clone()))?;
             }
             for load in job.loads {
                 let loaded = self.load_sound(load, &mut done.unreadable)?;

@@ -1,7 +1,7 @@
 //! The trace: a small file, away from the log's disk, that says how far the log has got.
 //!
-//! It is written after each job is synced, so it never claims too much. It may lag, be lost or fail
-//! to be written, and then it only shows less.
+//! It is written after each job is synced, so it never claims too much. It may lag or be lost,
+//! and then it only shows less. A job whose trace cannot be written fails, so nothing rests on it.
 //!
 //! ```text
 //! slot = crc:u32 size:u32 progress:u64 bytes
@@ -58,7 +58,6 @@ pub(super) struct Tracer {
     folder: Arc<dyn Disk>,
     /// The file, and the bytes that were last synced to it.
     synced: Option<(Box<dyn File>, Bytes)>,
-    has_failed: bool,
 }
 
 impl Tracer {
@@ -66,7 +65,6 @@ impl Tracer {
         Self {
             folder,
             synced: None,
-            has_failed: false,
         }
     }
 
@@ -77,16 +75,13 @@ impl Tracer {
         bytes.chunks(SLOT_BYTES).rev().find_map(Trace::decode)
     }
 
-    pub(super) fn write(&mut self, trace: Trace) {
-        if let Err(error) = self.try_write(trace)
-            && !std::mem::replace(&mut self.has_failed, true)
-        {
-            tracing::warn!(
-                %error,
-                "cannot write {TRACE_NAME} among the credentials; \
-                 only peers can now tell if the data folder goes back in time"
-            );
-        }
+    pub(super) fn write(&mut self, trace: Trace) -> io::Result<()> {
+        self.try_write(trace).map_err(|error| {
+            io::Error::other(format!(
+                "cannot write {TRACE_NAME}, without which a data folder could go back in time \
+                 unseen ({error}); make the credentials' folder writable"
+            ))
+        })
     }
 
     fn try_write(&mut self, trace: Trace) -> io::Result<()> {

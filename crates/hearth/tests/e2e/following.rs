@@ -196,9 +196,12 @@ fn it_hands_orders_to_a_survivor_and_follows_the_cluster_into_a_new_epoch() {
         let metrics = dev.look("node-1", "/metrics");
         metrics.is_some_and(|it| it.contains("hearth_groups_suspended 1\n"))
     });
-    eventually("a new epoch begins", || {
-        dev.operate("node-1", &["recover", "--accept-loss"]).code == 0
+    eventually("it asks, since the backup has more", || {
+        let refused = dev.operate("node-1", &["recover", "--accept-loss"]);
+        assert_ne!(refused.code, 0);
+        refused.err.contains("a backup has more")
     });
+    dev.order("node-1", &["recover", "--accept-loss", "--without-backup"]);
     dev.waive_seal(group);
     let (_, b) = dev.members();
     b.ok(&["join", group]);

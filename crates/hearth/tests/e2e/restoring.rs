@@ -51,6 +51,65 @@ fn a_node_refuses_a_restore_that_was_copied_over_its_old_folder() {
     }
 }
 
+#[test]
+fn a_restore_elsewhere_must_say_what_it_is_and_a_trial_harms_no_member_and_no_real_group() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    back_up(&dev);
+    let restore = |dev: &Dev, word: &[&str]| {
+        let mut command =
+            Cli::new(dev.dir()).command(&["cluster", "restore", "backup", "--dir=trial"]);
+        command.args([
+            "--host-key=authority/host.key",
+            "--node=127.0.0.1:1,127.0.0.1:2,127.0.0.1:3",
+        ]);
+        command.args(word).current_dir(dev.dir()).output().unwrap()
+    };
+    let refused = restore(&dev, &[]);
+    assert!(
+        !refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("--trial")
+    );
+    assert!(restore(&dev, &["--trial"]).status.success());
+    fs::rename(dev.dir().join("trial/node-1"), dev.dir().join("spare")).unwrap();
+    dev.add_lone_node("spare");
+    dev.restart("spare");
+    dev.until_ready("spare");
+    dev.order("spare", &["unseal", group, "--waive", &a.did()]);
+    let authority = format!("--authority={}/trial/authority", dev.dir().display());
+    assert!(
+        dev.operate("spare", &["replace-key", &authority])
+            .err
+            .contains("is a trial")
+    );
+
+    let spare = dev.process("spare").address.clone();
+    dev.reroute("home-b", spare.parse().unwrap());
+    let held = b.queue(&["post", group, "general", "by a member"]);
+    eventually("a member's server refuses it", || {
+        b.ok(&["status"]).to_string().contains("only a trial")
+    });
+    let tester = dev.add_home_with("tester", &[format!("--server={spare}")]);
+    tester.ok(&["join", group]);
+    tester.post(group, "on the trial");
+    eventually("it is read there", || {
+        tester.texts(group) == ["on the trial"]
+    });
+
+    dev.reroute("tester", dev.process("node-1").address.parse().unwrap());
+    eventually("it has met the real host", || {
+        let status = tester.ok(&["status"]);
+        status["connected"] == true || !status["trouble"].is_null()
+    });
+    dev.go_online("home-b");
+    assert_eq!(b.verdict(&held)["status"], "saved");
+    a.post(group, "as usual");
+    eventually("the member reads on", || {
+        b.texts(group) == ["by a member", "as usual"]
+    });
+    assert_eq!(status(&dev)["halted"], Value::Array(Vec::new()));
+}
+
 /// Suspends a group and takes a backup. Then restores that as a trial, on which the group is resumed
 /// and the key replaced. Gives the real cluster's status.
 fn rehearse(dev: &mut Dev) -> Value {

@@ -19,7 +19,7 @@ async fn pass_for_older(front: TcpListener, address: SocketAddr) {
             caller.read_exact(&mut greeting).await.ok()?;
             (greeting == *b"hearth\x02").then_some(())?;
             let mut node = TcpStream::connect(address).await.ok()?;
-            node.write_all(b"hearth\x05").await.ok()?;
+            node.write_all(b"hearth\x06").await.ok()?;
             copy_bidirectional(&mut caller, &mut node).await.ok()
         });
     }

@@ -94,7 +94,7 @@ impl Replica {
     }
 
     /// Whether there is nobody to rebuild from. An old disk cannot tell.
-    fn is_only_copy(&self, host: &Host) -> bool {
+    pub(super) fn is_only_copy(&self, host: &Host) -> bool {
         self.members.rests_on(host.node) && !self.may_be_forked
     }
 
@@ -247,6 +247,9 @@ impl Replica {
         if self.shard == crate::ShardId::CATALOG && self.is_only_copy(host) {
             let failure = Failure::OnlyCopy(self.shard);
             host.output.events.push(Event::Failed(failure));
+        } else if self.custody == Custody::Whole && self.is_only_copy(host) {
+            // With no leader the shard gets no new groups, and can be given up.
+            self.stand_by(host, Custody::Stateless);
         } else if self.custody == Custody::Whole {
             self.stop_serving(host, Custody::Stateless);
         }

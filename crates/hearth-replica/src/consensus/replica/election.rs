@@ -185,6 +185,7 @@ impl Replica {
         host.vouched
             && self.takes_part(host)
             && (self.election.abstains_until_ms <= host.now_ms || !self.lacks_state())
+            && !(self.lacks_state() && self.is_only_copy(host))
             && self.members.votes(self.id())
             && self.fetch.is_none()
             && !self.survey.is_voting()

@@ -142,7 +142,15 @@ impl Dev {
         for old in [&restored, &self.file(NODE)] {
             fs::remove_dir_all(old).ok();
         }
-        self.lay_out(&["restore", &backup, "--host-key", &key, "--dir", &restored]);
+        self.lay_out(&[
+            "restore",
+            "--real",
+            &backup,
+            "--host-key",
+            &key,
+            "--dir",
+            &restored,
+        ]);
         fs::rename(self.dir().join("restored").join(NODE), self.file(NODE)).unwrap();
     }
 

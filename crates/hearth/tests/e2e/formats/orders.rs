@@ -73,7 +73,7 @@ fn a_following_backups_folder_is_taken_up_where_it_ended() {
 
         // What the release wrote is kept as it was, as the way back.
         assert_eq!(fs::read(format!("{way_back}/index")).unwrap(), old_index);
-        let mut restore = Cli::new(dev.dir()).command(&["cluster", "restore"]);
+        let mut restore = Cli::new(dev.dir()).command(&["cluster", "restore", "--real"]);
         restore
             .arg(way_back)
             .arg("--host-key")

@@ -300,17 +300,17 @@ impl Dev {
         self.restart(name);
     }
 
+    /// Starts any process, which ends with the test.
+    pub(crate) fn keep_running(&mut self, name: &str, start: &mut Command) {
+        start.stdout(self.log(name)).stderr(self.log(name));
+        let started = Running::Restarted(start.spawn().unwrap());
+        let old = self.running.insert(name.into(), started);
+        assert!(old.is_none(), "{name} was running");
+    }
+
     /// Starts a process with another command. A personal server is waited for.
     pub(crate) fn run(&mut self, name: &str, command: Vec<String>) {
-        let mut start = Command::new(&command[0]);
-        start
-            .args(&command[1..])
-            .stdout(self.log(name))
-            .stderr(self.log(name));
-        let old = self
-            .running
-            .insert(name.into(), Running::Restarted(start.spawn().unwrap()));
-        assert!(old.is_none(), "{name} was running");
+        self.keep_running(name, Command::new(&command[0]).args(&command[1..]));
         let process = self.process(name);
         if process.role == "home" {
             let cli = Cli::new(&process.dir);

@@ -1,0 +1,55 @@
+//! Whether a restore is real or a trial.
+//!
+//! A real restore replaces the old host: members go over to it, and what it signs stops their groups
+//! there. A trial must do neither. Nothing that a client shows can tell the two apart unless the trial
+//! has a [key of its own kind](hearth_core::Warrant::TRIAL_SERIAL), so a restore never guesses. It is
+//! taken for real unasked only if its nodes are where the old ones were, since those cannot then be running.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use anyhow::{Result, bail};
+use clap::Args;
+use hearth_replica::catalog::NodeInfo;
+use serde::{Deserialize, Serialize};
+
+/// The operator's word, if they gave it.
+#[derive(Debug, Args)]
+pub(crate) struct Purpose {
+    /// Says that this is a rehearsal. Members' servers refuse it, and it can never stop the real host.
+    #[arg(long, conflicts_with = "real")]
+    trial: bool,
+    /// Says that this replaces the old cluster. That needs no saying at the old cluster's addresses.
+    #[arg(long)]
+    real: bool,
+}
+
+impl Purpose {
+    /// Whether nodes at `new` are a trial. The backup is of nodes at `old`, which `were_trial`.
+    pub(super) fn is_trial(&self, new: &Sites, old: &Sites, were_trial: bool) -> Result<bool> {
+        match (self.trial, self.real) {
+            (false, false) if new.0.is_subset(&old.0) => Ok(were_trial),
+            (false, false) => bail!(
+                "the backup does not show that the old cluster had these addresses. If this is a \
+                 rehearsal, add --trial. If it is to replace the old cluster, add --real"
+            ),
+            (is_trial, _) => Ok(is_trial),
+        }
+    }
+}
+
+/// Where a cluster's nodes are.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Sites(BTreeSet<String>);
+
+impl Sites {
+    /// A loopback address is another place on each machine, so it comes with this machine's name.
+    pub(super) fn of<'a>(nodes: impl IntoIterator<Item = &'a NodeInfo>) -> Self {
+        let machine = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+        let site = |node: &NodeInfo| match node.address.parse::<SocketAddr>() {
+            Ok(address) if address.ip().is_loopback() => format!("{address} {}", machine.trim()),
+            _ => node.address.clone(),
+        };
+        Self(nodes.into_iter().map(site).collect())
+    }
+}

@@ -1,0 +1,59 @@
+//! The file by which a node tells that its data folder has gone back in time.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use crate::harness::{Dev, eventually};
+
+fn until_logged(dev: &Dev, node: &str, words: &str) {
+    let log = dev.dir().join(format!("logs/{node}.log"));
+    eventually(words, || fs::read_to_string(&log).unwrap().contains(words));
+}
+
+#[test]
+fn a_node_that_cannot_write_its_last_run_stops() {
+    let mut dev = Dev::start();
+    dev.kill("node-3");
+    let file = dev.process("node-3").dir.join("credentials/last-run");
+    fs::remove_file(&file).unwrap();
+    fs::create_dir(&file).unwrap();
+    dev.restart("node-3");
+    dev.members().0.found_with(&[]);
+    until_logged(&dev, "node-3", "cannot write last-run");
+    eventually("it stops", || dev.look("node-3", "/health").is_none());
+}
+
+#[test]
+fn a_rollback_of_the_volume_with_the_data_and_the_credentials_is_seen_with_no_peer() {
+    let Ok(other_volume) = tempfile::tempdir_in("/dev/shm") else {
+        return eprintln!("skipped: this system has no second volume");
+    };
+    let mut dev = Dev::start();
+    let mut command = vec!["env".to_owned()];
+    // The node's folder must not seem to be a temporary one.
+    command.extend(
+        ["XDG_STATE_HOME", "TMPDIR"].map(|it| format!("{it}={}", other_volume.path().display())),
+    );
+    command.extend(dev.process("node-3").command.clone());
+    dev.kill("node-3");
+    dev.back_up("node-3");
+    dev.run("node-3", command.clone());
+    dev.until_ready("node-3");
+    // No edit is saved without it now.
+    dev.kill("node-2");
+    dev.members().0.found_with(&[]);
+    ["node-1", "node-3"].iter().for_each(|node| dev.kill(node));
+    put_back_in_place(&dev.dir().join("node-3.backup"), &dev.dir().join("node-3"));
+    dev.run("node-3", command);
+    until_logged(&dev, "node-3", "older than this node's last run");
+}
+
+fn put_back_in_place(image: &Path, folder: &Path) {
+    let copied = Command::new("cp")
+        .arg("-R")
+        .arg(image.join("."))
+        .arg(folder)
+        .status();
+    assert!(copied.unwrap().success());
+}

@@ -1,0 +1,90 @@
+//! The secrets of a node that is removed are erased, or else replaced.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::Value;
+
+use crate::harness::{Cli, Dev, HEARTH, NODES, eventually};
+
+/// Joins a fourth node, which is not started, and gives its credentials' folder.
+fn join(dev: &mut Dev) -> PathBuf {
+    let authority = format!("--authority={}/authority", dev.dir().display());
+    let token = dev.operate("node-1", &["token", &authority]).out;
+    let addresses = [(); 3].map(|()| dev.reserve_port().to_string()).join(",");
+    let folder = dev.dir().join("node-4");
+    let (token, dir) = (token.trim(), folder.to_str().unwrap());
+    let ran = Cli::new(dev.dir()).run(&[
+        "cluster", "join", "--token", token, "--node", &addresses, "--dir", dir,
+    ]);
+    assert_eq!(ran.code, 0, "{ran:?}");
+    folder.join("credentials")
+}
+
+fn look(dev: &Dev, node: &str, path: &str) -> Value {
+    let answer = dev.look(node, path).unwrap_or_default();
+    serde_json::from_str(&answer).unwrap_or_default()
+}
+
+#[test]
+fn the_key_and_the_token_of_a_node_that_is_removed_while_away_are_void() {
+    let mut dev = Dev::start();
+    let stolen = format!("--token-file={}/admin.token", join(&mut dev).display());
+    let serial = look(&dev, "node-1", "/status")["serial"].as_u64();
+    dev.order("node-1", &["status", &stolen]);
+
+    let [authority, offline] = ["authority", "offline"].map(|it| dev.dir().join(it));
+    fs::rename(&authority, &offline).unwrap();
+    let unfinished = dev.operate("node-1", &["remove", "4"]);
+    assert!(
+        unfinished.code != 0 && unfinished.err.contains("still valid"),
+        "{unfinished:?}"
+    );
+    fs::rename(&offline, &authority).unwrap();
+    dev.kill("node-3");
+    eventually("both are replaced", || {
+        dev.operate("node-1", &["remove", "4"]).code == 0
+    });
+
+    dev.restart("node-3");
+    dev.kill("node-2");
+    dev.restart("node-2");
+    let new = format!(
+        "--token-file={}/node-1/credentials/admin.token",
+        dev.dir().display()
+    );
+    for node in NODES {
+        eventually("it has the new token, and disowns the old key", || {
+            dev.operate(node, &["status", &new]).code == 0
+                && look(&dev, node, "/status")["leastSerial"].as_u64() > serial
+        });
+        let refused = dev.operate(node, &["status", &stolen]);
+        assert!(
+            refused.err.contains("not this node's admin token"),
+            "{refused:?}"
+        );
+    }
+}
+
+#[test]
+fn a_node_that_is_removed_while_it_runs_erases_them_and_nothing_is_replaced() {
+    let mut dev = Dev::start();
+    let credentials = join(&mut dev);
+    let serial = look(&dev, "node-1", "/status")["serial"].take();
+    dev.order("node-1", &["drain", "4", "--no-wait"]);
+    let config = credentials.with_file_name("config.toml");
+    let mut start = std::process::Command::new(HEARTH);
+    start.args(["server", "--config"]).arg(config);
+    dev.keep_running("node-4", &mut start);
+    eventually("it is up", || {
+        let node = &look(&dev, "node-1", "/cluster")["nodes"][3];
+        node["node"] == 4 && node["awayS"].is_null()
+    });
+    dev.order("node-1", &["remove", "4"]);
+    eventually("both are erased", || {
+        !["signing.key", "admin.token"]
+            .iter()
+            .any(|it| credentials.join(it).exists())
+    });
+    assert_eq!(look(&dev, "node-1", "/status")["serial"], serial);
+}
