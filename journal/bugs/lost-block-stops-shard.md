@@ -1,6 +1,4 @@
-# A post that needs a block which no node has stops its whole shard
-
-Fixed once a node has noticed the block. Open before that.
+# A post that needs a block which no node has stopped its whole shard
 
 - **Found by:** a model testing backups, which saw it once. The story repeats it.
 - **How it showed:** The block with a group's newest posts was bad on all three nodes. The shard's other groups went on, until somebody posted to that group. All three replicas then stopped the shard, and its other groups saved nothing.
@@ -13,11 +11,20 @@ Fixed once a node has noticed the block. Open before that.
 - **Cost:** One look-up in memory for each proposal. Each pass of mending first reads those pages. Posts to such a channel wait even while every replica has its page in memory, since a restart would lose it.
   A member's later edits wait behind their post, even a closing of the channel, until they abandon it or somebody else closes the channel.
 
-## What is left
+## A post that comes before anyone has noticed
 
-A post that comes before the scrub or a reader has met the block, or within about 5 s of that, still stops the shard. So does an edit that needs a row which is bad in every replica's layers. The story now shows the first.
-Three ways were thought through, and not built.
+It still stopped the shard. Three ways were thought through, and at first none was built.
 
 - The leader could read each post's page before it proposes. That puts the disk between every post and the log, on a thread that serves all shards, so one sick disk would hold them all up.
 - The replicas could agree to pass over a command that none of them can apply. But one may have applied it from memory, confirmed it and restarted, and nothing on disk shows that. Later edits would then get other numbers. Only a new epoch may do so.
 - A replica could add the post without the page, since no verdict depends on it. But it could not compute the group's root, and a wrong root looks to members like a host that lies.
+
+The objection to the third was wrong. Nobody can compute that page's hash any more, nor be given the page, so the root may hold any agreed hash in its place, and every other page is proved as before.
+The page's row holds only its entries' numbers, so it stays true.
+
+- **Fix:** Once every node has said that it lacks the block, and every voter is stuck, each reopens its own files and adds the post to a *blank* page (`state/lost_pages.rs`). If one voter had the page in memory and went on, the others
+  fetch its state instead. The post gets the number that it would have had, so it does not matter whether anyone has acknowledged it.
+- **With one replica** any bad block is bad everywhere, so this is the likely case. The whole node used to stop, again at each start. Now only the shard waits, with no leader, so that it can be given up.
+- **Tests:** `damage::a_committed_post_that_needs_a_block_that_no_node_has_stops_no_shard`, and the one after it for a single node.
+- **Cost:** The shard waits for the next pass of mending, which comes every 5 s. Someone who holds the whole log from before the damage computes another root than the host does from then on.
+- **Left:** An edit that needs a *row* which is bad in every replica's layers still stops the shard, since its verdict depends on the row.

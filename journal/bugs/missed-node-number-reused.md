@@ -7,4 +7,4 @@
 - **Not chosen.** `--without` could remove a node that nobody lists, but its disk could then serve no later recovery. Admitting the node in order to remove it would offer it the signing key meanwhile.
 - **Tests.** `the_number_of_a_node_that_a_recovery_has_missed_is_not_given_again`, `a_node_that_a_recovery_has_missed_can_be_removed`.
 - **Cost.** A token that is never used still takes its number. After a recovery, `remove` with a mistyped number succeeds, and says that the node is not listed.
-- **Limits.** With an authority's folder that cannot be written, `token` warns, and only `remove` keeps the number from being given again. `recover` cannot name as away a node that no running node has heard of.
+- **Later.** `token` fails if it cannot write the note, and `recover` [reads it](../own-folders.md).

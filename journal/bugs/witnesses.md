@@ -30,7 +30,7 @@ the same packets, so they must act alike. In the second they are a majority that
 Only something that did not go back can tell the two apart. That is the trace if it is on another volume, then A when it returns, and a client that holds a signed number.
 No other witness helps. A clock shows only that time has passed, which it has in both histories. A lease or a wait for A stops the second history for good. Another file, counter or fingerprint on B goes back with the rest.
 A store outside the nodes is one more node that may be down. Having every edit wait for all three replicas would make C a witness, but then one dead node stops all writes. This is the README's known issue about
-data and credentials that go back together. When A returns, the shard halts, and [`recover` asks](recover-picks-longer-fork.md) before it gives up A's history.
+data and credentials that go back together. When A returns, the shard halts, and [`recover` asks](../own-folders.md) before it gives up A's history.
 The trace is weaker after a power cut, when it may lack the last half minute or so.
 
 One more case is left. An image of a node's whole machine from when it was alone, put back in place while its peers are out of reach for over 500 ms, is a cluster of one

@@ -1,0 +1,68 @@
+# A node's own folder, and what a recovery asks
+
+## The problem
+
+Five bugs were one kind: a node or a recovery went on from a folder that was not the one which the saved edits were in, and said nothing. Models found them while testing the operator's tools.
+
+| Story | How it showed | The fix at the time |
+|---|---|---|
+| `swapped-volumes-stay-down` | Two nodes started on each other's folders and took them over. Put back, their shards stayed down until `recover`. | Refuse another's folder, unless it is a copy or the node has no `last-run` |
+| `mixed-up-copies` | The same with copies, which that exception let through | |
+| `drain-fills-stand-in` | With one replica, a node ran without its volume, and a drain put a sound shard into the empty folder. The volume's return hid it. | The node said whether its trace knew of another folder, and took nothing while one of its shards had no leader. |
+| `recover-fills-stand-in` | A recovery began the node's empty shards in that folder, and new groups went there. | A node that has nothing of a lost shard *with groups* may be standing in. |
+| `groupless-stand-in-loses-groups` | The same for a node with no group yet: 2 of 7 groups were gone. | |
+
+Each fix guessed from circumstances whether a folder was the real one, and each guess had a case in which the circumstance was absent. Counting shards with no groups too was tried and undone:
+once those had gone elsewhere the node lacked nothing, so it was given others.
+
+## The rule
+
+A folder gets a random name at its first start, and the catalog records each node's. No only copy is put into any other folder, by the steward or by a recovery. Another node's folder is always refused.
+
+- A node claims its folder once all its shards answer there. A node with no record counts as a stand-in, so an upgrade or a join needs no special step.
+- With three replicas a refilled folder replaces the record by itself, since the old disk's return then costs one copy of three.
+- With one replica only `hearth cluster adopt` replaces it. Nothing but the operator can know that a volume will not return. Before, they had to remove the node and join it anew.
+
+This replaced the trace's `has_left_a_folder`, the steward's two guesses and the recovery's one.
+
+| Option | Why not |
+|---|---|
+| `recover` refuses while any node stands in | A lost disk is the usual reason for a recovery, so every one would need another flag. Beginning the empty shards elsewhere loses nothing. |
+| Refuse every copy from before a shard's last recovery | It would refuse the only copy that is left after a second disaster. |
+| Keep the name in `last-run` | It is lost with the machine, and a recovery must judge all nodes by one record. |
+
+**A wrong guess.** The claim first waited for the node's copy of the catalog to *answer*. Only voters ever do, so with one replica two nodes of three never claimed. It now waits until that copy has caught up.
+
+**Cost.** One command of the catalog for each node and disk. A node can no longer be seeded with a copy of a peer's folder.
+
+## A recovery names what it would give up
+
+| It asks about | How it knows | The answer |
+|---|---|---|
+| A node that is away | Any node's record, and now the authority's note of the numbers that it has given. `token` fails if it cannot write that note, where it only warned. | `--without N` |
+| Each fork | Terms, stored contradictions, and now the groups' roots | `--without` one side |
+| Each group that the best copy lacks | Every running node's catalog and copies | `--without-groups` |
+| A backup that has more | A following backup tells the nodes at each look. `backup` writes a note beside the orders. | `--without-backup` |
+
+The catalog is the wrong place for a backup's reach: the survivor that lacks the edits has missed that entry too.
+
+**Forks.** The plan once compared copies only by their committed index, and so chose the longer side of a fork, though it had grown on an old image. Terms then showed most forks, but not where compaction or a lost
+write-ahead log had taken them, and an image that was taken at a stop leads in the very terms of the real log. Groups' logs are never compacted, so each copy now gives each group's number and root, and the
+others check those against their own logs. The roots are read before the commit indexes, so a shard that is still moving shows no false fork. A root that would take over 65,536 entries to compute is judged by
+the last entry alone. The checks by terms stay, since they also cover the catalog and logs that have lost their state.
+
+No rule that picks a side is free of loss: the old image may have served for a month. The plan used to choose by itself if the shorter side was on an old disk. That dropped saved edits in silence, so it now always asks.
+
+**Tests.** `naming.rs` on real nodes, `restoring::a_recovery_asks_before_it_goes_on_from_less_than_a_backup_has`, and the simulator's `forks.rs` and `a_node_goes_on_from_no_other_nodes_folder_or_copy_of_one`.
+
+**Left.** A group whose founding was placed but never saved is named too, as is the number of a token that was never used. If the best copy is a log that has lost its state, its groups cannot be listed, and none is named.
+
+## Defaults that only warned
+
+**`last-run`.** A failed write was logged once, and the node went on with no witness. It now stops the node, as any failed write does. `init` and the package also put the file on the data's volume, where a rollback takes
+both. Moving the credentials would have changed every layout, and `/run` is emptied by the reboot that a rollback usually needs. So a second file is kept in the user's state folder if that is on another volume, and
+the newer one counts. A machine with one volume has no such place, which is [the case that cannot be fixed](bugs/witnesses.md#what-is-impossible).
+
+**`remove`** left the signing key and the admin token valid. Replacing both at every removal was the simplest rule, but a new key makes every client reconnect, and a new token stops a remote backup until it is given that.
+So a node that runs erases both, as it does its bodies, and they are replaced only if it was away. The token travels with the key, so it reaches nodes that are down. The replacement is an order, so a restore keeps it.
+For 30 days after a disaster `remove` keeps both and says so: dead nodes are usually removed just then, and a new key would void the proofs of every member who has yet to return.
