@@ -9,6 +9,7 @@
 
 pub mod api;
 mod error;
+mod fence;
 mod files;
 mod folder;
 mod home;

@@ -161,7 +161,6 @@ impl Home {
         }
     }
 
-    /// Keys reach the disk before the member does, so a crash leaves no member without them.
     async fn admit(&self, name: String, origin: Origin) -> Result<Arc<Member>, Error> {
         let fresh = Seed::random();
         let granted_by = |root: &Seed| Device::granted(&root.key(), fresh.key());
@@ -173,6 +172,16 @@ impl Home {
             Origin::Phrase(phrase) => (granted_by(&Seed::from_phrase(&phrase)?), vec![fresh]),
             Origin::Grant(grant) => (self.granted_device(&grant)?, Vec::new()),
         };
+        self.settle_in(name, device, secrets).await
+    }
+
+    /// Keys reach the disk before the member does, so a crash leaves no member without them.
+    pub(crate) async fn settle_in(
+        &self,
+        name: String,
+        device: Device,
+        secrets: Vec<Seed>,
+    ) -> Result<Arc<Member>, Error> {
         let name = self.name_for(&device.author, name)?;
         self.keys.save(secrets).await?;
         let row = members::Row {

@@ -173,6 +173,7 @@ impl HomeArgs {
         }
         if !self.servers.is_empty() {
             host.servers = self.servers.iter().map(Address::to_string).collect();
+            host.is_fenced = false;
         }
         host.roots.take_if(|_| self.system_ca);
         if let Some(path) = &self.ca {
@@ -188,6 +189,7 @@ impl HomeArgs {
             db.write_urgently(move |db| settings::set_host(db, &host))
                 .await?;
         }
+        host.fence = self.peers.fence();
         Ok(host)
     }
 }

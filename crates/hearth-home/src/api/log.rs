@@ -1,12 +1,15 @@
 //! Where a group's whole log can be had. It can be gigabytes, so it does not pass through the
 //! personal server; and the device's secret is read from its file, so no key crosses the API.
 
+use std::sync::Arc;
+
 use hearth_client::Network;
 use hearth_client::replay::Request;
 use hearth_core::{Blob, Device, Did, GroupId, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::fence::Fence;
 use crate::home::Home;
 use crate::keys::KeyFiles;
 use crate::members::Member;
@@ -34,6 +37,9 @@ pub struct LogLocation {
     /// What the servers' greetings are checked against.
     #[serde(default)]
     pub vetting: hearth_client::Vetting,
+    /// If the servers came from an invite, the only private networks in which they may be dialled.
+    #[serde(default)]
+    pub fence: Option<Vec<String>>,
     /// The member.
     pub author: Did,
     /// The device's key.
@@ -61,6 +67,14 @@ impl Home {
             serial: link.host().serial,
             roots: link.network().roots().cloned(),
             vetting: link.network().vetting(),
+            fence: (link.host().is_fenced).then(|| {
+                link.host()
+                    .fence
+                    .0
+                    .iter()
+                    .map(ToString::to_string)
+                    .collect()
+            }),
             author: member.did,
             key: member.device.key.public(),
             grant: member.device.grant,
@@ -75,6 +89,10 @@ impl LogLocation {
             Network::new(servers.collect::<Result<_, _>>()?).with_vetting(self.vetting);
         if let Some(pem) = &self.roots {
             network = network.with_roots(pem)?;
+        }
+        if let Some(networks) = &self.fence {
+            let networks = networks.iter().filter_map(|it| it.parse().ok());
+            network = network.with_dialer(Arc::new(Fence(networks.collect())));
         }
         let missing = || Error::NotFound(format!("the file of the key {} is missing", self.key));
         let member = Device {

@@ -14,6 +14,7 @@ mod peers;
 mod reading;
 mod records;
 pub(crate) mod routes;
+mod sign_ups;
 mod web;
 mod writing;
 
@@ -29,6 +30,7 @@ pub use self::moderation::*;
 pub use self::peers::*;
 pub use self::reading::*;
 pub use self::records::*;
+pub use self::sign_ups::*;
 pub use self::web::*;
 pub use self::writing::*;
 
@@ -60,6 +62,11 @@ methods! {
     "whoami" WhoAmI -> Identity,
     "web-link" MakeWebLink -> WebLink,
     "sign-out" SignOut -> Done,
+    "end-session" EndSession -> Done,
+    "add-passkey" AddPasskey -> Done,
+    "remove-passkey" RemovePasskey -> Done,
+    "set-sign-ups" SetSignUps -> SignUps,
+    "list-sign-ups" ListSignUps -> SignUps,
     "add-guarded-peer" AddGuardedPeer -> PeerInfo,
     "dismiss" Dismiss -> Done,
     "weigh" Weigh -> Questions,

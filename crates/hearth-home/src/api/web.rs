@@ -19,9 +19,32 @@ pub struct WebLink {
     pub tunnel_link: String,
 }
 
-/// Ends all the member's sessions, in every browser, and their unused links.
+/// Ends all the member's sessions, in every browser, their unused links and their passkeys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignOut {}
+
+/// Ends one browser's session.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct EndSession {
+    /// Its token.
+    pub token: String,
+}
+
+/// Lets a passkey sign in as the member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AddPasskey {
+    /// Its id, as the browser gives it.
+    pub id: String,
+    /// Its public key, as SubjectPublicKeyInfo.
+    pub key: Vec<u8>,
+}
+
+/// Ends that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemovePasskey {
+    /// Its id.
+    pub id: String,
+}
 
 /// Stops showing a rejected edit in the web app's timelines. A lost one is also abandoned.
 #[derive(Clone, Debug, Serialize, Deserialize)]

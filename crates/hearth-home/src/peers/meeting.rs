@@ -97,7 +97,7 @@ impl Home {
     ) -> io::Result<Session<TlsLine>> {
         let found = tokio::net::lookup_host((&*endpoint.host, endpoint.port)).await?;
         let addresses: Vec<SocketAddr> = found.take(ADDRESSES).collect();
-        if guarded && !addresses.iter().all(|it| self.peers.may_dial(*it)) {
+        if guarded && !addresses.iter().all(|it| self.peers.fence().admits(*it)) {
             return Err(io::Error::other(
                 "it is published or was added in a browser, and is not on the open internet, so it \
                  is never dialled",

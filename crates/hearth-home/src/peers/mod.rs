@@ -29,6 +29,7 @@ pub(crate) use self::published::card_channel;
 use self::schedule::Schedule;
 pub(crate) use self::site::whole_item;
 use crate::Error;
+use crate::fence::Fence;
 use crate::members::Member;
 
 /// What `hearth home` takes for peers.
@@ -43,9 +44,15 @@ pub(crate) struct PeerArgs {
     /// How much to carry for each fellow member; for all together, 16 times that
     #[arg(long, default_value_t = 16, value_name = "MIB")]
     peer_quota: u16,
-    /// A private network that published addresses may lie in, such as a village's mesh
+    /// A private network that addresses which others chose may lie in, such as a village's mesh
     #[arg(long = "peer-network", value_name = "CIDR")]
     peer_networks: Vec<IpNetwork>,
+}
+
+impl PeerArgs {
+    pub(crate) fn fence(&self) -> Fence {
+        Fence(self.peer_networks.clone())
+    }
 }
 
 /// What the server knows of peers, beyond its database.
@@ -85,6 +92,10 @@ impl Peers {
             },
             door,
         ))
+    }
+
+    pub(crate) fn fence(&self) -> Fence {
+        self.args.fence()
     }
 
     pub(crate) fn quota(&self) -> Quota {

@@ -254,7 +254,8 @@ impl Home {
             self.keys
                 .save(Vec::from_iter((Some(key) != here).then_some(fresh)))
                 .await?;
-            self.link.lock().adopt_host(host)?;
+            let fence = self.peers.fence();
+            self.link.lock().adopt_host(Host { fence, ..host })?;
             self.save(false).await?;
             let did = self
                 .add_member(AddMember {

@@ -3,14 +3,11 @@
 //! An address is a post, whose record is of its own kind. So it is in no log, only members who can
 //! read the group learn it, its owner can retract it, and a moderator can hide it.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-
 use hearth_client::View;
-use hearth_client::peer::{Card, is_foreign, is_global, warm_members};
+use hearth_client::peer::{Card, warm_members};
 use hearth_core::page::{Channel, Core};
 use hearth_core::{ChannelNo, Did, GroupId, Record, cbor};
 
-use super::Peers;
 use crate::link::Link;
 
 /// The channel for addresses, if a group has one.
@@ -60,27 +57,4 @@ impl Link {
             warm_members(client, group);
         }
     }
-}
-
-impl Peers {
-    /// Whether an address that someone published may be dialled.
-    pub(super) fn may_dial(&self, address: SocketAddr) -> bool {
-        let ip = address.ip();
-        self.args
-            .peer_networks
-            .iter()
-            .any(|network| network.contains(ip))
-            || is_global(ip) && own_address_towards(address).is_some_and(|own| is_foreign(ip, own))
-    }
-}
-
-/// The address that this machine would dial from. Connecting a UDP socket sends nothing.
-fn own_address_towards(address: SocketAddr) -> Option<IpAddr> {
-    let any: IpAddr = match address {
-        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-    };
-    let socket = UdpSocket::bind((any, 0)).ok()?;
-    socket.connect(address).ok()?;
-    Some(socket.local_addr().ok()?.ip())
 }

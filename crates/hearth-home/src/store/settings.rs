@@ -1,11 +1,14 @@
 //! What the server remembers of its host.
 
+use std::sync::Arc;
+
 use hearth_client::{Network, Vetting};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
 use super::{damaged, execute, rows};
 use crate::Error;
+use crate::fence::Fence;
 
 /// The group servers that this personal server talks to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +33,12 @@ pub(crate) struct Host {
     /// What their greetings are checked against.
     #[serde(default)]
     pub(crate) vetting: Vetting,
+    /// Whether its addresses came from an invite, and so are dialled only through the fence.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_fenced: bool,
+    /// This run's fence.
+    #[serde(skip)]
+    pub(crate) fence: Fence,
 }
 
 impl Host {
@@ -39,6 +48,10 @@ impl Host {
         let learned = self.learned.iter().filter_map(|it| it.parse().ok());
         let network = Network::new(servers.collect::<Result<_, _>>()?).with_learned(learned);
         let network = network.with_vetting(self.vetting.clone());
+        let network = match self.is_fenced {
+            true => network.with_dialer(Arc::new(self.fence.clone())),
+            false => network,
+        };
         match &self.roots {
             Some(pem) => network
                 .with_roots(pem.as_bytes())

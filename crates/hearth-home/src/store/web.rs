@@ -15,7 +15,7 @@ pub(crate) struct Session {
     pub(crate) expires_ms: u64,
 }
 
-/// Adds a session, and drops those that have ended.
+/// Adds a session, and drops those that have ended. A member keeps the 1,000 that were used last.
 pub(crate) fn add_session(
     db: &Connection,
     id: Hash,
@@ -23,6 +23,9 @@ pub(crate) fn add_session(
     now_ms: u64,
 ) -> Result<(), Error> {
     execute(db, "DELETE FROM sessions WHERE expires_ms <= ?", [now_ms])?;
+    let sql = "DELETE FROM sessions WHERE id IN
+               (SELECT id FROM sessions WHERE member = ? ORDER BY expires_ms DESC LIMIT -1 OFFSET 999)";
+    execute(db, sql, [new.member.as_str()])?;
     let row = (id.0, new.key.0, new.member.as_str(), new.expires_ms);
     execute(db, "INSERT INTO sessions VALUES (?, ?, ?, ?)", row).map(drop)
 }
@@ -43,6 +46,10 @@ pub(crate) fn session(db: &Connection, id: Hash, now_ms: u64) -> Result<Option<S
 pub(crate) fn prolong_session(db: &Connection, id: Hash, expires_ms: u64) -> Result<(), Error> {
     let sql = "UPDATE sessions SET expires_ms = ? WHERE id = ?";
     execute(db, sql, (expires_ms, id.0)).map(drop)
+}
+
+pub(crate) fn end_session(db: &Connection, id: Hash) -> Result<(), Error> {
+    execute(db, "DELETE FROM sessions WHERE id = ?", [id.0]).map(drop)
 }
 
 pub(crate) fn end_sessions(db: &Connection, member: &Did) -> Result<(), Error> {

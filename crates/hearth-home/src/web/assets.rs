@@ -12,7 +12,7 @@ macro_rules! files {
 
 pub(super) fn router() -> Router {
     let files = files! {
-        "text/html; charset=utf-8" => "courier.html" "index.html";
+        "text/html; charset=utf-8" => "courier.html" "index.html" "join.html";
         "image/svg+xml" => "icon.svg";
         "text/css" => "style/controls.css" "style/layout.css" "style/posts.css" "style/theme.css";
         "text/javascript" =>
@@ -21,10 +21,15 @@ pub(super) fn router() -> Router {
             "app/main.js" "app/mentions.js" "app/morph.js" "app/notices.js" "app/place.js"
             "app/strays.js" "app/saving.js" "app/scrolling.js" "app/sending.js"
             "app/session.js" "app/socket.js" "app/steady.js" "app/times.js" "app/tray.js"
-            "app/order.js" "app/silence.js" "app/turns.js" "app/verdicts.js" "app/courier.js";
+            "app/order.js" "app/silence.js" "app/turns.js" "app/verdicts.js" "app/courier.js"
+            "app/entry.js" "app/join.js" "app/passkeys.js" "app/phrase.js" "app/signing.js";
     };
     let serve = |router: Router, (path, kind, text): (&str, &'static str, &'static str)| {
-        let path = path.trim_end_matches("index.html");
+        let path = match path {
+            "/index.html" => "/",
+            "/join.html" => "/join",
+            path => path,
+        };
         router.route(path, get(async move || ([(CONTENT_TYPE, kind)], text)))
     };
     files.into_iter().fold(Router::new(), serve)

@@ -10,6 +10,7 @@
 
 mod assets;
 mod calls;
+mod entry;
 mod gather;
 mod html;
 mod listeners;
@@ -49,6 +50,7 @@ pub(crate) fn around(home: Arc<Home>, api: Router, way: Way) -> Router {
         .route("/ticket", post(resuming::ticket))
         .route("/prove", get(resuming::prove))
         .route("/live", get(live::open))
+        .merge(entry::router())
         .with_state(home.clone())
         .merge(assets::router())
         .merge(api)

@@ -1,4 +1,4 @@
-//! A session is one member's. It begins with a link that works once, and a browser shows it by a token.
+//! A session is one member's. It begins with a link that works once or by way of `entry`, and a browser shows it by a token.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::HeaderMap;
+use hearth_core::Did;
 use serde::Serialize;
 
 use super::resuming::Secret;
@@ -14,21 +15,26 @@ use crate::api::routes::bearer;
 use crate::api::{self, Done, Method, WebLink};
 use crate::home::{Home, now_us};
 use crate::members::Member;
+use crate::store::passkeys;
 use crate::store::web::{self, Session};
 
 const LINK_MS: u64 = 24 * 3600 * 1000;
 pub(super) const SESSION_MS: u64 = 30 * LINK_MS;
 
 /// What a session may call. None of these concerns another member, tells a secret key, grants a
-/// device that would outlast the session, or dials the operator's own network.
+/// way in that outlasts signing out everywhere, or dials the operator's own network.
 const METHODS: &[&str] = &[
     api::AddGuardedPeer::NAME,
+    api::AddPasskey::NAME,
     api::DecideRetractions::NAME,
     api::Dismiss::NAME,
+    api::EndSession::NAME,
     api::Export::NAME,
     api::FindDevices::NAME,
     api::ForgetGroup::NAME,
     api::GetAttachment::NAME,
+    api::MakeWebLink::NAME,
+    api::RemovePasskey::NAME,
     api::RemovePeer::NAME,
     api::Resend::NAME,
     api::RetractAll::NAME,
@@ -54,8 +60,33 @@ impl Home {
     pub(crate) async fn sign_out(&self, member: &Member) -> Result<Done, Error> {
         let did = member.did;
         self.site.tokens.end_links(&did);
-        self.db.write(move |db| web::end_sessions(db, &did)).await?;
+        let end = move |db: &_| web::end_sessions(db, &did).and(passkeys::remove(db, &did, None));
+        self.db.write(end).await?;
         Ok(Done {})
+    }
+
+    pub(crate) async fn end_session(&self, token: &str) -> Result<Done, Error> {
+        if let Some(secret) = self.site.tokens.session(token.as_bytes()) {
+            self.db
+                .write(move |db| web::end_session(db, secret.id()))
+                .await?;
+        }
+        Ok(Done {})
+    }
+
+    pub(super) async fn begin_session(&self, member: Did) -> Result<Begun, Error> {
+        let (secret, now_ms) = (Secret::random(), now_ms());
+        let (key, expires_ms) = (secret.key(), now_ms + SESSION_MS);
+        let session = Session {
+            key,
+            member,
+            expires_ms,
+        };
+        self.db
+            .write(move |db| web::add_session(db, secret.id(), &session, now_ms))
+            .await?;
+        let token = self.site.tokens.token(secret, now_ms, expires_ms);
+        Ok(Begun { token })
     }
 
     /// The member who calls `method` with a session's token, if it is one.
@@ -83,6 +114,12 @@ impl Home {
 
 /// A new session.
 #[derive(Serialize)]
+pub(super) struct Begun {
+    token: String,
+}
+
+/// The same, for a link.
+#[derive(Serialize)]
 pub(super) struct Granted {
     token: String,
     /// Whose it is, if the browser may be another member's. It asks before it switches, since anyone
@@ -105,16 +142,7 @@ pub(super) async fn sign_in(
             "this link is used, too old, or from before a restart; `hearth web` prints another";
         Error::Unauthorized(why.into())
     })?;
-    let (secret, expires_ms) = (Secret::random(), now_ms + SESSION_MS);
-    let session = Session {
-        key: secret.key(),
-        member: did,
-        expires_ms,
-    };
-    home.db
-        .write(move |db| web::add_session(db, secret.id(), &session, now_ms))
-        .await?;
-    let token = tokens.token(secret, now_ms, expires_ms);
+    let Begun { token } = home.begin_session(did).await?;
     let before = home.signed_in(bearer(&headers).unwrap_or_default()).await?;
     let member = home.member(Some(did.as_str())).await?;
     let is_shared = home.members.read().iter().len() > 1;

@@ -18,6 +18,7 @@ use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
 
+use super::entry::Challenges;
 use super::tokens::Tokens;
 use crate::Error;
 use crate::home::Home;
@@ -72,7 +73,10 @@ pub(crate) struct Site {
     pub(super) own: Option<String>,
     /// Where it listens, for a proxy and for browsers.
     pub(super) address: String,
+    /// The domain that its passkeys belong to, which is the same in every run.
+    pub(super) domain: String,
     pub(super) tokens: Tokens,
+    pub(super) challenges: Challenges,
 }
 
 impl Site {
@@ -85,6 +89,7 @@ impl Site {
         let name: u64 = rand::random();
         let http = |host: String| format!("http://{}", host.trim_end_matches(":80"));
         let own = (proxy.is_none()).then(|| http(format!("{name:016x}.{DOMAIN}:{port}")));
+        let domain = proxy.as_ref().map_or(DOMAIN, |it| it.0.host()).into();
         let proxy = proxy.map(|Origin(host)| format!("https://{host}"));
         let entrance = entrance.map(|it| http(it.to_string()));
         let local = [address.to_string(), format!("localhost:{port}")].map(http);
@@ -92,6 +97,8 @@ impl Site {
         Self {
             origins: first.chain(local).collect(),
             tokens: Tokens::new(proxy.is_some()),
+            challenges: Challenges::new(),
+            domain,
             own,
             proxy,
             address: format!("{address} {port}"),
@@ -141,7 +148,7 @@ impl Site {
             self.page_origin(),
         );
         let is_at = |origin: &str| origin.split("://").nth(1) == Some(host);
-        let is_browsing = path == "/" && text(header::ACCEPT)?.contains("html");
+        let is_browsing = matches!(path, "/" | "/join") && text(header::ACCEPT)?.contains("html");
         let end = if is_at(self.origin()) || self.is_a_runs(host) {
             ""
         } else {

@@ -12,6 +12,9 @@ use parking_lot::Mutex;
 
 use super::resuming::Secret;
 
+/// The unused links that one member keeps: the newest.
+const LINKS: usize = 100;
+
 /// Each is found by its hash, so the time that takes tells nothing about it.
 pub(super) struct Tokens {
     /// Makes this run's tokens differ from every other's. There is none if they are to last.
@@ -35,6 +38,11 @@ impl Tokens {
     pub(super) fn link(&self, member: Did, now_ms: u64, until_ms: u64) -> String {
         let (key, mut links) = (Hash(rand::random()).to_string(), self.links.lock());
         links.retain(|_, (_, until_ms)| *until_ms > now_ms);
+        let theirs = || links.iter().filter(|(_, (whose, _))| *whose == member);
+        let oldest = theirs().min_by_key(|(_, (_, until_ms))| *until_ms);
+        if let Some((&oldest, _)) = oldest.filter(|_| theirs().count() >= LINKS) {
+            links.remove(&oldest);
+        }
         links.insert(Hash::of(&[key.as_bytes()]), (member, until_ms));
         key
     }

@@ -43,6 +43,19 @@ impl Home {
         member: &Member,
         request: WriteOnce,
     ) -> Result<Written, Error> {
+        if let (Change::Join {}, Some(link)) = (&request.change, &request.group)
+            && InviteCode::parse(link).is_some()
+        {
+            self.heed_link(link).await?;
+        }
+        let mut written = self.write_in_turn(member, request).await?;
+        if let Some(code) = &written.code {
+            written.link = Some(self.invite_link(written.edits[0].group, code).await);
+        }
+        Ok(written)
+    }
+
+    async fn write_in_turn(&self, member: &Member, request: WriteOnce) -> Result<Written, Error> {
         let fetched = self.fetch_for(member, &request).await;
         let _turn = member.turn.lock().await;
         let WriteOnce {

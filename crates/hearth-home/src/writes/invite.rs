@@ -13,17 +13,18 @@ use crate::members::Member;
 use crate::store::edits;
 
 /// `GROUP-INVITE-SECRET`. The secret never reaches the host, which knows only its public key.
-pub(super) struct InviteCode {
-    pub(super) group: GroupId,
+pub(crate) struct InviteCode {
+    pub(crate) group: GroupId,
     /// The edit that created the invite.
-    pub(super) invite: EditId,
-    pub(super) secret: Seed,
+    pub(crate) invite: EditId,
+    pub(crate) secret: Seed,
 }
 
 impl InviteCode {
-    /// Reads a code, or a link that ends in one.
-    pub(super) fn parse(text: &str) -> Option<Self> {
+    /// Reads a code, or a link that ends in one, with any spaces or punctuation that were copied with it.
+    pub(crate) fn parse(text: &str) -> Option<Self> {
         let text = text.rsplit(['/', '#']).next()?;
+        let text = text.trim_matches(|it: char| !it.is_alphanumeric());
         let mut parts = text.splitn(3, '-');
         Some(Self {
             group: parts.next()?.parse().ok()?,

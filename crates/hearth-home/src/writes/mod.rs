@@ -6,6 +6,7 @@
 mod changes;
 mod guesses;
 mod invite;
+mod invite_link;
 mod offering;
 mod once;
 mod outbox;
@@ -26,13 +27,14 @@ use hearth_core::wire::call::Body;
 use hearth_core::{Action, Blob, Class, Device, GroupId, Invalid, Record};
 use rusqlite::Connection;
 
+pub(crate) use self::invite::InviteCode;
 pub(crate) use self::outlook::channel_in;
 use crate::Error;
 use crate::api::EditState;
 use crate::home::{Home, now_us};
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
-use crate::store::{members, records, resends, uploads};
+use crate::store::{members, records, resends, sign_ups, uploads};
 
 /// Pending edits of all members together. Past it, only withdrawals are accepted.
 const PENDING_EDITS: usize = 1_000_000;
@@ -119,6 +121,9 @@ impl Prepared {
         let added = edits::put(db, stored)?;
         if added && stored.edit.action.class() != Class::Withdrawal {
             resends::tie(db, stored)?;
+        }
+        if added {
+            sign_ups::check_room(db, &member, &stored.edit.action)?;
         }
         if added && self.is_guess {
             crate::store::guesses::add(db, stored.id())?;

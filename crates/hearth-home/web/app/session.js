@@ -1,5 +1,5 @@
 // The session's token, which is all that the browser stores. It is no cookie: a cookie would go to
-// every other program that listens on this machine, whatever its port. It ends when the server stops,
+// every other program that listens on this machine, whatever its port. Without a proxy it ends when the server stops,
 // since whoever takes the port then can read it. See `socket.js` for how an open page goes on.
 
 import { agrees } from "./notices.js";
@@ -84,7 +84,12 @@ async function tradeLink() {
     ? [`This link is for another member, “${stranger}”. Act as them from now on?`, "Switch"]
     : [`This link is for “${stranger}”, one of several members here. Act as them?`, "Sign in"];
   if (stranger && !(await agrees(question, yes))) return;
-  for (const storage of [localStorage, sessionStorage]) storage.setItem(KEY, granted);
+  keepToken(granted);
+}
+
+/** @param {string} token A new session's, which this tab and all new ones take. */
+export function keepToken(token) {
+  for (const storage of [localStorage, sessionStorage]) storage.setItem(KEY, token);
 }
 
 /**

@@ -11,7 +11,9 @@ import { dev, open, signIn, together } from "./harness/scene.js";
 import { Tab } from "./harness/tab.js";
 
 test("the links of hearth dev sign in two members, who see each other's posts live", async () => {
-  const [ash, birch] = await Promise.all((dev.said.match(/http:\S+/g) ?? []).map((it) => open(it)));
+  const [ash, birch] = await Promise.all(
+    (dev.said.match(/http:\S+#key=\S+/g) ?? []).map((it) => open(it)),
+  );
   await birch.sees("Welcome! This post has its number");
   await ash.say("Good **morning**");
   await ash.until("Good morning", "saved");

@@ -90,7 +90,7 @@ test("a link signs in once, and signing out ends every session", async () => {
   const headers = await bearer(first);
   assert.deepEqual(filesHolding(dev.a.home, headers.authorization.slice(7)), []);
   await first.press("My data");
-  await first.confirm("Sign out");
+  await first.confirm("Sign out everywhere");
   await Promise.all([first.sees("Sign in to Hearth"), other.loses("Fireside")]);
   assert.equal(await status(dev.process("home-a").address, "/api/export", headers, {}), 401);
 });
@@ -119,7 +119,8 @@ test("a session is for one member, whoever else lives on the server", async () =
     "show-phrase",
     "list-residents",
     "add-member",
-    "web-link",
+    "set-sign-ups",
+    "list-sign-ups",
     "import",
     "offer-pairing",
     "add-peer",

@@ -5,6 +5,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { eventually } from "./harness/dev.js";
 import { furnish } from "./harness/furnish.js";
+import { openHouse } from "./harness/newcomer.js";
 import { dev, open, signIn } from "./harness/scene.js";
 
 const SCREENS = {
@@ -36,6 +37,23 @@ for (const [screen, options] of Object.entries(SCREENS)) {
     /** @type {(name: string, text: string) => Promise<void>} */
     const lookAndClose = (name, text) => look(name, text).then(() => tab.finish("Close"));
 
+    const member = tab;
+    const link = await (await openHouse(screen)).invite();
+    tab = await open(link, options);
+    await look("join", "Join Choir");
+    await tab.fill("Your name", "Wren");
+    await tab.press("Continue");
+    await look("phrase", "Keep these words");
+    await tab.page.getByLabel("I have kept").check();
+    await tab.press("Join");
+    await look("joined", "This is the start");
+    await tab.go("page=data");
+    await tab.page.getByText("Move to a server of your own").click();
+    await look("lodging", "Shut this server out");
+    tab = await open(link, options);
+    await look("refused", "used up");
+
+    tab = member;
     await tab.enter(group);
     await tab.page.locator(".preview img").waitFor();
     await look("channel", "Retracted by its author");

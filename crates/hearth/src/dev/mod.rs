@@ -91,7 +91,14 @@ fn stop_signal() -> Result<impl Future<Output = ()>> {
     })
 }
 
-fn welcome(folder: &Path, Sample { group, links }: Sample) -> Result<()> {
+fn welcome(
+    folder: &Path,
+    Sample {
+        group,
+        links,
+        invite,
+    }: Sample,
+) -> Result<()> {
     let (program, here) = (std::env::current_exe()?, std::env::current_dir()?);
     let program = program
         .strip_prefix(&here)
@@ -106,6 +113,10 @@ Two members share a sample group. Each link opens the web app as one of them, on
 
   {link_a}
   {link_b}
+
+This invite lets a newcomer join with only a browser. Open it in a private window:
+
+  {invite}
 
 Or, in another terminal, try:
 

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use hearth_core::Profile;
 use hearth_home::api::{
-    Change, Client, EditState, GetStatus, ListOutbox, MakeWebLink, Settle, Status, Write,
+    Change, Client, EditState, GetStatus, ListOutbox, MakeWebLink, SetSignUps, Settle, Status,
+    Write,
 };
 use hearth_server::admin::AdminArgs;
 use serde::de::IgnoredAny;
@@ -13,12 +14,18 @@ use serde::de::IgnoredAny;
 use super::plan::Plan;
 
 const PATIENCE: Duration = Duration::from_secs(60);
+/// How many may use the invite that each run prints, for how long, and how long it may take to save.
+const NEWCOMERS: u32 = 100;
+const INVITE_MS: u64 = 24 * 3_600_000;
+const INVITE_PATIENCE: Duration = Duration::from_secs(15);
 
 /// What there is to try.
 pub(super) struct Sample {
     pub(super) group: String,
     /// A link that signs in each member.
     pub(super) links: [String; 2],
+    /// A link with which a newcomer signs up on the first member's server.
+    pub(super) invite: String,
 }
 
 /// Returns once the cluster is ready and the sample group is there.
@@ -56,7 +63,31 @@ pub(super) fn prepare(plan: &Plan) -> Result<Sample> {
     };
     let link = |home: &Client| home.call(&MakeWebLink {}).map(|made| made.link);
     let links = [link(&homes[0])?, link(&homes[1])?];
-    Ok(Sample { group, links })
+    // An earlier run may have left the first member out of the group.
+    let invite = invite(&homes[0], &group).unwrap_or_else(|error| format!("(none: {error})"));
+    Ok(Sample {
+        group,
+        links,
+        invite,
+    })
+}
+
+fn invite(home: &Client, group: &str) -> Result<String> {
+    home.call(&SetSignUps {
+        group: group.into(),
+        people: NEWCOMERS,
+        disk_bytes: None,
+    })?;
+    let change = Change::CreateInvite {
+        uses: NEWCOMERS,
+        lasts_ms: INVITE_MS,
+    };
+    let written = home.call(&Write {
+        group: Some(group.into()),
+        change,
+    })?;
+    settle(home, &written.edits, INVITE_PATIENCE)?;
+    written.link.context("the invite has no link")
 }
 
 fn wait_for<T>(name: &str, mut ready: impl FnMut() -> Option<T>) -> Result<T> {
@@ -101,10 +132,13 @@ fn make_group(a: &Client, b: &Client) -> Result<String> {
 
 fn save(home: &Client, group: Option<&str>, change: Change) -> Result<EditState> {
     let group = group.map(Into::into);
-    let written = home.call(&Write { group, change })?.edits;
+    settle(home, &home.call(&Write { group, change })?.edits, PATIENCE)
+}
+
+fn settle(home: &Client, written: &[EditState], patience: Duration) -> Result<EditState> {
     let mut settled = home.call(&Settle {
         edits: written.iter().map(|edit| edit.id).collect(),
-        wait_ms: PATIENCE.as_millis() as u32,
+        wait_ms: patience.as_millis() as u32,
     })?;
     for edit in &settled.edits {
         let why = edit.message.as_deref().unwrap_or_default();

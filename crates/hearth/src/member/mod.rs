@@ -12,6 +12,7 @@ mod peers;
 mod posts;
 mod reading;
 mod roles;
+mod sign_ups;
 mod web;
 
 use std::io;
@@ -97,6 +98,9 @@ pub(crate) enum Command {
     Peers(peers::Command),
     #[command(flatten)]
     Web(web::Command),
+    /// Let people who have only a browser sign up on this personal server
+    #[command(subcommand)]
+    SignUp(sign_ups::Command),
 }
 
 impl Command {
@@ -118,6 +122,7 @@ impl Command {
             Self::Identity(command) => command.run(session),
             Self::Ownership(command) => command.run(session),
             Self::Peers(command) => command.run(session),
+            Self::SignUp(command) => command.run(session),
             Self::Web(command) => command.run(session),
         }
     }

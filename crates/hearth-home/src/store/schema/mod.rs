@@ -76,6 +76,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("11-late-proofs.sql"),
             // Groups that a member has forgotten.
             include_str!("11-forgetting.sql"),
+            // Members who have only a browser.
+            include_str!("11-sign-ups.sql"),
         ],
     ),
 ];

@@ -3,7 +3,7 @@
 use hearth_core::GroupId;
 use maud::{Markup, html};
 
-use super::{Pane, group_name, pager};
+use super::{Pane, account, group_name, pager};
 use crate::Error;
 use crate::api::{
     AddGuardedPeer, Change, DecideRetractions, Devices, Export, FindDevices, GroupSummary,
@@ -19,7 +19,7 @@ pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pan
     let (known, others, (disowned, count)) =
         tokio::try_join!(home.devices(me), home.list_peers(me), look.disowned())?;
     let records = html! {
-        p { "You are " code { (me.did) } }
+        p { "You are " code #did { (me.did) } }
         p.muted { "What you write is kept on this server. An export has all of it, signed, and no secret key." }
         div.row {
             a.button href=(Place::page(None, Page::Records).href()) { "Browse my records" }
@@ -29,6 +29,7 @@ pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pan
     let content = html! {
         (card("Records", records))
         @if count > 0 { div #disowned { (card("Retractions by a revoked device", retractions(&disowned, count, groups))) } }
+        (account::cards(look).await?)
         (card("Devices", devices(&known, home.identity(me).root_key_here)))
         (card("Peers", peers(&others, home.peer_address(me).ok().map(|it| it.address))))
         (card("Retract everything", retract_all(groups)))

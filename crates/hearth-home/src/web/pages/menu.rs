@@ -5,9 +5,9 @@ use maud::{Markup, html};
 
 use super::group_name;
 use crate::Error;
-use crate::api::{GroupSummary, SignOut, Status};
+use crate::api::{GroupSummary, Status};
 use crate::web::gather::{Group, Look, Subject, Unread};
-use crate::web::html::{Call, avatar, icon, tool, unsent};
+use crate::web::html::{avatar, icon, tool, unsent};
 use crate::web::place::{Page, Place};
 
 pub(super) struct Menu {
@@ -148,7 +148,7 @@ fn own_side(look: &Look, place: &Place) -> Markup {
             }
             footer {
                 div.item { (avatar(look.me.did, name)) span.clip { b { (name) } small { (Group::tag(&look.me.did)) } } }
-                (Call::of(&SignOut {}).confirm("Sign out, in every browser?").button("button small", "Sign out"))
+                button.button.small #sign-out type="button" { "Sign out" }
             }
         }
     }

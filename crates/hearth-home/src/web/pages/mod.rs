@@ -1,5 +1,6 @@
 //! The app's pages. Each fills the main pane; the menu and any dialog are added here.
 
+mod account;
 mod audit;
 mod channel;
 mod composer;

@@ -29,6 +29,8 @@ export async function eventually(what, holds) {
 
 /** One member's command line. */
 export class Cli {
+  input = "";
+
   /**
    * @param {string} home
    * @param {string[]} options
@@ -46,7 +48,14 @@ export class Cli {
   async run(...args) {
     const wait = args.includes("--wait") ? [] : ["--wait", "60"];
     const options = ["--home", this.home, "--json", ...wait, ...this.options];
-    return JSON.parse((await promisify(execFile)(HEARTH, [...options, ...args])).stdout);
+    const running = promisify(execFile)(HEARTH, [...options, ...args]);
+    if (this.input) running.child.stdin?.end(this.input);
+    return JSON.parse((await running).stdout);
+  }
+
+  /** @param {string} input What the next command reads. */
+  given(input) {
+    return Object.assign(new Cli(this.home, this.options), { input });
   }
 
   /** @returns {{ address: string, token: string }} */
@@ -146,9 +155,18 @@ export class Dev {
    * @param {string} name
    * @param {string[]} options
    */
-  async addHome(name, ...options) {
-    const [dir, server] = [join(this.dir, name), `--server=${this.process("node-1").address}`];
-    const command = [HEARTH, "home", "--home", dir, server, ...options];
+  addHome(name, ...options) {
+    return this.addHostlessHome(name, `--server=${this.process("node-1").address}`, ...options);
+  }
+
+  /**
+   * The same, but it is told of no host.
+   * @param {string} name
+   * @param {string[]} options
+   */
+  async addHostlessHome(name, ...options) {
+    const dir = join(this.dir, name);
+    const command = [HEARTH, "home", "--home", dir, ...options];
     this.processes.push({ name, pid: 0, address: "", dir, command });
     await this.restart(name);
     return new Cli(dir);

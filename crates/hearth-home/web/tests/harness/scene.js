@@ -32,7 +32,7 @@ export async function open(link, options = {}, isShared = false) {
     await page.locator("#confirm[open]", { hasText: "one of several members" }).waitFor();
     await page.locator("#confirm-yes").click();
   }
-  await page.locator("#main, #signed-out:visible").waitFor();
+  await page.locator("#main, #signed-out:visible, #naming:visible, #refused:visible").waitFor();
   return new Tab(page);
 }
 

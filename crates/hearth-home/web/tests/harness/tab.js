@@ -65,7 +65,9 @@ export class Tab {
    * @param {string} name
    */
   async press(name) {
-    const within = this.page.locator("dialog[open], #app:not(:has(dialog[open]))").last();
+    const within = this.page
+      .locator("dialog[open], #app:not(:has(dialog[open])), .porch:visible")
+      .last();
     const [button, link] = /** @type {const} */ (["button", "link"]).map((role) =>
       within.getByRole(role, { name, exact: true }),
     );

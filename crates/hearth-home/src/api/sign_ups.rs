@@ -1,0 +1,44 @@
+//! Letting people who have only a browser become members of this server.
+
+use hearth_core::{Did, GroupId};
+use serde::{Deserialize, Serialize};
+
+/// Sets the terms on which a group's invites let newcomers sign up. What is left out stays as it was.
+///
+/// No group has any at first, since newcomers use the operator's disk and trust them with their
+/// posts. Set them to bring in people who cannot run a server; see `journal/joining-by-a-link.md`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetSignUps {
+    /// The group's id or name. The member who calls must be able to read it.
+    pub group: String,
+    /// How many may sign up in all. With 0, nobody more can.
+    pub people: u32,
+    /// The room that each of them has.
+    pub disk_bytes: Option<u64>,
+}
+
+/// Asks for those terms.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListSignUps {}
+
+/// The groups that have, or had, sign-ups.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignUps {
+    /// Each one's terms.
+    pub groups: Vec<SignUpTerms>,
+}
+
+/// One group's terms.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignUpTerms {
+    /// The group.
+    pub group: GroupId,
+    /// The member here whose view of the group tells which invites are in force.
+    pub sponsor: Did,
+    /// How many may sign up in all.
+    pub people: u32,
+    /// How many have.
+    pub signed_up: u32,
+    /// The room that each of them has.
+    pub disk_bytes: u64,
+}

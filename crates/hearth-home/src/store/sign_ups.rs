@@ -1,0 +1,162 @@
+//! Who may sign up here, who has, and the limits on both.
+
+use hearth_core::page::Invite;
+use hearth_core::{Action, Class, Did, GroupId};
+use rusqlite::{Connection, Params};
+
+use super::{did, execute, rows};
+use crate::Error;
+use crate::api::SignUpTerms;
+
+/// Sign-ups in any hour, to all groups together.
+const HOURLY: u32 = 300;
+const HOUR_MS: u64 = 3_600_000;
+
+fn select(db: &Connection, which: &str, params: impl Params) -> Result<Vec<SignUpTerms>, Error> {
+    let sql = format!(
+        "SELECT *, (SELECT count(*) FROM sign_ups WHERE grp = it.grp) AS signed_up
+         FROM sign_up_terms AS it {which}"
+    );
+    rows(db, &sql, params, |row| {
+        Ok(SignUpTerms {
+            group: GroupId(row.get("grp")?),
+            sponsor: did(row, "sponsor")?,
+            people: row.get("people")?,
+            disk_bytes: row.get("disk_bytes")?,
+            signed_up: row.get("signed_up")?,
+        })
+    })
+}
+
+pub(crate) fn all_terms(db: &Connection) -> Result<Vec<SignUpTerms>, Error> {
+    select(db, "", [])
+}
+
+pub(crate) fn terms(db: &Connection, group: GroupId) -> Result<Option<SignUpTerms>, Error> {
+    Ok(select(db, "WHERE grp = ?", [group.0])?.pop())
+}
+
+pub(crate) fn set_terms(db: &Connection, terms: &SignUpTerms) -> Result<(), Error> {
+    let row = (
+        terms.group.0,
+        terms.sponsor.as_str(),
+        terms.people,
+        terms.disk_bytes,
+    );
+    execute(db, "REPLACE INTO sign_up_terms VALUES (?, ?, ?, ?)", row).map(drop)
+}
+
+/// How many uses an invite has left, if the limits allow one more sign-up. The group counts only joins
+/// that are saved, so those that are on their way are counted here.
+pub(crate) fn vacancy(
+    db: &Connection,
+    group: GroupId,
+    invite: &Invite,
+    now_ms: u64,
+) -> Result<u32, Error> {
+    let sql = "SELECT (SELECT min(uses_left) FROM sign_ups WHERE invite = ?),
+                      (SELECT count(*) FROM sign_ups WHERE time_ms BETWEEN ?2 - ?3 AND ?2)";
+    let both = |row: &rusqlite::Row| row.try_into();
+    let (left, lately): (Option<u32>, u32) =
+        db.query_row(sql, (invite.id.0, now_ms, HOUR_MS), both)?;
+    let left = left.unwrap_or(u32::MAX).min(invite.uses);
+    let why = if left == 0 {
+        "This invite is used up. Ask for a new one."
+    } else if terms(db, group)?.is_none_or(|it| it.signed_up >= it.people) {
+        "This server has no room for more people. Tell whoever invited you."
+    } else if lately >= HOURLY {
+        "Too many people have signed up here in the last hour. Try again later."
+    } else {
+        return Ok(left);
+    };
+    Err(Error::Forbidden(why.into()))
+}
+
+/// Gives a newcomer one of the vacancies.
+pub(crate) fn add(
+    db: &Connection,
+    member: &Did,
+    group: GroupId,
+    invite: &Invite,
+    now_ms: u64,
+) -> Result<(), Error> {
+    let left = vacancy(db, group, invite, now_ms)? - 1;
+    let row = (member.as_str(), group.0, invite.id.0, left, now_ms);
+    execute(db, "INSERT INTO sign_ups VALUES (?, ?, ?, ?, ?, 0)", row).map(drop)
+}
+
+/// The bytes that a member who signed up has used, and those that they may.
+pub(crate) fn disk(db: &Connection, member: &Did) -> Result<Option<(u64, u64)>, Error> {
+    let sql =
+        "SELECT bytes, disk_bytes FROM sign_ups JOIN sign_up_terms USING (grp) WHERE member = ?";
+    Ok(rows(db, sql, [member.as_str()], |row| Ok(row.try_into()?))?.pop())
+}
+
+/// Refuses the edit that has just been stored, if it takes its member past their limit. Texts stop
+/// first and withdrawals last, so whoever is full can still moderate, leave, and retract everything.
+pub(crate) fn check_room(db: &Connection, member: &Did, action: &Action) -> Result<(), Error> {
+    let times = match action.class() {
+        Class::Withdrawal => 4,
+        _ if action.content().is_none() => 2,
+        _ => 1,
+    };
+    match disk(db, member)? {
+        Some((used, limit)) if used > limit.saturating_mul(times) => Err(Error::Invalid(
+            "you have used all your room on this server; retract some posts with large files, or \
+             ask whoever runs it for more"
+                .into(),
+        )),
+        _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{EditId, PublicKey};
+
+    use super::*;
+
+    /// Signs up newcomers with one invite whose view never changes, and returns how many and the refusal.
+    fn until_refused(people: u32, uses: u32) -> (u32, String) {
+        let mut db = Connection::open_in_memory().unwrap();
+        crate::store::schema::upgrade(&mut db, 0).unwrap();
+        let (group, someone) = (GroupId(rand::random()), || {
+            Did::of(&PublicKey(rand::random()))
+        });
+        let terms = SignUpTerms {
+            group,
+            sponsor: someone(),
+            people,
+            disk_bytes: 0,
+            signed_up: 0,
+        };
+        set_terms(&db, &terms).unwrap();
+        let invite = Invite {
+            id: EditId([1; 28]),
+            key: PublicKey([1; 32]),
+            uses,
+            expires: 0,
+            maker: None,
+        };
+        let refusal = |count| {
+            Some((
+                count,
+                add(&db, &someone(), group, &invite, 1).err()?.to_string(),
+            ))
+        };
+        (0..).find_map(refusal).unwrap()
+    }
+
+    #[test]
+    fn sign_ups_stop_at_whichever_limit_comes_first() {
+        for (people, uses, count, why) in [
+            (9, 2, 2, "used up"),
+            (3, 9, 3, "no room"),
+            (999, 999, HOURLY, "last hour"),
+        ] {
+            let (signed_up, refusal) = until_refused(people, uses);
+            assert_eq!(signed_up, count);
+            assert!(refusal.contains(why), "{refusal}");
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! Becoming a member of this server, and of a group, with an invite.
+//!
+//! The browser makes the root key, and sends only its grant of a key that this server made. Each step
+//! can be repeated, so a sign-up that was cut short is finished by trying it again.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use hearth_core::format::run::grant_claim;
+use hearth_core::page::Invite;
+use hearth_core::{Action, Device, Did, Edit, Invalid, Nonce, Profile, limits};
+use serde::Deserialize;
+
+use super::phrase::{Proof, forged, signature};
+use crate::Error;
+use crate::api::{Change, SetSignUps, Settle, SignUpTerms, SignUps, WriteOnce};
+use crate::home::Home;
+use crate::members::Member;
+use crate::store::sign_ups;
+use crate::views::CONFIRM_PATIENCE;
+use crate::web::gather::Group;
+use crate::web::sessions::{Begun, now_ms};
+use crate::writes::InviteCode;
+
+/// Each newcomer's room, unless the operator says otherwise, and the most that they can say.
+const DISK_BYTES: u64 = 200 << 20;
+const MOST_DISK_MIB: usize = 1 << 20;
+/// How long the reply waits for the join's verdict, so that the newcomer's first page is the group.
+const JOINING_MS: u32 = 5000;
+
+#[derive(Deserialize)]
+pub(super) struct Invited {
+    invite: String,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Newcomer {
+    invite: String,
+    /// Their display name.
+    name: String,
+    proof: Proof,
+    /// The root key's signature over the challenge's device key.
+    grant: Vec<u8>,
+}
+
+/// Tells the holder of an invite what it is to, or else why they cannot sign up with it.
+pub(super) async fn describe(
+    State(home): State<Arc<Home>>,
+    Json(asked): Json<Invited>,
+) -> Result<Json<Profile>, Error> {
+    let code = read_code(&asked.invite)?;
+    let (profile, invite) = home.invite_in_force(&code).await?;
+    home.db
+        .read(move |db| sign_ups::vacancy(db, code.group, &invite, now_ms()))
+        .await?;
+    Ok(Json(profile))
+}
+
+/// It runs as a task of its own, so a browser that hangs up cannot stop it half way.
+pub(super) async fn sign_up(
+    State(home): State<Arc<Home>>,
+    Json(newcomer): Json<Newcomer>,
+) -> Result<Json<Begun>, Error> {
+    let done = tokio::spawn(async move { home.sign_up(newcomer).await }).await;
+    done.map_err(|error| Error::Unavailable(error.to_string()))?
+        .map(Json)
+}
+
+fn read_code(text: &str) -> Result<InviteCode, Error> {
+    let cut =
+        || Error::Invalid("This link is cut short. Copy all of it, or ask for a new one.".into());
+    InviteCode::parse(text).ok_or_else(cut)
+}
+
+/// What this server calls a newcomer: as much of their display name as such a name can hold, and their tag.
+fn local_name(name: &str, did: &Did) -> String {
+    let mut plain = String::from_iter(name.chars().filter(char::is_ascii_alphanumeric).take(24));
+    plain.extend((!plain.is_empty()).then_some('-'));
+    plain + Group::tag(did)
+}
+
+impl Home {
+    pub(crate) async fn set_sign_ups(
+        &self,
+        member: &Member,
+        request: SetSignUps,
+    ) -> Result<SignUps, Error> {
+        let group = self.group_named(member, &request.group).await?;
+        let mib = request.disk_bytes.unwrap_or(0) >> 20;
+        Invalid::within("a member's room in MiB", mib as usize, MOST_DISK_MIB)?;
+        if request.people > 0 {
+            self.current_outlook(member, group, CONFIRM_PATIENCE)
+                .await?;
+        }
+        let sponsor = member.did;
+        let set = move |db: &_| {
+            let old = sign_ups::terms(db, group)?.map(|it| it.disk_bytes);
+            let disk_bytes = request.disk_bytes.or(old).unwrap_or(DISK_BYTES);
+            let people = request.people;
+            sign_ups::set_terms(
+                db,
+                &SignUpTerms {
+                    group,
+                    sponsor,
+                    people,
+                    disk_bytes,
+                    signed_up: 0,
+                },
+            )
+        };
+        self.db.write(set).await?;
+        self.sign_ups().await
+    }
+
+    pub(crate) async fn sign_ups(&self) -> Result<SignUps, Error> {
+        let groups = self.db.read(sign_ups::all_terms).await?;
+        Ok(SignUps { groups })
+    }
+
+    /// A code's group and its invite, if the operator has named that group and the host confirms the invite.
+    async fn invite_in_force(&self, code: &InviteCode) -> Result<(Profile, Invite), Error> {
+        let group = code.group;
+        let closed = || {
+            Error::Forbidden(
+                "This server takes no sign-ups for that group. Tell whoever invited you.".into(),
+            )
+        };
+        let terms = self.db.read(move |db| sign_ups::terms(db, group)).await?;
+        let sponsor = terms.filter(|it| it.people > 0).ok_or_else(closed)?.sponsor;
+        let sponsor = self.member(Some(sponsor.as_str())).await?;
+        let visit = self.visit(&sponsor, group, CONFIRM_PATIENCE).await;
+        let mut link = self.link.lock();
+        let now_ms = link.host_time_ms();
+        let core = match visit.and_then(|visit| visit.view(&mut link)) {
+            Ok((view, as_of)) if !as_of.stale => view.core().expect("a shown view has its core"),
+            Err(Error::Forbidden(_)) => return Err(closed()),
+            _ => {
+                return Err(Error::Unavailable(
+                    "The group cannot be reached now. Try again in a while.".into(),
+                ));
+            }
+        };
+        let key = code.secret.key().public();
+        let is_it = |it: &&Invite| (it.id, it.key) == (code.invite, key) && it.expires > now_ms;
+        let invite = core.invites.iter().find(is_it).ok_or_else(|| {
+            Error::Forbidden(
+                "This invite is used up, too old, or revoked. Ask for a new one.".into(),
+            )
+        })?;
+        Ok((core.profile.clone(), invite.clone()))
+    }
+
+    async fn sign_up(&self, newcomer: Newcomer) -> Result<Begun, Error> {
+        let member = self.take_newcomer(&newcomer).await?;
+        let Newcomer { invite, name, .. } = newcomer;
+        let code = read_code(&invite)?;
+        let steps = [
+            (invite, Change::Join {}),
+            (code.group.to_string(), Change::SetName { name }),
+        ];
+        let mut edits = Vec::new();
+        for (step, (group, change)) in steps.into_iter().enumerate() {
+            let (group, once) = (
+                Some(group),
+                Some(format!("sign-up {} {} {step}", member.did, code.invite)),
+            );
+            edits.push(
+                self.write(
+                    &member,
+                    WriteOnce {
+                        group,
+                        change,
+                        once,
+                    },
+                )
+                .await?
+                .edits[0]
+                    .id,
+            );
+        }
+        self.settle(
+            &member,
+            Settle {
+                edits,
+                wait_ms: JOINING_MS,
+            },
+        )
+        .await?;
+        self.begin_session(member.did).await
+    }
+
+    /// Everything is checked before the newcomer takes a vacancy.
+    async fn take_newcomer(&self, newcomer: &Newcomer) -> Result<Arc<Member>, Error> {
+        let Newcomer {
+            invite,
+            name,
+            proof,
+            grant,
+        } = newcomer;
+        let (did, code) = (proof.signer(&self.site)?, read_code(invite)?);
+        let (seed, grant) = (
+            self.site.challenges.device(&proof.challenge),
+            Some(signature(grant)?),
+        );
+        let device = Device {
+            author: did,
+            key: seed.key(),
+            grant,
+        };
+        if !grant_claim(&did, device.key.public(), grant)?.is_some_and(|it| it.holds()) {
+            return Err(forged());
+        }
+        let naming = Action::SetName { name: name.clone() };
+        if name.is_empty() || naming.is_blank() || name.len() > limits::DISPLAY_NAME_BYTES {
+            return Err(Error::Invalid(
+                "That name is empty or too long. Choose another.".into(),
+            ));
+        }
+        let trial = Edit {
+            created_us: 0,
+            nonce: Nonce(rand::random()),
+            after: None,
+            action: naming,
+        };
+        device.draft(Some(code.group), &trial)?;
+        let has_vacancy = || {
+            self.db
+                .read(move |db| Ok(sign_ups::disk(db, &did)?.is_some()))
+        };
+        let invite = match has_vacancy().await? {
+            true => None,
+            false => Some(self.invite_in_force(&code).await?.1),
+        };
+        let _admitting = self.admitting.lock().await;
+        let here = self.members.read().get(did.as_str()).cloned();
+        self.site
+            .challenges
+            .spend(&proof.challenge, hearth_client::now_ms())?;
+        if let Some(member) = here {
+            return Ok(member);
+        }
+        if let Some(invite) = invite
+            && !has_vacancy().await?
+        {
+            self.db
+                .write(move |db| sign_ups::add(db, &did, code.group, &invite, now_ms()))
+                .await?;
+        }
+        self.settle_in(local_name(name, &did), device, vec![seed])
+            .await
+    }
+}

@@ -1,0 +1,44 @@
+// The buttons and forms for signing in and out.
+
+import { report } from "./actions.js";
+import { call } from "./api.js";
+import { fixture, on, one } from "./dom.js";
+import { newChallenge, onSubmit, request } from "./entry.js";
+import { ask } from "./live.js";
+import { agrees, toast } from "./notices.js";
+import { addPasskey, usePasskey } from "./passkeys.js";
+import { rootOf, seedOf } from "./phrase.js";
+import { keepToken, token } from "./session.js";
+
+export function handleSigning() {
+  onSubmit(fixture("by-passkey"), () => usePasskey().then(enter));
+  onSubmit(fixture("by-phrase"), async () => {
+    const field = /** @type {HTMLTextAreaElement} */ (fixture("phrase"));
+    const root = await rootOf(await seedOf(field.value));
+    const begun = await request(
+      "/sign-in/phrase",
+      await root.prove((await newChallenge()).challenge),
+    );
+    field.value = "";
+    enter(begun);
+  });
+  on("click", "#add-passkey", () => {
+    const added = addPasskey(
+      `${one("#did")?.textContent}`,
+      `${one("#side footer b")?.textContent}`,
+    );
+    added.then(ask).then(() => toast("The passkey is added", "saved"), report);
+  });
+  on("click", "#sign-out", async () => {
+    const question =
+      "Sign out of this browser? To come back you need a passkey, a link or your recovery phrase.";
+    if (await agrees(question, "Sign out"))
+      call("end-session", { token: token() }).then(ask, report);
+  });
+}
+
+/** @param {{ token: string }} session */
+function enter({ token }) {
+  keepToken(token);
+  location.reload();
+}

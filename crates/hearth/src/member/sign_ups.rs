@@ -1,0 +1,65 @@
+//! Letting newcomers sign up on this personal server.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Subcommand;
+use hearth_home::api::{ListSignUps, SetSignUps};
+
+use super::Session;
+use crate::output;
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Let this group's invites make members here. Its new invite links then open in any browser
+    Open {
+        /// The group's id or name
+        group: String,
+        /// How many people may sign up in all
+        #[arg(long, default_value_t = 100)]
+        people: u32,
+        /// The room that each of them has [default: as it was, or 200]
+        #[arg(long, value_name = "MIB")]
+        disk: Option<u32>,
+    },
+    /// Take no more sign-ups for this group. Those who have signed up stay
+    Close {
+        /// The group's id or name
+        group: String,
+    },
+    /// List the groups, and how many have signed up for each
+    List,
+}
+
+impl Command {
+    pub(super) fn run(self, session: &Session) -> Result<ExitCode> {
+        let set = |group, people, mib: Option<u32>| {
+            let disk_bytes = mib.map(|mib| u64::from(mib) << 20);
+            session.home.call(&SetSignUps {
+                group,
+                people,
+                disk_bytes,
+            })
+        };
+        let all = match self {
+            Self::Open {
+                group,
+                people,
+                disk,
+            } => set(group, people, disk),
+            Self::Close { group } => set(group, 0, None),
+            Self::List => session.home.call(&ListSignUps {}),
+        };
+        session.show(&all?, |all| {
+            all.groups.iter().try_for_each(|it| {
+                output::line(format!(
+                    "{}  signed up: {}, places left: {}, {} MiB each",
+                    it.group,
+                    it.signed_up,
+                    it.people.saturating_sub(it.signed_up),
+                    it.disk_bytes >> 20
+                ))
+            })
+        })
+    }
+}
