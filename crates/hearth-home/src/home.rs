@@ -36,6 +36,8 @@ pub(crate) struct Home {
     pub(crate) unsaved: Notify,
     /// Told whenever verdicts have reached the disk.
     pub(crate) settled: Notify,
+    /// Told when someone waits for the texts that are owed.
+    pub(crate) flushing: Notify,
     pub(crate) peers: Peers,
     /// Where browsers reach this server.
     pub(crate) site: Site,
@@ -118,6 +120,7 @@ impl Home {
             saving: Default::default(),
             unsaved: Notify::new(),
             settled: Notify::new(),
+            flushing: Notify::new(),
             peers,
             site,
         }))

@@ -33,6 +33,12 @@ pub struct OwnText {
 }
 
 impl OwnText {
+    /// The text that `edit` gave `post`.
+    pub fn of(post: EditId, edit: EditId, seq: Seq) -> Self {
+        let revises = (post != edit).then_some(post);
+        Self { edit, seq, revises }
+    }
+
     /// The post whose text it is.
     pub fn post(&self) -> EditId {
         self.revises.unwrap_or(self.edit)

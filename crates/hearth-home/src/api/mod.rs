@@ -93,6 +93,7 @@ methods! {
     "resend" Resend -> Written,
     "retract-all" RetractAll -> Retracting,
     "settle" Settle -> Outbox,
+    "pay-texts" PayTexts -> OwedTexts,
     "list-outbox" ListOutbox -> Outbox,
     "list-records" ListRecords -> Records,
     "export" Export -> Archive,

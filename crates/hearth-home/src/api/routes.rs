@@ -66,6 +66,7 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             .member(|home, me, it: Resend| async move { home.resend(&me, it).await })
             .member(|home, me, it: RetractAll| async move { home.retract_all(&me, it).await })
             .member(|home, me, it: Settle| async move { home.settle(&me, it).await })
+            .member(|home, me, it: PayTexts| async move { home.pay_texts(&me, it).await })
             .member(|home, me, it: ListOutbox| async move { home.outbox(&me, it).await })
             .member(|home, me, it: ListRecords| async move {
                 home.sweep_unseen(me.did).await;

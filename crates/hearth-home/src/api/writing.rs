@@ -257,6 +257,20 @@ pub struct Settle {
     pub wait_ms: u32,
 }
 
+/// Waits until the host has the texts and files of the member's saved posts on a majority of its disks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PayTexts {
+    /// How long to wait at most.
+    pub wait_ms: u32,
+}
+
+/// What the member still owes the host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OwedTexts {
+    /// How many saved posts the host has yet to call safe.
+    pub owed: u32,
+}
+
 /// Asks for the member's edits.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ListOutbox {

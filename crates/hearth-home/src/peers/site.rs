@@ -19,7 +19,7 @@ use crate::members::Member;
 use crate::owning::Checked;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::retractions::{self, Known};
-use crate::store::{attestations, members, offers, records, settings, stamps};
+use crate::store::{attestations, members, records, settings, stamps};
 
 /// How long a sync waits for another, which may have stalled. After that both may fetch the same edits.
 const INTAKE_PATIENCE: Duration = Duration::from_millis(500);
@@ -61,13 +61,7 @@ impl Site for Resident {
     async fn queued(&self, group: GroupId) -> io::Result<Vec<Stamp>> {
         let did = self.member.did;
         let queued = self.home.db.read(move |db| stamps::queued(db, &did, group));
-        let queued = queued.await?;
-        if queued.iter().any(|it| it.marks & Stamp::BODY != 0) {
-            // A carrier may deliver a post without its text. A full disk must not hold up the rest.
-            let owe = move |db: &_| offers::add_pending(db, group, &did);
-            self.home.owe_offers(owe).await.ok();
-        }
-        Ok(queued)
+        Ok(queued.await?)
     }
 
     async fn changes_to_private(&self, group: GroupId) -> io::Result<Vec<EditId>> {

@@ -1,4 +1,4 @@
-//! The posts whose bodies the host may lack, and has yet to be offered.
+//! The posts whose texts are owed to the host.
 
 use hearth_core::{Did, EditId, GroupId, PostUri};
 use rusqlite::{Connection, Params};
@@ -6,8 +6,8 @@ use rusqlite::{Connection, Params};
 use super::{did, execute, rows};
 use crate::Error;
 
-/// A post that the host has not taken after this many offers is hidden or purged, or was revised by
-/// a server that this one does not meet. A reader's call still fetches it.
+/// A post is struck off once the host has given no word on it this often: its group is gone, this
+/// device is revoked, or an earlier host does not want it. A reader's call still fetches it.
 const MISSES: u32 = 100;
 
 /// One post.
@@ -36,13 +36,6 @@ pub(crate) fn add_all(db: &Connection, group: GroupId, owner: &Did) -> Result<()
     list(db, which, (owner.as_str(), group.0))
 }
 
-/// Lists the posts that a member's pending edits to a group make or revise.
-pub(crate) fn add_pending(db: &Connection, group: GroupId, owner: &Did) -> Result<(), Error> {
-    let which = "post IN (SELECT post FROM edits INDEXED BY pending_edits
-                 WHERE pending AND author = ? AND grp = ?)";
-    list(db, which, (owner.as_str(), group.0))
-}
-
 fn list(db: &Connection, which: &str, params: impl Params) -> Result<(), Error> {
     let sql = format!(
         "INSERT OR IGNORE INTO offers (author, grp, place, post)
@@ -54,13 +47,26 @@ fn list(db: &Connection, which: &str, params: impl Params) -> Result<(), Error> 
     execute(db, &sql, params).map(drop)
 }
 
-/// Lists the post that an edit from another server makes or revises.
+/// Lists the post that an edit makes or revises. It gets a row of its own, so that the host's word on
+/// an earlier version cannot strike it off.
 pub(crate) fn add(db: &Connection, id: EditId) -> Result<(), Error> {
     let sql = "INSERT OR IGNORE INTO offers (author, grp, place, post)
-               SELECT author, grp, min(place), post FROM edits
-               WHERE (post, author) = (SELECT post, author FROM edits WHERE id = ?)
-               GROUP BY author, grp, post";
+               SELECT author, grp, place, post FROM edits WHERE id = ? AND post NOT NULL";
     execute(db, sql, [id.0]).map(drop)
+}
+
+/// A number that changes when a listed edit gets its verdict: the sum of the places of those with one.
+pub(crate) fn digest(db: &Connection) -> Result<i64, Error> {
+    let sql = "SELECT coalesce(sum(place), 0) FROM offers CROSS JOIN edits USING (place)
+               WHERE NOT pending";
+    Ok(db.query_row(sql, [], |row| row.get(0))?)
+}
+
+/// How many of a member's saved posts are listed, but for those that the host refuses to speak of.
+pub(crate) fn count(db: &Connection, owner: &Did) -> Result<u32, Error> {
+    let sql = "SELECT count(DISTINCT o.post) FROM offers AS o CROSS JOIN edits USING (place)
+               WHERE o.author = ? AND seq NOT NULL AND misses = 0";
+    Ok(db.query_row(sql, [owner.as_str()], |row| row.get(0))?)
 }
 
 /// The members who have such posts, each with the group.
@@ -77,7 +83,8 @@ pub(crate) fn page(
     place: i64,
     limit: usize,
 ) -> Result<Vec<Offer>, Error> {
-    let sql = "SELECT place, post FROM offers WHERE author = ? AND grp = ? AND place < ?
+    let sql = "SELECT place, o.post FROM offers AS o CROSS JOIN edits USING (place)
+               WHERE o.author = ? AND o.grp = ? AND place < ? AND NOT pending
                ORDER BY place DESC LIMIT ?";
     rows(db, sql, (owner.as_str(), group.0, place, limit), |row| {
         let (place, post) = (row.get(0)?, EditId(row.get(1)?));
@@ -91,7 +98,7 @@ pub(crate) fn remove(db: &Connection, offer: &Offer) -> Result<(), Error> {
     execute(db, "DELETE FROM offers WHERE place = ?", [offer.place]).map(drop)
 }
 
-/// The host did not take them.
+/// The host gave no word on them.
 pub(crate) fn miss(db: &Connection, offer: &Offer) -> Result<(), Error> {
     let sql = "UPDATE offers SET misses = misses + 1 WHERE place = ?";
     execute(db, sql, [offer.place])?;

@@ -1,6 +1,6 @@
 //! The edits whose attachments the host's caches have yet to get.
 
-use hearth_core::{EditId, GroupId};
+use hearth_core::{Did, EditId, GroupId};
 use rusqlite::Connection;
 
 use super::{execute, rows};
@@ -38,6 +38,13 @@ pub(crate) fn take_over(db: &Connection, revision: EditId, post: EditId) -> Resu
                    AND NOT EXISTS (SELECT 1 FROM edits WHERE id = ?1)
                ON CONFLICT DO UPDATE SET renewals = renewals + 1";
     execute(db, sql, (revision.0, post.0)).map(drop)
+}
+
+/// How many saved edits of a member's are listed.
+pub(crate) fn count(db: &Connection, owner: &Did) -> Result<u32, Error> {
+    let sql = "SELECT count(*) FROM uploads CROSS JOIN edits USING (id)
+               WHERE author = ? AND seq NOT NULL";
+    Ok(db.query_row(sql, [owner.as_str()], |row| row.get(0))?)
 }
 
 /// Those that have verdicts, newest first.

@@ -34,7 +34,7 @@ use crate::api::EditState;
 use crate::home::{Home, now_us};
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
-use crate::store::{members, records, resends, sign_ups, uploads};
+use crate::store::{members, offers, records, resends, sign_ups, uploads};
 
 /// Pending edits of all members together. Past it, only withdrawals are accepted.
 const PENDING_EDITS: usize = 1_000_000;
@@ -104,9 +104,6 @@ impl Prepared {
             for bytes in self.parts.iter().cloned() {
                 records::put(db, group, &Body { bytes, ..*record })?;
             }
-            if !(self.parts.is_empty() || record.uncached) && stored.stands() {
-                uploads::add(db, stored.id())?;
-            }
         }
         let member = stored.author;
         groups::put_membership(
@@ -119,6 +116,13 @@ impl Prepared {
             },
         )?;
         let added = edits::put(db, stored)?;
+        if self.record.as_ref().is_some_and(|it| !it.uncached) && stored.stands() {
+            // An upload ends with its text.
+            match self.parts.is_empty() {
+                true => offers::add(db, stored.id())?,
+                false => uploads::add(db, stored.id())?,
+            }
+        }
         if added && stored.edit.action.class() != Class::Withdrawal {
             resends::tie(db, stored)?;
         }

@@ -1,32 +1,39 @@
-//! Offering the members' live bodies whenever the host may lack them: in a new epoch, after a view
-//! has skipped entries that may have unhidden a post, and once a carrier may deliver an edit bare.
+//! Paying the texts that the members owe the host.
 //!
-//! An offer is an owner's call for their own bodies. The host asks back for those that it lacks and
-//! may keep, and gives them to every replica. So nothing is uploaded twice, and nothing leaves but
-//! by the usual answer to a `#want`.
+//! A text is owed from when it is written, whoever delivers its edit. It is owed again in a new epoch,
+//! and after a view has skipped entries that may have unhidden its post. The list is on disk, and a post
+//! leaves it only on the host's word that a majority has the text on disk, or that it is needless.
 //!
-//! The list is on disk, and a post leaves it when the host has shown that it has the post. A round
-//! goes through the list in short steps, groups in turn and newest posts first. What is left is tried
-//! in ever rarer rounds, or as soon as its group's seal lets it through.
+//! An offer is a [`KeepTexts`] call. The host asks back for the texts that it lacks and may keep. So
+//! nothing is uploaded twice, and nothing leaves but by the usual answer to a `#want`.
+//!
+//! A round goes through the list in short steps, groups in turn and newest posts first. One is made on
+//! each connection, for `flush`, and a few seconds after the list has changed. What is left is tried in
+//! ever rarer rounds, or as soon as its group's seal lets it through.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_core::wire::ProblemCode;
-use hearth_core::wire::call::{BodyRef, GetBodies};
-use hearth_core::{Cid, Did, EditId, GroupId, Record, Seq};
+use hearth_client::home::{LINGER_MS, TEXTS_AT_ONCE};
+use hearth_core::wire::call::{BodyRef, GetBodies, KeepTexts, Keeping, KeptTexts, OwnText};
+use hearth_core::wire::{Call, Problem, ProblemCode};
+use hearth_core::{Cid, Did, GroupId, Record, Seq};
 use rusqlite::Connection;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
+use crate::api::{OwedTexts, PayTexts};
 use crate::home::Home;
+use crate::members::Member;
 use crate::store::edits::{self, Fate};
 use crate::store::offers::{self, Offer};
+use crate::store::uploads;
 
-/// One step's posts, and their records' bytes: what the host asks for in one `#want`.
-const STEP_POSTS: usize = 64;
-const STEP_BYTES: usize = 32 << 10;
+/// The bytes of records that one step reads.
+const STEP_BYTES: usize = 1 << 20;
+/// Those that it offers to a host which sends them back.
+const ECHOED_BYTES: usize = 32 << 10;
 /// A step is followed by a pause this many times as long, so that a thin line or a busy host is left
 /// mostly to other work.
 const PAUSE_FACTOR: u32 = 3;
@@ -34,6 +41,8 @@ const LEAST_PAUSE: Duration = Duration::from_millis(100);
 /// The first rest between rounds, which doubles up to the longest.
 const REST: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(600);
+/// How often `flush` looks whether all is paid.
+const LOOK_PERIOD: Duration = Duration::from_millis(50);
 /// How long a call waits on a silent line.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -50,8 +59,7 @@ enum Live {
 }
 
 struct Version {
-    edit: EditId,
-    seq: Seq,
+    text: OwnText,
     body: BodyRef,
     size_bytes: usize,
     has_parts: bool,
@@ -62,6 +70,8 @@ struct Round {
     epoch: u32,
     /// The oldest entry of each group that its seal withholds.
     withheld: HashMap<GroupId, Seq>,
+    /// The [digest](offers::digest) of what it began with, less what it has struck off.
+    left: Option<i64>,
     /// Whether any post has left the list.
     has_gained: bool,
 }
@@ -87,8 +97,7 @@ impl Live {
         };
         let (uri, cid) = (record.uri, Cid::of(&record.bytes));
         Ok(Self::Version(Version {
-            edit: newest.id(),
-            seq,
+            text: OwnText::of(uri.post, newest.id(), seq),
             body: BodyRef { uri, cid },
             size_bytes: record.bytes.len(),
             has_parts: !Record::parts_of(&record.bytes).is_empty(),
@@ -99,18 +108,20 @@ impl Live {
 impl Home {
     /// Makes rounds, for ever.
     pub(crate) async fn keep_offering(self: Arc<Self>) {
-        let (mut rest, mut listed) = (REST, 1);
+        let (mut rest, mut listed) = (REST, None);
         loop {
             let Some(epoch) = self.epoch_to_offer_in() else {
-                sleep(REST).await;
+                listed = None;
+                timeout(REST, self.flushing.notified()).await.ok();
                 continue;
             };
             let mut round = Round {
                 epoch,
                 withheld: HashMap::new(),
+                left: None,
                 has_gained: false,
             };
-            let is_new = (std::mem::replace(&mut listed, epoch) != epoch)
+            let is_new = (listed.replace(epoch) != Some(epoch))
                 | std::mem::take(&mut self.link.lock().has_new_offers);
             if let Err(error) = self.offer_all(&mut round).await {
                 tracing::debug!("bodies cannot be offered now: {error}");
@@ -119,11 +130,34 @@ impl Home {
                 true => REST,
                 false => (2 * rest).min(LONGEST_REST),
             };
-            let until = Instant::now() + rest;
-            sleep(REST).await;
-            while Instant::now() < until && !self.is_worth_a_round(&round) {
-                sleep(REST).await;
+            let wait = if round.left == Some(0) {
+                LONGEST_REST
+            } else {
+                rest
+            };
+            tokio::select! {
+                () = self.flushing.notified() => listed = None,
+                _ = timeout(wait, self.until_worth_a_round(&round)) => {}
             }
+        }
+    }
+
+    /// Pays what a member owes without delay, and waits for that.
+    pub(crate) async fn pay_texts(
+        &self,
+        member: &Member,
+        request: PayTexts,
+    ) -> Result<OwedTexts, Error> {
+        let (did, wait) = (member.did, Duration::from_millis(request.wait_ms.into()));
+        let count = move |db: &_| Ok(offers::count(db, &did)? + uploads::count(db, &did)?);
+        let began = Instant::now();
+        self.flushing.notify_one();
+        loop {
+            let owed = self.db.read(count).await?;
+            if owed == 0 || began.elapsed() >= wait {
+                return Ok(OwedTexts { owed });
+            }
+            sleep((began.elapsed() / 8).clamp(LOOK_PERIOD, REST)).await;
         }
     }
 
@@ -143,7 +177,30 @@ impl Home {
         (link.host().epoch).filter(|_| link.trouble().is_none() && !link.is_reopening())
     }
 
-    fn is_worth_a_round(&self, last: &Round) -> bool {
+    async fn until_worth_a_round(&self, last: &Round) {
+        let has_changed = async {
+            let period = Duration::from_millis(LINGER_MS / 2);
+            // If the disk fails, only time brings another round.
+            while (self.db.read(offers::digest).await.ok().zip(last.left))
+                .is_none_or(|(now, left)| now == left)
+            {
+                sleep(period).await;
+            }
+            sleep(period).await;
+        };
+        let is_urgent = async {
+            sleep(REST).await;
+            while !self.is_urgent(last) {
+                sleep(REST).await;
+            }
+        };
+        tokio::select! {
+            () = has_changed => {}
+            () = is_urgent => {}
+        }
+    }
+
+    fn is_urgent(&self, last: &Round) -> bool {
         let is_released = |(&group, &seq)| !self.link.lock().is_withheld(group, seq);
         let has_new = self.link.lock().has_new_offers;
         has_new
@@ -153,10 +210,13 @@ impl Home {
 
     async fn offer_all(&self, round: &mut Round) -> Result<(), Error> {
         let epoch = round.epoch;
-        let due = self
-            .db
-            .write(move |db| offers::begin(db, epoch).and_then(|()| offers::due(db)));
-        let mut turns = VecDeque::from_iter(due.await?.into_iter().map(|pair| (pair, i64::MAX)));
+        let due = self.db.write(move |db| {
+            offers::begin(db, epoch)?;
+            Ok((offers::due(db)?, offers::digest(db)?))
+        });
+        let (due, digest) = due.await?;
+        round.left = Some(digest);
+        let mut turns = VecDeque::from_iter(due.into_iter().map(|pair| (pair, i64::MAX)));
         while let Some((pair, place)) = turns.pop_front()
             && self.epoch_to_offer_in() == Some(epoch)
         {
@@ -176,44 +236,61 @@ impl Home {
         place: i64,
     ) -> Result<Option<i64>, Error> {
         let page = self.db.read(move |db| {
-            let page = offers::page(db, pair, place, STEP_POSTS)?.into_iter();
-            let page = page.map(|offer| Ok((offer, Live::of(db, &offer)?)));
-            page.collect::<Result<Vec<_>, Error>>()
+            let (mut step, mut size_bytes) = (Vec::new(), 0);
+            for offer in offers::page(db, pair, place, TEXTS_AT_ONCE)? {
+                let live = Live::of(db, &offer)?;
+                if let Live::Version(it) = &live {
+                    // A post's files take long, so they end the step.
+                    size_bytes += if it.has_parts {
+                        STEP_BYTES
+                    } else {
+                        it.size_bytes
+                    };
+                }
+                step.push((offer, live));
+                if size_bytes >= STEP_BYTES {
+                    break;
+                }
+            }
+            Ok(step)
         });
         let (mut done, mut missed, mut asked) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut next, mut size_bytes) = (None, 0);
+        let mut next = None;
         for (offer, live) in page.await? {
             next = Some(offer.place);
             match live {
                 Live::Nothing => done.push(offer),
                 Live::Pending => {}
-                Live::Version(it) if self.link.lock().is_withheld(pair.0, it.seq) => {
-                    let oldest = round.withheld.entry(pair.0).or_insert(it.seq);
-                    *oldest = it.seq.min(*oldest);
-                }
                 Live::Version(it) => {
-                    size_bytes += it.size_bytes;
+                    let seq = it.text.seq;
+                    if self.link.lock().is_withheld(pair.0, seq) {
+                        let oldest = round.withheld.entry(pair.0).or_insert(seq);
+                        *oldest = seq.min(*oldest);
+                    }
                     asked.push((offer, it));
                 }
             }
-            if size_bytes >= STEP_BYTES {
-                break;
-            }
         }
-        let taken = self.offer_records(pair, &asked).await?;
-        for (offer, version) in asked {
+        let began = Instant::now();
+        let answers = self.offer_texts(pair, &asked).await?;
+        next = asked
+            .get(answers.len().max(1))
+            .map_or(next, |it| Some(it.0.place + 1));
+        for ((offer, version), answer) in asked.iter().zip(answers) {
             // The host takes the files of a post that it keeps, even while it does not show that.
-            let is_whole = match version.has_parts {
-                true => paced(self.warm_edit(version.edit)).await?,
-                false => taken.contains(&version.body),
+            let is_paid = match version.has_parts {
+                true => self.warm_edit(version.text.edit).await?,
+                false => answer.is_some_and(|it| it != Keeping::Owed),
             };
-            match is_whole {
-                true => done.push(offer),
-                false => missed.push(offer),
+            match (is_paid, answer) {
+                (true, _) => done.push(*offer),
+                (false, None) => missed.push(*offer),
+                (false, Some(_)) => {}
             }
         }
         round.has_gained |= !done.is_empty();
         if !(done.is_empty() && missed.is_empty()) {
+            let struck: i64 = done.iter().map(|offer| offer.place).sum();
             self.db
                 .write(move |db| {
                     done.iter()
@@ -221,40 +298,74 @@ impl Home {
                     missed.iter().try_for_each(|offer| offers::miss(db, offer))
                 })
                 .await?;
+            round.left = round.left.map(|left| left - struck);
+        }
+        if !asked.is_empty() {
+            sleep((PAUSE_FACTOR * began.elapsed()).max(LEAST_PAUSE)).await;
         }
         Ok(next)
     }
 
-    /// Those of the records that the host has once it has been offered them.
-    async fn offer_records(
+    /// The host's word on each of the first texts, or on all. It has none for a device that it refuses.
+    async fn offer_texts(
         &self,
         (group, author): Pair,
         asked: &[(Offer, Version)],
-    ) -> Result<HashSet<BodyRef>, Error> {
+    ) -> Result<Vec<Option<Keeping>>, Error> {
         if asked.is_empty() {
-            return Ok(HashSet::new());
+            return Ok(Vec::new());
         }
         let member = self.member(Some(author.as_str())).await?;
-        let refs = asked.iter().map(|(_, version)| version.body).collect();
-        let reply = paced(self.call_within(PATIENCE, &member.device, GetBodies { group, refs }));
-        let bodies = match reply.await {
-            Ok(reply) if !reply.stale => reply.bodies,
-            // The group is gone, or this device is revoked there.
-            Err(problem) if problem.error != ProblemCode::Unavailable => Vec::new(),
-            _ => return Err(Error::Unavailable("the host cannot answer".into())),
+        let texts = asked.iter().map(|(_, version)| version.text).collect();
+        let call = KeepTexts { group, texts };
+        let is_too_old = (self.link.lock().client()).is_too_old_for(&Call::KeepTexts(call.clone()));
+        let answers = match is_too_old {
+            true => self.have_echoed(&member, group, asked).await,
+            false => (self.call_within(PATIENCE, &member.device, call).await).map(
+                |KeptTexts { stale, texts }| {
+                    (!stale).then(|| texts.into_iter().map(Some).collect())
+                },
+            ),
         };
-        let named = bodies.iter().map(|body| BodyRef {
-            uri: body.uri,
-            cid: Cid::of(&body.bytes),
-        });
-        Ok(named.collect())
+        match answers {
+            Ok(Some(answers)) => Ok(answers),
+            // The group is gone, or this device is revoked there.
+            Err(problem) if problem.error != ProblemCode::Unavailable => {
+                Ok(vec![None; asked.len()])
+            }
+            _ => Err(Error::Unavailable("the host cannot answer".into())),
+        }
     }
-}
 
-/// Does one step's work, and then pauses.
-async fn paced<T>(work: impl Future<Output = T>) -> T {
-    let began = Instant::now();
-    let outcome = work.await;
-    sleep((PAUSE_FACTOR * began.elapsed()).max(LEAST_PAUSE)).await;
-    outcome
+    /// An earlier host stores the texts that their owner reads, and shows that by sending them back.
+    async fn have_echoed(
+        &self,
+        member: &Member,
+        group: GroupId,
+        asked: &[(Offer, Version)],
+    ) -> Result<Option<Vec<Option<Keeping>>>, Problem> {
+        let mut size_bytes = 0;
+        let fits = |(_, version): &&(Offer, Version)| {
+            let before = size_bytes;
+            size_bytes += version.size_bytes;
+            before < ECHOED_BYTES
+        };
+        let refs = Vec::from_iter(asked.iter().take_while(fits).map(|it| it.1.body));
+        let call = GetBodies {
+            group,
+            refs: refs.clone(),
+        };
+        let reply = self.call_within(PATIENCE, &member.device, call).await?;
+        let echoed: HashSet<_> = reply
+            .bodies
+            .iter()
+            .map(|it| (it.uri, Cid::of(&it.bytes)))
+            .collect();
+        let word = |it: &BodyRef| {
+            echoed
+                .contains(&(it.uri, it.cid))
+                .then_some(Keeping::Stored)
+        };
+        Ok((!reply.stale).then(|| refs.iter().map(word).collect()))
+    }
 }

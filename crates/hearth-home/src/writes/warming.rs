@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_core::wire::call::{Absent, BodyRef, GetBodies, GetParts};
+use hearth_core::wire::call::{Absent, BodyRef, GetBodies, GetParts, KeepTexts, Keeping, OwnText};
 use hearth_core::{Cid, EditId, GroupId, PostUri, Record};
 use tokio::time::Instant;
 
@@ -98,6 +98,14 @@ impl Home {
             return Ok(false);
         };
         let is_replaced = reply.absent.iter().any(|it| it.why == Absent::Replaced);
+        if !is_replaced && reply.bodies.is_empty() {
+            // The host does not show the text, which leaves open whether it has it or wants it.
+            match self.word_on(&member, &stored, post.uri).await {
+                Some(Keeping::Needless) => return Ok(true),
+                Some(Keeping::Stored) if parts.is_empty() => return Ok(true),
+                _ => {}
+            }
+        }
         match (is_replaced, parts.is_empty()) {
             (true, true) => Ok(true),
             (true, false) => self.warm_successor(&member, stored, post.uri, parts).await,
@@ -105,6 +113,15 @@ impl Home {
             // The host takes parts only with their record, though it may not show that for now.
             (false, false) => Ok(has_parts),
         }
+    }
+
+    async fn word_on(&self, member: &Member, stored: &Stored, uri: PostUri) -> Option<Keeping> {
+        let (group, texts) = (
+            stored.group,
+            vec![OwnText::of(uri.post, stored.id(), stored.seq()?)],
+        );
+        let kept = self.call(&member.device, KeepTexts { group, texts }).await;
+        kept.ok().filter(|it| !it.stale)?.texts.pop()
     }
 
     /// Uploads those of a replaced version's `parts` that the post still has, unless a later version

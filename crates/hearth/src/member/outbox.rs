@@ -9,8 +9,8 @@ use clap::Subcommand;
 use hearth_core::{EditId, Reason};
 use hearth_home::Error;
 use hearth_home::api::{
-    Change, Client, EditState, ListOutbox, Outbox, PAGE_ITEMS, Resend, Settle, ShowGroup, Status,
-    Write, Written,
+    Change, Client, EditState, ListOutbox, Outbox, PAGE_ITEMS, PayTexts, Resend, Settle, ShowGroup,
+    Status, Write, Written,
 };
 use serde::Serialize;
 
@@ -31,7 +31,7 @@ pub(crate) enum Command {
         #[arg(long, value_name = "N")]
         limit: Option<u32>,
     },
-    /// Wait up to --wait for pending edits to get their verdicts
+    /// Wait up to --wait for pending edits to get their verdicts, and for the host to store their texts
     Flush,
     /// Send a rejected edit again, as a new one
     Resend {
@@ -56,11 +56,7 @@ impl Command {
                 super::identity::mention_retractions(session)?;
                 session.show(&outbox, |outbox| show_edits(&outbox.edits))
             }
-            Self::Flush => {
-                super::peers::catch_up(session)?;
-                let (status, limit) = (Some(Status::Pending), None);
-                session.report_all(session.home.call(&ListOutbox { status, limit })?.edits)
-            }
+            Self::Flush => session.flush(),
             Self::Resend { edit, channel } => session.resend(Resend { edit, channel }),
             Self::Abandon { edit } => session.write(None, Change::Abandon { edit }),
         }
@@ -104,6 +100,23 @@ impl Session {
             }
             written => then(&session, written?),
         }
+    }
+
+    fn flush(&self) -> Result<ExitCode> {
+        super::peers::catch_up(self)?;
+        let (status, limit, began) = (Some(Status::Pending), None, Instant::now());
+        let code = self.report_all(self.home.call(&ListOutbox { status, limit })?.edits)?;
+        let left = self.wait.saturating_sub(began.elapsed());
+        let wait_ms = left.as_millis().try_into().unwrap_or(u32::MAX);
+        match self.home.call(&PayTexts { wait_ms }).map(|it| it.owed) {
+            Ok(0) => return Ok(code),
+            Ok(owed) => output::note(format!(
+                "The host has yet to store the texts or files of {owed} of your saved posts. \
+                 Keep your personal server running."
+            )),
+            Err(error) => output::note(format!("warning: {error}")),
+        }
+        Ok(exit_code(Status::Pending))
     }
 
     /// Joins a group, or asks to if that turns out to need approval.

@@ -78,6 +78,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("11-forgetting.sql"),
             // Members who have only a browser.
             include_str!("11-sign-ups.sql"),
+            // Texts that are owed until the host has them safely.
+            include_str!("11-owing.sql"),
         ],
     ),
 ];
