@@ -7,7 +7,7 @@ use hearth_core::wire::call::GetPages;
 use hearth_replica::consensus::{Consensus, Report, Task};
 use hearth_replica::machine::{Budget, Command, Listener, Machine};
 use hearth_replica::{NodeId, ShardId};
-use hearth_store::bodies::BodyCache;
+use hearth_store::bodies::{BodyCache, Label};
 use hearth_store::disk::{Disk, MemoryDisk};
 
 use crate::sample::SAMPLE;
@@ -47,7 +47,10 @@ pub const BODIES: Target = Target {
             SAMPLE.ledger.entries.iter().map(|entry| entry.id)
         });
         let shelf = BodyCache::new(Arc::new(disk.clone())).shelf(SHARD).unwrap();
-        posts().for_each(|post| shelf.put(&post, b"body"));
+        for entry in &SAMPLE.ledger.entries {
+            let label = Label::new(&entry.id.founded_group(), &entry.author, entry.seq);
+            shelf.store(label, &entry.id, b"body");
+        }
         shelf.settle().unwrap();
         let shelf = BodyCache::new(damaged(&disk, input)).shelf(SHARD).unwrap();
         shelf.settle().unwrap();

@@ -25,6 +25,7 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
     let clients = admin.places.occupancy();
     let disk = rustix::fs::statvfs(node.data_path());
     let free_bytes = disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize);
+    let ([texts, parts], erasing) = (admin.bodies.usage(), admin.bodies.erasing());
 
     #[rustfmt::skip]
     let gauges = [
@@ -48,6 +49,10 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
         ("unsent_bytes", "Calls, and replies that clients have yet to take", clients.unsent_bytes),
         ("body_holes", "The posts whose text or files this node should have, and lacks", admin.bodies.holes() as usize),
         ("disk_free_bytes", "The room on the data folder's disk", free_bytes as usize),
+        ("texts_cached", "The texts in this node's cache", texts.bodies as usize),
+        ("text_cache_bytes", "The room that they take", texts.size_bytes as usize),
+        ("attachment_cache_bytes", "The room that attachments take", parts.size_bytes as usize),
+        ("unerased_files", "The files of bodies that it has failed to overwrite", erasing.unerased_files as usize),
     ];
     let counters = [
         (
@@ -59,6 +64,16 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
             "evicted_connections",
             "Closed in mid-message, or for leaving replies unread",
             clients.evicted,
+        ),
+        (
+            "texts_evicted",
+            "Given up for their room, also before the start",
+            texts.evicted,
+        ),
+        (
+            "attachment_parts_evicted",
+            "The same for parts of attachments",
+            parts.evicted,
         ),
         ("entries", "Entries that this node applied", SAVED.get()),
         ("rejections", "Rejections that it applied", REJECTED.get()),

@@ -16,6 +16,7 @@ pub(super) async fn status(
     State(Admin {
         node,
         admission,
+        bodies,
         places,
         backup_lag,
         ..
@@ -43,6 +44,7 @@ pub(super) async fn status(
         "leastSerial": catalog.least_serial(),
         "revokedRelays": catalog.orders().revoked,
         "backupLagSeconds": backup_lag.get().map(|lag| lag.as_secs_f64()),
+        "erasing": bodies.erasing(),
         "linked": node.peers().linked(),
         "groups": catalog.groups().len(),
         "shards": shards.collect::<Value>(),

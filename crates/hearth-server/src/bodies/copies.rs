@@ -70,19 +70,19 @@ impl Bodies {
     pub(super) async fn find_copies(self: Arc<Self>, question: FindCopies) -> Vec<Custody> {
         let Origin { shard, epoch, .. } = question.origin;
         let can_tell = || self.node.route(shard).answers && self.is_in(epoch) && !self.has_left();
-        let Some(Ok(shelf)) = can_tell().then(|| self.cache.shelf(shard)) else {
+        let Some(ward) = can_tell().then(|| self.ward(shard)).flatten() else {
             return Vec::new();
         };
-        let mut found = question.look(&shelf);
+        let look = || question.look(&ward.records);
+        let mut found = look();
         if question.debtor.is_some() && found.contains(&Custody::Held) {
             sleep(SYNC_DELAY).await;
-            if question.look(&shelf).contains(&Custody::Held) {
-                let shelf = shelf.clone();
-                if let Ok(Err(error)) = tokio::task::spawn_blocking(move || shelf.sync()).await {
-                    self.fail(error);
-                }
+            if look().contains(&Custody::Held) {
+                timeout(ANSWER_WAIT, self.sync(&ward, false, ward.records.losses()))
+                    .await
+                    .ok();
             }
-            found = question.look(&shelf);
+            found = look();
         }
         if can_tell() { found } else { Vec::new() }
     }

@@ -35,6 +35,7 @@ mod moves;
 mod owners;
 mod parts;
 mod purge;
+mod report;
 mod reshown;
 mod room;
 mod share;
@@ -72,6 +73,7 @@ use self::epoch::CacheEpoch;
 use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
 pub(crate) use self::moves::Inheritance;
+pub(crate) use self::report::Erasing;
 pub(crate) use self::transit::Shipment;
 use self::transit::{Parcels, Transit};
 use self::ward::Ward;
@@ -93,6 +95,8 @@ pub(crate) struct Bodies {
     cache: BodyCache,
     /// The same for the parts of attachments.
     parts: BodyCache,
+    /// See [`Erasing`].
+    copy_on_write: Option<&'static str>,
     epoch: CacheEpoch,
     node: Arc<Node>,
     transit: Transit,
@@ -141,6 +145,7 @@ impl Bodies {
             wards: RwLock::default(),
             unwritten: Default::default(),
             borrowing: Semaphore::new(BORROWS),
+            copy_on_write: report::copy_on_write(node.data_path()),
             flights: Flights::default(),
             turns,
             run: rand::random(),

@@ -52,7 +52,10 @@ impl Erasing {
 /// The copy-on-write file system that a cache in this data folder is on, if either is.
 pub(super) fn copy_on_write(data: &Path) -> Option<&'static str> {
     let kind = |folder| Some(rustix::fs::statfs(data.join(folder)).ok()?.f_type as u32);
-    FOLDERS.into_iter().filter_map(kind).find_map(name_if_copying)
+    FOLDERS
+        .into_iter()
+        .filter_map(kind)
+        .find_map(name_if_copying)
 }
 
 fn name_if_copying(kind: u32) -> Option<&'static str> {
@@ -81,7 +84,13 @@ mod tests {
     fn a_copying_file_system_and_a_failed_overwrite_are_each_named() {
         let warnings = |kind, unerased_files| {
             let copy_on_write = name_if_copying(kind).map(Into::into);
-            Vec::from_iter(Erasing { copy_on_write, unerased_files }.warnings())
+            Vec::from_iter(
+                Erasing {
+                    copy_on_write,
+                    unerased_files,
+                }
+                .warnings(),
+            )
         };
         let (ext4, btrfs) = (0xef53, 0x9123_683e);
         assert!(warnings(ext4, 0).is_empty());

@@ -16,6 +16,8 @@ use tokio::task::spawn_blocking;
 use super::Bodies;
 use crate::Config;
 
+/// Where the texts and the attachments are in the data folder.
+pub(super) const FOLDERS: [&str; 2] = ["bodies", "bodies/parts"];
 const PERIOD: Duration = Duration::from_millis(500);
 /// The reserve: this much, and this part of what the caches could take.
 const RESERVE_BYTES: u64 = 768 << 20;
@@ -99,8 +101,8 @@ impl Bodies {
     }
 
     fn shrink(&self, limits: Limits) -> io::Result<()> {
-        let texts = self.survey(&self.cache, "bodies");
-        let Some(surveys) = texts.zip(self.survey(&self.parts, "bodies/parts")) else {
+        let texts = self.survey(&self.cache, FOLDERS[0]);
+        let Some(surveys) = texts.zip(self.survey(&self.parts, FOLDERS[1])) else {
             return Ok(());
         };
         let [text_bytes, part_bytes] = limits.allowed(surveys.into());

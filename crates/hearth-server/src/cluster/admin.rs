@@ -46,6 +46,8 @@ pub(super) struct Member {
     pub(super) duty: Duty,
     pub(super) away_s: Option<u32>,
     pub(super) full: bool,
+    #[serde(default)]
+    pub(super) erasing: crate::bodies::Erasing,
     /// Whether it takes no shards, since it runs on another folder than its own.
     #[serde(default)]
     pub(super) stands_in: bool,
@@ -132,6 +134,7 @@ fn member(census: &Census, node: NodeId) -> Member {
             Health::Up | Health::Full => None,
         },
         full: outlook.nodes[&node] == Health::Full,
+        erasing: census.erasing.get(&node).cloned().unwrap_or_default(),
         stands_in: catalog.has_only_copies() && outlook.stand_ins.contains(&node),
         shards: held.count(),
         leads: census.leaders.values().filter(|it| it.1 == node).count(),

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::Steward;
+use crate::bodies::Erasing;
 use crate::bodies::Inheritance;
 use crate::node::Request;
 
@@ -31,6 +32,7 @@ impl Request for Question {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Answer {
     has_room: bool,
+    erasing: Erasing,
     led: Vec<Led>,
     /// The shards whose bodies it is still copying.
     unfilled: BTreeSet<ShardId>,
@@ -62,6 +64,7 @@ struct Led {
 pub(super) struct Census {
     pub(super) catalog: Arc<Catalog>,
     pub(super) outlook: Outlook,
+    pub(super) erasing: BTreeMap<NodeId, Erasing>,
     /// Each shard's term and leader.
     pub(super) leaders: BTreeMap<ShardId, (u64, NodeId)>,
     /// The highest number that a node has had, or that a token is good for.
@@ -104,6 +107,7 @@ impl Steward {
         let folder = node.with_consensus(|it| it.folder()).await;
         Answer {
             has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
+            erasing: self.bodies.erasing(),
             led: led.collect(),
             moves: moves_in(&catalog),
             unfilled: self.bodies.unfilled(),
@@ -152,6 +156,7 @@ impl Steward {
         let stranded = behind.iter().flat_map(given_up).collect();
         let mut census = Census {
             outlook: Outlook::default(),
+            erasing: BTreeMap::new(),
             leaders: BTreeMap::new(),
             stranded,
             last_node: catalog.last_node(),
@@ -189,6 +194,7 @@ fn moves_in(catalog: &Catalog) -> u64 {
 
 impl Census {
     fn add(&mut self, node: NodeId, answer: Answer) -> Health {
+        self.erasing.insert(node, answer.erasing);
         for led in answer.led {
             let is_newest = (self.leaders.get(&led.shard)).is_none_or(|it| it.0 < led.term);
             if is_newest && let Some(placement) = self.catalog.placements().get(&led.shard) {

@@ -366,6 +366,11 @@ fn show(overview: &Overview, out: &mut impl Write) -> Result<()> {
         span(overview.policy.replace_after_s),
         troubles(overview),
     )?;
+    for member in &overview.nodes {
+        for warning in member.erasing.warnings() {
+            writeln!(out, "Node {} {warning}", member.node)?;
+        }
+    }
     Ok(())
 }
 

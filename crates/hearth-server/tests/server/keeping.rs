@@ -3,8 +3,9 @@
 use hearth_core::wire::call::{KeepTexts, Keeping, Method, OwnText};
 use hearth_core::wire::{ClientMessage, Problem, ProblemCode, Request, ServerMessage};
 use hearth_core::{Action, Content};
+use serde_json::Value;
 
-use crate::bodies::{TEXT, attach, setting};
+use crate::bodies::{TEXT, attach, setting, until_copies};
 use crate::offers::while_supplying;
 use crate::support::{Client, Cluster, Group, Member, eventually};
 
@@ -138,4 +139,31 @@ async fn a_text_that_is_withdrawn_or_replaced_is_needless_and_a_call_takes_in_on
     use Keeping::{Needless, Owed, Stored};
     let all_but_the_last = [Stored, Needless, Needless, Needless, Owed, Owed];
     until_kept(&cluster, &owner, group, &texts, &all_but_the_last).await;
+}
+
+#[tokio::test]
+async fn a_text_that_only_one_replica_can_write_is_still_owed_but_is_not_blank() {
+    let mut cluster = Cluster::write(3, |layout| layout.shards = 1);
+    (1..=3).for_each(|node| cluster.start_node(node));
+    cluster.ready().await;
+    let (mut client, owner) = (cluster.connect(3).await, Member::new());
+    let group = client.found(&owner).await;
+    // A file cannot be made where a folder is.
+    for (node, file) in (1..=2).flat_map(|node| (0..500).map(move |file| (node, file))) {
+        std::fs::create_dir_all(cluster.configs[&node].data.join(format!("bodies/0/{file}")))
+            .unwrap();
+    }
+    let text = save(&mut client, &owner, group, TEXT, false).await;
+    save(&mut client, &owner, group, b"on no replica", true).await;
+    until_copies(&cluster, TEXT, 1).await;
+    assert_eq!(
+        keep(&cluster, &owner, group, &[text]).await.unwrap(),
+        [Keeping::Owed]
+    );
+    eventually("one of two posts is blank", async || {
+        let counted: Value = cluster.admin_client(1).get("/blank").unwrap();
+        let counts = ["posts", "blank"].map(|key| counted["groups"][0][key].as_u64());
+        (counts == [Some(2), Some(1)]).then_some(())
+    })
+    .await;
 }

@@ -11,6 +11,7 @@ mod cluster;
 mod compact;
 mod damage;
 mod dropping;
+mod evicting;
 mod feeds;
 mod founding;
 mod giving_up;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hearth_core::wire::call::BodyRef;
 use hearth_core::{Action, Content, EditId};
 use hearth_replica::ShardId;
-use hearth_store::bodies::BodyCache;
+use hearth_store::bodies::{BodyCache, Label};
 use hearth_store::disk::RealDisk;
 
 use crate::bodies::{FILE, TEXT, attach, body, post, post_with_file, until_copies};
@@ -43,7 +43,12 @@ impl Cluster {
         let disk = RealDisk::new(self.configs[&node].data.join("bodies")).unwrap();
         let cache = BodyCache::new(Arc::new(disk));
         let shelf = cache.shelf(ShardId(shard)).unwrap();
-        shelf.put(&EditId([7; _]), text);
+        let label = Label::new(
+            &hearth_core::GroupId([7; _]),
+            &Member::new().device.author,
+            7,
+        );
+        shelf.store(label, &EditId([7; _]), text);
         assert!(shelf.persist(0).unwrap());
     }
 

@@ -140,26 +140,6 @@ impl Shelf {
         has_room
     }
 
-    /// [Stores](Self::store) a body in nobody's account.
-    pub fn put(&self, post: &EditId, body: &[u8]) {
-        self.store(Label::unknown(post), post, body);
-    }
-
-    /// [Stores](Self::store_first) a body in nobody's account.
-    pub fn put_first(&self, post: &EditId, body: &[u8]) {
-        self.store_first(Label::unknown(post), post, body);
-    }
-
-    /// [Stores](Self::restock) a body in nobody's account.
-    pub fn refill(&self, ticket: Ticket, post: &EditId, body: &[u8]) -> bool {
-        self.refill_as(ticket, post, post, body)
-    }
-
-    /// [Stores](Self::restock) a body in nobody's account.
-    pub fn refill_as(&self, ticket: Ticket, post: &EditId, id: &EditId, body: &[u8]) -> bool {
-        self.restock(ticket, Label::unknown(post), post, id, body)
-    }
-
     /// See [`Ticket`].
     pub fn ticket(&self) -> Ticket {
         Ticket(self.state.lock().erasures)

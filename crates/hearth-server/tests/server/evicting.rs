@@ -1,0 +1,70 @@
+//! What a node's full cache gives up.
+
+use hearth_core::Action;
+use hearth_core::wire::call::Keeping::{Needless, Stored};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::bodies::until_copies;
+use crate::keeping::{save, until_kept};
+use crate::support::{Cluster, Member};
+
+#[tokio::test]
+async fn a_flood_evicts_its_own_oldest_texts_and_no_pinned_one_and_no_neighbours() {
+    let mut cluster = Cluster::write(1, |layout| layout.shards = 1);
+    cluster.configs.get_mut(&1).unwrap().body_cache_mib = Some(1);
+    cluster.start_node(1);
+    cluster.ready().await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let (quiet, busy) = (client.found(&owner).await, client.found(&owner).await);
+    let guest = client.join(busy).await;
+    let minutes = save(&mut client, &owner, quiet, b"the minutes", false).await;
+    let question = save(&mut client, &guest, busy, b"a question", false).await;
+    let rules = save(&mut client, &owner, busy, b"the rules", false).await;
+    let (list, post) = ("pinned".into(), rules.edit);
+    client
+        .act(
+            &owner,
+            busy,
+            Action::Pin {
+                list,
+                post,
+                below: None,
+            },
+        )
+        .await;
+    let oldest = save(&mut client, &owner, busy, b"the first of many", false).await;
+    until_copies(&cluster, b"the first of many", 1).await;
+    let mut newest = oldest;
+    for _ in 0..30 {
+        newest = save(&mut client, &owner, busy, &[b'x'; 50_000], false).await;
+    }
+    until_copies(&cluster, b"the first of many", 0).await;
+
+    until_kept(&cluster, &owner, busy, &[newest], &[Stored]).await;
+    cluster.kill(1);
+    cluster.start_node(1);
+    cluster.ready().await;
+    until_kept(
+        &cluster,
+        &owner,
+        busy,
+        &[rules, oldest],
+        &[Stored, Needless],
+    )
+    .await;
+    until_kept(&cluster, &owner, quiet, &[minutes], &[Stored]).await;
+    until_kept(&cluster, &guest, busy, &[question], &[Stored]).await;
+
+    let (address, mut page) = (cluster.configs[&1].admin_listen, String::new());
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    let request = format!("GET /metrics HTTP/1.0\r\nHost: {address}\r\n\r\n");
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream.read_to_string(&mut page).await.unwrap();
+    let metric = |name| -> u64 {
+        let value = page.lines().find_map(|line| line.strip_prefix(name));
+        value.unwrap().parse().unwrap()
+    };
+    let evicted = metric("hearth_texts_evicted_total ");
+    assert!(evicted > 0 && evicted + metric("hearth_texts_cached ") >= 34);
+}
