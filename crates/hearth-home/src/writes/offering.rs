@@ -55,7 +55,7 @@ enum Live {
     Nothing,
     /// An edit of it has yet to be saved in this epoch.
     Pending,
-    Version(Version),
+    Version(Box<Version>),
 }
 
 struct Version {
@@ -96,12 +96,12 @@ impl Live {
             return Ok(Self::Nothing);
         };
         let (uri, cid) = (record.uri, Cid::of(&record.bytes));
-        Ok(Self::Version(Version {
+        Ok(Self::Version(Box::new(Version {
             text: OwnText::of(uri.post, newest.id(), seq),
             body: BodyRef { uri, cid },
             size_bytes: record.bytes.len(),
             has_parts: !Record::parts_of(&record.bytes).is_empty(),
-        }))
+        })))
     }
 }
 
@@ -267,7 +267,7 @@ impl Home {
                         let oldest = round.withheld.entry(pair.0).or_insert(seq);
                         *oldest = seq.min(*oldest);
                     }
-                    asked.push((offer, it));
+                    asked.push((offer, *it));
                 }
             }
         }
