@@ -115,8 +115,8 @@ pub(super) fn serve(peers: &std::sync::Arc<Peers>) {
     });
 }
 
-/// To wait out a frozen node would make every round too slow for a body that has just come back.
-pub(super) async fn ask_while_heard(
+/// The seeker hears only this node, and so cannot tell when to stop waiting for the other.
+async fn ask_while_heard(
     peers: &Peers,
     patience: Duration,
     node: NodeId,

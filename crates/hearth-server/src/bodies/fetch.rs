@@ -3,13 +3,16 @@
 //! Every node is asked at once. Each answers from its own cache, or else asks the owner, if the
 //! owner is connected to it. So an owner who is offline costs one round trip between nodes, not a
 //! timeout. Readers who miss the same body share one flight. A node that cannot be heard is asked by
-//! way of [another](super::detour).
+//! way of [another](super::detour) too.
+//!
+//! A reader waits only a short while, and not at all for a node that is quiet. But the search goes on
+//! without it, and what that finds is kept for its next call. So a slow way is never taken for none.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use futures_util::future::{BoxFuture, Shared};
+use futures_util::future::{BoxFuture, Fuse, FusedFuture, Shared};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use hearth_client::count;
@@ -20,9 +23,9 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::detour::{AskOnward, Seeker, ask_while_heard};
+use super::detour::{AskOnward, Seeker};
 use super::{Bodies, Origin, Shown};
 use crate::door::Fetched;
 use crate::node::Request;
@@ -36,6 +39,11 @@ const PARTS_WAIT: Duration = Duration::from_secs(8);
 pub(super) const NODE_WAIT: Duration = Duration::from_secs(2);
 /// How long a flight's result, found or not, answers later misses too.
 const RESULT_STAY: Duration = Duration::from_millis(250);
+/// How long a body that came after its readers had stopped waiting is kept for them. One that lacks
+/// thousands takes most of this to ask for each again.
+pub(super) const LATE_STAY: Duration = Duration::from_secs(20);
+/// The most bytes of those that came from other nodes.
+const LATE_BYTES: usize = 64 << 20;
 /// Past this many bodies in flight, further ones are unavailable.
 const IN_FLIGHT: usize = 100_000;
 
@@ -43,12 +51,35 @@ type Flight = Shared<BoxFuture<'static, Arc<Fetched>>>;
 
 /// The bodies that are being fetched. One flight is for records or for parts, never for both.
 #[derive(Default)]
-pub(super) struct Flights(Mutex<HashMap<BodyRef, Flight>>);
+pub(super) struct Flights {
+    under_way: Mutex<HashMap<BodyRef, Flight>>,
+    /// What came after its flight had landed, and its size.
+    late: Mutex<(Fetched, usize)>,
+}
 
 impl Flights {
     /// Lets nobody join those that are under way.
     pub(super) fn clear(&self) {
-        self.0.lock().clear();
+        self.under_way.lock().clear();
+        *self.late.lock() = Default::default();
+    }
+
+    /// Keeps a late body, if it is new and there is room.
+    fn keep(&self, reference: BodyRef, body: Body) -> bool {
+        let (late, size_bytes) = &mut *self.late.lock();
+        let is_kept = *size_bytes < LATE_BYTES && !late.contains_key(&reference);
+        if is_kept {
+            *size_bytes += size_of::<(BodyRef, Body)>() + body.bytes.len();
+            late.insert(reference, body);
+        }
+        is_kept
+    }
+
+    fn forget(&self, reference: &BodyRef) {
+        let (late, size_bytes) = &mut *self.late.lock();
+        if let Some(body) = late.remove(reference) {
+            *size_bytes -= size_of::<(BodyRef, Body)>() + body.bytes.len();
+        }
     }
 }
 
@@ -63,7 +94,7 @@ pub(super) struct Ask {
 }
 
 impl Ask {
-    /// How long a node that was asked may be silent.
+    /// How long a reader waits for a node that was asked.
     pub(super) fn patience(&self) -> Duration {
         self.owner_wait() + (NODE_WAIT - OWNER_WAIT)
     }
@@ -87,8 +118,13 @@ impl Bodies {
         let (result, landed) = oneshot::channel();
         let flight = landed.map(Result::unwrap_or_default).boxed().shared();
         let (mut wanted, mut joined) = (Vec::new(), Vec::new());
+        let mut bodies = Fetched::default();
         for shown in missing {
-            let mut flights = self.flights.0.lock();
+            if let Some(late) = self.flights.late.lock().0.get(&shown.reference) {
+                bodies.insert(shown.reference, late.clone());
+                continue;
+            }
+            let mut flights = self.flights.under_way.lock();
             if flights.len() < IN_FLIGHT {
                 let board = || {
                     wanted.push(shown);
@@ -109,7 +145,6 @@ impl Bodies {
             };
             tokio::spawn(self.clone().fly(ask, result));
         }
-        let mut bodies = Fetched::default();
         for (reference, flight) in joined {
             bodies.extend(
                 flight
@@ -123,63 +158,115 @@ impl Bodies {
     }
 
     async fn fly(self: Arc<Self>, ask: Ask, result: oneshot::Sender<Arc<Fetched>>) {
-        let (peers, owner_wait) = (self.node.peers(), ask.owner_wait());
-        let (me, patience) = (self.node.id(), ask.patience());
+        let (peers, ask) = (self.node.peers(), &ask);
+        let mut replies = self.ask_everywhere(ask);
+        count!("bodies_sought", ask.wanted.len());
+        count!(
+            "bodies_asked_of_nodes",
+            ask.wanted.len() * (replies.len() - 1)
+        );
         let mut found = Fetched::default();
-        let mut heard = peers.linked();
+        let mut awaited = FuturesUnordered::new();
+        for (node, reply) in &mut replies {
+            let is_other = *node != self.node.id();
+            awaited.push(async move {
+                // To wait out a frozen node would make every round too slow for a body that has just come back.
+                tokio::select! {
+                    biased;
+                    bodies = reply => bodies,
+                    () = peers.until_quiet(*node), if is_other => Vec::new(),
+                    () = sleep(ask.patience()) => Vec::new(),
+                }
+            });
+        }
+        while found.len() < ask.wanted.len()
+            && let Some(bodies) = awaited.next().await
+        {
+            found.extend(genuine(&ask.wanted, bodies));
+        }
+        drop(awaited);
+        count!("bodies_found", found.len());
+        let found = Arc::new(found);
+        result.send(found.clone()).ok();
+
+        let mut missing = ask.wanted.clone();
+        missing.retain(|shown| !found.contains_key(&shown.reference));
+        replies.retain(|(_, reply)| !reply.is_terminated() && !missing.is_empty());
+        let mut late = FuturesUnordered::from_iter(replies.into_iter().map(|(_, reply)| reply));
+        let go_on = async {
+            while let Some(bodies) = late.next().await {
+                self.keep_late(ask, genuine(&missing, bodies).collect())
+                    .await;
+            }
+        };
+        let land = async {
+            self.cache_found(ask, &found).await;
+            drop(found);
+            sleep(RESULT_STAY).await;
+            let mut flights = self.flights.under_way.lock();
+            for shown in &ask.wanted {
+                flights.remove(&shown.reference);
+            }
+        };
+        _ = tokio::join!(land, timeout(LATE_STAY, go_on));
+    }
+
+    /// The answer of every node and of this one's own connections, each with the node that it comes by.
+    fn ask_everywhere<'a>(&'a self, ask: &'a Ask) -> Vec<(NodeId, Fuse<BoxFuture<'a, Vec<Body>>>)> {
+        let (me, peers) = (self.node.id(), self.node.peers());
+        let (mut heard, mut replies) = (peers.linked(), Vec::new());
+        for &node in &heard {
+            replies.push((
+                node,
+                peers.ask(node, ask).map(Result::unwrap_or_default).boxed(),
+            ));
+        }
         heard.retain(|node| peers.is_heard(*node));
-        let direct = |node: &NodeId| ask_while_heard(peers, patience, *node, &ask).boxed();
-        let mut replies: FuturesUnordered<_> = heard.iter().map(direct).collect();
         for to in self.node.addresses().into_keys() {
             if to != me
                 && heard.binary_search(&to).is_err()
                 && let Some(&via) = heard.choose(&mut rand::rng())
             {
-                let onward = AskOnward {
-                    to,
-                    ask: ask.clone(),
-                };
-                replies.push(
-                    async move { ask_while_heard(peers, patience, via, &onward).await }.boxed(),
-                );
+                let ask = ask.clone();
+                let reply = async move { peers.ask(via, &AskOnward { to, ask }).await };
+                replies.push((via, reply.map(Result::unwrap_or_default).boxed()));
             }
         }
-        count!("bodies_sought", ask.wanted.len());
-        count!("bodies_asked_of_nodes", ask.wanted.len() * replies.len());
+        let (Origin { shard, group, .. }, via) = (ask.origin, None);
         let here = self.ask_owners(
-            Seeker {
-                node: me,
-                via: None,
-            },
-            ask.origin.shard,
-            ask.origin.group,
+            Seeker { node: me, via },
+            shard,
+            group,
             &ask.wanted,
-            owner_wait,
+            ask.owner_wait(),
         );
-        replies.push(here.boxed());
-        while found.len() < ask.wanted.len()
-            && let Some(bodies) = replies.next().await
-        {
-            found.extend(genuine(&ask.wanted, bodies));
-        }
-        drop(replies);
-        count!("bodies_found", found.len());
+        replies.push((me, here.boxed()));
+        Vec::from_iter(replies.into_iter().map(|(node, it)| (node, it.fuse())))
+    }
 
+    async fn keep_late(self: &Arc<Self>, ask: &Ask, late: Fetched) {
+        count!("bodies_found_late", late.len());
+        self.cache_found(ask, &late).await;
+        let mut kept = Vec::new();
+        for (reference, body) in late.into_iter().filter(|_| self.is_in(ask.origin.epoch)) {
+            kept.extend(self.flights.keep(reference, body).then_some(reference));
+        }
+        if !kept.is_empty() {
+            let this = self.clone();
+            let forget = move |()| kept.iter().for_each(|it| this.flights.forget(it));
+            tokio::spawn(sleep(LATE_STAY).map(forget));
+        }
+    }
+
+    async fn cache_found(self: &Arc<Self>, ask: &Ask, found: &Fetched) {
         let cacheable = ask.wanted.iter().filter_map(|shown| {
             let body = found.get(&shown.reference).filter(|body| !body.uncached)?;
             Some((*shown, body.bytes.clone()))
         });
-        let cacheable: Vec<_> = cacheable.collect();
-        result.send(Arc::new(found)).ok();
-        let Ask { origin, wanted, .. } = ask;
+        let (origin, cacheable) = (ask.origin, Vec::from_iter(cacheable));
         if !cacheable.is_empty() {
             let refill = move |this: &Self| this.refill(origin, &cacheable);
             self.read(Line::Bodies, refill).await.ok();
-        }
-        sleep(RESULT_STAY).await;
-        let mut flights = self.flights.0.lock();
-        for shown in wanted {
-            flights.remove(&shown.reference);
         }
     }
 

@@ -12,7 +12,7 @@ use hearth_core::wire::call::Body;
 use hearth_core::{Did, GroupId, PublicKey};
 use hearth_replica::ShardId;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::detour::Seeker;
 use super::holders::Offer;
@@ -44,7 +44,6 @@ impl Bodies {
         wanted: &[Shown],
         wait: Duration,
     ) -> Vec<Body> {
-        let deadline = Instant::now() + wait;
         let owners: HashSet<_> = wanted.iter().map(|it| it.reference.uri.owner).collect();
         let mut offers = Vec::new();
         for owner in owners {
@@ -58,10 +57,11 @@ impl Bodies {
                 group,
                 devices: devices.into_iter().collect(),
             };
-            let vetted = timeout_at(deadline, seeker.vet(self.node.peers(), vet)).await;
-            let good: HashSet<_> = vetted.into_iter().flatten().collect();
+            let good = HashSet::from_iter(seeker.vet(self.node.peers(), vet).await);
             offers.retain(|offer| good.contains(&offer.device()));
         }
+        // The time that the seeker took is not the owner's.
+        let deadline = Instant::now() + wait;
         self.holders.ask(group, wanted, offers, deadline).await
     }
 

@@ -1,8 +1,8 @@
 //! What one connection has been asked for.
 //!
 //! On a thin uplink an answer takes longer than any reader waits. So a `#want` outlives its askers:
-//! the next reader waits for the same answer, and one that came late is kept a moment for the reader
-//! who is about to ask again. No body is asked for twice because it is slow.
+//! the next reader waits for the same answer, and one that came late is kept a while for the reader
+//! who will ask again. No body is asked for twice because it is slow.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use super::Shown;
-use super::fetch::genuine;
+use super::fetch::{LATE_STAY, genuine};
 
 /// Unanswered `#want`s on one connection.
 const OPEN_WANTS: usize = 256;
@@ -30,8 +30,6 @@ const WANT_BODIES: usize = 64;
 const WANT_BYTES: usize = limits::BODY_BYTES;
 /// How long a `#want` may go unanswered before its bodies are asked for again.
 const ANSWER_WAIT: Duration = Duration::from_secs(120);
-/// How long a late answer is kept. A client asks again within two seconds.
-const LATE_STAY: Duration = Duration::from_secs(4);
 /// The most bytes of late answers that are kept for one connection.
 const LATE_BYTES: usize = limits::CLIENT_MESSAGE_BYTES;
 
@@ -107,6 +105,12 @@ impl Wants {
     }
 
     fn open(&mut self, group: GroupId, wanted: Vec<Shown>, late: Instant) -> Option<u64> {
+        let answered = || self.open.iter().find(|(_, it)| it.sender.is_none());
+        if self.open.len() >= OPEN_WANTS
+            && let Some((&oldest, _)) = answered()
+        {
+            self.forget(oldest);
+        }
         if self.closed || self.open.len().max(self.unsent.len()) >= OPEN_WANTS {
             return None;
         }

@@ -15,7 +15,7 @@ fn long_text() -> Vec<u8> {
 }
 
 /// Four nodes with one shard. It gives the node that has no replica, and the others.
-async fn with_an_outsider(owner: &Member) -> (Lines, Group, usize, Vec<usize>) {
+pub(crate) async fn with_an_outsider(owner: &Member) -> (Lines, Group, usize, Vec<usize>) {
     let lines = Lines::start(4, |layout| layout.shards = 1).await;
     let group = lines.cluster.connect(1).await.found(owner).await;
     lines.cluster.until_at_rest(1).await;

@@ -35,6 +35,7 @@ mod reader;
 mod recovery;
 mod relay;
 mod revoked;
+mod seeking;
 mod sifting;
 mod stalls;
 mod stand_ins;
