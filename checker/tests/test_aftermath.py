@@ -305,42 +305,47 @@ def one_write_that_got_no_reply_excuses_no_second_edit(record: Record) -> None:
 
 
 def bring_back(
-    record: Record, action: str, old: State, new: State, is_heard: bool, admitted: float
+    record: Record, action: str, old: State, new: State, unheard: int | None, admitted: float
 ) -> None:
     """Ann sets a fact and then changes it, before the disaster. It ends with the old value."""
-    for sets in old, new:
+    for at, sets in enumerate([old, new]):
         edit = add(record, "ann", action, sets, made=50)
         record.logs[0]["g"].append(Entry(edit.id, 50, 50))
         record.logs[1]["g"][-1].admitted = admitted
-        if is_heard or sets is new:
+        if at != unheard:
             record.claims.append(replace(record.claims[-1], era=0))
     record.audits[0].seq += 2
     end_with(record, old)
 
 
-def bring_back_a_lifted_limit(record: Record, is_heard: bool, admitted: float) -> None:
+def bring_back_a_lifted_limit(record: Record, unheard: int | None, admitted: float) -> None:
     limited: State = {"read-only/c": True}
-    bring_back(record, "limit_channel", limited, {"read-only/c": False}, is_heard, admitted)
+    bring_back(record, "limit_channel", limited, {"read-only/c": False}, unheard, admitted)
 
 
 @breaks("undone")
 def a_limit_outranks_its_lifting(record: Record) -> None:
-    bring_back_a_lifted_limit(record, is_heard=True, admitted=RESENT)
-
-
-@breaks()
-def a_limit_that_was_never_acknowledged_is_new(record: Record) -> None:
-    bring_back_a_lifted_limit(record, is_heard=False, admitted=RESENT)
+    bring_back_a_lifted_limit(record, unheard=None, admitted=RESENT)
 
 
 @breaks("undone")
-def a_limit_that_was_never_acknowledged_is_not_new_if_it_survived(record: Record) -> None:
-    bring_back_a_lifted_limit(record, is_heard=False, admitted=50)
+def a_limit_that_was_never_acknowledged_outranks_its_lifting(record: Record) -> None:
+    bring_back_a_lifted_limit(record, unheard=0, admitted=RESENT)
+
+
+@breaks()
+def a_lifting_that_was_never_acknowledged_is_new(record: Record) -> None:
+    bring_back_a_lifted_limit(record, unheard=1, admitted=RESENT)
+
+
+@breaks("undone")
+def a_lifting_that_was_never_acknowledged_is_not_new_if_it_survived(record: Record) -> None:
+    bring_back_a_lifted_limit(record, unheard=1, admitted=50)
 
 
 @breaks("undone")
 def a_handover_that_was_never_acknowledged_is_no_excuse(record: Record) -> None:
-    bring_back(record, "hand_over", {"owner": "bob"}, {"owner": "ann"}, False, RESENT)
+    bring_back(record, "hand_over", {"owner": "bob"}, {"owner": "ann"}, 1, RESENT)
 
 
 @breaks("invites")

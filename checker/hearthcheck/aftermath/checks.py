@@ -112,16 +112,31 @@ def is_moot(facts: Facts, edit: Edit, reason: str | None) -> bool:
     return reason == "no_change"
 
 
-def check_undone(facts: Facts) -> Iterator[str]:
-    """What a returned member's edit set still holds, unless a later edit changed it."""
+def undone(facts: Facts) -> Iterator[tuple[Edit, str, Value]]:
+    """What returned members' edits set that no longer holds, though no later edit changed it."""
     for edit in facts.history:
         state = facts.record.ending.states.get(edit.group)
         if state and facts.voucher(edit.id):
             for fact in edit.sets:
                 actual = value_of(state, fact)
                 if actual is not None and not may_be(facts, edit, fact, actual):
-                    now = f"{short(fact)} is {short(str(actual))}"
-                    yield f"{now}, which undoes {facts.describe(edit)}"
+                    yield edit, fact, actual
+
+
+def is_unproved_copy(facts: Facts, edit: Edit, fact: str, actual: Value) -> bool:
+    """The stated limit: nobody had its proof, so it may yield to a stricter edit that it lifted."""
+    earlier = [it for it in facts.writes(edit.group, fact) if facts.is_before(it, edit)]
+    return (
+        facts.is_admitted_anew(edit)
+        and actual in STRICT.get(kind(fact), ())
+        and any(it.sets[fact] == actual for it in earlier)
+    )
+
+
+def check_undone(facts: Facts) -> Iterator[str]:
+    for edit, fact, actual in undone(facts):
+        if not is_unproved_copy(facts, edit, fact, actual):
+            yield f"{short(fact)} is {short(str(actual))}, which undoes {facts.describe(edit)}"
 
 
 def value_of(state: State, fact: str) -> Value | None:
@@ -170,8 +185,6 @@ def may_be(facts: Facts, edit: Edit, fact: str, actual: Value) -> bool:
     # It allowed something, so it may yield to an edit that it was not judged against.
     earlier = [it for it in writes if facts.is_before(it, edit)]
     unknown = [it for it in earlier if not facts.had_seen(edit, it) or it.id not in facts.final]
-    if actual in STRICT.get(what, ()):
-        unknown += [it for it in earlier if it.sets[fact] == actual and facts.is_admitted_anew(it)]
     return bool(unknown) or facts.lacks(edit)
 
 

@@ -10,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 from time import monotonic
 
-from .checks import judge
+from .checks import is_unproved_copy, judge, undone
 from .facts import Facts
 from .record import Record
 from .story import live_through
@@ -43,9 +43,11 @@ def summary(record: Record) -> str:
     lost = [edit for edit in facts.history if facts.first[edit.id][0] < record.era]
     moved = sum(facts.final.get(edit.id) != facts.first[edit.id][1] for edit in lost)
     absent = set(record.members.values()) - {record.members[it] for it in facts.returned}
+    excused = sum(is_unproved_copy(facts, *it) for it in undone(facts))
     return (
         f"{kinds}; {len(facts.edits)} edits, {moved} lost or renumbered; "
-        f"{len(absent - {'stranger'})} absent; {len(record.sights)} sights of texts"
+        f"{len(absent - {'stranger'})} absent; {len(record.sights)} sights of texts; "
+        f"{excused} unproved copies excused"
     )
 
 

@@ -24,6 +24,7 @@ class Replay:
         for entry, encoded in zip(self.facts.log, self.facts.encoded, strict=True):
             if edit := self.facts.edits.get(entry.id):
                 self.group.note_tightening(entry, edit)
+                self.group.note_settings(entry, edit)
             self.group.apply(entry)
             self.tree.append(encoded)
             for look in self._due.pop(entry.seq, []):

@@ -1,6 +1,6 @@
 """The verdict on an edit, and the effect of one that is saved (docs/protocol/rules.md).
 
-This is version 4 of the rules, for a group that began under it, and for edits with no attestation.
+This is version 5 of the rules, for a group that began under it, and for edits with no attestation.
 Of the limits on a group, only that on the different reactions that a post shows is modelled.
 """
 
@@ -12,9 +12,12 @@ from .formats import Map, choice, labelled, present, verifies
 from .seal import (
     CAN_BE_UNDONE,
     MAY_BE_RETURNING,
+    Setting,
     Tightened,
     closes,
     outlasts_a_closing,
+    step_of,
+    strictness,
     subjects,
     tightens,
 )
@@ -108,6 +111,19 @@ class Group:
         self.turns: dict[tuple[str, int], int] = {}
         """By author and channel: when they last posted under slow mode."""
         self.tightened = Tightened()
+        self.settings: dict[tuple[object, ...], Setting] = {}
+        """What has been set since the last loss."""
+        self.resumed = 0
+        """When an edit last took a step in a seal. One that was created before that may be lost."""
+
+    def note_settings(self, entry: Entry, edit: Edit) -> None:
+        """Call it before `entry`, which saves `edit`, is applied."""
+        if step_of(entry.effect):
+            self.resumed = entry.time
+        if entry.seq > 1:
+            written = min(edit.created // 1000, entry.time)
+            for subject, level in Decision(self, edit, entry.time, ()).strictness().items():
+                self.settings[subject] = Setting(level, written)
 
     def note_tightening(self, entry: Entry, edit: Edit) -> None:
         """Call it before `entry`, which saves `edit`, is applied."""
@@ -123,6 +139,8 @@ class Group:
         self.state.apply(entry)
         self.saved[entry.id] = entry
         match choice(entry.effect):
+            case "abandon", {"seal": {"waits": {"after": after}}} if after == entry.seq - 1:
+                self.settings.clear()
             case "found", _:
                 self.numbers[entry.author] = 0
             case "post", [[channel, _], *_] if self.state.core["channels"][channel]["slow"]:
@@ -164,6 +182,10 @@ class Group:
         for subject in subjects(edit.author, decision.name, decision.fields):
             is_early = edit.created < self.tightened.least(subject, edit.key)
             refuse_if(is_early and not decision.tightens(), "conflict")
+        for subject, level in decision.strictness().items():
+            if (last := self.settings.get(subject)) and decision.may_be_lost():
+                is_early = edit.created // 1000 < last.written
+                refuse_if(is_early and last.strictness > level, "conflict")
         invites = self.state.core.get("invites", [])
         ends = [it["id"] for it in invites if not self.invites_after(it["maker"], name, fields)]
         return {name: fields | {"ends": ends} if ends else fields}
@@ -194,19 +216,34 @@ class Decision:
     def effect(self) -> Map:
         seal = self.core.get("seal")
         if not seal or self.name in (*NEVER_WAIT, "report", "endSeal"):
-            return self.past_the_seal()
+            return self.or_void()
         if outlasts_a_closing(self.core, self.name, self.fields):
             raise Waiting
         try:
             if seal["ended"] or self.tightens():
-                return self.past_the_seal()
+                return self.or_void()
         except Rejected as rejection:
-            if rejection.reason == "no_change" and self.name in CAN_BE_UNDONE and self.tightens():
-                return {"abandon": {"edit": self.edit.id}}
             may_lack = not seal["ended"] or closes(self.name, self.fields)
             if not (may_lack and rejection.reason in MAY_BE_RETURNING):
                 raise
         raise Waiting
+
+    def or_void(self) -> Map:
+        """An edit that tightens, and may answer a lost one, is never found needless."""
+        try:
+            return self.past_the_seal()
+        except Rejected as rejection:
+            may_answer = self.name in CAN_BE_UNDONE and ("seal" in self.core or self.may_be_lost())
+            if rejection.reason == "no_change" and may_answer and self.tightens():
+                return {"abandon": {"edit": self.edit.id}}
+            raise
+
+    def may_be_lost(self) -> bool:
+        return self.edit.created // 1000 < self.group.resumed
+
+    def strictness(self) -> dict[tuple[object, ...], Any]:
+        end = self.end("until") if self.name == "timeout" else 0
+        return strictness(self.edit.author, self.name, self.fields, end)
 
     def tightens(self) -> bool:
         if self.name != "timeout":

@@ -3,10 +3,13 @@
 No edit of a run comes back with a proof, so no closing is ever known to be missing.
 """
 
+from typing import Any, NamedTuple
+
 from .formats import Map, choice
 
 CLOSING = {"profile", "roles", "invite", "remove", "ban"}
 """Whoever has one of these permissions is waited for."""
+PERMISSIONS = CLOSING | {"channels", "pin", "hide", "announce"}
 TIGHTENING = ("banAndHide", "remove", "leave", "revokeInvite", "clearReaction")
 CAN_BE_UNDONE = ("ban", "banAndHide", "hide", "assignRole", "setDoor", "limitChannel")
 """Under a seal, such an edit that tightens is saved void instead of being found needless."""
@@ -115,6 +118,33 @@ def subjects(author: str, name: str, fields: Map) -> list[tuple[object, ...]]:
         case "setDoor" | "limitChannel":
             return [(it, fields.get("channel")) for it in fields if it != "channel"]
     return []
+
+
+def strictness(author: str, name: str, fields: Map, end: int) -> dict[tuple[object, ...], Any]:
+    """How strict an edit makes each thing, as a number or as the set of what it forbids."""
+    levels: list[int] = []
+    match name:
+        case "setProfile":
+            return {(name,): {it for it in ("public", "open") if not fields["profile"][it]}}
+        case "changeRole":
+            return {(name, fields["role"]): PERMISSIONS - set(fields["spec"]["permissions"])}
+        case "join" | "requestJoin" | "leave" | "remove" | "banAndHide":
+            levels = [{"remove": 1, "banAndHide": 3}.get(name, 0)]
+        case "ban" | "hide":
+            levels = [2 * fields["on"]]
+        case "approve" | "assignRole":
+            levels = [not fields["on"]]
+        case "timeout":
+            levels = [end]
+        case "setDoor" | "limitChannel":
+            given = [(field, value) for field, value in fields.items() if field != "channel"]
+            levels = [-it % (1 << 16) if field == "joinsPerMinute" else it for field, it in given]
+    return dict(zip(subjects(author, name, fields), levels, strict=True))
+
+
+class Setting(NamedTuple):
+    strictness: Any
+    written: int
 
 
 class Tightened:

@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use hearth_core::format::admitted::Trust;
+use hearth_core::format::admitted::{Trust, wrap};
 use hearth_core::page::{Member, SealStep, Waiver};
 use hearth_core::rules::seal::{self, LineageOf};
 use hearth_core::rules::{Ledger, Memo, MemoryLedger, PastOf, RULES_VERSION, Terms, admit, reset};
@@ -27,35 +27,8 @@ pub(crate) struct Host {
     serial: u32,
     /// Whether seals are waived as soon as they begin, for the tests of what returns past them.
     waives: bool,
-}
-
-/// What a node attests of an answer, if anything.
-pub(crate) fn attest(
-    ledger: &mut MemoryLedger,
-    (group, epoch): (GroupId, u32),
-    id: EditId,
-    answer: Answer,
-) -> Option<Attestation> {
-    let (Ok(lineage), Ok(past)) = (LineageOf.get(ledger), PastOf(id).get(ledger));
-    let (lineage, verdict) = (lineage.unwrap_or_default(), answer.verdict()?);
-    let (mut origin, mut time_ms) = (None, 0);
-    if let Verdict::Saved(seq) = verdict {
-        let Ok(is_needless) = rules::Needless(id).get(ledger);
-        let entry = &ledger.entries[seq as usize - 1];
-        (origin, time_ms) = (past.map(|it| it.origin(&lineage)), entry.time_ms);
-        if entry.is_void() && origin.is_none() && is_needless.is_none() {
-            return None;
-        }
-    }
-    let (row, base) = (
-        Attested {
-            id,
-            verdict,
-            time_ms,
-        },
-        lineage.base(epoch, ledger.head()),
-    );
-    Attestation::all_of(group, (epoch, base), &[(row, origin)]).pop()
+    /// Version 4 could note one field of an edit and then reject it for the other, which fails an audit.
+    pub(crate) is_unaudited: bool,
 }
 
 impl Deref for Host {
@@ -87,6 +60,7 @@ impl Host {
             serial: 0,
             evidence: Vec::new(),
             waives: true,
+            is_unaudited: false,
         }
     }
 
@@ -98,6 +72,28 @@ impl Host {
     pub(crate) fn restore_sealed(&mut self) {
         self.restore();
         self.waives = false;
+    }
+
+    pub(crate) fn restore_sealed_from(&mut self, backup: MemoryLedger) {
+        self.audit();
+        self.backup = backup;
+        self.restore_sealed();
+    }
+
+    /// Has the owner report, and waives the rest from then on.
+    pub(crate) fn unseal(&mut self) {
+        self.report("owner");
+        self.waives = true;
+    }
+
+    /// A host that goes on from here by itself.
+    pub(crate) fn fork(&self) -> Self {
+        Self {
+            stage: self.stage.clone(),
+            backup: self.ledger.clone(),
+            evidence: Vec::new(),
+            ..*self
+        }
     }
 
     pub(crate) fn restore(&mut self) {
@@ -172,8 +168,7 @@ impl Host {
         let run = grounds.apply(run, &Run::open(run).unwrap(), self.trust());
         let (id, run) = (*id, run.unwrap().unwrap());
         let answer = self.deliver(&Written { id, run });
-        let group = self.group.unwrap();
-        if let Some(said) = attest(&mut self.stage.ledger, (group, self.epoch), id, answer) {
+        if let Some(said) = self.attest(id, answer) {
             kept.attestations.truncate(1);
             kept.attestations.push(match self.serial {
                 0 => Signed::new(&said, &key("host")),
@@ -183,7 +178,43 @@ impl Host {
         answer
     }
 
-    /// The same; it must be saved. Returns whether it had an effect.
+    /// What a node attests of an answer, if anything.
+    pub(crate) fn attest(&mut self, id: EditId, answer: Answer) -> Option<Attestation> {
+        let (group, epoch, ledger) = (self.group.unwrap(), self.epoch, &mut self.stage.ledger);
+        let (Ok(lineage), Ok(past)) = (LineageOf.get(ledger), PastOf(id).get(ledger));
+        let (lineage, verdict) = (lineage.unwrap_or_default(), answer.verdict()?);
+        let (mut origin, mut time_ms) = (None, 0);
+        if let Verdict::Saved(seq) = verdict {
+            let Ok(is_needless) = rules::Needless(id).get(ledger);
+            let entry = &ledger.entries[seq as usize - 1];
+            (origin, time_ms) = (past.map(|it| it.origin(&lineage)), entry.time_ms);
+            if entry.is_void() && origin.is_none() && is_needless.is_none() {
+                return None;
+            }
+        }
+        let (row, base) = (
+            Attested {
+                id,
+                verdict,
+                time_ms,
+            },
+            lineage.base(epoch, ledger.head()),
+        );
+        Attestation::all_of(group, (epoch, base), &[(row, origin)]).pop()
+    }
+
+    /// Whether a proof that the log holds has named an edit.
+    pub(crate) fn has_heard_of(&mut self, id: EditId) -> bool {
+        matches!(PastOf(id).get(&mut self.stage.ledger), Ok(Some(_)))
+    }
+
+    /// Sends an edit whose attestations a node has checked, and found to come to this.
+    pub(crate) fn admit_with(&mut self, written: &Written, precedent: Option<Precedent>) -> Answer {
+        let run = precedent.map_or_else(|| written.run.clone(), |it| wrap(&written.run, Some(it)));
+        self.deliver(&Written { run, ..*written })
+    }
+
+    /// Submits an edit, which must be saved. Returns whether it had an effect.
     #[track_caller]
     pub(crate) fn take_back(&mut self, kept: &mut Kept) -> bool {
         match self.submit(kept) {
@@ -203,13 +234,14 @@ impl Host {
             let waive = members.collect();
             self.take_step(Some(SealStep::Ended { waive }));
         }
-        let (head, answer) = (self.head(), self.send(written));
+        let (head, now_ms) = (self.head(), self.now_ms);
+        let Ok(answers) = admit(&mut self.stage.ledger, &run, Terms { rules, now_ms });
         let is_new = self.head() > head;
         self.evidence
             .extend(is_new.then(|| (written.run.clone(), rules)));
         let Ok(step) = seal::after_run(&mut self.stage.ledger, &run, self.epoch, false);
         self.take_step(step);
-        answer
+        answers[0]
     }
 
     fn take_step(&mut self, step: Option<SealStep>) {
@@ -237,6 +269,9 @@ impl Host {
 
     /// An audit sees only the saved edits, and must come to the same entries.
     pub(crate) fn audit(&self) {
+        if self.is_unaudited {
+            return;
+        }
         let mut ledger = self.backup.clone();
         ledger.lacks_rejections = true;
         let take_hosts = |ledger: &mut MemoryLedger| {

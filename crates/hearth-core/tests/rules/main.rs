@@ -1,5 +1,6 @@
 //! The rules, told as short stories about one group.
 
+mod any_order;
 mod invites;
 mod late_edits;
 mod losses;

@@ -289,3 +289,30 @@ fn a_copy_that_nothing_proves_does_not_loosen_what_was_written_since() {
     assert!(is_rejected(host.replay(&low), Reason::Conflict));
     assert!(matches!(host.replay(&offline), Answer::Saved(_)));
 }
+
+#[test]
+fn a_copy_that_nothing_proves_still_tightens_if_it_comes_after_the_seal() {
+    let mut host = Host::new();
+    let [mut first, mut unban, last] =
+        [true, false, true].map(|on| host.keep("mod", ban("bob", on)));
+    host.restore_sealed();
+    host.take_back(&mut first);
+    host.report_moderators();
+    assert!(is_rejected(
+        host.attempt("mod", ban("bob", true)),
+        Reason::NoChange
+    ));
+    host.replay(&last);
+    assert!(!host.take_back(&mut unban));
+}
+
+#[test]
+fn a_thing_that_was_set_more_often_than_is_remembered_ends_as_it_was() {
+    let mut host = Host::new();
+    let mut lost = host.slows(std::array::from_fn::<_, 100, _>(|it| 100 - it as u16));
+    host.restore_sealed();
+    for at in (0..100).map(|it| it * 37 % 100) {
+        host.take_back(&mut lost[at]);
+    }
+    assert_eq!(host.slowness(), 1);
+}

@@ -11,6 +11,7 @@ pub(crate) struct Written {
     pub(crate) run: Blob,
 }
 
+#[derive(Clone)]
 pub(crate) struct Stage {
     pub(crate) ledger: MemoryLedger,
     pub(crate) now_ms: u64,

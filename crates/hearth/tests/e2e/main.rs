@@ -37,6 +37,7 @@ mod moderation;
 mod offline;
 mod orders;
 mod outages;
+mod outranking;
 mod owing;
 mod ownership;
 mod pairing;

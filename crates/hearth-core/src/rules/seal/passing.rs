@@ -84,7 +84,7 @@ impl<L: Ledger> Case<'_, L> {
             && self.is_welcome(id)?;
         let core = self.core()?;
         let Some(seal) = core.seal.as_deref() else {
-            return usual(self);
+            return usual(self).or_else(|halt| self.void_if_needless(action, halt));
         };
         if would_stop(seal, did, key, action) || !is_welcome && would_shut_out(core, seal, action) {
             return Err(sealed());
@@ -100,16 +100,7 @@ impl<L: Ledger> Case<'_, L> {
             return Err(sealed());
         }
         let may_lack = !is_ended || lasts || action.closes(did).is_some();
-        match usual(self) {
-            // It may answer a lost edit that the seal holds, so it must leave a trace.
-            Err(Halt::Rejected(it))
-                if it.reason == Reason::NoChange
-                    && self.rules >= tightened::SINCE_RULES
-                    && can_be_undone(action)
-                    && self.tightens(action)? =>
-            {
-                Ok(void(id))
-            }
+        match usual(self).or_else(|halt| self.void_if_needless(action, halt)) {
             // The joining or the role that it lacks may be on its way back.
             Err(Halt::Rejected(it))
                 if may_lack
@@ -121,6 +112,21 @@ impl<L: Ledger> Case<'_, L> {
                 Err(sealed())
             }
             other => other,
+        }
+    }
+
+    /// An edit that tightens, and finds that so already, may answer a lost one that is still to come. So it
+    /// must leave a trace.
+    fn void_if_needless(&mut self, action: &Action, halt: Halt<L::Error>) -> Ruling<Effect, L> {
+        let is_kept = matches!(halt, Halt::Rejected(it) if it.reason == Reason::NoChange)
+            && self.rules >= tightened::SINCE_RULES
+            && can_be_undone(action)
+            && self.tightens(action)?
+            && (self.core()?.seal.is_some() || self.may_be_lost()?);
+        if is_kept {
+            Ok(void(self.id))
+        } else {
+            Err(halt)
         }
     }
 

@@ -3,11 +3,11 @@
 
 use serde::Serialize;
 
-use super::{Contest, Past, Ranking, SINCE_RULES, Value};
+use super::{Contest, Past, SINCE_RULES, Value};
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::returning::trail::{Subject, may_lift};
 use crate::rules::{Ledger, Memo};
-use crate::{Action, Earlier, Edit, Entry, Origin, Reason};
+use crate::{Action, Edit, Entry, Origin, Reason};
 
 /// Names the time at which a member last took a step in a seal. Any lost edit was written before that.
 #[derive(Serialize)]
@@ -45,14 +45,17 @@ impl<L: Ledger> Case<'_, L> {
                 self.keep_tight(&contest.subject, edit, is_void)?;
             }
         }
-        let mut supports = Vec::new();
+        let mut named = Vec::from_iter(contests.iter().flat_map(|it| it.0.names()));
         for subject in self.supports(&edit.action)? {
-            supports.push(self.contest(&ranking, subject)?);
+            named.extend(self.contest(&ranking, subject)?.names());
         }
-        let named = contests.iter().map(|it| &it.0).chain(&supports);
+        let mut after = Vec::new();
+        for name in named {
+            after.extend((after.len() < Origin::NAMES && !after.contains(&name)).then_some(name));
+        }
         let past = Past {
             time_ms: self.now_ms,
-            after: Some(self.names_from(&ranking, named)?),
+            after: Some(after),
             ..Past::default()
         };
         let stamp = self.arrive(&mut ranking, &edit.action, past);
@@ -80,12 +83,16 @@ impl<L: Ledger> Case<'_, L> {
         let mut least_ms = 0;
         if winner.was_lost() && may_lift(&edit.action) {
             least_ms = admitted_ms;
-        } else if winner.past.seq > survived && in_force.is_stricter(value) {
-            let resumed_ms = Resumed.get(self.ledger).map_err(Halt::Storage)?;
+        } else if winner.past.seq > survived && in_force.is_stricter(value) && self.may_be_lost()? {
             least_ms = (winner.id.created_us() / 1000).min(admitted_ms);
-            least_ms = least_ms.min(resumed_ms.unwrap_or(0));
         }
         Ok(ensure(created_ms >= least_ms, Reason::Conflict)?)
+    }
+
+    /// Whether the edit was written before the group's last seal went, by its author's clock.
+    pub(in crate::rules) fn may_be_lost(&mut self) -> Ruling<bool, L> {
+        let resumed_ms = Resumed.get(self.ledger).map_err(Halt::Storage)?;
+        Ok(Some(self.id.created_us() / 1000) < resumed_ms)
     }
 
     /// The things that an edit's effect rests on, or that it changes in passing.
@@ -104,27 +111,5 @@ impl<L: Ledger> Case<'_, L> {
         };
         supports.extend(self.holdings(holder)?.into_iter().map(|it| it.1));
         Ok(supports)
-    }
-
-    /// What an attestation is to name of these contests.
-    fn names_from<'a>(
-        &mut self,
-        ranking: &Ranking,
-        contests: impl Iterator<Item = &'a Contest> + Clone,
-    ) -> Ruling<Vec<Earlier>, L> {
-        let mut all = Vec::from_iter(contests.clone().flat_map(Contest::names));
-        for id in contests.flat_map(Contest::hearsay) {
-            let past = ranking.past(self.ledger, id).map_err(Halt::Storage)?;
-            all.extend(
-                past.lost
-                    .filter(|_| past.seq == 0)
-                    .map(|it| Earlier::at(id, it)),
-            );
-        }
-        let mut names = Vec::new();
-        for name in all {
-            names.extend((names.len() < Origin::NAMES && !names.contains(&name)).then_some(name));
-        }
-        Ok(names)
     }
 }

@@ -147,15 +147,6 @@ impl Contest {
             .collect()
     }
 
-    /// What the proofs of the edits that are not replaced have named. Some of those may never be back.
-    pub(super) fn hearsay(&self) -> impl Iterator<Item = EditId> {
-        let returned = self
-            .unreplaced()
-            .into_iter()
-            .filter(|it| it.stamp.was_lost());
-        returned.flat_map(|it| it.stamp.past.after.iter().flatten().map(|it| it.id))
-    }
-
     fn insert(&mut self, stamp: Stamp, value: Value, kind: Kind) {
         self.setters.retain(|it| it.stamp.id != stamp.id);
         let at = (self.setters).partition_point(|it| it.stamp.place <= stamp.place);

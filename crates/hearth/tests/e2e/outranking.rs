@@ -1,0 +1,110 @@
+//! Lost edits that set the same thing, and come back with their proofs late, or with none that is valid.
+
+use serde_json::Value;
+
+use crate::harness::{Cli, Dev, Fields, eventually};
+use crate::host_keys::attested_serial;
+
+#[track_caller]
+fn until_proved(dev: &Dev, member: &Cli, edit: &Value) {
+    eventually("its proof is on the disk", || {
+        attested_serial(dev, member, edit).is_some()
+    });
+}
+
+#[track_caller]
+fn until_saved_again(dev: &Dev, home: &str, member: &Cli, edit: &Value) {
+    dev.until_noticed(home);
+    eventually("it has a new number", || {
+        let now = member.edit(edit);
+        now["status"] == "saved" && now["seq"] != edit["seq"]
+    });
+}
+
+#[test]
+fn a_proof_counts_though_another_device_has_brought_its_edit_back_as_a_new_one() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let group = &owner.found_with(&[&member]);
+    owner.ok(&["role", "create", group, "mod", "--permissions", "channels"]);
+    owner.ok(&["role", "give", group, "mod", &member.did()]);
+    let phone = dev.add_paired(&owner, "phone");
+    phone.fresh(&["members", group]);
+    dev.back_up_host();
+    let slow = |seconds| ["channel", "limit", group, "general", "--slow", seconds];
+    let high = member.ok(&slow("600s"));
+    until_proved(&dev, &member, &high);
+    ["home-a", "phone"].iter().for_each(|it| dev.go_offline(it));
+    let low = phone.queue(&slow("5s"));
+    eventually("they have synced", || {
+        phone.run(&["peer", "sync"]).code == 0
+    });
+    dev.kill("phone");
+    dev.go_online("home-a");
+    until_proved(&dev, &owner, &low);
+    ["home-a", "home-b"].iter().for_each(|it| dev.kill(it));
+    dev.lose_all_since_the_backup();
+
+    let seconds =
+        |it: &Cli| it.fresh(&["group", "show", group])["channels"][0]["slow_seconds"].take();
+    dev.restart_offline("phone");
+    dev.go_online("phone");
+    eventually("the copy is in force", || seconds(&phone) == 5);
+    dev.kill("phone");
+    dev.restart("home-b");
+    eventually("the stricter one holds", || seconds(&member) == 600);
+    dev.restart("home-a");
+    eventually("the later one holds", || seconds(&member) == 5);
+    assert_eq!(member.fresh(&["audit", group])["sound"], true);
+}
+
+#[test]
+fn a_revoked_devices_ban_and_unban_both_return_though_the_hosts_key_is_replaced() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let group = &owner.found_with(&[&member]);
+    let phone = dev.add_paired(&owner, "phone");
+    let key = &phone.ok(&["whoami"]).text("device");
+    phone.texts(group);
+    dev.back_up_host();
+    let edits = ["ban", "unban"].map(|it| phone.ok(&[it, group, &member.did()]));
+    let join = member.ok(&["join", group]);
+    until_proved(&dev, &member, &join);
+    phone.ok(&["peer", "sync"]);
+    edits.iter().for_each(|it| until_proved(&dev, &owner, it));
+    dev.kill("phone");
+    owner.ok(&["device", "revoke", key]);
+    dev.lose_the_proofs_too(&["home-a", "home-b"]);
+
+    ["home-b", "home-a"].iter().for_each(|it| dev.restart(it));
+    until_saved_again(&dev, "home-a", &owner, &edits[1]);
+    until_saved_again(&dev, "home-b", &member, &join);
+    member.post(group, "still a member");
+    assert_eq!(member.fresh(&["audit", group])["sound"], true);
+}
+
+#[test]
+fn a_new_moderator_returns_through_a_door_that_was_shut_since_though_the_hosts_key_is_replaced() {
+    let mut dev = Dev::start();
+    let (owner, moderator) = dev.members();
+    let banned = dev.add_home("banned");
+    let group = &owner.found_with(&[&banned]);
+    dev.back_up_host();
+    moderator.ok(&["join", group]);
+    owner.ok(&["role", "create", group, "mod", "--permissions", "ban"]);
+    let role = owner.ok(&["role", "give", group, "mod", &moderator.did()]);
+    let ban = moderator.ok(&["ban", group, &banned.did()]);
+    let shut = owner.ok(&[
+        "group", "set", group, "--public", "false", "--open", "false",
+    ]);
+    until_proved(&dev, &owner, &role);
+    dev.lose_the_proofs_too(&["home-a", "home-b"]);
+
+    ["home-a", "home-b"].iter().for_each(|it| dev.restart(it));
+    until_saved_again(&dev, "home-a", &owner, &shut);
+    until_saved_again(&dev, "home-b", &moderator, &ban);
+    eventually("the seal goes", || {
+        dev.seals(group).contains("Nothing is sealed")
+    });
+    assert_eq!(owner.fresh(&["audit", group])["sound"], true);
+}
