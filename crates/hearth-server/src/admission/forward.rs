@@ -332,11 +332,16 @@ impl<'a> Forwarder<'a> {
             } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard))
                 && (batch.sent_to == Some(leader) || self.node.may_propose(shard, leader, age))
             {
-                if batch.sent_to != Some(leader) && batch.is_barred(&self.node.catalog()) {
+                if batch.sent_to == Some(leader) {
+                    continue;
+                }
+                let screened = self.node.begin_screening(age);
+                if batch.is_barred(&self.node.catalog()) {
                     // The node has learnt of the suspension only since it let the batch in.
                     self.by_shard.remove(&(shard, id));
                     given_up.push((id, Wait::Busy));
-                } else if batch.sent_to.replace(leader) != Some(leader) {
+                } else {
+                    batch.sent_to = Some(leader);
                     count!("edits_proposed", batch.edits);
                     batch.proposed.get_or_insert(now);
                     let runs = batch.tickets.iter();
@@ -351,6 +356,7 @@ impl<'a> Forwarder<'a> {
                         follows: before.map(|(_, id)| *id),
                         live: is_live,
                         attest: batch.tickets.iter().any(|it| it.to_attest.is_some()),
+                        screened,
                         runs,
                     });
                 }

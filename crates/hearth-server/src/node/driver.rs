@@ -147,7 +147,7 @@ impl Driver {
     fn propose(&mut self, node: NodeId, proposals: Proposals) {
         self.read_clocks();
         let mut replies = Replies::default();
-        for proposal in proposals.0 {
+        for mut proposal in proposals.0 {
             let shard = proposal.shard;
             let origin = Origin {
                 node,
@@ -158,6 +158,10 @@ impl Driver {
             };
             if !self.succession.is_next(origin, proposal.follows) {
                 replies.push(origin, Fate::OutOfTurn);
+                continue;
+            }
+            if !self.node.screen(&mut proposal) {
+                replies.push(origin, Fate::NotLeader);
                 continue;
             }
             let size_bytes = proposal.runs.iter().map(|run| run.len()).sum();

@@ -61,6 +61,8 @@ pub struct Peers {
     /// Starts at random, so that a reply to an earlier process matches nothing.
     next_request: AtomicU64,
     openings: AtomicU64,
+    /// How many of those were to each node.
+    openings_to: Mutex<HashMap<NodeId, u64>>,
 }
 
 impl Peers {
@@ -72,6 +74,7 @@ impl Peers {
             handlers: Default::default(),
             waiting: Default::default(),
             openings: 0.into(),
+            openings_to: Default::default(),
             next_request: rand::random::<u64>().into(),
         }
     }
@@ -115,6 +118,11 @@ impl Peers {
     pub(crate) fn queued_bytes(&self, node: NodeId, lane: Lane) -> Option<usize> {
         let queued = (self.outlets.read().get(&(node, lane))).map(|it| it.queued_bytes());
         queued.or((node == self.me).then_some(0))
+    }
+
+    /// How many quick links have been opened to one node.
+    pub(super) fn openings_to(&self, node: NodeId) -> u64 {
+        self.openings_to.lock().get(&node).copied().unwrap_or(0)
     }
 
     /// Queues a message, without blocking.
@@ -231,6 +239,7 @@ impl Peers {
 
     /// Puts a new link in the place of any other to that node on that lane.
     pub(super) fn attach(&self, node: NodeId, lane: Lane, outlet: Arc<Outlet>) {
+        *self.openings_to.lock().entry(node).or_default() += u64::from(lane == Lane::Quick);
         if let Some(old) = self.outlets.write().insert((node, lane), outlet) {
             old.close();
             self.fail_requests(node, lane);

@@ -12,6 +12,7 @@ use hearth_replica::consensus::Refusal;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::revocations::Screened;
 use super::{Lane, Message, Peers};
 
 /// Runs for one shard, whose signatures hold. It becomes one command.
@@ -28,6 +29,7 @@ pub(crate) struct Proposal {
     pub(crate) live: bool,
     /// Whether any of their senders wants proof of the verdicts.
     pub(crate) attest: bool,
+    pub(crate) screened: Screened,
     pub(crate) runs: Vec<Blob>,
 }
 
@@ -96,7 +98,7 @@ pub(crate) enum Fate {
     /// It was committed and applied. These are the answers for each run, how long it waited to be
     /// applied, what it added to each group if it is to be attested, and which texts the leader has.
     Applied(Vec<Vec<Answer>>, Duration, Vec<Addition>, Option<Intake>),
-    /// The node does not lead the shard, or stopped before it knew the outcome.
+    /// The node does not lead the shard, has no lease for it, or stopped before it knew the outcome.
     NotLeader,
     /// The leader has too much to do.
     Busy,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use hearth_core::wire::call::GetGroup;
 use hearth_core::wire::{Outcome, ProblemCode};
-use hearth_core::{Action, Reason, Verdict, Wait};
+use hearth_core::{Action, Did, Hash, PublicKey, Reason, Verdict, Wait};
 use hearth_replica::catalog::Order;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -227,6 +227,63 @@ async fn post_through_a_late_node(worsen: impl FnOnce(&Lines)) {
         let is_rejected =
             matches!(verdict, Verdict::Rejected(it) if it.reason == Reason::KeyRevoked);
         assert!(is_rejected, "{verdict:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_missed_a_revocation_does_not_go_by_one_that_has_lost_its_disk() {
+    let (mut lines, [kept, lost]) = (Lines::start(3, |_| {}).await, two_devices());
+    let (groups, mut writer) = (lines.found(&kept).await, lines.cluster.connect(1).await);
+    writer.close(&kept, groups[0]).await;
+    (lines.slow_down(&[1], &[2, 3], Duration::from_millis(100))).await;
+    (1..=3).for_each(|node| lines.cluster.kill(node));
+    // The third node was down at all these, and they take the first many round trips to send.
+    let earlier = (0..120_000_u32).map(|number| {
+        let key = |number: u32| PublicKey(Hash::of(&[&number.to_be_bytes()]).0);
+        (Did::of(&key(number / 200)), key(number))
+    });
+    let all = earlier.chain([(lost.device.author, lost.device.key.public())]);
+    let list = String::from_iter(all.map(|(did, key)| format!("{did} {key}\n")));
+    let data = |node| &lines.cluster.configs[&node].data;
+    std::fs::write(data(1).join("revoked-devices"), list).unwrap();
+    std::fs::remove_dir_all(data(2)).unwrap();
+    (1..=3).for_each(|node| lines.cluster.start_node(node));
+
+    let (mut thief, group) = (lines.cluster.connect(3).await, groups[0].id);
+    eventually("the device is refused for good", async || {
+        let reply = thief.call(GetGroup { group }, Some(&lost)).await;
+        let problem = reply.expect_err("a revoked device was served");
+        (problem.error == ProblemCode::Forbidden).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_leader_bars_the_posts_that_a_node_has_let_in_for_want_of_news() {
+    let (lines, [kept, lost]) = (Lines::start(4, |_| {}).await, two_devices());
+    let (mut writer, mut apart) = (lines.cluster.connect(1).await, Vec::new());
+    while apart.len() < 2 {
+        let group = writer.found(&kept).await;
+        let is_apart = !replicas(&lines.place(1, group.id).await).contains(&4);
+        apart.extend(is_apart.then_some(group));
+    }
+    let (suspended, open, mut late) = (apart[0], apart[1], lines.cluster.connect(4).await);
+    late.save(&kept.posts(open, 1)).await;
+    lines.slow_down(&[1, 2, 3], &[4], LATE).await;
+    let key = lost.device.key.public();
+    let revocation = kept.edit(suspended.id, Action::RevokeKey { key, sig: None });
+    // Both are under way together, so that the late node has heard of neither when they are done.
+    writer.send_runs(std::slice::from_ref(&revocation.1)).await;
+    lines.order(1, Order::Suspend(suspended.id)).await;
+    if verdicts(&writer.outcomes(1).await).is_none() {
+        writer.save(&[revocation.1]).await;
+    }
+    let runs = [kept.posts(suspended, 1), lost.posts(open, 1)].concat();
+    late.submit(&runs).await;
+    lines.mend();
+    for group in apart {
+        let head = writer.call(GetGroup { group: group.id }, None).await;
+        assert_eq!(head.unwrap().seq, 3);
     }
 }
 

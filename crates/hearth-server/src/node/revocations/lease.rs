@@ -9,6 +9,8 @@
 //! The shard can do nothing without that majority anyway, so no other node's slowness stops it. A replica
 //! passes on what word it has, for nodes that reach only the leader, or do not know the voters.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashMap;
 use hearth_replica::{NodeId, ShardId};
 
@@ -41,6 +43,20 @@ impl Words {
         &self.voters
     }
 
+    /// With no replica of `shard`, it takes the nodes that the shard is `placed` on for its voters.
+    pub(super) fn voters_of<'a>(&'a self, shard: ShardId, placed: &'a [NodeId]) -> &'a [NodeId] {
+        self.voters.get(&shard).map_or(placed, Vec::as_slice)
+    }
+
+    /// The other voters of the shards that `me` holds. Every node holds the catalog, which counts only for its voters.
+    pub(super) fn fellows(&self, me: NodeId) -> BTreeSet<NodeId> {
+        let shards = self.voters.iter();
+        let own =
+            shards.filter(|(shard, voters)| **shard != ShardId::CATALOG || voters.contains(&me));
+        let voters = own.flat_map(|(_, voters)| voters).copied();
+        voters.filter(|it| *it != me).collect()
+    }
+
     /// This node has all that `peer` had as it answered a question from `asked_ms`.
     pub(super) fn take(&mut self, peer: NodeId, asked_ms: u64, remainders: &Remainders) {
         let until_ms = self.peers.entry(peer).or_default();
@@ -51,14 +67,13 @@ impl Words {
         }
     }
 
-    /// Requests of `shard` that came before this time may be served by `me`. With no replica, it takes
-    /// the nodes that the shard is `placed` on for its voters.
+    /// Requests of `shard` that came before this time may be served by `me`.
     pub(super) fn until_ms(&self, me: NodeId, shard: ShardId, placed: &[NodeId]) -> u64 {
         let word = |node: &NodeId| match *node == me {
             true => u64::MAX,
             false => self.peers.get(node).copied().unwrap_or(0),
         };
-        let voters = self.voters.get(&shard).map_or(placed, Vec::as_slice);
+        let voters = self.voters_of(shard, placed);
         let words = voters.iter().map(word);
         let is_majority = |ms: &u64| 2 * words.clone().filter(|it| it >= ms).count() > voters.len();
         let own_ms = words.clone().filter(is_majority).max().unwrap_or(0);
@@ -96,6 +111,17 @@ mod tests {
         assert_eq!(words.until_ms(me, SHARD, &[]), 0);
         words.take(NodeId(3), 500, &Vec::new());
         assert_eq!(words.until_ms(me, SHARD, &[]), 500 + LEASE_MS);
+    }
+
+    #[test]
+    fn a_copy_of_the_catalog_makes_no_fellows() {
+        let mut words = replica();
+        words.take_voters(ShardId::CATALOG, [5, 6, 7].map(NodeId).into());
+        assert_eq!(words.fellows(NodeId(1)), [2, 3, 4, 5].map(NodeId).into());
+        assert_eq!(
+            words.fellows(NodeId(5)),
+            [1, 2, 3, 4, 6, 7].map(NodeId).into()
+        );
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The devices that are revoked anywhere on this host.
 //!
 //! A revocation is an entry of one group, but the root key's signature on it holds in all. So a node
-//! lists each one that it applies, and tells the other nodes. It then takes that key for a
+//! lists each one that it applies or is told of. It then takes that key for a
 //! stranger's in every read, and marks the key's runs, which the rules reject. No verdict depends on
 //! which replica has heard, and nothing here needs the catalog.
 //!
@@ -11,6 +11,7 @@
 
 mod lease;
 mod list;
+mod screening;
 mod sharing;
 
 use std::fs::{self, OpenOptions};
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use self::list::PART_DEVICES;
 pub(crate) use self::list::{Revoked, RevokedList};
+pub(crate) use self::screening::Screened;
 use self::sharing::Hearing;
 use super::{Node, Observer};
 
@@ -127,10 +129,11 @@ impl Revocations {
         crate::files::sync_name(&self.path)
     }
 
-    /// The next part of the list, and the place after it.
-    fn after(&self, place: Place) -> (Vec<Revoked>, Place) {
+    /// The next part of the list, and the place after it, for a node whose own list has `digest`.
+    fn after(&self, place: Place, digest: Hash) -> (Vec<Revoked>, Place) {
         let order = self.order;
         let skipped = if place.order == order { place.count } else { 0 };
+        let skipped = skipped.max(self.list.shared_with(digest));
         let part = self.list.part_after(skipped);
         let count = skipped + part.len();
         (part, Place { order, count })
@@ -179,7 +182,7 @@ struct Lister(Arc<Node>);
 impl Observer for Lister {
     fn applied(&self, _: ShardId, applied: &Applied) {
         let entries = applied.groups.iter().flat_map(|(_, it)| it.entries());
-        self.0.learn_revoked(entries.filter_map(revoked_by));
+        (self.0.revocations.list).add(entries.filter_map(revoked_by));
     }
 
     fn before_flush(&self, _: ShardId) -> io::Result<()> {
@@ -224,7 +227,7 @@ mod tests {
         list.list.add([last]);
         list.store().unwrap();
         let list = Revocations::open(folder.path(), SECRET).unwrap();
-        assert_eq!(list.after(Place::default()).0, [first, last]);
+        assert_eq!(list.list.part_after(0), [first, last]);
     }
 
     #[test]

@@ -1,15 +1,14 @@
 //! Keeping the nodes' lists alike, and knowing when this one may be behind.
 //!
-//! A node tells the others of all that it adds, however it learnt that, so news goes round a broken link.
-//! A revocation is acknowledged only once it has been [spread](crate::orders::spread_revoked) as an order is.
+//! Whoever acknowledges an order or a revocation first [tells every node](crate::orders::spread). That is only the
+//! fast path. A node also keeps asking its *fellows*, the voters of the shards that it holds, for whatever it lacks, and
+//! one other node in turn. An answer has the rest of the list, the digest of the [orders](crate::orders), and any halts.
+//! It counts once all of that is obeyed, and renews the [lease](super::lease) under which a shard's leader takes
+//! edits and its replicas vouch for readers.
 //!
-//! The operator's [orders](crate::orders) are in no group's log either. The same answer says whether the other
-//! node's book differs, and counts only once that is fetched.
-//!
-//! A node asks all its peers all the time, and proposes an edit or vouches for a reader only under a
-//! [lease](super::lease). That does not help if a shard's whole majority was down, frozen or cut off. So each
-//! opening of a link and each freeze also begins a new *spell*, in which the node must first be told by half of
-//! the nodes that it hears.
+//! That does not help if a shard's whole majority was down, frozen or cut off. So the opening of a link begins a new
+//! *spell* with that peer, and a freeze begins one with all. A node serves only while half of the nodes that it hears
+//! have answered in their present spells.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -29,12 +28,13 @@ use tokio::time::{sleep, timeout};
 use super::lease::{LEASE_MS, Remainders, Words};
 use super::{PART_DEVICES, Place, Revoked};
 use crate::node::{Lane, Message, Node};
+use crate::orders::Halts;
 
 /// How often a node looks for a peer to ask, and how soon it repeats a question.
 const TICK_MS: u64 = 100;
 /// A node that has not run for this long was frozen.
 const FREEZE_MS: u64 = 1000;
-/// How often it asks a peer that has answered in this spell.
+/// How often it asks a fellow that has answered in this spell, and one other node.
 const ASK_PERIOD_MS: u64 = 400;
 /// How often a read that waits to be told looks.
 const READ_PAUSE: Duration = Duration::from_millis(2);
@@ -47,9 +47,11 @@ pub(super) struct Hearing {
     /// When it was last seen to run.
     ran_ms: AtomicU64,
     freezes: AtomicU64,
-    /// The last spell in which half of its peers had told it.
+    /// How many spells had begun, with any peer, when it was last found to be told.
     settled: AtomicU64,
     peers: Mutex<HashMap<NodeId, Heard>>,
+    /// The length of each peer's list that is still arriving.
+    arriving: RwLock<HashMap<NodeId, usize>>,
     words: RwLock<Words>,
 }
 
@@ -73,7 +75,7 @@ struct Moment {
     ms: u64,
 }
 
-/// Revocations that the sender has just learnt of.
+/// Revocations that the sender had missed, and that its fellows may have missed too.
 #[derive(Serialize, Deserialize)]
 struct News(Vec<Revoked>);
 
@@ -82,18 +84,30 @@ impl Message for News {
     const LANE: Lane = Lane::Quick;
 }
 
-/// Asks for what follows a place in the list.
+/// Asks for what follows a place in the list, unless the list has this digest.
 #[derive(Serialize, Deserialize)]
-struct Question(Moment, Place);
+struct Question(Moment, Place, Hash);
 
 impl Message for Question {
     const NAME: &str = "list revoked devices";
     const LANE: Lane = Lane::Quick;
 }
 
-/// That moment, the next part, the place after it, the digest of the sender's orders, and its own leases.
+/// The answer to a question.
 #[derive(Serialize, Deserialize)]
-struct Part(Moment, Vec<Revoked>, Place, Hash, Remainders);
+struct Part {
+    asked: Moment,
+    devices: Vec<Revoked>,
+    /// The place after those.
+    next: Place,
+    /// The length of the whole list.
+    count: usize,
+    /// The digest of the sender's orders.
+    orders: Hash,
+    halts: Option<Halts>,
+    /// The sender's own leases.
+    left: Remainders,
+}
 
 impl Message for Part {
     const NAME: &str = "listed revoked devices";
@@ -104,17 +118,18 @@ impl Node {
     /// For how long a node may serve on the others' [word](super::lease).
     pub(crate) const LEASE: Duration = Duration::from_millis(LEASE_MS);
 
-    /// Lists devices whose revocations are saved, and tells the other nodes of those that are new.
-    pub(crate) fn learn_revoked(&self, devices: impl IntoIterator<Item = Revoked>) {
-        for part in self.revocations.list.add(devices).chunks(PART_DEVICES) {
-            (self.peers).send_to_all(self.peers.linked(), &News(part.to_vec()));
+    /// Lists devices that another node knew of. Its fellows hear of new ones ahead of any further entry.
+    fn learn_missed(&self, devices: Vec<Revoked>) {
+        let missed = self.revocations.list.add(devices);
+        if !missed.is_empty() {
+            self.peers.send_to_all(self.fellows(), &News(missed));
         }
     }
 
-    /// The same, and stores the list, so that they outlast a power cut. Only their own shard's log has
-    /// them otherwise, and other shards may serve before that is replayed. Says whether that worked.
+    /// Lists devices whose revocations are saved, and says whether they are stored. After a power cut only
+    /// their own shard's log has them otherwise, and other shards may serve before that is replayed.
     pub(crate) async fn keep_revoked(&self, devices: Vec<Revoked>) -> bool {
-        self.learn_revoked(devices);
+        self.revocations.list.add(devices);
         self.store_revoked().await
     }
 
@@ -138,91 +153,111 @@ impl Node {
         all.into_iter().map(unasked).collect()
     }
 
+    /// The time, and how often this node has started or woken from a freeze.
     fn moment(&self) -> Moment {
         let (hearing, now_ms) = (&self.revocations.hearing, now_ms());
         if now_ms.saturating_sub(hearing.ran_ms.load(Relaxed)) > FREEZE_MS {
             hearing.freezes.fetch_add(1, Relaxed);
         }
         hearing.ran_ms.fetch_max(now_ms, Relaxed);
-        let spell = 1 + hearing.freezes.load(Relaxed) + self.peers.openings();
+        let spell = 1 + hearing.freezes.load(Relaxed);
         Moment { spell, ms: now_ms }
     }
 
-    /// Whether `peer` has told all in this spell. It is asked again if that is due.
-    fn is_told_by(&self, peer: NodeId, now: Moment) -> bool {
+    /// Whether `peer` has told all in its present spell. It is asked until it has, and `again` if that is due.
+    fn consult(&self, peer: NodeId, mut now: Moment, again: bool) -> bool {
+        now.spell += self.peers.openings_to(peer);
         let mut peers = self.revocations.hearing.peers.lock();
         let heard = peers.entry(peer).or_default();
         let is_told = heard.told >= now.spell;
         let pause_ms = if is_told { ASK_PERIOD_MS } else { TICK_MS };
-        if heard.asked.spell < now.spell || heard.asked.ms + pause_ms <= now.ms {
+        let is_due = heard.asked.spell < now.spell || heard.asked.ms + pause_ms <= now.ms;
+        if is_due && (again || !is_told) {
             heard.asked = now;
-            self.peers.send(peer, &Question(now, heard.place)).ok();
+            self.ask(peer, now, heard.place);
         }
         is_told
     }
 
-    fn known_peers(&self) -> BTreeSet<NodeId> {
+    fn ask(&self, peer: NodeId, asked: Moment, place: Place) {
+        let question = Question(asked, place, self.revocations.list.digest());
+        self.peers.send(peer, &question).ok();
+    }
+
+    fn heard_peers(&self) -> BTreeSet<NodeId> {
         let mut peers = BTreeSet::from_iter(self.peers.linked());
         peers.extend(self.catalog().nodes().keys());
-        peers.remove(&self.id());
+        peers.retain(|it| self.peers.is_heard(*it));
         peers
     }
 
-    fn ask_all(&self) {
-        let now = self.moment();
-        for peer in self.known_peers() {
-            self.is_told_by(peer, now);
+    fn fellows(&self) -> BTreeSet<NodeId> {
+        self.revocations.hearing.words.read().fellows(self.id())
+    }
+
+    /// Asks the fellows, the nodes that have yet to tell, and one `other` by its place among all.
+    fn ask_around(&self, other: Option<u64>) {
+        let (now, heard, mut regular) = (self.moment(), self.heard_peers(), self.fellows());
+        let place = other.and_then(|it| it.checked_rem(heard.len() as u64));
+        regular.extend(place.and_then(|it| heard.iter().nth(it as usize)));
+        for peer in heard.union(&regular) {
+            self.consult(*peer, now, regular.contains(peer));
         }
     }
 
-    /// Whether half of the nodes that this one hears have told it in this spell.
+    /// Whether a peer is still sending a longer list than this node's. The node then neither serves nor gives
+    /// its word: those that have answered sooner may have lost their disks, and with them what it lacks.
+    fn is_behind(&self) -> bool {
+        let (arriving, list) = (&self.revocations.hearing.arriving, &self.revocations.list);
+        (arriving.read().iter())
+            .any(|(peer, count)| *count > list.count() && self.peers.is_heard(*peer))
+    }
+
+    /// Whether half of the nodes that this one hears have told it in their present spells.
     fn is_told(&self) -> bool {
-        let (now, settled) = (self.moment(), &self.revocations.hearing.settled);
-        if settled.load(Relaxed) == now.spell {
+        let (now, hearing) = (self.moment(), &self.revocations.hearing);
+        let spells = now.spell + self.peers.openings();
+        if hearing.settled.load(Relaxed) == spells {
             return true;
         }
-        let mut peers = self.known_peers();
-        peers.retain(|it| self.peers.is_heard(*it));
-        let told = peers.iter().filter(|it| self.is_told_by(**it, now)).count();
-        let is_enough = 2 * told >= peers.len();
+        let heard = self.heard_peers();
+        let told = heard.iter().filter(|it| self.consult(**it, now, false));
+        let told = told.count();
+        let is_enough = 2 * told >= heard.len();
         if is_enough && told > 0 {
-            settled.store(now.spell, Relaxed);
+            hearing.settled.store(spells, Relaxed);
         }
         is_enough
     }
 
-    fn has_lease(&self, shard: ShardId, came_ms: u64) -> bool {
+    /// Whether this node has every order and revocation that was acknowledged before a request
+    /// for `shard` that `came_ms`.
+    pub(super) fn has_all(&self, shard: ShardId, came_ms: u64) -> bool {
         let (words, catalog) = (&self.revocations.hearing.words, self.catalog());
-        let placed = catalog
-            .placements()
-            .get(&shard)
-            .map_or(&[][..], |it| &it.nodes);
-        let has_lease = came_ms < words.read().until_ms(self.id(), shard, placed);
-        if !has_lease {
-            // The task that asks may be short of processor time.
-            self.ask_all();
+        let placed = catalog.placements().get(&shard);
+        let placed = placed.map_or(&[][..], |it| &it.nodes);
+        let until_ms = words.read().until_ms(self.id(), shard, placed);
+        // Only fellows are asked all the time, and by a task that may be short of processor time.
+        if until_ms < came_ms + LEASE_MS / 2 {
+            let (voters, now) = (
+                words.read().voters_of(shard, placed).to_vec(),
+                self.moment(),
+            );
+            for voter in voters.into_iter().filter(|it| *it != self.id()) {
+                self.consult(voter, now, true);
+            }
         }
-        has_lease
+        self.is_told() && came_ms < until_ms && !self.is_behind()
     }
 
     pub(in crate::node) fn take_voters(&self, shard: ShardId, voters: Vec<NodeId>) {
         (self.revocations.hearing.words.write()).take_voters(shard, voters);
     }
 
-    /// Whether this node has every order and revocation that was acknowledged before a proposal
-    /// that is so old.
-    pub(crate) fn may_propose(&self, shard: ShardId, leader: NodeId, age: Duration) -> bool {
-        let is_told = match leader == self.id() {
-            true => self.is_told(),
-            false => self.is_told_by(leader, self.moment()),
-        };
-        is_told && self.has_lease(shard, now_ms().saturating_sub(age.as_millis() as u64))
-    }
-
     /// Waits so long at most until it has all that were acknowledged before a read of `shard` that
     /// `came_ms`, and says whether it has.
     pub(crate) async fn catch_up(&self, shard: ShardId, came_ms: u64, wait: Duration) -> bool {
-        let has_all = || self.is_told() && self.has_lease(shard, came_ms);
+        let has_all = || self.has_all(shard, came_ms);
         let learn = async {
             while !has_all() {
                 sleep(READ_PAUSE).await;
@@ -232,24 +267,42 @@ impl Node {
     }
 
     /// The leases are read first, so that the list and the digest have all that they stand for.
-    fn answer(&self, from: NodeId, Question(asked, place): Question) {
+    fn answer(&self, from: NodeId, Question(asked, place, digest): Question) {
+        if self.is_behind() {
+            return;
+        }
         let peers = &self.revocations.hearing.peers;
         peers.lock().entry(from).or_default().answered_ms = now_ms();
-        let remainders = (self.revocations.hearing.words.read()).remainders(self.id(), now_ms());
-        let (part, next) = self.revocations.after(place);
-        let answer = Part(asked, part, next, self.orders.digest(), remainders);
+        let left = (self.revocations.hearing.words.read()).remainders(self.id(), now_ms());
+        let (devices, next) = self.revocations.after(place, digest);
+        let answer = Part {
+            asked,
+            devices,
+            next,
+            count: self.revocations.list.count(),
+            orders: self.orders.digest(),
+            halts: Halts::of(&self.catalog()),
+            left,
+        };
         self.peers.send(from, &answer).ok();
     }
 
-    fn hear_part(self: &Arc<Self>, from: NodeId, Part(asked, part, next, digest, left): Part) {
-        let is_last = part.len() < PART_DEVICES;
-        self.learn_revoked(part);
+    fn hear_part(self: &Arc<Self>, from: NodeId, part: Part) {
+        let (asked, next, left) = (part.asked, part.next, part.left);
+        let is_last = part.devices.len() < PART_DEVICES;
+        self.learn_missed(part.devices);
+        let arriving = &self.revocations.hearing.arriving;
+        match is_last {
+            true => arriving.write().remove(&from),
+            false => arriving.write().insert(from, part.count),
+        };
+        part.halts.inspect(|it| self.orders.take_halts(it));
         let mut peers = self.revocations.hearing.peers.lock();
         let heard = peers.entry(from).or_default();
         let is_news = std::mem::replace(&mut heard.place, next) != next;
         if !is_last {
-            is_news.then(|| self.peers.send(from, &Question(asked, next)));
-        } else if digest == self.orders.digest() {
+            is_news.then(|| self.ask(from, asked, next));
+        } else if part.orders == self.orders.digest() {
             self.take_word(from, heard, asked, &left);
         } else if !std::mem::replace(&mut heard.is_recalled, true) {
             tokio::spawn(self.clone().fetch_orders(from, asked, left));
@@ -279,7 +332,7 @@ impl Node {
 pub(super) fn start(node: &Arc<Node>) {
     (node.revocations.hearing.started_ms).store(now_ms(), Relaxed);
     let this = node.clone();
-    (node.peers).on_message(move |_, News(devices)| this.learn_revoked(devices));
+    (node.peers).on_message(move |_, News(devices)| this.learn_missed(devices));
     let this = node.clone();
     (node.peers).on_message(move |from, question| this.answer(from, question));
     let (this, runtime) = (node.clone(), Handle::current());
@@ -292,9 +345,11 @@ pub(super) fn start(node: &Arc<Node>) {
 }
 
 async fn keep_asking(node: Arc<Node>) {
-    loop {
+    const TICKS: u64 = ASK_PERIOD_MS / TICK_MS;
+    // Each node begins its turns at another place.
+    for tick in u64::from(node.id().0) * TICKS.. {
         sleep(Duration::from_millis(TICK_MS)).await;
-        node.ask_all();
+        node.ask_around((tick % TICKS == 0).then_some(tick / TICKS));
     }
 }
 
