@@ -51,6 +51,8 @@ write-ahead log had taken them, and an image that was taken at a stop leads in t
 others check those against their own logs. The roots are read before the commit indexes, so a shard that is still moving shows no false fork. A root that would take over 65,536 entries to compute is judged by
 the last entry alone. The checks by terms stay, since they also cover the catalog and logs that have lost their state.
 
+The first version waited until each copy had applied all that it had committed. A survivor with a full disk never does, so it would have blocked every recovery. Such a copy now counts as a rival only if each lacks something of the other.
+
 No rule that picks a side is free of loss: the old image may have served for a month. The plan used to choose by itself if the shorter side was on an old disk. That dropped saved edits in silence, so it now always asks.
 
 **Tests.** `naming.rs` on real nodes, `restoring::a_recovery_asks_before_it_goes_on_from_less_than_a_backup_has`, and the simulator's `forks.rs` and `a_node_goes_on_from_no_other_nodes_folder_or_copy_of_one`.

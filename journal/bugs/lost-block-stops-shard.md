@@ -27,4 +27,5 @@ The page's row holds only its entries' numbers, so it stays true.
 - **With one replica** any bad block is bad everywhere, so this is the likely case. The whole node used to stop, again at each start. Now only the shard waits, with no leader, so that it can be given up.
 - **Tests:** `damage::a_committed_post_that_needs_a_block_that_no_node_has_stops_no_shard`, and the one after it for a single node.
 - **Cost:** The shard waits for the next pass of mending, which comes every 5 s. Someone who holds the whole log from before the damage computes another root than the host does from then on.
-- **Left:** An edit that needs a *row* which is bad in every replica's layers still stops the shard, since its verdict depends on the row.
+- **Left:** An edit that needs a *row* which is bad in every replica's layers still stops the shard, since its verdict depends on the row: `lost-row-stops-shard`. It loses nothing and answers nothing wrongly.
+  Stopping only that group would take an agreed index from which all replicas skip its runs, and a block of a layer can hold rows of several groups.

@@ -22,7 +22,9 @@ use crate::lookout::has_root;
 use crate::node::{Node, Request};
 
 /// How long a copy gets to apply what it knows to be committed, as after a start.
-const APPLY_WAIT: Duration = Duration::from_secs(5);
+const APPLY_WAIT: Duration = Duration::from_secs(3);
+/// How many shards a node is asked about at a time.
+const SHARDS_AT_ONCE: usize = 64;
 
 /// The end of one group's log in one copy.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,7 +58,6 @@ struct GiveAccount(ShardId);
 
 impl Request for GiveAccount {
     const NAME: &str = "account of groups";
-    /// It is `None` while the copy is still applying its log.
     type Reply = Option<Account>;
 }
 
@@ -66,29 +67,47 @@ struct Includes(ShardId, BTreeSet<Tip>);
 
 impl Request for Includes {
     const NAME: &str = "includes tips";
-    type Reply = Option<bool>;
+    type Reply = Option<Inclusion>;
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Inclusion {
+    HasAll,
+    Lacks,
+    /// It lacks some, but has yet to apply all that it has committed, as on a full disk.
+    LacksSoFar,
 }
 
 pub(super) fn serve(node: &Arc<Node>) {
     let this = node.clone();
     (node.peers()).on_request(move |_, GiveAccount(shard)| account(this.clone(), shard));
     let this = node.clone();
-    node.peers().on_request(move |_, Includes(shard, tips)| {
-        let node = this.clone();
-        // What cannot be read shows no difference.
-        let has = move |tip: &Tip| goes_on_from(&node, shard, tip).unwrap_or(true);
-        async { spawn_blocking(move || tips.iter().all(has)).await.ok() }
-    });
+    (node.peers()).on_request(move |_, request| includes(this.clone(), request));
+}
+
+/// Whether a copy that goes on applying its log has come to the end of what is committed.
+async fn is_applied(node: &Node, shard: ShardId) -> bool {
+    let applied =
+        node.with_consensus(move |it| it.horizon(shard).map(|_| it.has_applied_all(shard)));
+    applied.await.flatten().unwrap_or(true)
+}
+
+async fn includes(node: Arc<Node>, Includes(shard, tips): Includes) -> Option<Inclusion> {
+    let is_applied = is_applied(&node, shard).await;
+    // What cannot be read shows no difference.
+    let has = move |tip: &Tip| goes_on_from(&node, shard, tip).unwrap_or(true);
+    Some(
+        match spawn_blocking(move || tips.iter().all(has)).await.ok()? {
+            true => Inclusion::HasAll,
+            false if is_applied => Inclusion::Lacks,
+            false => Inclusion::LacksSoFar,
+        },
+    )
 }
 
 async fn account(node: Arc<Node>, shard: ShardId) -> Option<Account> {
     let commands = node.with_consensus(move |it| it.uncommitted(shard)).await?;
-    let is_applied = || async {
-        let horizon =
-            node.with_consensus(move |it| it.horizon(shard).map(|_| it.has_applied_all(shard)));
-        horizon.await.flatten().unwrap_or(true)
-    };
-    (super::persist(Instant::now() + APPLY_WAIT, is_applied).await).then_some(())?;
+    super::persist(Instant::now() + APPLY_WAIT, || is_applied(&node, shard)).await;
     let read = move || {
         let commands = commands.iter().filter_map(|it| Command::decode(it));
         let runs = commands
@@ -143,13 +162,16 @@ impl Histories {
         shards: impl IntoIterator<Item = ShardId>,
         nodes: &[NodeId],
     ) -> Result<Self, Problem> {
-        let mut all = BTreeMap::new();
-        for shard in shards {
+        let of_shard = |shard| async move {
             let of = |peer: NodeId| async move {
                 Ok::<_, Problem>((peer, ask(node, peer, &GiveAccount(shard)).await?))
             };
             let accounts = try_join_all(nodes.iter().copied().map(of)).await?;
-            all.insert(shard, BTreeMap::from_iter(accounts));
+            Ok::<_, Problem>((shard, BTreeMap::from_iter(accounts)))
+        };
+        let mut all = BTreeMap::new();
+        for shards in Vec::from_iter(shards).chunks(SHARDS_AT_ONCE) {
+            all.extend(try_join_all(shards.iter().copied().map(of_shard)).await?);
         }
         Ok(Self(all))
     }
@@ -167,12 +189,19 @@ impl Histories {
                 let has_state = stock.get(peer).is_some_and(|it| it.has_state(shard));
                 copies.extend((account.tips.as_ref().filter(|_| has_state)).map(|it| (*peer, it)));
             }
+            let mut lacks = BTreeMap::new();
             for &(peer, own) in &copies {
                 for &(other, theirs) in &copies {
                     let request = Includes(shard, theirs - own);
-                    if !request.1.is_empty() && !ask(node, peer, &request).await? {
-                        (stock.entry(peer)).and_modify(|it| it.note_lack(shard, other));
+                    if !request.1.is_empty() {
+                        lacks.insert((peer, other), ask(node, peer, &request).await?);
                     }
+                }
+            }
+            lacks.retain(|_, it| *it != Inclusion::HasAll);
+            for (&(peer, other), inclusion) in &lacks {
+                if *inclusion == Inclusion::Lacks || lacks.contains_key(&(other, peer)) {
+                    (stock.entry(peer)).and_modify(|it| it.note_lack(shard, other));
                 }
             }
         }

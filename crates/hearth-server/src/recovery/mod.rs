@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use hearth_core::GroupId;
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_replica::catalog::{Change, Given};
-use hearth_replica::consensus::{Inventory, Recovery};
+use hearth_replica::consensus::{Inventory, Obstacle, Recovery};
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -173,19 +173,17 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
         histories.compare(node, &mut stock).await?;
         let (removed, last_node) = (node.orders.removed(), NodeId(terms.last_node));
         let plan = Recovery::plan(epoch, &stock, &removed, &terms.without, last_node);
-        if let Ok(plan) = &plan {
-            shards.extend(
-                plan.sources()
-                    .into_keys()
-                    .filter(|it| *it != ShardId::CATALOG),
-            );
-            nodes = Vec::from_iter(
-                stock
-                    .keys()
-                    .copied()
-                    .filter(|it| !plan.removed().contains(it)),
-            );
+        nodes = Vec::from_iter(stock.keys().copied());
+        match &plan {
+            Ok(plan) => {
+                shards.extend(plan.sources().into_keys());
+                nodes.retain(|it| !plan.removed().contains(it));
+            }
+            // The operator's answer will hold for every fork, so all must be named at once.
+            Err(Obstacle::Forked(_)) => shards.extend(stock.values().flat_map(Inventory::shards)),
+            Err(_) => {}
         }
+        shards.remove(&ShardId::CATALOG);
         let gist = Some(plan.as_ref().map(Recovery::sources).map_err(Clone::clone));
         if std::mem::replace(&mut before, gist.clone()) == gist {
             let plan = plan.map_err(|obstacle| refusal(advice::on_obstacle(obstacle)))?;

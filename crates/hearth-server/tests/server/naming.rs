@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
+use crate::dropping::SmallDisk;
 use crate::loss::{back_up, roll_back};
 use crate::recovery::{head, recover_with};
 use crate::support::{Cluster, Member, eventually};
@@ -106,4 +107,27 @@ async fn a_recovery_finds_by_their_roots_two_histories_that_no_terms_show() {
     for group in groups {
         assert_eq!(head(&cluster, 2, group).await, 3);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_survivor_that_has_no_room_for_its_checkpoint_gives_its_account_all_the_same() {
+    let mut cluster = Cluster::write(3, |layout| layout.shards = 1);
+    let disk = SmallDisk(cluster.configs[&3].data.clone());
+    if !disk.mount("mode=700,size=2g") {
+        return eprintln!("skipped: this user may not mount a small disk");
+    }
+    (1..=3).for_each(|node| cluster.start_node(node));
+    cluster.ready().await;
+    let owner = Member::new();
+    let group = cluster.connect(1).await.found(&owner).await;
+    assert_eq!(head(&cluster, 3, group).await, 2);
+    assert!(disk.mount("remount,size=100m"));
+    cluster.until_checkpoint(1, group, 2).await;
+    cluster.kill(1);
+    fs::remove_dir_all(cluster.configs[&1].data.join("wal")).unwrap();
+    swap_folder(&mut cluster, 2, "lost", None);
+    cluster.start_node(1);
+    recover_with(&cluster, 1, "").await.unwrap();
+    assert!(disk.mount("remount,size=2g"));
+    assert_eq!(head(&cluster, 2, group).await, 2);
 }

@@ -74,6 +74,11 @@ impl Inventory {
         logs.fold(self.catalog.epoch().max(self.entered_epoch), u64::max)
     }
 
+    /// The shards that it has copies of.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.copies.keys().copied()
+    }
+
     /// Whether it has a copy of `shard` with its groups' state.
     pub fn has_state(&self, shard: ShardId) -> bool {
         (self.copies.get(&shard)).is_some_and(|it| it.has_state && !it.extent.is_empty())
