@@ -19,9 +19,6 @@ pub struct Config {
     pub run_edits: usize,
     /// The most live edits that may be unanswered at once. The server sets the backlog's limit.
     pub live_edits: usize,
-    /// Whether a [closing](crate::Closing) that has failed still holds back later posts and revisions. The
-    /// caller can then cancel those, and must [`settle`](crate::Client::settle) every rejected edit.
-    pub guards_texts: bool,
 }
 
 impl Default for Config {
@@ -34,7 +31,6 @@ impl Default for Config {
             first_server: None,
             run_edits: limits::RUN_EDITS,
             live_edits: 2048,
-            guards_texts: false,
         }
     }
 }

@@ -25,8 +25,8 @@ pub enum Event {
     Unchained { group: GroupId, edit: EditId },
     /// The verdicts just given came with their proof; see [`set_epoch`](crate::Client::set_epoch).
     Attested { group: GroupId, proof: Box<Proof> },
-    /// The server will never take the run that held these edits. They have left the outbox, and
-    /// have no verdict.
+    /// The server will never take the run that held these edits, or [cannot guard](crate::UNGUARDED)
+    /// them. They have left the outbox, and have no verdict.
     Refused {
         group: GroupId,
         author: Did,

@@ -72,5 +72,5 @@ pub use self::net::{
     Address, Connection, Dial, Network, Stream, Tcp, Vetting, Watched, WebSocket, addresses_of,
     first_to_answer, now_ms,
 };
-pub use self::outbox::{Closing, Queued, Writing};
+pub use self::outbox::{FAILED_GUARDS, Queued, UNGUARDED, Writing};
 pub use self::view::View;

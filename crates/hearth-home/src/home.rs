@@ -92,23 +92,15 @@ impl Home {
             link.resume_return(group, author);
         }
         for stored in db.read(edits::failed_deeds_and_stopped).await? {
-            link.note_fate(&stored);
+            link.note_stored(&stored);
         }
         let pending = db.read(|db| {
             let with_record = |stored: edits::Stored| Ok((stored.record(db)?, stored));
             let pending = edits::unanswered(db)?.into_iter();
             pending.map(with_record).collect::<Result<Vec<_>, _>>()
         });
-        let mut heard = Vec::new();
         for (record, stored) in pending.await? {
             link.send(&stored, record, true)?;
-            heard.extend((stored.fate != edits::Fate::Pending).then_some(stored));
-        }
-        // What rested on them was stopped when they were heard of. The texts that are left came later.
-        for it in heard {
-            if let edits::Fate::Decided(verdict) = it.fate {
-                (link.client()).settle(it.group, it.author, it.id(), Some(verdict));
-            }
         }
         Ok(Arc::new(Self {
             db,

@@ -133,7 +133,6 @@ impl HomeArgs {
             ended = tokio::spawn(home.clone().run_link()) => ended?,
             ended = tokio::spawn(home.clone().keep_saving()) => ended?,
             ended = tokio::spawn(home.clone().keep_running_errands()) => ended?,
-            ended = tokio::spawn(home.clone().keep_checking_failures()) => ended?,
             ended = tokio::spawn(home.clone().keep_attesting()) => ended?,
             ended = tokio::spawn(home.clone().keep_asking_again()) => ended?,
             ended = tokio::spawn(home.clone().keep_witnessing()) => ended?,

@@ -325,7 +325,8 @@ impl Client {
 
     fn expire(&mut self) {
         let now_ms = self.session.now_ms;
-        self.session.outbox.expire(now_ms, &self.session.flow);
+        let session = &mut self.session;
+        (session.outbox).expire(now_ms, &session.flow, &mut session.events);
         while let Some((token, at_ms)) = self.session.oldest_call()
             && at_ms <= now_ms
         {

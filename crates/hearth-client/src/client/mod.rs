@@ -204,9 +204,9 @@ impl Client {
         self.session.outbox.waive((group, author), join);
     }
 
-    /// The earlier edit whose verdict this one is held back for, since its `after` does not see to that.
+    /// An earlier edit whose verdict this one waits for, here or at the host, though it does not name it.
     pub fn held_for(&mut self, group: GroupId, author: Did, id: EditId) -> Option<EditId> {
-        self.session.outbox.hold_on((group, author), &id).flatten()
+        self.session.outbox.hold_on((group, author), &id)
     }
 
     /// The posts and revisions that are [held for](Client::held_for) an edit.
@@ -231,15 +231,12 @@ impl Client {
         (self.session.outbox).comes_before((group, author), &earlier, &later)
     }
 
-    /// Whom an edit shuts out, if it is not yet settled and later texts may rest on it.
-    pub fn closing(&self, group: GroupId, author: Did, id: EditId) -> Option<crate::Closing> {
-        self.session.outbox.closing((group, author), &id)
-    }
-
-    /// The pending posts and revisions that were written after this edit, if it is such a
-    /// [closing](Client::closing). See [`Config::guards_texts`].
-    pub fn texts_resting_on(&mut self, group: GroupId, author: Did, id: EditId) -> Vec<EditId> {
-        self.session.outbox.texts_resting_on((group, author), &id)
+    /// Says that a pending text was written behind these edits, which have
+    /// [failed](hearth_core::rules::Exclusion::fails_by) to shut someone out. The host then rejects the
+    /// text if such a reader is still in. The client does this by itself for the failures that it hears
+    /// of, so call it after pushing a text whose guards failed before a restart, or on another device.
+    pub fn guard(&mut self, group: GroupId, author: Did, text: EditId, failed: &[EditId]) {
+        self.session.outbox.guard((group, author), text, failed);
     }
 
     /// A member's pending edits that name this one, directly or through each other. Withdrawals are
@@ -280,6 +277,7 @@ impl Client {
     pub fn cancel_each(&mut self, group: GroupId, author: &Did, ids: &BTreeSet<EditId>) -> bool {
         for &id in ids {
             self.settle(group, *author, id, None);
+            self.session.outbox.unguard(&id);
         }
         self.set_aside(group, author, ids)
     }

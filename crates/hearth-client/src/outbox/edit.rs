@@ -23,6 +23,9 @@ pub struct Writing {
     pub backlog: bool,
     /// Drawn from the client's seed if absent.
     pub nonce: Option<Nonce>,
+    /// The edit as it was first written, if this one is sent in its place. The host saves at most one
+    /// of that edit and its copies. It overrides `nonce`.
+    pub resends: Option<EditId>,
 }
 
 impl Writing {
@@ -36,6 +39,7 @@ impl Writing {
             chained: true,
             backlog: false,
             nonce: None,
+            resends: None,
         }
     }
 }
@@ -77,6 +81,8 @@ pub(super) enum Topic {
     Body(u64),
     /// Retracts this post.
     Retraction(u64),
+    /// Is an [echo](super::lane::Lane::echo), whose answers are not reported.
+    Echo,
     Other,
 }
 

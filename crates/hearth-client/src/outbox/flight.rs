@@ -4,13 +4,16 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use hearth_core::backoff::Backoff;
+use hearth_core::rules::ORDER_SINCE_RULES;
 use hearth_core::wire::{Answered, Hello, Outcome, Submission, Submit};
-use hearth_core::{Answer, EditId, Grounds, GroupId, Retry, Verdict, Wait, limits};
+use hearth_core::{Answer, EditId, Grounds, GroupId, Retry, Wait, limits};
 
+use super::conditions::Gathering;
 use super::edit::{State, Topic};
 use super::lane::{Kind, LaneKey};
 use super::order::{Order, Sending};
-use super::{AWAITED_MS, Closing, LIVE_MS, Outbox, QueueId};
+use super::ordering::Pair;
+use super::{AWAITED_MS, LIVE_MS, Outbox, QueueId};
 use crate::link::{Link, Owed};
 use crate::silence::Flow;
 use crate::uplink::Urgency;
@@ -60,6 +63,8 @@ pub(super) struct Flight {
     /// Whether the server was told that it may wait behind live edits.
     backlog: bool,
     sending: Sending,
+    /// The edits that its conditions name, sorted.
+    awaited: Vec<EditId>,
 }
 
 /// What an answer shows of the server.
@@ -96,8 +101,11 @@ impl Outbox {
         let offline_ms = self.offline_ms.take().unwrap_or(now_ms);
         self.credit = hello.credit as usize;
         // Pieces and unchaining came in one release.
-        if std::mem::replace(&mut self.lacks_unchaining, !hello.pieces) == hello.pieces {
-            self.with_orders(None, |order| order.set_may_unchain(hello.pieces));
+        let lacks = (!hello.pieces, !hello.keeps_order());
+        if lacks != (self.lacks_unchaining, self.lacks_conditions) {
+            (self.lacks_unchaining, self.lacks_conditions) = lacks;
+            self.with_orders(None, |order| order.set_host(lacks.0, lacks.1));
+            self.guards.is_due = true;
         }
         count!("edit_retries.new_connection", self.unanswered.iter().sum());
         self.flights.clear();
@@ -187,8 +195,9 @@ impl Outbox {
     }
 
     /// Makes ready what has waited long enough.
-    pub(crate) fn expire(&mut self, now_ms: u64, flow: &Flow) {
+    pub(crate) fn expire(&mut self, now_ms: u64, flow: &Flow, events: &mut VecDeque<Event>) {
         self.sweep();
+        self.stop_unguarded(events);
         self.replan_all();
         while let Some((&token, oldest)) = self.flights.first_key_value()
             && self.resend_ms(oldest, flow) <= now_ms
@@ -258,8 +267,18 @@ impl Outbox {
                 }
                 self.serial += 1;
                 let key = lane.key;
-                let (run, ordinals) =
-                    lane.seal(kind, order, self.serial, waiting.min(room), most_bytes);
+                let conditions = Gathering::new(order, &self.guards);
+                let most = (waiting.min(room), most_bytes);
+                let rules = if self.lacks_conditions {
+                    1
+                } else {
+                    ORDER_SINCE_RULES
+                };
+                let (run, ordinals) = lane.seal(kind, conditions, self.serial, most, rules);
+                let conditions = run.conditions.iter();
+                let awaited = conditions.flat_map(|it| it.behind.iter().chain(&it.guards));
+                let mut awaited = Vec::from_iter(awaited.map(|it| it.id));
+                awaited.sort_unstable();
                 if let Some(Grounds::Unchained(_)) = run.grounds.as_deref()
                     && let Some(edit) = lane.queue(kind).get_mut(ordinals.start)
                 {
@@ -276,6 +295,7 @@ impl Outbox {
                     ordinals,
                     sent_ms: now_ms,
                     backlog: run.backlog,
+                    awaited,
                     sending: Sending {
                         ends: order.map_or(0, |it| it.ends),
                         is_unchained: run.grounds.is_some()
@@ -349,8 +369,8 @@ impl Outbox {
             (outcome, _) => outcome,
         };
         let mut answers = Vec::with_capacity(flight.ordinals.len());
-        let (mut refused, mut founded) = (Vec::new(), false);
-        for (place, ordinal) in flight.ordinals.enumerate() {
+        let (mut refused, mut founded, mut echoes) = (Vec::new(), false, Vec::new());
+        for (place, ordinal) in flight.ordinals.clone().enumerate() {
             let Some(edit) = queue.get_mut(ordinal).filter(|edit| edit.is_open()) else {
                 continue;
             };
@@ -367,8 +387,11 @@ impl Outbox {
             } else if !self.early.is_empty() {
                 self.early.remove(&edit.draft.id);
             }
+            let is_echo = edit.topic == Topic::Echo;
+            echoes.extend(is_echo.then_some(edit.draft.id));
             match answer {
                 Some(answer) => answers.push((edit.draft.id, answer)),
+                None if is_echo => {}
                 None => refused.push(edit.draft.id),
             }
             if let Some(Answer::Retry(retry)) = answer {
@@ -382,32 +405,12 @@ impl Outbox {
                 founded |= edit.topic == Topic::Founding;
                 (queue.moved_ms, queue.waits, queue.outages) = (now_ms, 0, 0);
                 queue.sealed &= kind <= Kind::Moderation;
-                self.pending -= 1;
+                self.pending -= usize::from(!is_echo);
                 self.is_probing = false;
             }
         }
 
-        let is_verdict = |(_, answer): &&(_, Answer)| !matches!(answer, Answer::Retry(_));
-        count!("verdicts", answers.iter().filter(is_verdict).count());
         self.cut_off = false;
-        let has_lost = self.epoch.map(|epoch| epoch > 1);
-        let guards_texts = self.guards_texts;
-        self.with_order((group, author), |order| {
-            refused.iter().for_each(|&id| order.end(id, None));
-            for &(id, answer) in &answers {
-                match answer {
-                    Answer::Retry(retry) => order.hear(id, retry, flight.sending, has_lost),
-                    Answer::Rejected(why)
-                        if guards_texts
-                            && Closing::failure(Verdict::Rejected(why)).is_some()
-                            && order.closing(&id).is_some() =>
-                    {
-                        order.keep_apart(id)
-                    }
-                    _ => order.end(id, answer.verdict()),
-                }
-            }
-        });
         let mut previous = None;
         for &(id, answer) in &answers {
             match answer {
@@ -418,6 +421,10 @@ impl Outbox {
             }
             previous = matches!(answer, Answer::Retry(_)).then_some(id);
         }
+        answers.retain(|(id, _)| !echoes.contains(id));
+        let is_verdict = |(_, answer): &&(_, Answer)| !matches!(answer, Answer::Retry(_));
+        count!("verdicts", answers.iter().filter(is_verdict).count());
+        self.order_by((group, author), &flight, &refused, &mut answers);
         if founded {
             for kind in Kind::ALL {
                 self.resume((number, kind));
@@ -446,6 +453,46 @@ impl Outbox {
             (false, true) => Sign::Busy,
             (false, false) => working,
         }
+    }
+
+    /// Tells a member's order what became of a run. A wait for one of the run's conditions is taken out
+    /// of the `answers`: it says no more than holding the edit back would have.
+    fn order_by(
+        &mut self,
+        pair: Pair,
+        flight: &Flight,
+        refused: &[EditId],
+        answers: &mut Vec<(EditId, Answer)>,
+    ) {
+        let is_current = self.orders.get(&pair).map_or(0, |it| it.ends) == flight.sending.ends;
+        answers.retain(|&(id, answer)| match answer {
+            Answer::Retry(Retry {
+                edit: Some(awaited),
+                ..
+            }) if flight.awaited.binary_search(&awaited).is_ok() => {
+                if is_current {
+                    self.guards.hear(id, awaited);
+                }
+                false
+            }
+            Answer::Retry(_) => true,
+            _ => {
+                self.guard_behind(pair, id, answer.verdict().expect("not a retry"));
+                self.guards.end(&id);
+                true
+            }
+        });
+        refused.iter().for_each(|id| self.guards.end(id));
+        let has_lost = self.epoch > Some(1);
+        self.with_order(pair, |order| {
+            refused.iter().for_each(|&id| order.end(id, None));
+            for &(id, answer) in &*answers {
+                match answer {
+                    Answer::Retry(retry) => order.hear(id, retry, flight.sending, has_lost),
+                    _ => order.end(id, answer.verdict()),
+                }
+            }
+        });
     }
 
     /// Resumes the queues that wait for `edit`, which now has its verdict.

@@ -7,6 +7,7 @@ use foldhash::HashSet;
 use hearth_core::wire::{AttachedBody, Submission};
 use hearth_core::{Blob, Class, Device, Did, EditId, Grounds, GroupId, PublicKey, limits};
 
+use super::conditions::Gathering;
 use super::edit::{Pending, State, Topic};
 use super::order::{Gate, Needs, Order};
 use crate::uplink::Urgency;
@@ -134,7 +135,7 @@ impl Queue {
         while self.sendable() > 0 {
             let edit = &mut self.edits[self.cursor - self.base];
             match order.gate(&edit.draft.id) {
-                Some(Gate::Held(_) | Gate::Behind(_)) => edit.state = State::Held,
+                Some(Gate::Held(_)) => edit.state = State::Held,
                 _ => return,
             }
         }
@@ -146,7 +147,8 @@ impl Queue {
 
     /// The newest edit that a new one may follow.
     fn tail(&self, order: &Order) -> Option<EditId> {
-        let mut ids = self.open().map(|edit| edit.draft.id);
+        let own = self.open().filter(|edit| edit.topic != Topic::Echo);
+        let mut ids = own.map(|edit| edit.draft.id);
         ids.find(|id| order.may_follow(id))
     }
 
@@ -230,6 +232,24 @@ impl Lane {
         kind
     }
 
+    /// Queues the newest moderation a second time, among the ordinary edits, and says in which queue.
+    ///
+    /// It is still sent first, in a run of its own kind. But there it may only be told to wait, and a
+    /// backlog in which the two kinds need each other by turns would take a round trip for each turn.
+    pub(super) fn echo(&mut self) -> Option<Kind> {
+        let mut kinds = [Kind::Backlog, Kind::Live].into_iter();
+        let kind = kinds.find(|it| !self.queue(*it).edits.is_empty())?;
+        let newest = self.queue(Kind::Moderation).edits.back()?;
+        let echo = Pending {
+            draft: newest.draft.clone(),
+            body: None,
+            topic: Topic::Echo,
+            ..*newest
+        };
+        self.queue(kind).edits.push_back(echo);
+        Some(kind)
+    }
+
     /// Whether there is a backlog.
     pub(super) fn is_behind(&self) -> bool {
         let [.., hurried, old] = &self.queues;
@@ -277,16 +297,17 @@ impl Lane {
     }
 
     /// Seals the next ready edits of a queue that [has some](Lane::sendable). Returns their
-    /// ordinals too. The first goes even if it is longer than `max_bytes`.
+    /// ordinals too. The first goes even if it is longer than `max_bytes`. The host is known to read
+    /// the edits of rules up to `known_rules`.
     pub(super) fn seal(
         &mut self,
         kind: Kind,
-        order: Option<&Order>,
+        mut conditions: Gathering,
         token: u64,
-        max_edits: usize,
-        max_bytes: usize,
+        (max_edits, max_bytes): (usize, usize),
+        known_rules: u16,
     ) -> (Submission, Range<usize>) {
-        let queue = &mut self.queues[kind as usize];
+        let (queue, order) = (&mut self.queues[kind as usize], conditions.order);
         let found_no_room = std::mem::take(&mut queue.found_no_room);
         let max_bytes = match found_no_room && kind.urgency() == Urgency::Urgent {
             true => max_bytes.min(PLAIN_RUN_BYTES),
@@ -300,6 +321,9 @@ impl Lane {
                 let sig = order
                     .filter(|_| is_freed)
                     .and_then(|it| it.unchaining(&first.draft.id));
+                for (place, edit) in (0..=u8::MAX).zip(&queue.edits) {
+                    conditions.add(place, edit);
+                }
                 let freeing = sig.map(|sig| Box::new(Grounds::Unchained(sig)));
                 (
                     0..queue.edits.len(),
@@ -310,24 +334,26 @@ impl Lane {
             Sealer::Device(device) => {
                 let first = queue.cursor - queue.base;
                 let founds = queue.edits[first].topic == Topic::Founding;
-                let rules = queue.edits[first].rules;
+                let rules = queue.edits[first].rules.max(known_rules);
                 let unchaining = (gate(&queue.edits[first]) == Some(Gate::Unchained))
                     .then(|| Box::new(Grounds::unchain(device, queue.edits[first].draft.id)));
                 let max_edits = if unchaining.is_some() { 1 } else { max_edits };
                 let (mut edit_bytes, mut body_bytes) = (0, 0);
-                let fits = |edit: &&Pending| {
+                let fits = |&(place, edit): &(u8, &Pending)| {
                     let is_first = edit_bytes == 0;
                     edit_bytes += edit.draft.bytes.len();
                     body_bytes += edit.body_bytes();
                     edit.state == State::Ready
                         && (is_first || gate(edit).is_none_or(|it| it == Gate::Open))
                         && founds == (edit.topic == Topic::Founding)
-                        && rules == edit.rules
+                        && rules == edit.rules.max(known_rules)
                         && edit_bytes <= RUN_EDIT_BYTES
                         && body_bytes <= RUN_BODY_BYTES
-                        && (is_first || edit_bytes + body_bytes <= max_bytes)
+                        && (is_first
+                            || edit_bytes + body_bytes + conditions.size_bytes() <= max_bytes)
+                        && conditions.add(place, edit)
                 };
-                let edits = queue.edits.range(first..).take(max_edits);
+                let edits = (0..=u8::MAX).zip(queue.edits.range(first..).take(max_edits));
                 let places = first..first + edits.take_while(fits).count();
                 let drafts = queue.edits.range(places.clone()).map(|edit| &edit.draft);
                 let run = device.seal((!founds).then_some(self.key.group), drafts);
@@ -350,7 +376,7 @@ impl Lane {
         }
         let submission = Submission {
             grounds,
-            conditions: None,
+            conditions: conditions.finish(),
             token,
             run,
             bodies,

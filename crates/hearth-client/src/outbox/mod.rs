@@ -8,11 +8,12 @@
 //! Which edit may be sent before which is for [`order`] to say. The lanes only say what is most urgent.
 //!
 //! A host refuses a whole run if it cannot read one edit. So edits that need different versions of the
-//! rules never share a run, and a refusal by a host that may not know a run's version is only a retry.
+//! rules share no run to an older host, and a refusal by a host that may not know a run's version is only a retry.
 
-mod closing;
+mod conditions;
 mod edit;
 mod flight;
+mod guards;
 mod lane;
 mod order;
 mod ordering;
@@ -27,11 +28,12 @@ use hearth_core::{
     PublicKey, Run, cbor, limits,
 };
 
-pub use self::closing::Closing;
 use self::edit::{Pending, State, Topic, subject};
 pub use self::edit::{Queued, Writing};
 use self::flight::Flight;
 pub(crate) use self::flight::{MESSAGE_BYTES, Sign, run_bytes};
+use self::guards::Guards;
+pub use self::guards::{FAILED_GUARDS, UNGUARDED};
 use self::lane::{Kind, Lane, LaneKey, Sealer};
 use self::order::Order;
 use self::ordering::Pair;
@@ -50,7 +52,6 @@ type QueueId = (u64, Kind);
 pub(crate) struct Outbox {
     run_edits: usize,
     live_edits: usize,
-    guards_texts: bool,
     /// How many backlog edits may be unanswered.
     credit: usize,
     /// Every lane that holds an edit.
@@ -64,6 +65,9 @@ pub(crate) struct Outbox {
     stale_views: BTreeSet<GroupId>,
     /// Whether the last server was too old to free an edit from its `after`.
     pub(crate) lacks_unchaining: bool,
+    /// Whether it was too old to heed a run's conditions.
+    lacks_conditions: bool,
+    guards: Guards,
     /// For each kind, the lanes that may have something to send. They take turns.
     ready: [VecDeque<u64>; 5],
     /// The queues that have parked edits, by when they resume.
@@ -110,7 +114,6 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub(crate) fn new(config: &Config) -> Self {
         Self {
-            guards_texts: config.guards_texts,
             lacks_unchaining: config.lacks_unchaining,
             run_edits: config.run_edits.clamp(1, limits::RUN_EDITS),
             live_edits: config.live_edits.max(1),
@@ -155,6 +158,10 @@ impl Outbox {
         if let Some(group) = group.filter(|_| writing.chained) {
             (edit.after, backlog) =
                 self.place(now_ms, own_lane(device, group), &edit, backlog, core);
+        }
+        if let Some(first) = writing.resends {
+            edit.nonce = Nonce::of_copies(first);
+            edit.after = group.map(|_| first);
         }
         let draft = device.draft(group, &edit)?;
         let queued = Queued {
@@ -241,8 +248,14 @@ impl Outbox {
                 self.list((number, Kind::Hurried));
             }
         }
-        self.expect(pair, (queued.draft.id, edit), (key.key, true), core);
+        let (id, may_echo) = (queued.draft.id, kind == Kind::Moderation && queued.backlog);
+        self.expect(pair, (id, edit), (key.key, true), core);
         self.add_edit(now_ms, (number, kind), queued, action);
+        // A plan that is out of date is not made anew for this: an echo too many costs less.
+        if may_echo && (self.orders.get(&pair)).is_some_and(|it| it.is_stale || it.trails(&id)) {
+            let lane = self.lanes.get_mut(&number).expect("a listed lane");
+            lane.echo().inspect(|kind| self.list((number, *kind)));
+        }
         Ok(())
     }
 
@@ -284,7 +297,6 @@ impl Outbox {
                 backlog: submission.backlog,
             };
             self.add_edit(now_ms, (number, kind), queued, &edit.action);
-            self.with_order((key.group, key.author), |it| it.carry(*id, (number, kind)));
         }
         Ok(ids)
     }
@@ -306,7 +318,7 @@ impl Outbox {
                     self.retracting.remove(&post);
                 }
                 edit.state = State::Done;
-                self.pending -= 1;
+                self.pending -= usize::from(edit.topic != Topic::Echo);
             }
             self.tidy(number);
         }

@@ -3,9 +3,9 @@
 use hearth_core::page::Core;
 use hearth_core::{Did, Edit, EditId, GroupId, PublicKey, Signature, Verdict};
 
+use super::Outbox;
 use super::lane::Kind;
 use super::order::{Gate, Order};
-use super::{Closing, Outbox};
 
 /// A member in a group.
 pub(super) type Pair = (GroupId, Did);
@@ -50,23 +50,26 @@ impl Outbox {
 
     /// An edit holds up no other any more.
     pub(crate) fn settle(&mut self, pair: Pair, id: EditId, verdict: Option<Verdict>) {
-        self.with_order(pair, |order| order.end(id, verdict));
-        if verdict.is_some() {
+        if let Some(verdict) = verdict {
+            self.guard_behind(pair, id, verdict);
+            self.guards.end(&id);
             self.wake(id);
         }
+        self.with_order(pair, |order| order.end(id, verdict));
     }
 
     pub(crate) fn waive(&mut self, pair: Pair, join: EditId) {
         self.with_order(pair, |order| order.waive(join));
     }
 
-    /// Whether an edit is pending here, and what it is held back for.
-    pub(crate) fn hold_on(&mut self, pair: Pair, id: &EditId) -> Option<Option<EditId>> {
+    /// An edit that this one waits for, here or at the host, other than by its chain or its action.
+    pub(crate) fn hold_on(&mut self, pair: Pair, id: &EditId) -> Option<EditId> {
         self.replan(pair);
-        self.orders.get(&pair)?.gate(id).map(|gate| match gate {
+        let order = self.orders.get(&pair)?;
+        match order.gate(id)? {
             Gate::Held(awaited) => Some(awaited),
-            Gate::Open | Gate::Unchained | Gate::Behind(_) => None,
-        })
+            Gate::Open | Gate::Unchained => order.guards(id).chain(order.behind(id)).last(),
+        }
     }
 
     pub(crate) fn texts_behind(&mut self, pair: Pair, id: EditId) -> Vec<EditId> {
@@ -75,8 +78,9 @@ impl Outbox {
     }
 
     pub(crate) fn may_entrust(&mut self, pair: Pair, id: &EditId) -> bool {
+        self.with_order(pair, |order| order.doubt_binding(id));
         self.replan(pair);
-        self.orders.get(&pair).is_some_and(|it| it.may_entrust(id))
+        self.orders.get(&pair).is_some_and(|it| it.may_entrust(id)) && self.guards.of(id).is_empty()
     }
 
     pub(crate) fn comes_before(&mut self, pair: Pair, earlier: &EditId, later: &EditId) -> bool {
@@ -88,21 +92,15 @@ impl Outbox {
         self.with_order(pair, |order| order.permit(id, unchaining));
     }
 
-    pub(crate) fn closing(&self, pair: Pair, id: &EditId) -> Option<Closing> {
-        self.orders.get(&pair)?.closing(id)
-    }
-
-    pub(crate) fn texts_resting_on(&mut self, pair: Pair, id: &EditId) -> Vec<EditId> {
-        if self.closing(pair, id).is_none() {
-            return Vec::new();
-        }
-        self.replan(pair);
-        self.orders[&pair].texts_after(id)
+    pub(crate) fn fails(&self, pair: Pair, id: &EditId, verdict: Verdict) -> bool {
+        matches!(verdict, Verdict::Rejected(_))
+            && (self.orders.get(&pair)).is_some_and(|it| it.fails(id, verdict))
     }
 
     pub(crate) fn built_on(&mut self, pair: Pair, id: EditId) -> Vec<EditId> {
-        self.replan(pair);
-        (self.orders.get(&pair)).map_or(Vec::new(), |it| it.built_on(id))
+        let mut edits = [id].into();
+        self.with_order(pair, |order| order.add_dependents(&mut edits));
+        edits.into_iter().filter(|it| *it != id).collect()
     }
 
     /// Says what a group's view has of its channels, and whether that is stale.
@@ -118,9 +116,11 @@ impl Outbox {
     }
 
     fn begin_order(&mut self, pair: Pair) {
-        let (may_unchain, stale) = (!self.lacks_unchaining, &self.stale_views);
-        let new = || Box::new(Order::new(pair.1, may_unchain, stale.contains(&pair.0)));
-        self.orders.entry(pair).or_insert_with(new);
+        self.orders.entry(pair).or_insert_with(|| {
+            let mut order = Box::new(Order::new(pair.1, self.stale_views.contains(&pair.0)));
+            order.set_host(self.lacks_unchaining, self.lacks_conditions);
+            order
+        });
     }
 
     /// Changes a member's order, if they have one.

@@ -43,6 +43,10 @@ pub struct Item {
     /// devices are given that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unchaining: Option<Signature>,
+    /// Its [guards](crate::Client::guard) that have failed, unless it is saved. A pending text that has
+    /// any also comes with a `refusal`, so that a release which knows no guards does not send it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub guards: Vec<EditId>,
     /// Whether its body may go only to the author's own devices, since the host has lost who may read it.
     #[serde(skip)]
     pub withheld: bool,
@@ -80,8 +84,6 @@ pub struct Genuine {
     pub author: Did,
     /// What it asks for.
     pub action: Action,
-    /// The edit that it follows.
-    pub after: Option<EditId>,
     /// The item.
     pub item: Item,
 }
@@ -127,7 +129,6 @@ impl Genuine {
             group: open.group,
             author: open.run.author,
             action: edit.action,
-            after: edit.after,
             item,
         })
     }

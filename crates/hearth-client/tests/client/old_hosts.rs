@@ -109,6 +109,9 @@ fn and_keeps_its_order_if_that_host_has_been_upgraded_meanwhile() {
     let member = device("ann").author;
     let ban = world.write("owner", Action::Ban { member, on: true });
     let post = world.post("owner", "behind");
+    // It is not chained to the invite, so a carrier would let it pass.
+    let (group, owner) = (world.host.group, device("owner").author);
+    assert!(!world.client.may_entrust(group, owner, ban));
     world.client.connect();
     world.drain();
     assert!([invite, ban, post].map(|it| world.seq_of(it)).is_sorted());

@@ -61,7 +61,8 @@ pub enum Item {
     /// A group that they have had to do with.
     Group { group: GroupId },
     /// A signed edit with what became of it, its record and its attachments' parts. `unchaining` frees a pending one from
-    /// its `after`, and `private` says that an unsaved one was written for a private group. `text` is only for people to read.
+    /// its `after`, and `private` says that an unsaved one was written for a private group. `guards` are the failed bans and the like
+    /// that it was written behind. `text` is only for people to read.
     Edit {
         run: Blob,
         verdict: Option<Verdict>,
@@ -74,6 +75,8 @@ pub enum Item {
         private: bool,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         unchaining: Option<Signature>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        guards: Vec<EditId>,
         text: Option<String>,
     },
     /// The last line, by which a file that was cut short is known.

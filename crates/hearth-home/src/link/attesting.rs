@@ -202,7 +202,7 @@ impl Home {
                 .iter()
                 .filter(|it| matches!(it.verdict, Verdict::Saved(_)));
             for it in saved {
-                link.exposed.unstop(&it.id);
+                link.guarding.stopped.remove(&it.id);
                 (link.notes).push(Note::Settled(it.id, Fate::Decided(it.verdict)));
             }
             link.notes.push(Note::Checked(ids));

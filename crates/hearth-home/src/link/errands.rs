@@ -12,7 +12,7 @@ use hearth_core::wire::call::GetVerdicts;
 use hearth_core::{Class, Did, EditId, GroupId, limits};
 use tokio::time::Instant;
 
-use super::{Link, exposed};
+use super::Link;
 use crate::Error;
 use crate::home::Home;
 use crate::store::edits::{self, Stored};
@@ -104,18 +104,15 @@ impl Home {
             .unwrap_or_default();
         let decided: HashSet<_> = found.iter().map(|it| it.id).collect();
         ids.retain(|id| !decided.contains(id));
-        self.let_views_catch_up().await;
         let rest = self.db.read(move |db| {
             let stored = ids
                 .into_iter()
                 .filter_map(|id| edits::get(db, id).transpose());
-            let rest = stored
+            stored
                 .map(|stored| stored.and_then(|it| Ok((it.record(db)?, it))))
-                .collect::<Result<Vec<_>, _>>()?;
-            let pending = rest.iter().map(|it| &it.1).filter(|it| it.stands());
-            Ok((exposed::among(db, (group, &author), pending)?, rest))
+                .collect::<Result<Vec<_>, _>>()
         });
-        let ((exposed, rest), mut link) = (rest.await?, self.link.lock());
+        let (rest, mut link) = (rest.await?, self.link.lock());
         // A new epoch has every unanswered edit sent anew.
         if epoch.is_some() && link.host.epoch != epoch {
             return Ok(());
@@ -123,11 +120,8 @@ impl Home {
         for verdict in found {
             link.answered(group, author, verdict.id, verdict.verdict.into());
         }
-        if let Some((failure, texts)) = exposed.filter(|it| !link.is_private_anyway(it.0)) {
-            link.stop_exposed(failure, texts);
-        }
         for (record, stored) in rest {
-            if stored.is_refused() || link.exposed.contains(&stored.id()) {
+            if stored.is_refused() || link.guarding.stopped.contains(&stored.id()) {
                 link.client().settle(group, author, stored.id(), None);
                 continue;
             }

@@ -101,7 +101,7 @@ impl Home {
             link.host.serial = link.client().serial();
             link.notes.push(Note::Host(link.host.clone()));
         }
-        if !link.notes.is_empty() || link.cargo.has_changes() || !link.due_failures().is_empty() {
+        if !link.notes.is_empty() || link.cargo.has_changes() {
             self.unsaved.notify_one();
         }
         chores
@@ -177,16 +177,7 @@ impl Link {
                 author,
                 edits,
                 problem,
-            } => {
-                for id in edits {
-                    self.cancel(group, &author, id);
-                    self.notes
-                        .push(Note::Settled(id, Fate::Refused(problem.to_string())));
-                    if id.founded_group() == group {
-                        self.notes.push(Note::MaybeUnfounded(group, author));
-                    }
-                }
-            }
+            } => self.give_up((group, author), edits, &problem.message),
             Event::Advanced {
                 group,
                 last,
@@ -265,13 +256,11 @@ impl Link {
     }
 
     pub(crate) fn answered(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
-        if !self.defer((group, author, id), answer.verdict(), false) {
-            self.take_answer(group, author, id, answer);
-        }
+        self.take_answer(group, author, id, answer);
         self.stop_built_on(group, author, answer);
     }
 
-    pub(super) fn take_answer(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
+    fn take_answer(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
         self.keep_order(group, author, id, answer);
         let is_its_own = |why| {
             matches!(
@@ -319,10 +308,11 @@ impl Link {
             let (author, seq) = (entry.author, entry.seq);
             // A carrier's copy may be saved though the edit is stopped here, or was rejected before a loss.
             if Some(epoch) == self.host.epoch
-                && (self.exposed.contains(&entry.id) || epoch > 1 && self.is_home_of(&author))
+                && (self.guarding.stopped.contains(&entry.id)
+                    || epoch > 1 && self.is_home_of(&author))
             {
                 if source == Source::Host {
-                    self.exposed.unstop(&entry.id);
+                    self.guarding.stopped.remove(&entry.id);
                     self.notes.push(Note::Overruled(entry.id, seq));
                 } else {
                     self.shown.push(entry.id);
@@ -409,6 +399,7 @@ mod tests {
                 chained: false,
                 backlog: false,
                 nonce: None,
+                resends: None,
             };
             let queued = link.client().draft(&device, Some(group), writing).unwrap();
             let run = device.seal(Some(group), [&queued.draft].into_iter());

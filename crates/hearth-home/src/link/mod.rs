@@ -11,9 +11,9 @@ mod epoch;
 mod erasing;
 mod errands;
 mod events;
-mod exposed;
 mod files;
 mod following;
+mod guarding;
 mod news;
 mod proving;
 mod reporting;
@@ -84,7 +84,7 @@ pub(crate) struct Link {
     /// The members' edits that peers' frames have shown since the host last attested any.
     shown: Vec<EditId>,
     errands: Errands,
-    exposed: exposed::Exposed,
+    guarding: guarding::Guarding,
     returns: Returns,
     waits: Waits,
     /// The groups whose members' standings are being asked for, and who is to be next. `None` is all.
@@ -106,7 +106,6 @@ impl Link {
             host: host.key,
             serial: host.serial,
             lacks_unchaining: host.lacks_unchaining,
-            guards_texts: true,
             ..Config::default()
         };
         let mut connection = Connection::new(network, config);
@@ -131,7 +130,7 @@ impl Link {
             notes: Vec::new(),
             shown: Vec::new(),
             errands: Errands::default(),
-            exposed: Default::default(),
+            guarding: Default::default(),
             returns: Returns::default(),
             waits: Waits::default(),
             inquiries: HashMap::new(),
@@ -294,6 +293,7 @@ impl Link {
                     backlog,
                 };
                 self.connection.client().push(device, queued)?;
+                self.note_stored(stored);
             }
             // A revocation must not wait behind what the revoked key signed.
             None if matches!(stored.edit.action, Action::RevokeKey { .. }) => {
@@ -305,6 +305,11 @@ impl Link {
                 self.errands.add(stored);
             }
         }
+        // It is sent only for the host to repeat its verdict. Later texts were written knowing that.
+        if let Fate::Decided(verdict) = stored.fate {
+            let verdict = Some(verdict).filter(|it| !stored.fails_by(*it));
+            (self.client()).settle(stored.group, stored.author, stored.id(), verdict);
+        }
         self.note_move(stored, false);
         self.keep_seat(stored.group, stored.author);
         Ok(())
@@ -312,9 +317,10 @@ impl Link {
 
     /// Keeps a member's later edits behind one that is not pushed to the client now.
     fn expect(&mut self, stored: &Stored) {
-        if !stored.is_refused() {
+        if stored.fate == Fate::Pending {
             let Stored { group, author, .. } = *stored;
             (self.client()).expect(group, author, stored.key, stored.id(), &stored.edit);
+            self.note_stored(stored);
         }
     }
 
@@ -322,7 +328,7 @@ impl Link {
     pub(crate) fn heed_hearsay(&mut self, stored: &Stored) {
         if let Fate::Decided(verdict) = stored.fate {
             self.keep_order(stored.group, stored.author, stored.id(), verdict.into());
-            self.note_fate(stored);
+            self.note_stored(stored);
         }
     }
 
@@ -331,7 +337,7 @@ impl Link {
     fn keep_order(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
         let is_in = |it: &mut Seat| it.standing == Some(Standing::Active);
         if let Some(verdict) = answer.verdict() {
-            self.exposed.decided(&id, verdict);
+            self.note_verdict((group, author), id, verdict);
             self.client().settle(group, author, id, Some(verdict));
         } else if self.moves.contains_key(&id) && self.seat(group, &author).is_some_and(is_in) {
             self.client().waive(group, author, id);
@@ -354,6 +360,7 @@ impl Link {
         grounds: Option<Grounds>,
     ) -> Result<(), Error> {
         let record = record.filter(|_| !stored.withheld);
+        self.note_stored(stored);
         let attach = |Body {
                           bytes, uncached, ..
                       }| AttachedBody {

@@ -447,7 +447,7 @@ impl Home {
                 precedes_closings,
                 ..
             } = parcel;
-            if link.exposed.contains(&stored.id()) {
+            if link.guarding.stopped.contains(&stored.id()) {
                 continue;
             }
             // It has had its turn, and returns in its wave.
@@ -518,7 +518,10 @@ impl Home {
                     .get_mut(&pair)
                     .and_then(|of| of.held.as_mut());
                 let was_held = held.map(|it| it.remove(&id));
-                match (was_held, edit.filter(|_| !link.exposed.contains(&id))) {
+                match (
+                    was_held,
+                    edit.filter(|_| !link.guarding.stopped.contains(&id)),
+                ) {
                     (Some(true), Some((stored, record))) => link.send_now(&stored, record, true)?,
                     (Some(true), None) if is_own => link.client().settle(pair.0, pair.1, id, None),
                     _ => {}

@@ -45,8 +45,6 @@ pub(crate) enum Note {
     /// The host signs with a new key.
     NewKey,
     Settled(EditId, Fate),
-    /// Another device has told of a verdict, which the host has yet to repeat.
-    Heard(EditId, Verdict),
     /// An entry from the host shows that an edit is saved, in case it stands as rejected here.
     Overruled(EditId, Seq),
     /// An entry from a peer does. It comes with no proof, so the host is to be asked.
@@ -164,7 +162,6 @@ impl Home {
 
     async fn save_with(&self, wanted: impl Fn(GroupId) -> bool, cargo: bool) -> Result<(), Error> {
         let _saving = self.saving.lock().await;
-        self.heed_failures().await;
         let batch = Arc::new(self.link.lock().take_unsaved(&wanted));
         if batch.notes.is_empty() && batch.views.is_empty() && batch.retractions.is_empty() {
             return Ok(());
@@ -308,7 +305,6 @@ impl Batch {
                 Note::Reported(group, author) => returning::reported(db, *group, author)?,
                 Note::Returned(id) => returning::remove(db, *id)?,
                 Note::Settled(id, fate) => sending.extend(settle(db, *id, fate, &mut doubted)?),
-                &Note::Heard(id, verdict) => edits::hear(db, id, &Fate::Decided(verdict))?,
                 Note::Membership(membership) => groups::put_membership(db, membership)?,
                 Note::Admission(group, member, place) => {
                     groups::put_admission(db, *group, member, *place)?;

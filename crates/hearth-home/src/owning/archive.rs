@@ -26,7 +26,7 @@ use crate::store::{guesses, members, records, retractions, settings};
 use crate::views::{CONFIRM_PATIENCE, text_of};
 use crate::writes::Prepared;
 use hearth_core::{Attestation, Signed};
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet};
 
 /// A page of an export ends with the edit that takes it past this size.
 const PAGE_BYTES: usize = 2 << 20;
@@ -122,20 +122,18 @@ impl Home {
         open: &BTreeSet<EditId>,
         is_urgent: bool,
     ) -> Result<(Checked, Imported), Error> {
-        let is_deferred = checked.defer_failures(&mut self.link.lock());
-        let pending = checked.edits.iter().map(|it| &it.stored);
-        let pending = Vec::from_iter(pending.filter(|it| it.fate == Fate::Pending));
-        // No failure is taken in between the search for its texts and their place in the order.
-        let saving = match is_urgent || pending.is_empty() {
-            true => None,
-            false => {
-                self.let_views_catch_up().await;
-                Some(self.saving.lock().await)
-            }
+        let add_guards = |link: &Link, edits: &mut [Prepared]| {
+            (edits.iter_mut()).for_each(|it| link.add_guards(&mut it.stored, open));
         };
-        checked.exposed = self.exposed_among(&pending, open).await;
+        // A failure that is heard of from here on reaches the disk after the texts, and guards them there.
+        let has_pending = (checked.edits.iter()).any(|it| it.stored.fate == Fate::Pending);
+        let _saving = match has_pending && !is_urgent {
+            true => Some(self.saving.lock().await),
+            false => None,
+        };
+        add_guards(&self.link.lock(), &mut checked.edits);
         let is_news = !checked.edits.is_empty();
-        let (checked, added) = match is_urgent {
+        let (checked, mut added) = match is_urgent {
             true => {
                 (self.db)
                     .write_urgently(move |db| checked.clone().store(db, &did))
@@ -146,13 +144,10 @@ impl Home {
         let imported = {
             let mut link = self.link.lock();
             link.stirred.extend(is_news.then_some(did));
+            add_guards(&link, &mut added);
             checked.take_up(&mut link, added)?
         };
-        drop(saving);
         self.changed.notify_waiters();
-        if is_deferred {
-            self.save(false).await?;
-        }
         Ok((checked, imported))
     }
 }
@@ -172,6 +167,7 @@ fn exported(item: peer::Item) -> Item {
         uncached: item.uncached,
         private: item.private,
         unchaining: item.unchaining,
+        guards: item.guards,
         body: item.body,
         parts: item.parts,
     }
@@ -194,8 +190,6 @@ pub(crate) struct Checked {
     pub(crate) heard: Vec<Stored>,
     /// The groups in which some of those edits have to be brought back after a loss.
     pub(crate) returning: HashSet<(GroupId, Did)>,
-    /// What becomes of the new edits that rest on a closing which has failed.
-    pub(crate) exposed: BTreeMap<EditId, Fate>,
 }
 
 impl Checked {
@@ -247,6 +241,7 @@ impl Checked {
                     uncached,
                     private,
                     unchaining,
+                    guards,
                     ..
                 } => {
                     let erased = false;
@@ -262,6 +257,7 @@ impl Checked {
                         attestations: Vec::new(),
                         withheld: false,
                         unchaining,
+                        guards,
                     });
                 }
             }
@@ -280,19 +276,6 @@ impl Checked {
         self.attestations.append(&mut item.attestations);
         self.edits.push(Prepared::of(item)?);
         Ok(())
-    }
-
-    /// Leaves it to the link to store the verdicts that may expose texts. Returns whether there are any.
-    fn defer_failures(&mut self, link: &mut Link) -> bool {
-        let (count, is_outdated) = (self.edits.len(), self.epoch < link.host().epoch);
-        self.edits
-            .retain(|Prepared { stored: it, .. }| match it.fate {
-                Fate::Decided(verdict) if !is_outdated => {
-                    !link.defer((it.group, it.author, it.id()), Some(verdict), true)
-                }
-                _ => true,
-            });
-        self.edits.len() < count
     }
 
     /// Returns the rest, and the edits that are new, each with its record unless that is retracted.
@@ -325,12 +308,8 @@ impl Checked {
             }
             let (group, is_suspect) = (edit.stored.group, is_suspect(db, &edit.stored)?);
             let is_unsent = edit.stored.fate == Fate::Pending && !is_returning;
-            let disowned = is_suspect.then(|| Fate::Refused(DISOWNED.into()));
-            if let Some(refusal) = disowned.or(self.exposed.remove(&id))
-                && is_unsent
-                && !edits::exists(db, id)?
-            {
-                edit.stored.fate = refusal;
+            if is_suspect && is_unsent && !edits::exists(db, id)? {
+                edit.stored.fate = Fate::Refused(DISOWNED.into());
             }
             let retracted = edit.stored.retracts().map(|uri| (group, uri));
             self.tombstones.extend(retracted);
@@ -392,12 +371,14 @@ impl Checked {
             link.resume_return(group, author);
             link.has_new_offers = true;
         }
+        // The giver wrote its new texts knowing of these, or has guarded them itself.
+        self.heard.iter().for_each(|it| link.heed_hearsay(it));
         let mut imported = Imported::default();
         for edit in added {
             imported.edits += 1;
             let Stored { group, author, .. } = edit.stored;
             link.keep_seat(group, author);
-            link.note_fate(&edit.stored);
+            link.note_stored(&edit.stored);
             // Its sender may not have heard of a retraction. A pending post waits for its verdict.
             match (&edit.stored.edit.action, edit.stored.seq()) {
                 (Action::Post { .. }, Some(seq)) => link.doubt_records(group, author, seq),
@@ -413,7 +394,6 @@ impl Checked {
                 link.send(&edit.stored, edit.record, edit.backlog)?;
             }
         }
-        self.heard.iter().for_each(|it| link.heed_hearsay(it));
         Ok(imported)
     }
 }

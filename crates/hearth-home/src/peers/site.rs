@@ -256,12 +256,17 @@ pub(crate) fn whole_item(db: &Connection, stored: Stored, bare: bool) -> Result<
     let record = (!bare).then(|| stored.record(db)).transpose()?.flatten();
     let parts = stored.parts(db, record.as_ref())?;
     let private = stored.is_private && stored.seq().is_none();
-    let (verdict, refusal) = stored.fate.parts();
+    let guards = stored.seq().map_or(stored.guards, |_| Vec::new());
+    let (verdict, refusal) = match stored.fate {
+        Fate::Pending if !guards.is_empty() => (None, Some(edits::NOT_SENT_PAST_BAN.into())),
+        fate => fate.parts(),
+    };
     Ok(Item {
         attestations: Vec::new(),
         withheld: false,
         private,
         unchaining: stored.unchaining,
+        guards,
         parts,
         run: stored.run,
         uncached: record.as_ref().is_some_and(|record| record.uncached),

@@ -2,7 +2,8 @@
 
 use std::collections::HashSet;
 
-use hearth_client::Closing;
+use hearth_client::UNGUARDED;
+use hearth_core::rules::Exclusion;
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{
     Action, Blob, Class, Device, Did, Draft, Edit, EditId, Grounds, GroupId, Invalid, PostUri,
@@ -10,7 +11,7 @@ use hearth_core::{
 };
 use rusqlite::{Connection, Params, Row};
 
-use super::{damaged, did, execute, records, rows};
+use super::{damaged, did, execute, guards, records, rows};
 use crate::Error;
 use crate::api::Status;
 
@@ -21,8 +22,8 @@ pub(crate) const DISOWNED: &str = "A revoked device signed it, so this server do
 pub(crate) const LOST: &str = "It needs an edit that the host lost, whose author has not returned. \
     It is sent again by itself if they do.";
 
-/// The refusal of a text, or of what names one, behind a change to private that was rejected.
-pub(crate) const NOT_SENT: &str = "You wrote this after making the group private, and that change was \
+/// An earlier release's refusal of a text, or of what names one, behind a rejected change to private.
+const NOT_SENT: &str = "You wrote this after making the group private, and that change was \
     rejected. So it was not sent, since anyone could have read it.";
 
 /// The same behind a ban or removal.
@@ -34,7 +35,7 @@ pub(crate) const NOT_SENT_WITH_POST: &str =
     "This builds on a post of yours that was not sent. Send that again first, and then this.";
 
 /// The refusals of the edits that are [stopped](Stored::is_stopped).
-const STOPS: [&str; 3] = [NOT_SENT, NOT_SENT_PAST_BAN, NOT_SENT_WITH_POST];
+const STOPS: [&str; 4] = [UNGUARDED, NOT_SENT, NOT_SENT_PAST_BAN, NOT_SENT_WITH_POST];
 
 /// A withdrawal that is rejected for want of membership, or as made already, holds all the same.
 const HOLDING: [Reason; 3] = [
@@ -48,9 +49,13 @@ const WITHHELD: &str = "EXISTS (SELECT 1 FROM closings
     WHERE closings.grp = edits.grp AND unrecalled) AS is_withheld";
 
 /// The edit that was [sent in place](super::resends) of a failed one, preferably one that stands.
+/// For a copy, that is a later copy of the same edit.
 const RESENT: &str = "CASE WHEN seq IS NULL AND NOT pending THEN (
     SELECT again.id FROM edits AS again INDEXED BY edits_by_nonce
-    WHERE again.nonce = substr(edits.id, -8) AND again.author = edits.author
+    WHERE again.nonce IN (substr(edits.id, -8), edits.nonce) AND again.author = edits.author
+        AND (again.nonce IS NOT edits.nonce OR again.id > edits.id AND EXISTS (
+            SELECT 1 FROM edits AS first INDEXED BY resendable_edits
+            WHERE first.seq IS NULL AND NOT first.withdraws AND substr(first.id, -8) = edits.nonce))
     ORDER BY again.seq IS NULL AND NOT again.pending, again.id LIMIT 1) END AS resent";
 
 const UNSAVED_RETRACTIONS: &str =
@@ -68,6 +73,11 @@ pub(crate) enum Fate {
 impl Fate {
     pub(crate) fn of(verdict: Option<Verdict>, refusal: Option<String>) -> Self {
         (verdict.map(Self::Decided).or(refusal.map(Self::Refused))).unwrap_or(Self::Pending)
+    }
+
+    /// Whether it is that of an edit which is [stopped](Stored::is_stopped).
+    pub(crate) fn is_stop(&self) -> bool {
+        matches!(self, Self::Refused(it) if STOPS.contains(&&**it))
     }
 
     /// What [`Fate::of`] takes.
@@ -100,6 +110,8 @@ pub(crate) struct Stored {
     pub(crate) is_private: bool,
     /// What frees it from its `after`, if another device signed it and has given that.
     pub(crate) unchaining: Option<Signature>,
+    /// The failed edits that [guard](guards) it, if it is a text.
+    pub(crate) guards: Vec<EditId>,
 }
 
 impl Stored {
@@ -122,6 +134,7 @@ impl Stored {
             withheld: false,
             is_private: false,
             unchaining: None,
+            guards: Vec::new(),
         })
     }
 
@@ -216,7 +229,7 @@ impl Stored {
 
     /// Whether this server has given up on it for a closing that failed. Another may still send it.
     pub(crate) fn is_stopped(&self) -> bool {
-        matches!(&self.fate, Fate::Refused(it) if STOPS.contains(&&**it))
+        self.fate.is_stop()
     }
 
     /// Whether it failed for who signed it, so that another device's would not have.
@@ -256,8 +269,8 @@ impl Stored {
 /// as hearsay.
 pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
     let sql = "INSERT OR IGNORE INTO edits
-               (id, author, grp, run, post, shapes, withdraws, nonce, unchaining, private)
-               VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
+               (id, author, grp, run, post, shapes, withdraws, nonce, unchaining, private, guards)
+               VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
     let withdraws = stored.edit.action.class() == Class::Withdrawal;
     let post = stored.uri().map(|uri| uri.post.0);
     let (id, author, run) = (stored.id(), stored.author.as_str(), &stored.run[..]);
@@ -272,6 +285,7 @@ pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
         stored.edit.nonce.0,
         stored.unchaining.map(|it| it.0),
         stored.is_private,
+        guards::encode(&stored.guards),
     );
     let added = execute(db, sql, params)? > 0;
     set_fate(db, id, &stored.fate, !added)?;
@@ -284,11 +298,6 @@ pub(crate) fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<(), Err
     set_fate(db, id, fate, false)
 }
 
-/// Records what another device said of an edit that is here.
-pub(crate) fn hear(db: &Connection, id: EditId, fate: &Fate) -> Result<(), Error> {
-    set_fate(db, id, fate, true)
-}
-
 fn set_fate(db: &Connection, id: EditId, fate: &Fate, hearsay: bool) -> Result<(), Error> {
     let (seq, rejection, refusal) = match fate {
         Fate::Pending => return Ok(()),
@@ -296,6 +305,9 @@ fn set_fate(db: &Connection, id: EditId, fate: &Fate, hearsay: bool) -> Result<(
         Fate::Decided(Verdict::Rejected(rejection)) => (None, Some(rejection), None),
         Fate::Refused(message) => (None, None, Some(message)),
     };
+    if let Some(&why) = rejection {
+        guards::note(db, id, Verdict::Rejected(why))?;
+    }
     let reason = rejection.map(|rejection| rejection.reason as u8);
     let cause = rejection.and_then(|rejection| rejection.cause);
     let sql = "UPDATE edits SET seq = ?, reason = ?, cause = ?, refusal = ?, hearsay = ?5,
@@ -385,7 +397,7 @@ pub(crate) fn next(
     place: u64,
 ) -> Result<Option<(u64, Stored)>, Error> {
     let sql = format!(
-        "SELECT run, seq, reason, cause, refusal, place, unchaining, private, {WITHHELD} FROM edits
+        "SELECT run, seq, reason, cause, refusal, place, unchaining, private, guards, {WITHHELD} FROM edits
                WHERE author = ? AND place > ? ORDER BY place LIMIT 1"
     );
     let placed = |row: &Row| Ok((row.get(5)?, stored(row)?));
@@ -418,39 +430,15 @@ pub(crate) fn changes_to_private(
     group: GroupId,
     seq: Seq,
 ) -> Result<Vec<EditId>, Error> {
-    let closes = |it: &&Stored| Closing::of(&it.edit.action) == Some(Closing::Private);
+    let closes = |it: &&Stored| Exclusion::of(&it.edit.action) == Some(Exclusion::Strangers);
     let unseen = shaping(db, author, group, seq)?;
     Ok(unseen.iter().filter(closes).map(Stored::id).collect())
-}
-
-/// Whether this edit, or one that its author has pending there, was written for a private group.
-pub(crate) fn any_private(
-    db: &Connection,
-    author: &Did,
-    group: GroupId,
-    id: EditId,
-) -> Result<bool, Error> {
-    let queued =
-        "INDEXED BY pending_edits WHERE pending AND private AND author = ? AND grp = ? LIMIT 1";
-    Ok(!select(db, "WHERE id = ? AND private", [id.0])?.is_empty()
-        || !select(db, queued, (author.as_str(), group.0))?.is_empty())
-}
-
-/// A member's changes to a group's profile, channels and roles that were rejected.
-pub(crate) fn rejected_shaping(
-    db: &Connection,
-    author: &Did,
-    group: GroupId,
-) -> Result<Vec<Stored>, Error> {
-    let sql =
-        "INDEXED BY shaping_edits WHERE shapes AND author = ? AND grp = ? AND reason NOT NULL";
-    select(db, sql, (author.as_str(), group.0))
 }
 
 /// Every member's rejected edits other than to posts, and those that are [stopped](Stored::is_stopped).
 pub(crate) fn failed_deeds_and_stopped(db: &Connection) -> Result<Vec<Stored>, Error> {
     let sql = "INDEXED BY resendable_edits WHERE seq IS NULL AND NOT withdraws
-               AND (post IS NULL AND reason NOT NULL OR refusal IN (?, ?, ?))";
+               AND (post IS NULL AND reason NOT NULL OR refusal IN (?, ?, ?, ?))";
     select(db, sql, STOPS)
 }
 
@@ -562,7 +550,7 @@ pub(super) fn select(
     params: impl Params,
 ) -> Result<Vec<Stored>, Error> {
     let sql = format!(
-        "SELECT run, seq, reason, cause, refusal, unchaining, private, {RESENT}, {WITHHELD} FROM edits {rest}"
+        "SELECT run, seq, reason, cause, refusal, unchaining, private, guards, {RESENT}, {WITHHELD} FROM edits {rest}"
     );
     rows(db, &sql, params, |row| {
         let resent = row.get::<_, Option<_>>("resent")?.map(EditId);
@@ -578,6 +566,7 @@ fn stored(row: &Row) -> Result<Stored, Error> {
     Ok(Stored {
         withheld: row.get("is_withheld")?,
         is_private: row.get("private")?,
+        guards: guards::read(row)?,
         unchaining: row.get::<_, Option<_>>("unchaining")?.map(Signature),
         ..stored
     })

@@ -11,6 +11,7 @@ mod database;
 pub(crate) mod edits;
 pub(crate) mod forgotten;
 pub(crate) mod groups;
+mod guards;
 pub(crate) mod guesses;
 pub(crate) mod journal;
 pub(crate) mod members;

@@ -1,8 +1,8 @@
 //! Knowing that a request has been carried out already.
 //!
-//! An edit that is sent in place of a rejected one has the end of that one's id as its nonce. The
-//! tie is signed with the edit, so it reaches paired devices and exports with no field of its own.
-//! Devices that are apart may each send one, so the ties make a tree.
+//! Every edit that is sent in place of a rejected one has the end of the [first sending's](hearth_core::Edit::first_sending)
+//! id as its nonce. The tie is signed with the edit, so it reaches paired devices and exports with no
+//! field of its own. Earlier releases tie each copy to the one before it, so the ties make a tree.
 //! A write that may be repeated has a nonce that follows from its caller's key in the same way.
 
 use hearth_core::{Action, Did, EditId, GroupId, Hash, Nonce, PostUri, Reason, Verdict};
@@ -11,11 +11,6 @@ use rusqlite::Connection;
 use super::edits::{self, Fate, Stored};
 use super::{attestations, execute, records};
 use crate::Error;
-
-/// The nonce of the edit that is sent in place of this one.
-pub(crate) fn nonce_after(rejected: EditId) -> Nonce {
-    Nonce(*rejected.0.last_chunk().expect("an id is longer"))
-}
 
 /// The nonce of the edit that is made for a caller's key.
 pub(crate) fn nonce_for(key: &str) -> Nonce {
@@ -71,7 +66,7 @@ pub(crate) fn sendings(db: &Connection, stored: Stored) -> Result<Vec<Stored>, E
 fn branch(db: &Connection, first: Stored, left: Option<EditId>) -> Result<Vec<Stored>, Error> {
     let (mut all, mut next) = (vec![first], 0);
     while let Some(it) = all.get(next) {
-        let again = with_nonce(db, &it.author, nonce_after(it.id()))?;
+        let again = with_nonce(db, &it.author, Nonce::of_copies(it.id()))?;
         all.extend(again.into_iter().filter(|it| Some(it.id()) != left));
         next += 1;
     }
@@ -93,6 +88,12 @@ pub(crate) fn earliest(db: &Connection, mut stored: Stored) -> Result<Stored, Er
     Ok(stored)
 }
 
+/// The id of that edit, which need not be here itself.
+pub(crate) fn first_id(db: &Connection, stored: Stored) -> Result<EditId, Error> {
+    let earliest = earliest(db, stored)?;
+    Ok(earliest.edit.first_sending().unwrap_or(earliest.id()))
+}
+
 /// The posts that go when this one is retracted: those that it was sent in place of, and the other
 /// sendings of those that have failed. A post that has failed itself takes only the former, so that
 /// tidying it away cannot cost the text of the one that the member means to keep.
@@ -110,11 +111,12 @@ pub(super) fn copies(db: &Connection, uri: &PostUri) -> Result<Vec<PostUri>, Err
         return Ok(copies);
     };
     let is_barred = matches!(post.fate, Fate::Decided(Verdict::Rejected(why)) if why.reason == Reason::Retracted);
-    if is_barred || !has_failed(db, &post)? {
-        for other in branch(db, first, Some(uri.post))? {
-            if is_post(&other) && has_failed(db, &other)? {
-                copies.extend(other.uri().filter(|it| !copies.contains(it)));
-            }
+    let takes_all = is_barred || !has_failed(db, &post)?;
+    for other in branch(db, first, Some(uri.post))? {
+        let is_former =
+            post.edit.first_sending().is_some() && other.key == post.key && other.id() < post.id();
+        if (takes_all || is_former) && is_post(&other) && has_failed(db, &other)? {
+            copies.extend(other.uri().filter(|it| !copies.contains(it)));
         }
     }
     Ok(copies)
@@ -178,10 +180,15 @@ pub(crate) fn tie(db: &Connection, stored: &Stored) -> Result<(), Error> {
                WHERE seq IS NULL AND NOT withdraws AND author = ? AND substr(id, -8) = ?";
     let author = stored.author.as_str();
     let replaces = execute(db, sql, (author, stored.edit.nonce.0))? > 0;
-    let nonce = nonce_after(stored.id());
+    let nonce = Nonce::of_copies(stored.id());
     let is_replaced = !with_nonce(db, &stored.author, nonce)?.is_empty();
     if is_replaced {
         execute(db, sql, (author, nonce.0))?;
+    }
+    if stored.edit.first_sending().is_some() {
+        let sql = "UPDATE edits INDEXED BY edits_by_nonce SET dismissed = max(dismissed, 1)
+                   WHERE nonce = ? AND author = ? AND seq IS NULL AND NOT pending AND id < ?";
+        execute(db, sql, (stored.edit.nonce.0, author, stored.id().0))?;
     }
     match replaces || is_replaced {
         true => obey_retractions(db, stored),

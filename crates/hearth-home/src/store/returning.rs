@@ -1,6 +1,6 @@
 //! The edits that the host may have lost, and those that wait for one which it did lose.
 
-use hearth_client::Closing;
+use hearth_core::rules::Exclusion;
 use hearth_core::{Action, Did, EditId, GroupId, limits};
 use rusqlite::Connection;
 
@@ -147,7 +147,7 @@ pub(crate) fn precedes_closings(db: &Connection, stored: &Stored) -> Result<bool
         Ok::<_, Error>(
             found
                 .iter()
-                .any(|it| Closing::of(&it.edit.action).is_some()),
+                .any(|it| Exclusion::of(&it.edit.action).is_some()),
         )
     };
     let earlier = "seq IS NULL AND NOT withdraws AND post IS NULL

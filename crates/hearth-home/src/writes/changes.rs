@@ -182,7 +182,7 @@ impl Home {
         let mut prepared = vec![Prepared { parts, ..edit }];
         if let Some(uri) = retracted {
             // Only the host can tell a server that imports a rejected copy that this is retracted too.
-            for post in self.copies_to_retract(member, group, uri).await? {
+            for post in self.copies_to_retract(member, group, uri).await?.0 {
                 let retraction = super::writing(Action::Retract { post });
                 prepared.push(self.prepare(&member.device, Some(group), retraction)?);
             }

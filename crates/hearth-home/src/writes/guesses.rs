@@ -11,13 +11,14 @@ use std::task::Poll;
 use std::time::Duration;
 
 use hearth_core::wire::ProblemCode;
-use hearth_core::{Action, EditId};
+use hearth_core::{Action, EditId, GroupId, PostUri, Verdict};
 use tokio::time::{sleep, timeout};
 
 use super::writing;
 use crate::Error;
 use crate::api::{Outbox, Status};
 use crate::home::Home;
+use crate::members::Member;
 use crate::store::edits;
 use crate::store::guesses::{self, Finding};
 use crate::views::CONFIRM_PATIENCE;
@@ -66,7 +67,13 @@ impl Home {
         let member = self.member(Some(uri.owner.as_str())).await?;
         let reply = timeout(CONFIRM_PATIENCE, self.verdict_on(&member, group, uri.post));
         let is_absent = match reply.await {
-            Ok(Ok(reply)) if !reply.verdicts.is_empty() => return settle(Finding::Sound).await,
+            Ok(Ok(reply)) if !reply.verdicts.is_empty() => {
+                let is_saved = matches!(reply.verdicts[0].verdict, Verdict::Saved(_));
+                if is_saved && !self.retract_copies(&member, group, uri).await? {
+                    return Ok(());
+                }
+                return settle(Finding::Sound).await;
+            }
             Ok(Ok(reply)) if !reply.stale => true,
             // They may have gone only since it was saved, so the other groups are asked all the same.
             Ok(Err(problem)) if problem.error == ProblemCode::Forbidden => false,
@@ -96,6 +103,22 @@ impl Home {
         settle(Finding::Missed).await?;
         self.changed.notify_waiters();
         Ok(())
+    }
+
+    /// Retracts the rejected copies of a post, which only its entry could show. Says whether that is done.
+    async fn retract_copies(
+        &self,
+        member: &Member,
+        group: GroupId,
+        uri: PostUri,
+    ) -> Result<bool, Error> {
+        let (copies, is_done) = self.copies_to_retract(member, group, uri).await?;
+        for post in copies {
+            let _turn = member.turn.lock().await;
+            let retraction = writing(Action::Retract { post });
+            self.submit(member, group, (retraction, Vec::new())).await?;
+        }
+        Ok(is_done)
     }
 
     /// Adds to each saved retraction what is in doubt of it.

@@ -72,7 +72,11 @@ fn record_of(stored: &Stored, body: Option<Blob>, uncached: bool) -> Option<Body
 impl Prepared {
     /// An edit that another server had, and whose signatures and record have been checked.
     pub(crate) fn of(item: Item) -> Result<Self, Invalid> {
-        let mut stored = Stored::open(item.run, Fate::of(item.verdict, item.refusal))?;
+        // Beside guards, that refusal is meant only for a release which does not read them.
+        let is_meant = |it: &String| item.guards.is_empty() || it != edits::NOT_SENT_PAST_BAN;
+        let fate = Fate::of(item.verdict, item.refusal.filter(is_meant));
+        let mut stored = Stored::open(item.run, fate)?;
+        item.guards.iter().for_each(|it| stored.guard_by(*it));
         (stored.unchaining, stored.is_private) = (item.unchaining, item.private);
         let record = record_of(&stored, item.body, item.uncached);
         Ok(Self {
@@ -152,7 +156,8 @@ impl Home {
                     "the outbox holds its limit of {PENDING_EDITS} pending edits; let it drain"
                 )));
             }
-            let is_public = group.and_then(|it| link.looks_public(it)) == Some(true);
+            let core = group.and_then(|it| link.client().view(it)?.core());
+            let is_public = core.is_some_and(|it| it.profile.public);
             (link.client().draft(device, group, writing)?, is_public)
         };
         let run: Blob = device.seal(group, [&queued.draft].into_iter());

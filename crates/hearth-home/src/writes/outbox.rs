@@ -24,6 +24,12 @@ const NEVER_SAVED: &str = "The post was never saved, and its text is erased.";
 /// A post that a ban hides has no hiding of its own to lift.
 const NOT_HIDDEN: &str = "No moderator has hidden this post by itself. If it does not show, its \
     author was banned with all their posts hidden, and lifting that ban shows it.";
+/// What is said of a text that the host has rejected for its guards.
+const EXPOSED: &str = "An edit that this one builds on was rejected. You wrote it after a ban, a removal \
+    or a change to private that failed, so it could have had readers whom you meant to shut out.";
+/// What is said of a copy that changes nothing.
+const SENT_ALREADY: &str = "This is already so. If another of your devices has sent it again too, only \
+    the first copy is saved.";
 
 impl Home {
     pub(crate) async fn outbox(
@@ -173,6 +179,8 @@ impl EditState {
                 state.reason = Some(rejection.reason.code().into());
                 let message = match (&stored.edit.action, rejection.reason) {
                     (Action::Hide { on: false, .. }, Reason::NoChange) => NOT_HIDDEN,
+                    (_, Reason::NoChange) if stored.edit.first_sending().is_some() => SENT_ALREADY,
+                    (_, Reason::DependencyRejected) if !stored.guards.is_empty() => EXPOSED,
                     (_, reason) => reason.sentence(),
                 };
                 state.message = Some(message.into());

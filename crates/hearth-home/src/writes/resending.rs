@@ -3,6 +3,7 @@
 //! The new edit asks for what the member meant, in the group as it is now. It names the copies of
 //! whatever else was sent again, and changes only the parts of a profile or role that the old one
 //! changed. One that could only be rejected again, be a duplicate or undo a later edit is refused.
+//! A duplicate that cannot be seen from here is rejected by the host, since each copy names the first sending.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use hearth_core::page::Core;
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::GetVerdicts;
 use hearth_core::{
-    Action, Content, EditId, Effect, GroupId, PostUri, Profile, Reason, RoleSpec, Verdict,
+    Action, Content, EditId, Effect, GroupId, Nonce, PostUri, Profile, Reason, RoleSpec, Verdict,
 };
 use tokio::time::{Instant, sleep};
 
@@ -66,7 +67,8 @@ impl Home {
         let _turn = member.turn.lock().await;
         let again = self.again_with(member, request, fetched).await?;
         if let Action::Found { profile, .. } = again.action() {
-            return (self.found(member, profile.clone(), again.composed.0.nonce)).await;
+            let nonce = again.composed.0.resends.map(Nonce::of_copies);
+            return self.found(member, profile.clone(), nonce).await;
         }
         let Some(edit) = again.unsent else {
             let edits = self.submit(member, again.group, again.composed).await?;
@@ -192,19 +194,21 @@ impl Home {
             }
             action => (writing(action), Vec::new()),
         };
-        let nonce = Some(resends::nonce_after(stored.id()));
+        let last = stored.clone();
+        let first = self.db.read(move |db| resends::first_id(db, last));
+        let resends = Some(first.await?);
         // To abandon a lost ban or change to private would free the texts behind it.
         let may_return = stored.is_stranded() && matches!(again.action, Action::Post { .. });
         Ok(Again {
             group,
-            composed: (Writing { nonce, ..again }, parts),
+            composed: (Writing { resends, ..again }, parts),
             unsent: (may_return || stored.is_stopped()).then(|| stored.id()),
             overwrites,
         })
     }
 
     /// Refuses an edit whose copy, from a device that has not synced, is among the group's newest
-    /// entries. A post is [found by its record](Self::repost) instead.
+    /// entries. The host knows of no copy that an earlier release has made. A post is [found by its record](Self::repost) instead.
     async fn check_log_for_copy(&self, member: &Member, stored: &Stored) -> Result<(), Error> {
         if stored.stands() || matches!(stored.edit.action, Action::Post { .. }) {
             return Ok(());
@@ -232,7 +236,7 @@ impl Home {
                 problem.message
             ))
         })?;
-        let copy = |it: &Stored| saved.get(&resends::nonce_after(it.id()).0);
+        let copy = |it: &Stored| saved.get(&Nonce::of_copies(it.id()).0);
         match sendings.iter().find_map(copy) {
             Some(id) => Err(Error::Invalid(format!(
                 "this edit was sent again already, on another of your devices, and is saved as {id}"
@@ -242,25 +246,28 @@ impl Home {
     }
 
     /// The rejected copies that a post's retraction must take too. If the device that sent it again
-    /// has not synced, only their having the same record shows them.
+    /// has not synced, only their having the same record shows them. Also says whether that could be
+    /// looked into.
     pub(super) async fn copies_to_retract(
         &self,
         member: &Member,
         group: GroupId,
         uri: PostUri,
-    ) -> Result<Vec<EditId>, Error> {
+    ) -> Result<(Vec<EditId>, bool), Error> {
         let known = self.db.read(move |db| {
             let tied = resends::standing_copies(db, group, &uri)?;
             Ok((tied, resends::possible_copies(db, group, &uri)?))
         });
         let (mut copies, possible) = known.await?;
-        if !possible.is_empty()
-            && let Some(cid) = self.first_cid(member, group, uri.post).await
-        {
-            let is_same = |it: &&Stored| it.edit.action.content().is_some_and(|it| it.cid == cid);
-            copies.extend(possible.iter().filter(is_same).map(Stored::id));
+        if possible.is_empty() {
+            return Ok((copies, true));
         }
-        Ok(copies)
+        let Some(cid) = self.first_cid(member, group, uri.post).await else {
+            return Ok((copies, false));
+        };
+        let is_same = |it: &&Stored| it.edit.action.content().is_some_and(|it| it.cid == cid);
+        copies.extend(possible.iter().filter(is_same).map(Stored::id));
+        Ok((copies, true))
     }
 
     /// The edit that now stands for one that is named: itself, or the member's copy of it.

@@ -85,7 +85,7 @@ impl Reads {
             revoked: self.passes.revoked(),
             node: None,
             pieces: true,
-            rules: self.passes.rules(),
+            rules: Some(hearth_core::rules::RULES_VERSION),
             identity: None,
             revocations: self.passes.signed_revocations(),
         }

@@ -75,7 +75,6 @@ struct Heard {
     /// The longest list of them that the host has signed, and its length.
     revocations: (usize, Option<Box<Signed<RevokedRelays>>>),
     stamp: Stamp,
-    rules: Option<u16>,
     /// The time by each node. Relays have no number.
     clocks: BTreeMap<Option<u16>, Clock>,
 }
@@ -119,6 +118,11 @@ impl Passes {
             hello.host == self.host,
             "it belongs to another host than these credentials do"
         );
+        // A relay greets clients before it has heard from upstream, and tells them that the host does.
+        ensure!(
+            hello.keeps_order(),
+            "it runs an earlier release; upgrade the nodes with their relays"
+        );
         if let Orders::Relay(heard) = &self.orders {
             self.epoch.hear(hello.epoch.unwrap_or(0));
             let warrant = hello.warrant.filter(|it| it.verify(self.host).is_ok());
@@ -129,7 +133,6 @@ impl Passes {
                 .chain(warrant)
                 .max_by_key(|it| it.serial);
             heard.revoked.extend(&hello.revoked);
-            heard.rules = hello.rules;
             if hello.revocations != heard.revocations.1
                 && let Some(Ok(list)) = hello.revocations.as_ref().map(|it| it.verify(self.host))
                 && list.keys.len() >= heard.revocations.0
@@ -157,14 +160,6 @@ impl Passes {
         match &self.orders {
             Orders::Node(node) => Some(node.signing_key().warrant()),
             Orders::Relay(heard) => heard.read().warrant,
-        }
-    }
-
-    /// The version of the rules that the host decides by.
-    pub(crate) fn rules(&self) -> Option<u16> {
-        match &self.orders {
-            Orders::Node(_) => Some(hearth_core::rules::RULES_VERSION),
-            Orders::Relay(heard) => heard.read().rules,
         }
     }
 

@@ -25,7 +25,7 @@ fn a_rejected_post_is_sent_again_once_and_its_copies_are_erased_with_it() {
     laptop.ok(&["pair", &b.ok(&["pair"]).text("code")]);
     let [first, second, third] = saved_at_last(&a, &b, group, text);
 
-    let resent = [&second["id"], &third["id"], &Value::Null].map(Value::clone);
+    let resent = [&third["id"], &third["id"], &Value::Null].map(Value::clone);
     for device in [&b, &laptop] {
         eventually("the device has all three", || {
             let records = device.ok(&["records", "--group", group]);
@@ -254,4 +254,75 @@ fn a_device_that_has_not_synced_does_not_send_a_revision_again_twice() {
     assert!(refusal.contains(&copy.text("id")), "{refusal}");
     b.ok(&["resend", &unsent.text("id")]);
     assert_eq!(a.texts(group), ["meet at 6", "bring cake"]);
+}
+
+#[test]
+fn a_copy_that_is_retracted_offline_and_unseen_takes_its_original_once_the_host_is_in_reach() {
+    let (mut dev, text) = (Dev::start(), "never synced");
+    let (a, b) = dev.members();
+    let (group, post, laptop) = &rejected_on_both(&mut dev, text);
+    dev.kill("home-b");
+    a.ok(&["timeout", group, &laptop.did(), "0"]);
+    let saved = laptop.ok(&["resend", &post.text("id")]);
+    dev.kill("laptop");
+    dev.restart_offline("home-b");
+    b.queue(&["retract", &saved.text("uri"), "--group", group]);
+    assert_eq!(b.records(group), [text]);
+    dev.go_online("home-b");
+    dev.until_erased("home-b", text);
+}
+
+#[test]
+fn two_devices_that_send_an_edit_again_while_they_are_apart_have_it_saved_once() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    a.ok(&["timeout", group, &b.did(), "1h"]);
+    let post = b.expect(REJECTED, &["post", group, "general", "once"]);
+    let name = b.expect(REJECTED, &["name", group, "Old"]);
+    let ids = [post, name].map(|it| it.text("id"));
+    let laptop = dev.add_paired(&b, "laptop");
+    dev.kill("home-b");
+    for id in &ids {
+        laptop.expect(REJECTED, &["resend", id]);
+    }
+    a.ok(&["timeout", group, &laptop.did(), "0"]);
+    let saved = ids.each_ref().map(|id| laptop.ok(&["resend", id]));
+    laptop.ok(&["name", group, "New"]);
+    dev.kill("laptop");
+
+    dev.restart_offline("home-b");
+    let copies = ids.each_ref().map(|id| b.queue(&["resend", id]));
+    dev.go_online("home-b");
+    for (copy, saved) in copies.iter().zip(&saved) {
+        let verdict = b.verdict(copy);
+        assert_eq!(verdict["reason"], "no_change");
+        assert_eq!(verdict["cause"], saved["seq"]);
+    }
+    assert_eq!(a.texts(group), ["once"]);
+}
+
+#[test]
+fn so_they_do_if_a_carrier_brings_the_first_copy() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let (group, post, laptop) = &rejected_on_both(&mut dev, "once");
+    let resend = ["resend", &post.text("id")];
+    a.ok(&["timeout", group, &b.did(), "0"]);
+    for server in [&a, laptop] {
+        server.fresh(&["members", group]);
+    }
+    dev.kill("home-b");
+    for name in ["home-a", "laptop"] {
+        dev.go_offline(name);
+    }
+    laptop.queue(&resend);
+    assert_eq!(laptop.meet_once(&a)["given"], 1);
+    dev.kill("laptop");
+    dev.restart_offline("home-b");
+    let second = b.queue(&resend);
+    dev.go_online("home-a");
+    eventually("it is delivered", || a.texts(group) == ["once"]);
+    dev.go_online("home-b");
+    assert_eq!(b.verdict(&second)["reason"], "no_change");
 }

@@ -67,6 +67,7 @@ impl History {
             );
             Item::Edit {
                 unchaining: None,
+                guards: Vec::new(),
                 parts: Vec::new(),
                 run,
                 verdict,

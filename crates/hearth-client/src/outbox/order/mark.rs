@@ -1,9 +1,9 @@
 //! What an edit means for the order of its author's other edits.
 
+use hearth_core::rules::Exclusion;
 use hearth_core::rules::seal::outlasts_a_closing;
 use hearth_core::{Action, Class, Did, Edit, EditId, Profile, text};
 
-use crate::outbox::Closing;
 use crate::outbox::edit::subject;
 
 /// What an edit may pass. An action that is not listed passes nothing.
@@ -28,6 +28,22 @@ pub(super) enum Move {
     Departs,
 }
 
+/// The kind of an [`Exclusion`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Closing {
+    Private,
+    Member,
+}
+
+impl Closing {
+    fn of(whom: Exclusion) -> Self {
+        match whom {
+            Exclusion::Strangers => Self::Private,
+            Exclusion::Banned(_) | Exclusion::Removed(_) => Self::Member,
+        }
+    }
+}
+
 /// All that the order needs to know of an edit. Subjects are 64-bit digests: a collision can only
 /// order two of one author's edits needlessly.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +64,7 @@ pub(super) struct Mark {
     pub(super) is_barrier: bool,
     /// Whom it shuts out, if it is not a revocation.
     pub(super) closing: Option<Closing>,
+    pub(super) is_resend: bool,
     pub(super) has_body: bool,
     /// Whether the first version of the rules lacks its action.
     pub(super) is_novel: bool,
@@ -64,7 +81,8 @@ pub(super) struct Mark {
 impl Mark {
     pub(super) fn of(edit: &Edit, author: Option<Did>) -> Self {
         let action = &edit.action;
-        let (rank, closing) = (rank(action), Closing::of(action));
+        let (rank, closing) = (rank(action), Exclusion::of(action).map(Closing::of));
+        let is_resend = edit.first_sending().is_some();
         // Whatever it passed could be rejected for want of the right that it gives up.
         let resigns = match *action {
             Action::AssignRole { member, on, .. } => !on && Some(member) == author,
@@ -80,7 +98,10 @@ impl Mark {
         Self {
             rank,
             is_urgent: action.class() != Class::Ordinary,
-            after: edit.after.filter(|_| rank != Rank::Withdrawal),
+            after: edit
+                .after
+                .filter(|_| rank != Rank::Withdrawal && !is_resend),
+            is_resend,
             names: action.names(),
             switch: switch(action),
             pin: match action {

@@ -22,16 +22,15 @@ mod mark;
 mod merging;
 mod plan;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
 use hearth_core::page::Core;
+use hearth_core::rules::Exclusion;
 use hearth_core::{Action, Did, Edit, EditId, PublicKey, Reason, Retry, Signature, Verdict, Wait};
 
-use self::mark::{Mark, Move, Rank};
+use self::mark::{Closing, Mark, Move, Rank};
 use self::plan::Plan;
-use super::Closing;
-use super::QueueId;
 use super::edit::subject;
 
 /// Rises with each edit.
@@ -63,9 +62,6 @@ pub(super) enum Gate {
     Unchained,
     /// Not before this edit has a verdict, nor may it be given to a carrier.
     Held(EditId),
-    /// Not before this edit has a verdict, since a link between them may have been abandoned. A carrier
-    /// may have it, and waits likewise.
-    Behind(EditId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,10 +82,6 @@ struct Entry {
     is_own: bool,
     /// If not, that key's signature which frees it from its `after`.
     unchaining: Option<Box<Signature>>,
-    /// The queue of the run that it is carried in, once it has one.
-    carried: Option<QueueId>,
-    /// Whether that run has been told to come again, other than for an edit that it waits for.
-    is_put_off: bool,
     prospect: Prospect,
     /// Whether it is withdrawn itself, and not only by way of its key.
     is_taken_back: bool,
@@ -107,13 +99,21 @@ struct Entry {
     is_stranded: bool,
     /// Whether it is [novel](Mark::is_novel), or follows or names an edit of which this holds.
     may_be_early: bool,
+    /// Whether it is a text with a [guard](super::guards) that has failed.
+    is_exposed: bool,
     // The rest is the plan's.
     gate: Gate,
+    /// What the host is to keep it behind, since neither its chain nor its action does.
+    behind: Vec<EditId>,
+    /// Whether the barriers before it go with it, as its guards.
+    is_guarded: bool,
+    /// Whether it or an earlier link of its chain has either, which a carrier would drop.
+    is_bound: bool,
+    /// Whether it is an ordinary edit, or needs one by way of any others.
+    trails: bool,
     jam: Option<Jam>,
     /// The nearest edit in its chain that others do not pass.
     ahead: Option<Place>,
-    /// Its `after`, if it may reach the host ahead of that.
-    outruns: Option<Place>,
     /// The start of its *strand*: a stretch of a chain that has no branch, cut or doomed link.
     strand: Place,
     ends_strand: bool,
@@ -128,14 +128,8 @@ impl Entry {
         self.jam > Some(Jam::Sealed)
     }
 
-    /// Whether it is sent after `earlier`, though each is carried in a run of its own. The lanes of one
-    /// kind are served by their numbers, and those of one key by their ids once they have been held.
-    fn is_carried_behind(&self, earlier: &Self) -> bool {
-        let queues = earlier.carried.zip(self.carried);
-        queues.is_some_and(|(first, next)| first.1 == next.1 && first.0 < next.0)
-            && earlier.signer == self.signer
-            && earlier.id < self.id
-            && (self.is_put_off || !earlier.is_put_off)
+    fn may_be_saved(&self) -> bool {
+        !self.is_taken_back && self.prospect != Prospect::Void
     }
 
     /// Whether this client can free it from its `after`.
@@ -172,6 +166,8 @@ pub(super) struct Order {
     /// Whether any other may be slow too, since the view that says which are is stale.
     doubts_channels: bool,
     may_unchain: bool,
+    /// Whether the host would drop a run's conditions, so that edits are held back here instead.
+    lacks_conditions: bool,
     /// The highest id that it has held.
     newest: Option<EditId>,
     /// Whether it has held another device's edit.
@@ -183,13 +179,14 @@ pub(super) struct Order {
     pub(super) is_stale: bool,
     /// How many edits have ended.
     pub(super) ends: u64,
+    /// How many had when the plan was made.
+    planned_ends: u64,
 }
 
 impl Order {
-    pub(super) fn new(author: Did, may_unchain: bool, doubts_channels: bool) -> Self {
+    pub(super) fn new(author: Did, doubts_channels: bool) -> Self {
         Self {
             author: Some(author),
-            may_unchain,
             doubts_channels,
             next: FIRST_NEW,
             ..Self::default()
@@ -259,8 +256,6 @@ impl Order {
             signer: subject(key),
             is_own,
             unchaining: None,
-            carried: None,
-            is_put_off: false,
             prospect: Prospect::Sound,
             is_taken_back: false,
             told: None,
@@ -270,10 +265,14 @@ impl Order {
             is_apart: place < FIRST_NEW,
             is_stranded: false,
             may_be_early: mark.is_novel || follows_early,
+            is_exposed: false,
             gate: Gate::Open,
+            behind: Vec::new(),
+            is_guarded: false,
+            is_bound: false,
+            trails: false,
             jam: None,
             ahead: None,
-            outruns: None,
             strand: place,
             ends_strand: true,
             is_awaited: false,
@@ -312,12 +311,10 @@ impl Order {
         }
     }
 
-    /// An edit is queued in a run that was sealed already.
-    pub(super) fn carry(&mut self, id: EditId, queue: QueueId) {
+    /// A text has a guard that has failed. Only the host can be given it, so nothing new is chained to it.
+    pub(super) fn expose(&mut self, id: EditId) {
         if let Some(&place) = self.places.get(&id) {
-            let entry = self.entry_mut(place);
-            let is_again = entry.carried.replace(queue).is_some();
-            self.is_stale |= is_again || entry.outruns.is_some();
+            self.entry_mut(place).is_exposed = true;
         }
     }
 
@@ -344,7 +341,8 @@ impl Order {
         self.ends += 1;
         let is_in_turn = verdict.is_some()
             && entry.gate == Gate::Open
-            && (entry.mark.after).is_none_or(|it| !self.places.contains_key(&it));
+            && (entry.mark.after.iter().chain(&entry.behind))
+                .all(|it| !self.places.contains_key(it));
         self.is_stale |= !is_in_turn || entry.is_awaited || entry.jam.is_some();
         if entry.mark.moves == Some(Move::Joins) && matches!(verdict, Some(Verdict::Saved(_))) {
             for (_, earlier) in self.entries.range_mut(..place) {
@@ -363,29 +361,21 @@ impl Order {
 
     /// An edit is still pending, and nothing more is to wait for it. But no text may pass a change to private.
     pub(super) fn strand(&mut self, id: EditId) {
-        match self.get(&id).and_then(|it| it.mark.closing) {
-            Some(Closing::Private) => self.keep_apart(id),
-            _ => self.end(id, None),
+        if self.get(&id).and_then(|it| it.mark.closing) != Some(Closing::Private) {
+            return self.end(id, None);
         }
-    }
-
-    /// A closing that is here goes on holding back texts, and what sets the same thing, until it ends.
-    pub(super) fn keep_apart(&mut self, id: EditId) {
         let entry = self.entry_mut(self.places[&id]);
         (entry.is_apart, entry.is_stranded) = (true, true);
         self.is_stale = true;
     }
 
-    /// Takes the host's word that an edit has no verdict for now. `has_lost` is whether the host has
-    /// ever lost data, if that is known.
-    pub(super) fn hear(&mut self, id: EditId, retry: Retry, sent: Sending, has_lost: Option<bool>) {
+    /// Takes the host's word that an edit has no verdict for now. `has_lost` is whether the host
+    /// is known to have lost data.
+    pub(super) fn hear(&mut self, id: EditId, retry: Retry, sent: Sending, has_lost: bool) {
         self.merge();
         let Some(&place) = self.places.get(&id) else {
             return;
         };
-        if retry.why != Wait::Waiting && self.entries[&place].carried.is_some() {
-            self.is_stale |= !std::mem::replace(&mut self.entry_mut(place).is_put_off, true);
-        }
         let Entry { mark, gate, .. } = *self.entries[&place];
         let can_sign = self.entries[&place].can_sign();
         let told = match (retry.why, retry.edit) {
@@ -414,11 +404,9 @@ impl Order {
                 None if mark.names.contains(&Some(awaited)) || !can_sign => Some(Jam::Missing),
                 // Its `after` was refused, or rejected ahead of its turn. After a loss it may be on its
                 // way back, and be a join.
-                None => match has_lost {
-                    Some(true) => None,
-                    _ if self.may_unchain => return self.cut(id),
-                    _ => Some(Jam::Missing),
-                },
+                None if has_lost => None,
+                None if self.may_unchain => return self.cut(id),
+                None => Some(Jam::Missing),
             },
             _ => return,
         };
@@ -449,15 +437,18 @@ impl Order {
         }
     }
 
-    /// Says whether the server in use can free an edit from its `after`.
-    pub(super) fn set_may_unchain(&mut self, may_unchain: bool) {
-        self.is_stale |= std::mem::replace(&mut self.may_unchain, may_unchain) != may_unchain;
+    /// Says what the server in use is too old for.
+    pub(super) fn set_host(&mut self, lacks_unchaining: bool, lacks_conditions: bool) {
+        let new = (!lacks_unchaining, lacks_conditions);
+        self.is_stale |= new != (self.may_unchain, self.lacks_conditions) && !self.is_empty();
+        (self.may_unchain, self.lacks_conditions) = new;
     }
 
     /// Makes the plan anew.
     pub(super) fn replan(&mut self) {
         self.merge();
         (self.plan, self.is_stale) = (Plan::default(), false);
+        self.planned_ends = self.ends;
         for place in Vec::from_iter(self.entries.keys().copied()) {
             self.entry_mut(place).is_awaited = false;
             self.settle_place(place);
@@ -476,9 +467,36 @@ impl Order {
         held.map(|it| it.id).collect()
     }
 
+    /// The pending edits that the host is to keep this one behind.
+    pub(super) fn behind(&self, id: &EditId) -> impl Iterator<Item = EditId> {
+        let all = self.get(id).into_iter().flat_map(|it| &it.behind);
+        all.copied().filter(|it| self.places.contains_key(it))
+    }
+
+    /// The pending edits that guard a text.
+    pub(super) fn guards(&self, id: &EditId) -> impl Iterator<Item = EditId> {
+        let place = self.places.get(id).filter(|it| self.entries[it].is_guarded);
+        let barriers = place
+            .into_iter()
+            .flat_map(|it| self.plan.barriers.range(..it));
+        barriers.map(|it| self.entries[it].id)
+    }
+
+    /// Whether an edit is moderation that cannot be decided before some ordinary edit is.
+    pub(super) fn trails(&self, id: &EditId) -> bool {
+        self.get(id)
+            .is_some_and(|it| it.trails && it.mark.is_urgent)
+    }
+
+    /// Calls for a new plan if an edit's conditions may have been met since the last.
+    pub(super) fn doubt_binding(&mut self, id: &EditId) {
+        self.is_stale |=
+            self.ends != self.planned_ends && self.get(id).is_some_and(|it| it.is_bound);
+    }
+
     /// Whether an edit is here, and would keep its order in a carrier's hands.
     pub(super) fn may_entrust(&self, id: &EditId) -> bool {
-        self.gate(id).is_some_and(|it| !matches!(it, Gate::Held(_)))
+        (self.get(id)).is_some_and(|it| !matches!(it.gate, Gate::Held(_)) && !it.is_bound)
     }
 
     /// Whether both edits are here, and in this order.
@@ -494,41 +512,39 @@ impl Order {
     /// Whether a new light edit may be chained to this one.
     pub(super) fn may_follow(&self, id: &EditId) -> bool {
         self.get(id).is_some_and(|it| {
-            !it.is_passed() && it.jam != Some(Jam::Doubted) && it.prospect == Prospect::Sound
+            !it.is_passed()
+                && it.jam != Some(Jam::Doubted)
+                && it.prospect == Prospect::Sound
+                && !it.is_exposed
         })
     }
 
-    /// Whom an edit shuts out, if it is here and was not saved before a loss. Nothing has waited for a
-    /// ban or removal that is abandoned, so nothing rests on that.
-    pub(super) fn closing(&self, id: &EditId) -> Option<Closing> {
-        let place = self.places.get(id)?;
-        let entry = &self.entries[place];
-        let stands = |it: &Closing| *it == Closing::Private || !entry.is_taken_back;
-        let closing = entry.mark.closing.filter(stands);
-        closing.filter(|_| *place >= FIRST_NEW || entry.is_stranded)
+    /// Whether an edit is here, is not from before a loss, and with this verdict fails to shut someone
+    /// out. Nothing has waited for a ban or removal that is abandoned, so nothing rests on that.
+    pub(super) fn fails(&self, id: &EditId, verdict: Verdict) -> bool {
+        let (Verdict::Rejected(why), Some(entry)) = (verdict, self.get(id)) else {
+            return false;
+        };
+        (entry.mark.closing).is_some_and(|it| it == Closing::Private || !entry.is_taken_back)
+            && (self.places[id] >= FIRST_NEW || entry.is_stranded)
+            && Exclusion::fails_by(why, entry.mark.is_resend)
     }
 
-    /// The posts and revisions that were written after an edit that is here, and what names them.
-    pub(super) fn texts_after(&self, id: &EditId) -> Vec<EditId> {
-        self.with_dependents(self.places[id], |it| it.has_body)
+    /// The posts and revisions that were written after an edit that is here.
+    pub(super) fn texts_after(&mut self, id: &EditId) -> Vec<EditId> {
+        self.merge();
+        let later = self.entries.range(self.places[id]..).map(|it| it.1);
+        let texts = later.filter(|it| it.mark.has_body && it.may_be_saved());
+        texts.map(|it| it.id).collect()
     }
 
-    /// The new edits that name this one, and what names them.
-    pub(super) fn built_on(&self, id: EditId) -> Vec<EditId> {
-        self.with_dependents(FIRST_NEW, |it| it.names.contains(&Some(id)))
-    }
-
-    /// The edits from `first` on that may still be saved, and that are picked or name one that is.
-    fn with_dependents(&self, first: Place, picks: impl Fn(&Mark) -> bool) -> Vec<EditId> {
-        let mut found = HashSet::default();
-        for (_, it) in self.entries.range(first..) {
-            let is_open = !it.is_taken_back && it.prospect != Prospect::Void;
-            let names_one = it.mark.names.iter().flatten().any(|id| found.contains(id));
-            if is_open && it.mark.rank != Rank::Withdrawal && (picks(&it.mark) || names_one) {
-                found.insert(it.id);
-            }
+    /// Adds to `edits` the new ones that name any of them, directly or through each other.
+    pub(super) fn add_dependents(&mut self, edits: &mut BTreeSet<EditId>) {
+        self.merge();
+        for (_, it) in self.entries.range(FIRST_NEW..) {
+            let names_one = it.mark.names.iter().flatten().any(|id| edits.contains(id));
+            edits.extend((names_one && it.may_be_saved()).then_some(it.id));
         }
-        found.into_iter().collect()
     }
 
     /// What a new edit would need.

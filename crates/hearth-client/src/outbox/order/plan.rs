@@ -1,17 +1,35 @@
 //! What each pending edit must wait for, worked out in one pass from the oldest to the newest.
 //!
-//! The host enforces an edit's `after` and the edits that it names. Whatever else the edit needs is
-//! enforced here, by holding it back. So when an edit gets its verdict, all that it needed has one
+//! The host enforces an edit's `after` and the edits that it names. Whatever else the edit needs goes
+//! with it as a [condition](hearth_core::Conditions). It is held back here only for a need that may
+//! take long, or if the host is too old. So when an edit gets its verdict, all that it needed has one
 //! too, and a later edit that needs it need not look at those. The edits that are not yet *covered*
 //! in that way are the [`Front`]. An edit that is jammed or doomed covers nothing.
 
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
-use hearth_core::EditId;
+use hearth_core::{EditId, limits};
 
 use super::mark::{Mark, Move, Rank, retraction_of};
 use super::{Entry, FIRST_NEW, Gate, Jam, Order, Place, Prospect};
+use crate::outbox::FAILED_GUARDS;
+
+/// The most edits that one edit is sent behind. It is held back while there are more.
+const BEHIND: usize = 64;
+/// The same for a text's pending guards.
+const GUARDS: usize = limits::RUN_GUARDS - FAILED_GUARDS;
+
+/// What an edit must wait for, beyond its chain and the edits that it names.
+#[derive(Default)]
+struct Unmet {
+    /// What the host can be asked to wait for.
+    behind: Vec<Place>,
+    /// Whether that also goes for the barriers.
+    is_guarded: bool,
+    /// What it is held back for instead.
+    held_for: Option<Place>,
+}
 
 /// The edits that no later one covers.
 #[derive(Default)]
@@ -35,7 +53,7 @@ pub(super) struct Plan {
     switches: HashMap<u64, Place>,
     /// The newest post to each channel, of those that will be saved in their turn.
     posts: HashMap<u64, Place>,
-    barriers: BTreeSet<Place>,
+    pub(super) barriers: BTreeSet<Place>,
     /// The newest barrier that is jammed.
     wall: Option<Place>,
     /// The newest edit that waits for a seal to go, and may free a name.
@@ -182,7 +200,7 @@ impl Order {
     pub(super) fn doubted_post(&self, mark: &Mark) -> Option<Place> {
         let channel = mark.channel.filter(|_| self.doubts_channels)?;
         let last = self.plan.posts.get(&channel).copied();
-        last.filter(|it| self.entries[it].jam.is_none())
+        last.filter(|it| self.entries[it].jam.is_none() && !self.entries[it].is_exposed)
     }
 
     /// Whether the host decides `earlier` before `later`, by the chain of their `after`s.
@@ -190,17 +208,16 @@ impl Order {
         earlier <= later && self.entries[&earlier].strand == self.entries[&later].strand
     }
 
-    /// The [`tie`](Entry::tie) of an edit at `place`, and a tie that only a link keeps it behind.
+    /// The [`tie`](Entry::tie) of an edit at `place`, and the ties that only a link keeps it behind.
     ///
-    /// A link that is abandoned or unchained is decided early, and another device may do either
-    /// unseen. So the edit is held for such a tie.
+    /// Another device may unchain a link unseen. So the edit waits for such a tie by name.
     fn moorings(
         &self,
         place: Place,
         mark: &Mark,
         needs: &[Place],
         follows: Option<Place>,
-    ) -> (Option<EditId>, Option<Place>) {
+    ) -> (Option<EditId>, Vec<Place>) {
         let departs = mark.moves == Some(Move::Departs);
         let mut ties = match departs {
             true => needs.to_vec(),
@@ -210,38 +227,48 @@ impl Order {
         let anchors = ties.iter().filter_map(|&tie| {
             let entry = &self.entries[&tie];
             match Some(tie) == follows {
+                true if departs && entry.is_bound => Some(tie),
                 true if departs => self.before(tie, &entry.mark.after?),
                 true => self.before(tie, &entry.tie?),
                 false => Some(tie),
             }
         });
         let tie = ties.iter().max().map(|it| self.entries[it].id);
-        (tie, anchors.max())
+        (tie, anchors.collect())
     }
 
-    /// Whether an edit may reach the host ahead of its `after`, and must not be decided ahead of it.
-    /// Moderation is sent before the rest, and another device's edits as they are handed in.
-    fn may_outrun(&self, entry: &Entry, after: Place) -> bool {
-        let before = &self.entries[&after];
-        let are_light = [entry, before].iter().all(|it| it.mark.rank == Rank::Light);
-        let is_sent_apart = match entry.is_own && before.is_own {
-            true => entry.mark.is_urgent && !before.mark.is_urgent,
-            false => !entry.is_carried_behind(before),
+    /// Says who is to keep an edit `behind` these others, and behind the barriers if it is a text.
+    fn unmet(&self, entry: &Entry, mut behind: Vec<Place>) -> Unmet {
+        // Whether a leaving must wait for a slow post shows only in the host's answer to that post.
+        let waits_here = self.lacks_conditions
+            || entry.is_apart
+            || entry.is_misplaced
+            || entry.mark.moves == Some(Move::Departs);
+        let holds = |place: &Place| {
+            let it = &self.entries[place];
+            waits_here || it.is_apart || it.jam.is_some() || matches!(it.gate, Gate::Held(_))
         };
-        !before.is_apart && before.jam.is_none() && is_sent_apart && !are_light
-    }
-
-    /// The edit that one which is chained to `link` would pass, if a link were abandoned.
-    ///
-    /// The host rejects an abandoned edit as it comes, and this client may not know of the abandonment.
-    /// So nothing is sent behind a link that may come early, until that link's `after` has its verdict.
-    fn passed_by_way_of(&self, link: Place) -> Option<Place> {
-        let link = &self.entries[&link];
-        let inherited = match link.gate {
-            Gate::Behind(id) => self.places.get(&id).copied(),
-            _ => None,
-        };
-        (link.outruns.filter(|it| self.entries.contains_key(it))).or(inherited)
+        behind.sort_unstable();
+        behind.dedup();
+        let is_text = entry.mark.has_body && entry.prospect != Prospect::Void;
+        let barriers = self.plan.barriers.iter().copied().take_while(|_| is_text);
+        let mut barriers =
+            barriers.filter(|it| !entry.is_misplaced || self.entries[it].id < entry.id);
+        let held_for = (behind.iter().copied().rfind(holds))
+            .or_else(|| barriers.clone().take(GUARDS).find(holds))
+            .or_else(|| barriers.clone().nth(GUARDS))
+            .or_else(|| behind.iter().copied().nth_back(BEHIND));
+        match held_for {
+            Some(_) => Unmet {
+                held_for,
+                ..Unmet::default()
+            },
+            None => Unmet {
+                behind,
+                is_guarded: barriers.next().is_some(),
+                held_for,
+            },
+        }
     }
 
     /// Whether the host keeps an edit behind the one at `earlier` with no chain.
@@ -297,29 +324,36 @@ impl Order {
         let is_enforced = |need: Place| {
             follows.is_some_and(|it| self.leads_to(need, it)) || self.is_named(&mark, need)
         };
-        let unmet = needs.iter().copied().filter(|it| !is_enforced(*it)).max();
-        // A chain is no guard for a text: a link that is abandoned, unchained or returning is decided early.
-        let guards = mark.has_body && prospect != Prospect::Void;
-        let mut barriers = self.plan.barriers.iter().copied().take_while(|_| guards);
-        let is_earlier = |it| !entry.is_misplaced || self.entries[&it].id < entry.id;
-        let unmet = unmet.or_else(|| barriers.find(|it| is_earlier(*it)));
-        let doubted = self.doubted_post(&mark);
-        let unmet = unmet.or(doubted.filter(|it| !is_free && !is_enforced(*it)));
-        let (tie, anchor) = match is_free || needs.is_empty() {
-            true => (None, None),
+        let mut behind = Vec::from_iter(needs.iter().copied().filter(|it| !is_enforced(*it)));
+        // A device that has not heard of its withdrawal may count on it to keep its turn.
+        if prospect == Prospect::Void
+            && !(entry.is_apart || entry.is_misplaced || self.lacks_conditions)
+        {
+            let is_on_its_way =
+                |it: &Entry| it.jam.is_none() && !it.is_apart && !matches!(it.gate, Gate::Held(_));
+            let usual = self.needs(place, &mark, None).0.into_iter();
+            behind.extend(usual.filter(|it| !is_enforced(*it) && is_on_its_way(&self.entries[it])));
+        }
+        let (tie, anchors) = match is_free || needs.is_empty() {
+            true => (None, Vec::new()),
             false => self.moorings(place, &mark, &needs, follows),
         };
-        let unmet = unmet.or(anchor);
-        let is_held = |it: &Place| matches!(self.entries[it].gate, Gate::Held(_));
-        let outruns = after.filter(|it| !is_free && self.may_outrun(entry, *it));
-        let behind = (after.filter(|_| !is_free)).and_then(|it| self.passed_by_way_of(it));
-        let gate = match unmet.or(after.filter(|it| !is_free && is_held(it))) {
-            Some(need) => Gate::Held(self.entries[&need].id),
+        behind.extend(anchors);
+        let unmet = self.unmet(entry, behind);
+        let doubted = self.doubted_post(&mark);
+        let held_for = (unmet.held_for).or(doubted.filter(|it| !is_free && !is_enforced(*it)));
+        let link = after.filter(|_| !is_free).map(|it| &self.entries[&it]);
+        let held_link = link.filter(|it| matches!(it.gate, Gate::Held(_)));
+        let gate = match held_for.map(|it| &self.entries[&it]).or(held_link) {
+            Some(need) => Gate::Held(need.id),
             None if is_cut => Gate::Unchained,
-            None => behind.map_or(Gate::Open, |it| Gate::Behind(self.entries[&it].id)),
+            None => Gate::Open,
         };
+        let behind = Vec::from_iter(unmet.behind.iter().map(|it| self.entries[it].id));
+        let is_bound = !behind.is_empty() || unmet.is_guarded || link.is_some_and(|it| it.is_bound);
+        let trails = !mark.is_urgent || needs.iter().any(|it| self.entries[it].trails);
 
-        for need in unmet.into_iter().chain(behind) {
+        if let Some(need) = held_for {
             self.entry_mut(need).is_awaited = true;
         }
         let strand = follows
@@ -330,7 +364,8 @@ impl Order {
             });
         let entry = self.entries.get_mut(&place).expect("a listed edit");
         (entry.gate, entry.jam, entry.ahead) = (gate, jam, ahead);
-        (entry.tie, entry.outruns) = (tie, outruns);
+        (entry.tie, entry.behind, entry.trails) = (tie, behind, trails);
+        (entry.is_guarded, entry.is_bound) = (unmet.is_guarded, is_bound);
         (entry.strand, entry.ends_strand) = (strand.unwrap_or(place), true);
         if prospect == Prospect::Sound {
             self.plan.add(place, entry, follows, !entry.is_misplaced);

@@ -11,7 +11,6 @@ use hearth_core::wire::call::{BodyRef, GetVerdicts};
 use hearth_core::wire::{AttachedBody, Call, Reply, Submission};
 use hearth_core::{Answer, EditId, GroupId, Seq, Wait};
 
-use super::chains::Walks;
 use super::{Cargo, Held, Hold};
 use crate::{Client, Event};
 
@@ -38,8 +37,6 @@ pub(super) struct Trips {
     /// Those of them that wait for another edit. They hold up no others, since a peer can make
     /// any number that wait for ever.
     waiting: BTreeSet<EditId>,
-    /// Those that are kept [behind](super::chains) each open one, until its trip ends.
-    behind: BTreeMap<EditId, BTreeSet<EditId>>,
     /// Whether this server is bringing back its own edits to the group, so that a seal may be still to begin.
     pub(super) is_returning: bool,
     /// The first head that the host gave once this server's own edits were back. Any seal has begun by then.
@@ -58,8 +55,6 @@ impl Trips {
     pub(super) fn end(&mut self, id: EditId) {
         self.sent.remove(&id);
         self.waiting.remove(&id);
-        let freed = self.behind.remove(&id).into_iter().flatten();
-        self.due.extend(freed.map(|it| (0, true, it)));
     }
 }
 
@@ -187,13 +182,7 @@ impl Hold {
                 }
             }
         }
-        let mut walks = Walks::default();
         for id in ids {
-            let open = self.parcels.get(&id).filter(|held| held.is_open());
-            if let Some(awaited) = open.and_then(|held| self.awaited_by(held.link, &mut walks)) {
-                self.keep_behind(awaited, id);
-                continue;
-            }
             match self.parcels.get(&id) {
                 Some(held) if held.is_open() && self.yields(client, group, held) => {
                     self.trips.plan(id, held, client.now_ms() + YIELD_MS);
@@ -240,19 +229,6 @@ impl Hold {
             client.cancel(group, &self.parcels[&id].author, id);
             self.trips.end(id);
             self.rest(client, id);
-        }
-    }
-
-    /// What is behind a parcel that waits in vain does so too, and gives way with it.
-    fn keep_behind(&mut self, awaited: EditId, id: EditId) {
-        self.trips.behind.entry(awaited).or_default().insert(id);
-        let (rests, mut next) = (self.parcels[&awaited].rests, vec![id]);
-        while let Some(id) = next.pop() {
-            let held = self.parcels.get_mut(&id);
-            if let Some(held) = held.filter(|it| it.is_open() && it.rests < rests) {
-                held.rests = rests;
-                next.extend(self.trips.behind.get(&id).into_iter().flatten());
-            }
         }
     }
 

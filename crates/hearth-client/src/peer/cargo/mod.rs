@@ -10,7 +10,6 @@
 //! as it was taken. One that its owner forbids to cache is never kept.
 
 mod carrying;
-mod chains;
 mod quota;
 mod yielding;
 
@@ -25,7 +24,6 @@ use hearth_core::{
 use serde::{Deserialize, Serialize};
 
 use self::carrying::Trips;
-use self::chains::Link;
 pub use self::quota::Quota;
 use self::yielding::UnderSeal;
 use super::{Genuine, Item, Stamp};
@@ -56,7 +54,6 @@ struct Held {
     parcel: Parcel,
     author: Did,
     withdraws: bool,
-    link: Link,
     under_seal: UnderSeal,
     /// The post that it retracts, or gives the body with this hash.
     post: Option<(PostUri, Option<Cid>)>,
@@ -72,7 +69,6 @@ impl Held {
             parcel,
             author: edit.author,
             withdraws: edit.action.class() == Class::Withdrawal,
-            link: Link::of(edit),
             under_seal: UnderSeal::of(edit),
             post: edit
                 .uri()

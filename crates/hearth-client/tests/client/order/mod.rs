@@ -1,10 +1,12 @@
 //! A member's edits keep the order in which they were written.
 
 mod devices;
+mod guards;
 mod random;
 mod script;
 mod sealed;
 mod state;
+mod whole;
 
 use hearth_client::*;
 use hearth_core::*;

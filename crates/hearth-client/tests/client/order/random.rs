@@ -321,3 +321,21 @@ fn no_edit_passes_another_by_way_of_a_carrier_that_lacks_part_of_their_chain() {
 fn no_edit_passes_one_that_is_chained_to_a_stuck_edit_by_way_of_an_abandoned_link() {
     check(FIRST_WITH_SLIPS + 16_822, Carrier::HasLinks);
 }
+
+#[test]
+fn a_leaving_does_not_rely_on_a_link_that_was_sent_ahead_of_a_slow_post() {
+    check(792, Carrier::LacksLinks);
+}
+
+#[test]
+#[ignore = "takes minutes; SEEDS says how many to try of each kind"]
+fn many_seeds() {
+    use rayon::prelude::*;
+    let count = std::env::var("SEEDS").map_or(20_000, |it| it.parse().unwrap());
+    let seeds = (0..count)
+        .into_par_iter()
+        .flat_map(|it: u64| [it, FIRST_WITH_SLIPS + it]);
+    let fails =
+        |seed: &u64| std::panic::catch_unwind(|| check(*seed, Carrier::LacksLinks)).is_err();
+    assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [0; 0]);
+}

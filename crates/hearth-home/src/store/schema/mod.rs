@@ -80,6 +80,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("11-sign-ups.sql"),
             // Texts that are owed until the host has them safely.
             include_str!("11-owing.sql"),
+            // Texts behind a ban or a change to private that has failed.
+            include_str!("11-guards.sql"),
         ],
     ),
 ];

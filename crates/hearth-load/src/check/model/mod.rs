@@ -128,6 +128,8 @@ pub(super) struct Model {
     withdrawn: HashMap<(Print, Own), Seq>,
     /// What outsiders have taken back at any time, with no entry to show for it.
     withdrawn_by_outsiders: HashSet<(Print, Own)>,
+    /// When each author wrote the first of their bans, removals and changes to private that failed.
+    failed_to_shut_out: HashMap<Print, u64>,
 }
 
 impl Model {
@@ -147,6 +149,19 @@ impl Model {
             && matches!(reason, Reason::NothingToRetract | Reason::NotMember)
         {
             self.withdrawn_by_outsiders.insert((request.author, own));
+        }
+        let shuts_out = match &request.edit.action {
+            Action::SetProfile { profile, .. } => !profile.public,
+            Action::Ban { on, .. } => *on,
+            action => matches!(action, Action::BanAndHide { .. } | Action::Remove { .. }),
+        };
+        let harmless = [Reason::Abandoned, Reason::NoChange, Reason::NoSuchMember];
+        if shuts_out && !harmless.contains(&reason) {
+            let first_us = self
+                .failed_to_shut_out
+                .entry(request.author)
+                .or_insert(u64::MAX);
+            *first_us = request.edit.created_us.min(*first_us);
         }
     }
 
@@ -176,6 +191,13 @@ impl Model {
         self.judge_bar(request, Own::Edit(id), Reason::Abandoned, &mut judgment);
         self.people
             .judge_author(request, *times_ms.start(), &mut judgment);
+        // The record does not show a text's guards, but only such an edit can be one that fails.
+        let failed_us = self.failed_to_shut_out.get(&request.author);
+        if request.edit.action.content().is_some()
+            && failed_us.is_some_and(|it| *it <= request.edit.created_us)
+        {
+            judgment.tolerate(Reason::DependencyRejected);
+        }
         let mut targets_saved = true;
         for target in request.targets() {
             match fates.verdict(&target) {

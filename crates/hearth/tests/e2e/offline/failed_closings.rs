@@ -7,6 +7,9 @@ use serde_json::Value;
 
 use crate::harness::{Cli, Dev, Fields, NODES, eventually};
 
+/// The host's reason for a text that would gain a reader.
+const EXPOSED: &str = "dependency_rejected";
+
 /// Mo, on `home-a`, is a member of a group of Bob's, and may not ban him.
 struct Scene {
     dev: Dev,
@@ -52,6 +55,24 @@ impl Scene {
         queued
     }
 
+    /// Has a stopped server list a post as it would once an older host could not judge its guards.
+    fn give_up_on(&self, name: &str, post: &Value) {
+        let db = rusqlite::Connection::open(self.dev.process(name).dir.join("home.db")).unwrap();
+        let id: hearth_core::EditId = post.text("id").parse().unwrap();
+        let sql = "UPDATE edits SET refusal = ? WHERE id = ?";
+        assert_eq!(db.execute(sql, (hearth_client::UNGUARDED, id.0)), Ok(1));
+    }
+
+    /// A post of Mo's that is stopped so. His server runs again.
+    fn stopped_post(&mut self, text: &str) -> Value {
+        self.dev.kill("home-a");
+        let post = self.queue_on("home-a", &["post", "general", text]);
+        self.give_up_on("home-a", &post);
+        self.dev.restart("home-a");
+        assert_eq!(self.mo.edit(&post)["reason"], "refused");
+        post
+    }
+
     /// Syncs Mo's two servers, which are stopped and stay so.
     fn sync(&mut self) {
         for name in ["home-a", "phone"] {
@@ -86,8 +107,9 @@ fn a_post_behind_a_rejected_ban_or_removal_is_not_sent_and_can_be_sent_again() {
         assert_eq!(mo.verdict(&closing)["reason"], "not_permitted");
         assert_eq!(mo.verdict(&name)["status"], "saved");
         for edit in [&post, &pin] {
-            assert_eq!(mo.verdict(edit)["reason"], "refused");
+            assert_eq!(mo.verdict(edit)["reason"], EXPOSED);
         }
+        assert!(mo.edit(&post).text("message").contains("meant to shut out"));
         stopped.push(post);
     }
     mo.post(group, "written knowing that");
@@ -159,40 +181,6 @@ fn needless_ban_and_post() -> (Scene, Value, Value) {
 }
 
 #[test]
-fn and_however_long_the_host_takes_to_confirm_that() {
-    /// Long enough for many tries.
-    const OUTAGE: Duration = Duration::from_secs(20);
-    let is_sent = |_| {
-        let (Scene { mut dev, mo, .. }, ban, post) = needless_ban_and_post();
-        NODES.iter().for_each(|node| dev.kill(node));
-        dev.restart("node-1");
-        let (address, [up, _]) = dev.thin_link();
-        dev.run_against("home-a", address);
-        eventually("a node answers", || mo.edit(&ban)["why"] == "no_majority");
-        let connection = || {
-            let is_connected = mo.ok(&["status"])["connected"] == true;
-            is_connected.then(|| up.connections.load(Relaxed))
-        };
-        let mut before = None;
-        eventually("it is connected", || {
-            before = connection();
-            before.is_some()
-        });
-        dev.restart_offline("phone");
-        eventually("they have synced", || mo.run(&["peer", "sync"]).code == 0);
-        let was_online = connection() == before;
-        std::thread::sleep(OUTAGE);
-        NODES[1..].iter().for_each(|node| dev.restart(node));
-        let is_saved = mo.verdict(&post)["status"] == "saved";
-        // If the link was down as it heard of the rejection, this round was the next test's case.
-        assert!(is_saved || !was_online);
-        is_saved
-    };
-    assert!((0..5).any(is_sent));
-}
-
-#[test]
-#[should_panic = "known issue"]
 fn and_if_its_server_hears_of_the_rejection_with_no_host_in_reach() {
     let (Scene { mut dev, mo, .. }, ban, post) = needless_ban_and_post();
     for name in ["home-a", "phone"] {
@@ -202,7 +190,7 @@ fn and_if_its_server_hears_of_the_rejection_with_no_host_in_reach() {
         mo.run(&["peer", "sync"]).code == 0 && mo.edit(&ban)["status"] == "rejected"
     });
     dev.go_online("home-a");
-    assert_eq!(mo.verdict(&post)["status"], "saved", "known issue");
+    assert_eq!(mo.verdict(&post)["status"], "saved");
 }
 
 #[test]
@@ -229,19 +217,15 @@ fn and_in_a_public_group_unless_its_author_is_making_that_private() {
 
 #[test]
 fn what_is_later_built_on_a_stopped_post_is_stopped_too_and_can_be_sent_again() {
+    let mut scene = Scene::new(Cli::found_private_with);
+    let post = scene.stopped_post("first");
     let Scene {
         dev,
         mo,
         bob,
         group,
-        him,
-    } = &mut Scene::new(Cli::found_private_with);
-    dev.go_offline("home-a");
-    mo.queue(&["ban", group, him]);
-    let post = mo.queue(&["post", group, "general", "first"]);
-    dev.go_online("home-a");
-    assert_eq!(mo.verdict(&post)["reason"], "refused");
-
+        ..
+    } = &mut scene;
     let uri = &post.text("uri");
     dev.go_offline("home-a");
     let revision = mo.queue(&["revise", uri, "second"]);
@@ -266,14 +250,10 @@ fn what_is_later_built_on_a_stopped_post_is_stopped_too_and_can_be_sent_again() 
 /// Exports a stopped post, retracts it, and imports it on another server, which only the host can tell.
 fn assert_host_knows_of_retraction(retract: fn(&Cli, &str, &str)) {
     let mut scene = Scene::new(Cli::found_private_with);
+    let new = scene.dev.add_home("new");
+    crate::keys::add_device(&scene.mo, &new);
+    let post = scene.stopped_post("about Bob");
     let (dev, mo, group) = (&mut scene.dev, &scene.mo, &scene.group);
-    let new = dev.add_home("new");
-    crate::keys::add_device(mo, &new);
-    dev.go_offline("home-a");
-    mo.queue(&["ban", group, &scene.him]);
-    let post = mo.queue(&["post", group, "general", "about Bob"]);
-    dev.go_online("home-a");
-    assert_eq!(mo.verdict(&post)["reason"], "refused");
     let export = dev.dir().join("export").to_str().unwrap().to_owned();
     mo.ok(&["export-records", &export]);
     retract(mo, group, &post.text("uri"));
@@ -320,7 +300,7 @@ fn a_post_is_not_sent_behind_a_ban_whose_device_is_revoked() {
     let eve = scene.dev.add_home("eve").did();
     let [ban, post] = post_and_revoke(&mut scene, &["ban", &eve], false);
     assert_eq!(ban["reason"], "key_revoked");
-    assert_eq!(post["reason"], "refused");
+    assert_eq!(post["reason"], EXPOSED);
 }
 
 #[test]
@@ -355,7 +335,7 @@ fn assert_stopped_behind(mut scene: Scene, opening: &[&str], closing: &[&str]) {
     assert_eq!(scene.mo.verdict(&closing)["reason"], "key_revoked");
     up.bytes_s.store(0, Relaxed);
     assert_eq!(scene.mo.verdict(&opening)["status"], "saved");
-    assert_eq!(scene.mo.verdict(&post)["reason"], "refused");
+    assert_eq!(scene.mo.verdict(&post)["reason"], EXPOSED);
 }
 
 #[test]
@@ -388,8 +368,8 @@ fn rejected_on_the_phone() -> (Scene, Cli, Value) {
 }
 
 #[test]
-fn neither_device_keeps_the_post_pending_once_they_have_synced() {
-    for phone_dials in [false, true] {
+fn whichever_device_sends_the_post_once_they_have_synced_guards_it() {
+    for (phone_dials, phone_sends) in [(false, true), (true, true), (true, false)] {
         let (Scene { mut dev, mo, .. }, phone, post) = rejected_on_the_phone();
         let order = match phone_dials {
             true => ["home-a", "phone"],
@@ -402,15 +382,15 @@ fn neither_device_keeps_the_post_pending_once_they_have_synced() {
                 .code
                 == 0
         });
-        for (name, device) in [("home-a", &mo), ("phone", &phone)] {
-            dev.go_offline(name);
-            assert_eq!(device.edit(&post)["reason"], "refused");
-        }
+        order.into_iter().for_each(|it| dev.kill(it));
+        let (name, device) = [("home-a", &mo), ("phone", &phone)][usize::from(phone_sends)];
+        dev.restart(name);
+        assert_eq!(device.verdict(&post)["reason"], EXPOSED);
     }
 }
 
 #[test]
-fn nor_does_one_that_imports_it() {
+fn so_does_one_that_imports_it() {
     let (Scene { mut dev, mo, .. }, phone, post) = rejected_on_the_phone();
     let export = dev.dir().join("export").to_str().unwrap().to_owned();
     dev.restart_offline("home-a");
@@ -418,11 +398,31 @@ fn nor_does_one_that_imports_it() {
     dev.kill("home-a");
     dev.restart_offline("phone");
     phone.ok(&["import-records", &export]);
-    assert_eq!(phone.edit(&post)["reason"], "refused");
+    dev.go_online("phone");
+    assert_eq!(phone.verdict(&post)["reason"], EXPOSED);
 }
 
 #[test]
-fn nor_does_one_whose_old_view_says_that_the_group_is_public() {
+fn an_export_has_a_guarded_post_as_refused_for_a_release_that_knows_no_guards() {
+    let (mut scene, _, post) = rejected_on_the_phone();
+    scene.sync();
+    let (dev, mo) = (&mut scene.dev, &scene.mo);
+    let (new, export) = (dev.add_home("new"), dev.dir().join("export"));
+    dev.restart_offline("home-a");
+    crate::keys::add_device(mo, &new);
+    assert_eq!(mo.edit(&post)["status"], "pending");
+    mo.ok(&["export-records", export.to_str().unwrap()]);
+    dev.kill("home-a");
+    let lines = std::fs::read_to_string(&export).unwrap();
+    let line = lines.lines().find(|it| it.contains("about Bob")).unwrap();
+    let item: Value = serde_json::from_str(line).unwrap();
+    assert!(item.text("refusal").contains("was not sent"));
+    new.ok(&["import-records", export.to_str().unwrap()]);
+    assert_eq!(new.verdict(&post)["reason"], EXPOSED);
+}
+
+#[test]
+fn so_does_one_whose_old_view_says_that_the_group_is_public() {
     let mut scene = Scene::new(Cli::found_with);
     let (phone, group, him) = (scene.add_phone(), scene.group.clone(), scene.him.clone());
     (scene.bob).ok(&["group", "set", &group, "--public", "false"]);
@@ -448,7 +448,7 @@ fn nor_does_one_whose_old_view_says_that_the_group_is_public() {
         phone.edit(&ban)["status"] == "rejected"
     });
     scene.dev.go_online("phone");
-    assert_eq!(phone.verdict(&post)["reason"], "refused");
+    assert_eq!(phone.verdict(&post)["reason"], EXPOSED);
 }
 
 #[test]
@@ -483,8 +483,8 @@ fn a_post_to_a_private_group_outlasts_another_devices_word_that_a_change_of_its_
     assert_eq!(scene.mo.verdict(&about)["reason"], "conflict");
 }
 
-/// The phone has stopped a post that Bob's server, which is not running, has taken as a carrier.
-fn stopped_and_carried() -> (Scene, Cli, Value) {
+/// The phone has queued a post, and Bob's server has taken it as a carrier. Neither is running.
+fn carried() -> (Scene, Cli, Value) {
     let mut scene = Scene::new(Cli::found_private_with);
     let (phone, him) = (scene.add_phone(), scene.him.clone());
     scene.queue_on("home-a", &["ban", &him]);
@@ -494,10 +494,46 @@ fn stopped_and_carried() -> (Scene, Cli, Value) {
     assert_eq!(phone.meet_once(&scene.bob)["given"], 1);
     scene.dev.kill("phone");
     scene.dev.kill("home-b");
+    (scene, phone, post)
+}
+
+/// The phone has then stopped that post, and runs again.
+fn stopped_and_carried() -> (Scene, Cli, Value) {
+    let (mut scene, phone, post) = carried();
+    scene.give_up_on("phone", &post);
+    scene.dev.restart("phone");
+    assert_eq!(phone.edit(&post)["reason"], "refused");
+    (scene, phone, post)
+}
+
+/// Starts Bob's server, and gives what he reads once it has delivered all that it carries.
+fn read_once_delivered(scene: &mut Scene) -> Vec<String> {
+    scene.dev.restart("home-b");
+    eventually("the carrier has its verdict", || {
+        scene.bob.ok(&["peer", "list"])["carrying"] == 0
+    });
+    scene.bob.texts(&scene.group)
+}
+
+#[test]
+fn a_carrier_that_took_the_post_before_its_device_had_the_ban_cannot_get_it_saved() {
+    let (mut scene, phone, post) = carried();
     scene.sync();
     scene.dev.restart("phone");
-    assert_eq!(phone.verdict(&post)["reason"], "refused");
-    (scene, phone, post)
+    assert_eq!(phone.verdict(&post)["reason"], EXPOSED);
+    scene.dev.kill("phone");
+    assert!(read_once_delivered(&mut scene).is_empty());
+}
+
+#[test]
+#[should_panic = "no system can fix"]
+fn nor_can_one_that_reaches_the_host_before_that_device() {
+    let (mut scene, ..) = carried();
+    scene.sync();
+    assert!(
+        read_once_delivered(&mut scene).is_empty(),
+        "no system can fix"
+    );
 }
 
 #[test]
@@ -548,12 +584,7 @@ fn a_post_is_not_abandoned_by_a_try_at_sending_it_again_that_fails() {
 #[test]
 fn a_removed_member_who_sends_a_stopped_post_again_is_not_told_to_wait_for_the_host() {
     let mut scene = Scene::new(Cli::found_private_with);
-    let him = scene.him.clone();
-    scene.dev.kill("home-a");
-    scene.queue_on("home-a", &["ban", &him]);
-    let post = scene.queue_on("home-a", &["post", "general", "between us"]);
-    scene.dev.restart("home-a");
-    assert_eq!(scene.mo.verdict(&post)["reason"], "refused");
+    let post = scene.stopped_post("between us");
     scene.bob.ok(&["remove", &scene.group, &scene.mo.did()]);
     let resend = ["resend", &post.text("id")];
     let mut failure = Value::Null;
@@ -615,6 +646,6 @@ fn is_stopped_with_a_fresh_view() -> bool {
     down.is_broken.store(false, Relaxed);
     up.is_broken.store(false, Relaxed);
     assert_eq!(mo.verdict(&about)["reason"], "not_permitted");
-    assert_eq!(mo.verdict(&post)["reason"], "refused");
+    assert_eq!(mo.verdict(&post)["reason"], EXPOSED);
     is_fresh
 }

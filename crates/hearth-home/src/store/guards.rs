@@ -1,0 +1,70 @@
+//! Which failed bans, removals and changes to private each text was written behind.
+//!
+//! They are noted in the transaction that stores the rejection. So the texts that were pending then are
+//! [guarded](hearth_client::Client::guard) after a restart too, and those that are written later are not.
+
+use hearth_client::FAILED_GUARDS;
+use hearth_core::rules::Exclusion;
+use hearth_core::{EditId, Reason, Verdict};
+use rusqlite::{Connection, Row};
+
+use super::edits::{self, Fate, LOST, Stored};
+use super::{execute, returning};
+use crate::Error;
+
+/// One guard too many is kept, which is enough for the client to give the text up.
+const KEPT: usize = FAILED_GUARDS + 1;
+
+impl Stored {
+    /// Whether this edit, with this verdict, fails to shut someone out.
+    pub(crate) fn fails_by(&self, verdict: Verdict) -> bool {
+        let is_resend = self.edit.first_sending().is_some();
+        Exclusion::of(&self.edit.action).is_some()
+            && matches!(verdict, Verdict::Rejected(why) if Exclusion::fails_by(why, is_resend))
+    }
+
+    /// Adds to its guards.
+    pub(crate) fn guard_by(&mut self, failed: EditId) {
+        if self.guards.len() < KEPT && !self.guards.contains(&failed) {
+            self.guards.push(failed);
+        }
+    }
+}
+
+pub(super) fn encode(guards: &[EditId]) -> Option<Vec<u8>> {
+    (!guards.is_empty()).then(|| guards.iter().flat_map(|it| it.0).collect())
+}
+
+pub(super) fn read(row: &Row) -> Result<Vec<EditId>, Error> {
+    let bytes = row.get::<_, Option<Vec<u8>>>("guards")?.unwrap_or_default();
+    Ok(bytes.as_chunks().0.iter().copied().map(EditId).collect())
+}
+
+/// Guards the later texts by an edit that is about to get its first verdict, if that is a failure. A text
+/// whose own rejection has come first is among them, so that its member can be told why.
+pub(super) fn note(db: &Connection, id: EditId, verdict: Verdict) -> Result<(), Error> {
+    let Some(failed) = edits::get(db, id)?.filter(|it| it.fails_by(verdict)) else {
+        return Ok(());
+    };
+    if !(failed.is_stranded() || failed.fate == Fate::Pending && !returning::holds(db, id)?) {
+        return Ok(());
+    }
+    let sql = "INDEXED BY resendable_edits WHERE seq IS NULL AND NOT withdraws AND post NOT NULL
+               AND author = ? AND grp = ? AND id > ? AND coalesce(length(guards), 0) < ?
+               AND (pending AND place NOT IN (SELECT place FROM returns) OR refusal = ? OR reason = ?)";
+    let (full, reason) = (KEPT * size_of::<EditId>(), Reason::DependencyRejected as u8);
+    let params = (
+        failed.author.as_str(),
+        failed.group.0,
+        id.0,
+        full,
+        LOST,
+        reason,
+    );
+    for mut text in edits::select(db, sql, params)? {
+        text.guard_by(id);
+        let sql = "UPDATE edits SET guards = ? WHERE id = ?";
+        execute(db, sql, (encode(&text.guards), text.id().0))?;
+    }
+    Ok(())
+}
