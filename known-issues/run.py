@@ -2,7 +2,7 @@
 """Runs the stories of open bugs, and reports each by name.
 
 Only a story's own finding is its expected failure. A story that passes, or reaches no finding, is
-reported as that. This fails only if the README's known issues and the stories do not match.
+reported as that. This fails only if the listed issues and the stories do not match.
 """
 
 import argparse
@@ -19,14 +19,15 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 STORIES = HERE / "stories"
+PAGES = ("README.md", "docs/guarantees.md")
 STORY_LIMIT_S = 300
 CLEAN_UP_S = 20
 
 
 def mismatches() -> set[str]:
-    """The stories that the README does not link to, and its links to stories that are gone."""
-    readme = (HERE.parent / "README.md").read_text()
-    listed = set(re.findall(r"known-issues/stories/([\w-]+)\.py", readme))
+    """The stories that no page links to, and the links to stories that are gone."""
+    pages = "".join((HERE.parent / page).read_text() for page in PAGES)
+    listed = set(re.findall(r"known-issues/stories/([\w-]+)\.py", pages))
     return listed ^ {story.stem for story in STORIES.glob("*.py")}
 
 
@@ -84,7 +85,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=max(2, (os.cpu_count() or 1) // 2))
     options = parser.parse_args()
     if names := mismatches():
-        sys.exit(f"the README's known issues and the stories differ in: {', '.join(sorted(names))}")
+        sys.exit(f"the listed issues and the stories differ in: {', '.join(sorted(names))}")
     stories = [STORIES / f"{name}.py" for name in options.names] or sorted(STORIES.glob("*.py"))
     env = environment(options.hearth, options.cache)
     with ThreadPoolExecutor(options.jobs) as pool:

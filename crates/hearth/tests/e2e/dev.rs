@@ -3,9 +3,9 @@
 use std::net::TcpListener;
 use std::process::Command;
 
-use rustix::process::{Pid, test_kill_process};
+use rustix::process::Pid;
 
-use crate::harness::{Dev, Fields, HEARTH, NODES};
+use crate::harness::{Dev, Fields, HEARTH, NODES, is_ours};
 
 #[test]
 fn ctrl_c_stops_everything_and_a_second_run_keeps_the_data() {
@@ -19,7 +19,7 @@ fn ctrl_c_stops_everything_and_a_second_run_keeps_the_data() {
 
     assert!(dev.interrupt());
     for process in &dev.processes {
-        let gone = test_kill_process(Pid::from_raw(process.pid).unwrap()).is_err();
+        let gone = !is_ours(Pid::from_raw(process.pid).unwrap());
         assert!(gone, "{} outlived dev", process.name);
     }
     assert!(a.fails(&["whoami"]).contains("is not running"));

@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use rustix::process::{Pid, Signal, getpgid, getpgrp, kill_process};
 use serde::Deserialize;
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
@@ -45,6 +45,12 @@ pub(crate) fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
         assert!(started.elapsed() < PATIENCE, "never happened: {what}");
         std::thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// Whether a process that this test began still has this id. Beside other tests, an id is given again
+/// within seconds of its process's end, and each test has a process group of its own.
+pub(crate) fn is_ours(pid: Pid) -> bool {
+    getpgid(Some(pid)) == Ok(getpgrp())
 }
 
 /// An HTTP client that goes through no proxy.
@@ -215,7 +221,7 @@ impl Dev {
         match self.running.remove(name).expect("it is running") {
             Running::Listed(pid) => {
                 kill_process(pid, Signal::KILL).unwrap();
-                eventually("dev reaps its child", || test_kill_process(pid).is_err());
+                eventually("dev reaps its child", || !is_ours(pid));
             }
             Running::Restarted(mut child) => {
                 child.kill().unwrap();
@@ -229,9 +235,7 @@ impl Dev {
         self.signal_all(Signal::KILL);
         for (_, running) in std::mem::take(&mut self.running) {
             match running {
-                Running::Listed(pid) => {
-                    eventually("it is gone", || test_kill_process(pid).is_err())
-                }
+                Running::Listed(pid) => eventually("it is gone", || !is_ours(pid)),
                 Running::Restarted(mut child) => drop(child.wait()),
             }
         }
@@ -244,6 +248,9 @@ impl Dev {
     pub(crate) fn signal(&self, name: &str, signal: Signal) {
         // It may have ended by itself.
         let pid = self.pid(name);
+        if !is_ours(pid) {
+            return;
+        }
         let _ = kill_process(pid, signal);
         // On a busy machine, some threads run on for a while after the signal.
         let runs = |task: fs::DirEntry| {

@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use rustix::process::{Signal, test_kill_process};
+use rustix::process::Signal;
 
 use super::cli::Ran;
-use super::{Cli, Dev, agent, eventually};
+use super::{Cli, Dev, agent, eventually, is_ours};
 
 impl Dev {
     pub(crate) fn config(&self, node: &str) -> PathBuf {
@@ -43,7 +43,7 @@ impl Dev {
     pub(crate) fn stop(&mut self, node: &str) {
         let pid = self.pid(node);
         self.signal(node, Signal::TERM);
-        eventually("it stops", || test_kill_process(pid).is_err());
+        eventually("it stops", || !is_ours(pid));
         self.running.remove(node);
     }
 
