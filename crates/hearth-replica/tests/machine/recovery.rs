@@ -111,13 +111,18 @@ fn a_crash_at_any_step_of_a_merge_loses_nothing() {
         node.files(".layer").len() < layers
     };
     let layers = (4..=5).find(is_due).expect("a merge is due");
+    // So does how many of them it takes in.
+    let (_, undisturbed) = stacked(layers);
+    let before = undisturbed.disk.paths();
+    undisturbed.work().unwrap();
+    let outcomes = [before, undisturbed.disk.paths()];
     for steps in 0.. {
         let (mut model, node) = stacked(layers);
         node.disk.fail_after(Some(steps));
         let merged = node.work().is_ok();
         let node = node.crash(steps);
         assert_eq!(node.applied, model.commands.len());
-        assert!([2, layers + 1].contains(&node.disk.paths().len()));
+        assert!(outcomes.contains(&node.disk.paths()));
         model.check(&node.machine);
         model.check_checkpoints(&node.machine);
         if merged {

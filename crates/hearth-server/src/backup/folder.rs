@@ -249,6 +249,10 @@ impl Folder {
         self.0.join(format!("{CATALOG}{epoch}"))
     }
 
+    pub(super) fn sites_path(&self) -> PathBuf {
+        self.0.join(SITES)
+    }
+
     pub(super) fn orders(&self) -> PathBuf {
         self.0.join(book::FILE)
     }

@@ -1,4 +1,4 @@
-//! The small files of a backup's folder: its index, catalogs and orders.
+//! The small files of a backup's folder: its index, catalogs, orders and sites.
 //!
 //! The follower has them in memory too, and writes one again if it is removed or damaged.
 
@@ -104,6 +104,7 @@ impl Records {
     pub(super) fn put_sites(&mut self, sites: Sites) -> Result<()> {
         if sites != self.sites {
             self.folder.write_sites(sites.clone())?;
+            self.stamps.note(self.folder.sites_path());
             self.sites = sites;
         }
         Ok(())
@@ -140,6 +141,10 @@ impl Records {
             |it: &&Heritage| !(self.stamps).is_unchanged(&self.folder.catalog_path(it.epoch));
         for heritage in Vec::from_iter(self.catalogs.values().filter(is_changed).cloned()) {
             self.put_catalog(heritage)?;
+        }
+        if !self.stamps.is_unchanged(&self.folder.sites_path()) {
+            let sites = std::mem::take(&mut self.sites);
+            self.put_sites(sites)?;
         }
         if !self.stamps.is_unchanged(&self.folder.orders()) {
             let mut orders = book::load(&self.folder.orders(), host).unwrap_or_default();
