@@ -30,7 +30,7 @@ to a node, where a pass never expires.
 | **Put a stamp in each challenge, which changes at each revocation** | Only nodes can work out the next one. Relays copy it from the greetings that they already fetch, and clients never look inside a challenge. |
 
 The price is that every connection with a pass is made again after a revocation, which is rare. Personal servers and a relay of 0.1.0 went on
-reading and writing a private group across one. What remains is a client that still connects to the thief afterwards.
+reading and writing a private group across one. A client that still connects to the thief afterwards now [checks who answers](who-answers.md).
 
 ## The head
 

@@ -1,6 +1,6 @@
 # A leader behind a slow line kept its shards
 
-- **Found by** a model testing the first [lease](late-node-admits-revoked.md) on slow lines. It was no regression: 21177ba does the same.
+- **Found by** a model testing the first [lease](../host-wide-facts.md) on slow lines. It was no regression: 21177ba does the same.
 - **How it showed.** The leader's line to the other two nodes grew to 3 s each way, and lost nothing. It still led a minute later. No post or retraction was reported saved, and every read was stale. With that node cut off, all was saved at once.
 - **Cause.** Elections started only on silence, and old heartbeats kept coming. A batch is given up after 5 s, before its answer can come, so every retry failed alike.
 - **Fix.** Each packet repeats the time in the last one that came, which gives the round trip (`consensus/trips.rs`). Over a slow line it also lists its sender's other trips.
