@@ -83,7 +83,12 @@ impl Bodies {
     fn enter(&self, epoch: u32) -> io::Result<()> {
         if self.epoch.is_before(epoch) {
             tracing::warn!(epoch, "a new epoch has begun; dropping the cached bodies");
+            let filled = self.filled();
             self.discard_all()?;
+            // A replica that is away has nothing of this epoch, so no move need wait for it.
+            for shard in filled {
+                self.open_ward(shard)?.marks.lock().is_filled = true;
+            }
         }
         self.epoch.set(epoch);
         Ok(())

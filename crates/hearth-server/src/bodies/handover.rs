@@ -1,7 +1,7 @@
 //! Making sure that the replicas have the texts of a saved run, before its sender is told.
 //!
 //! Most runs need none of this: their texts are short, went ahead of them, and the leader's
-//! [`Intake`](super::Intake) says that it has them. For the others, the node that took the run asks each
+//! [`Intake`](crate::node::proposal::Intake) says that it has them. For the others, the node that took the run asks each
 //! replica which texts it lacks, and sends those. The question travels behind the long texts that are
 //! on their way, so none is sent twice for being slow.
 //!
@@ -54,6 +54,7 @@ impl Bodies {
         (leader, placed): (NodeId, &[NodeId]),
     ) -> bool {
         count!("runs_handed_over");
+        let _under_way = self.handing_over.subscribe();
         let others = placed.iter().copied().filter(|node| *node != leader);
         let give = |node| async move { (node, self.give(node, origin, seq, texts).await) };
         let mut replies = FuturesUnordered::from_iter(others.chain([leader]).map(give));

@@ -23,8 +23,8 @@ impl Bodies {
         for (group, entries) in &applied.groups {
             let mark = marks.groups.entry(*group).or_default();
             for entry in entries.entries() {
-                // A restart replays entries that the cache has followed already.
-                if entry.seq <= mark.seq && !marks.is_level {
+                // The cache has followed it before a restart, or it has just been listed as unswept.
+                if entry.seq <= mark.seq {
                     continue;
                 }
                 mark.advance(entry.seq, entry.id);
@@ -69,12 +69,13 @@ impl Bodies {
         let placement = self.node.catalog().placements().get(&shard)?.clone();
         let marks = Some(ward.marks.lock()).filter(|it| it.is_level && !self.has_left())?;
         let groups = applied.groups.iter().filter_map(|(group, entries)| {
-            let (holes, entries) = (&marks.groups.get(group)?.holes, entries.entries());
+            let (mark, entries) = (marks.groups.get(group)?, entries.entries());
             let lacks_text = |it: &&Entry| {
-                holes.contains(it.seq)
-                    && it
-                        .content()
+                let is_absent = || {
+                    it.content()
                         .is_some_and(|(post, _)| !ward.records.has(&post))
+                };
+                mark.unswept.contains(it.seq) || mark.holes.contains(it.seq) && is_absent()
             };
             let lacked = entries.iter().filter(lacks_text).map(|entry| entry.seq);
             Some((*group, entries.first()?.seq, lacked.collect()))

@@ -104,7 +104,8 @@ impl Mender {
         let catalog = bodies.node.catalog();
         let awaited = bodies.awaited(&catalog, ward.shard);
         let is_awaited = awaited.is_some_and(|lent_at| {
-            (ward.mended_for(lent_at)).is_none_or(|it| !it.absent.is_empty() || it.lacks_room)
+            let fell_short = |it: Mended| !it.absent.is_empty() || it.lacks_room;
+(ward.mended_for(lent_at)).is_none_or(|it| fell_short(it) && began >= self.news_at)
         });
         let is_due = is_awaited || unasked > 0 || holes > 0 && began >= self.news_at;
         if !is_ready || !is_due || !bodies.is_replica(&catalog, ward.shard) {
@@ -138,8 +139,6 @@ impl Mender {
             }
             sleep(GRACE).await;
         }
-        // A long round is followed by as long a rest.
-        self.news_at = Instant::now() + NEWS_PERIOD.max(began.elapsed());
         let has_holes = ward.marks_in(round)?.count(|it| &it.holes) > 0;
         fellows.retain(|node| has_holes && !self.present.contains_key(node));
         let since = |node| {
@@ -149,6 +148,10 @@ impl Mender {
             )
         };
         self.absent = fellows.into_iter().map(since).collect();
+        // A fellow that has only just gone may be back at once. A long round is followed by as long a rest.
+        let is_expected = self.absent.values().any(|since| since.elapsed() < NEWS_PERIOD);
+        let period = if is_expected { TEND_PERIOD } else { NEWS_PERIOD };
+        self.news_at = Instant::now() + period.max(began.elapsed());
         match awaited.filter(|_| is_awaited) {
             Some(lent_at) => self.report(round, lent_at).await,
             None => Some(()),
@@ -164,10 +167,9 @@ impl Mender {
     async fn report(&self, round: u64, lent_at: Option<u64>) -> Option<()> {
         let (ward, absent, lacks_room) = (&self.ward, self.absent.clone(), self.lacks_room);
         (self.bodies.store(ward).await || lacks_room).then_some(())?;
-        let mut marks = ward.marks_in(round)?;
         let has_all = absent.is_empty() || self.present.values().any(|(_, is_filled)| *is_filled);
-        if has_all && !lacks_room && !std::mem::replace(&mut marks.is_filled, true) {
-            ward.to_store.notify_one();
+        if has_all && !lacks_room && !std::mem::replace(&mut ward.marks_in(round)?.is_filled, true) {
+            self.bodies.store(ward).await;
         }
         *ward.mended.lock() = Some(Mended {
             round,

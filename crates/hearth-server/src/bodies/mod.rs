@@ -64,7 +64,7 @@ use hearth_store::bodies::{BodyCache, Shelf};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 pub(crate) use self::blank::Blanks;
 use self::caught_up::CaughtUp;
@@ -103,6 +103,8 @@ pub(crate) struct Bodies {
     wards: RwLock<BTreeMap<ShardId, Arc<Ward>>>,
     unwritten: tending::Unwritten,
     borrowing: Semaphore,
+    /// Each hand-over has a receiver of this while it lasts.
+    handing_over: watch::Sender<()>,
     flights: Flights,
     turns: Turns,
     /// Tells this run of the node from earlier ones.
@@ -145,6 +147,7 @@ impl Bodies {
             wards: RwLock::default(),
             unwritten: Default::default(),
             borrowing: Semaphore::new(BORROWS),
+            handing_over: Default::default(),
             copy_on_write: report::copy_on_write(node.data_path()),
             flights: Flights::default(),
             turns,

@@ -1,14 +1,14 @@
 //! What a node does with its bodies when it is told to stop.
 //!
-//! It may have the only copy of a text whose other copies were lost on the way. So it lets its fellows
-//! make one more round of [mending](super::mend), and then syncs what it has. A run that it has taken
-//! and not yet [handed over](super::handover) needs nothing, since its sender has had no answer.
+//! It may have the only copy of a text whose other copies were lost on the way. So it ends its
+//! [hand-overs](super::handover), lets its fellows make one more round of [mending](super::mend), and
+//! then syncs what it has.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{OptionFuture, join, join_all};
 use hearth_replica::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -38,7 +38,8 @@ impl Bodies {
             BTreeSet::from_iter(wards.iter().flat_map(|it| catalog.holders(it.shard)));
         fellows.retain(|node| hands_over && *node != self.node.id());
         let calls = fellows.iter().map(|node| self.ask_fellow(*node, &LastCall));
-        timeout(FELLOWS_WAIT, join_all(calls)).await.ok();
+        let handed_over = OptionFuture::from(hands_over.then(|| self.handing_over.closed()));
+        timeout(FELLOWS_WAIT, join(handed_over, join_all(calls))).await.ok();
         // More may wait than a shelf buffers.
         let deadline = Instant::now() + DISK_WAIT;
         while !self.cache_waiting() && hands_over && Instant::now() < deadline {

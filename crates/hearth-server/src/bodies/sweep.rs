@@ -103,6 +103,8 @@ impl Bodies {
             Some(())
         };
         groups.retain(|group| move_on(*group).is_none());
+        // A body on its way in may have been checked before an entry that the marks have just passed.
+        ward.void_tickets();
         if is_foreign && is_level {
             ward.void().unwrap_or_else(|error| self.fail(error));
         }

@@ -71,8 +71,11 @@ impl Ward {
             Some(it) => {
                 (marks.groups, marks.is_filled, marks.is_sifted) = (it.groups, it.is_filled, true)
             }
-            // The files may grow as long again.
-            None => drop(remove(&*disk, shard)),
+            None => {
+                // The files may grow as long again.
+                remove(&*disk, shard).ok();
+                marks.is_filled = take_earlier_notes(&*disk, shard);
+            }
         }
         marks.ask_again(None);
         Self {
@@ -104,11 +107,16 @@ impl Ward {
         Some(self.marks.lock()).filter(|marks| marks.round == round)
     }
 
+    pub(super) fn void_tickets(&self) {
+        self.records.void_tickets();
+        self.parts.void_tickets();
+    }
+
     /// Forgets the marks, durably. That needs no room on the disk.
     pub(super) fn void(&self) -> io::Result<()> {
         let mut stored = self.stored.lock();
         // A body on its way in may have been checked against the old state.
-        self.shelves().iter().for_each(|shelf| shelf.void_tickets());
+        self.void_tickets();
         self.marks.lock().void();
         *stored = None;
         remove(&*self.disk, self.shard)
@@ -174,6 +182,14 @@ fn remove(disk: &dyn Disk, shard: ShardId) -> io::Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed.and_then(|()| disk.sync()),
     }
+}
+
+/// Removes the files that stood in place of the marks up to format 5, and says whether they called the
+/// cache filled. A whole sweep does all that the others asked for.
+fn take_earlier_notes(disk: &dyn Disk, shard: ShardId) -> bool {
+    let take = |name| disk.remove(&format!("{name}-{shard}")).is_ok();
+    let [is_filled, is_handed_on, ..] = ["filled", "handed-on", "unsifted", "doubts"].map(take);
+    is_filled || is_handed_on
 }
 
 impl Bodies {

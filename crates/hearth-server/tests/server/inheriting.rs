@@ -343,6 +343,20 @@ async fn a_dead_node_is_not_waited_for_though_all_that_took_the_caches_have_rest
     drain_the_dead_node(cluster).await;
 }
 
+#[tokio::test]
+async fn a_dead_node_is_not_waited_for_though_the_caches_were_taken_before_an_upgrade() {
+    let mut cluster = handed_on().await;
+    [4, 5].into_iter().for_each(|node| cluster.kill(node));
+    for node in [4, 5] {
+        let bodies = cluster.configs[&node].data.join("bodies");
+        fs::remove_file(bodies.join("marks-0")).unwrap();
+        fs::write(bodies.join("handed-on-0"), "").unwrap();
+        cluster.start_node(node);
+    }
+    cluster.ready().await;
+    drain_the_dead_node(cluster).await;
+}
+
 const POSTS: usize = 700;
 
 /// One node with one shard, which will have one replica however many nodes join.
