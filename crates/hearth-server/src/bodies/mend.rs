@@ -105,7 +105,7 @@ impl Mender {
         let awaited = bodies.awaited(&catalog, ward.shard);
         let is_awaited = awaited.is_some_and(|lent_at| {
             let fell_short = |it: Mended| !it.absent.is_empty() || it.lacks_room;
-(ward.mended_for(lent_at)).is_none_or(|it| fell_short(it) && began >= self.news_at)
+            (ward.mended_for(lent_at)).is_none_or(|it| fell_short(it) && began >= self.news_at)
         });
         let is_due = is_awaited || unasked > 0 || holes > 0 && began >= self.news_at;
         if !is_ready || !is_due || !bodies.is_replica(&catalog, ward.shard) {
@@ -149,8 +149,15 @@ impl Mender {
         };
         self.absent = fellows.into_iter().map(since).collect();
         // A fellow that has only just gone may be back at once. A long round is followed by as long a rest.
-        let is_expected = self.absent.values().any(|since| since.elapsed() < NEWS_PERIOD);
-        let period = if is_expected { TEND_PERIOD } else { NEWS_PERIOD };
+        let is_expected = self
+            .absent
+            .values()
+            .any(|since| since.elapsed() < NEWS_PERIOD);
+        let period = if is_expected {
+            TEND_PERIOD
+        } else {
+            NEWS_PERIOD
+        };
         self.news_at = Instant::now() + period.max(began.elapsed());
         match awaited.filter(|_| is_awaited) {
             Some(lent_at) => self.report(round, lent_at).await,
@@ -168,7 +175,8 @@ impl Mender {
         let (ward, absent, lacks_room) = (&self.ward, self.absent.clone(), self.lacks_room);
         (self.bodies.store(ward).await || lacks_room).then_some(())?;
         let has_all = absent.is_empty() || self.present.values().any(|(_, is_filled)| *is_filled);
-        if has_all && !lacks_room && !std::mem::replace(&mut ward.marks_in(round)?.is_filled, true) {
+        if has_all && !lacks_room && !std::mem::replace(&mut ward.marks_in(round)?.is_filled, true)
+        {
             self.bodies.store(ward).await;
         }
         *ward.mended.lock() = Some(Mended {

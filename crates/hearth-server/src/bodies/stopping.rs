@@ -39,7 +39,9 @@ impl Bodies {
         fellows.retain(|node| hands_over && *node != self.node.id());
         let calls = fellows.iter().map(|node| self.ask_fellow(*node, &LastCall));
         let handed_over = OptionFuture::from(hands_over.then(|| self.handing_over.closed()));
-        timeout(FELLOWS_WAIT, join(handed_over, join_all(calls))).await.ok();
+        timeout(FELLOWS_WAIT, join(handed_over, join_all(calls)))
+            .await
+            .ok();
         // More may wait than a shelf buffers.
         let deadline = Instant::now() + DISK_WAIT;
         while !self.cache_waiting() && hands_over && Instant::now() < deadline {
