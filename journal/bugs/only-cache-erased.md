@@ -15,4 +15,4 @@ A replica that cannot reach a dead peer never pays its debt, so the first fix al
 copied from a filled one. The test is `inheriting::a_dead_node_is_not_waited_for_*`.
 
 - **Cost.** Each copying asks each peer one more question.
-- **Undone.** A lender that took no snapshot heard of no retraction, and a voter still emptied its cache. A snapshot now [keeps the cache](snapshot-erases-only-cache.md), and lenders take one again.
+- **Undone.** A lender that took no snapshot heard of no retraction, and a voter still emptied its cache. A snapshot now [keeps the cache](../cache-follows-log.md), and lenders take one again.

@@ -1,0 +1,90 @@
+# The cache follows the log
+
+## The problem
+
+A text travelled beside the log through three queues that dropped when full, and nobody looked for it again. Stories on real processes, written by models, showed this at 981eb36:
+
+| Story | Lost before | Lost now |
+|---|---|---|
+| Twelve members return with 300 long posts each, and no fault | 297 of 3,600 | 0 |
+| The node that took 300 long posts, on 100 Mbit/s, is restarted cleanly | 189 of 300 | 0 |
+| A stranger sends 30 MB/s of posts that get no verdict | Other groups' saved texts | 0 of 40 |
+| Two replicas crash, and the third has the text but no leader for 10 s | The text | None |
+| A node with an old catalog sends texts to a shard's former replica | 5 of 8 | 0 |
+| Every node is stopped with a long text on a link | The text | None |
+| A failed write, a power cut or an absence | That replica's copy, for good | None |
+| A crash just after an unhiding | 2 of 3 copies | None |
+
+Sixteen earlier bugs had the same cause, and their fixes had left seven modules of special cases. Each reacted to one event: a link reopened, a verdict was late, a placement
+changed, a snapshot came. Whatever raised no such event stayed lost.
+
+## The rule
+
+What a replica owes follows from its log and its stored marks. What the taking node owes follows from the leader's word. Pushing is only the quick way. [The manual](../docs/texts.md) has the details.
+The options below were weighed by reading and counting, and only the chosen ones were built.
+
+### When may the sender be told?
+
+| Option | Cost for a live edit | Why it lost or won |
+|---|---|---|
+| Texts in the Raft log | None | A retraction could not erase them. |
+| Each replica acknowledges each shipment | Three more messages, where a large cluster sends about ten for an edit | Too dear for what is nearly always true. |
+| Wait for a sync of the text | One more sync | The [owner's debt](owed-texts.md) covers a crash of all replicas for less. |
+| The verdict names what the leader lacked | Some tens of bytes in a message that is sent anyway | Chosen. Only long, lost or repeated texts then take a round trip, to a majority. |
+
+The leader's word alone would not slow a sender whose node is the leader, so long texts always wait for a majority. If no replica can be given a text, the answer is "try again", not
+"saved". That makes the sender's outbox the durable queue, also in released personal servers, and a stop needs no queue on disk.
+
+No new flow control was needed. A run that waits keeps its bytes in its sender's budget, which already bounded them.
+
+### How are holes kept?
+
+| Option | Why it lost or won |
+|---|---|
+| No mark: sweep everything at each start | Simplest, but it reads 50 million entries after each restart. |
+| A list of posts | After a restore every post is a hole: over a gigabyte for the large group. |
+| Ranges of entries, merged past a bound | One member in ten who forbids caching merges them into the whole log, and the metric would lie. |
+| A bitmap of entries (`roaring`) | Chosen. It is exact, and at most a bit for each entry. The log says which post each is. |
+
+A hole that nobody can fill must cost nothing. Asking again on a timer costs in proportion to the holes. So each replica lists its last 4,096 late gains, and a fellow asks only "what is new?".
+A replica that was asked before it had the entry counts that entry as a gain too, or a slow fellow's copy would never be asked for again.
+
+The *absence* of the marks means "in doubt". The earlier note of doubt had to be created, and a node with no room for it discarded its whole cache. Removing a file needs no room.
+
+A failed write sweeps the whole shard, since the shelf does not say what it lost. It rests three times as long as that took before the next.
+
+### A text whose owner is connected
+
+A report said that 120 such texts never came, on a dozen nodes with one silent. [That workload](experiments/dozen.toml) did not repeat it at 981eb36 in five variants on enough cores (`vanish`, `pause`, `isolate`,
+with relays and without). A sixth, which overloaded its four cores, counted 21. Reading then found three places where a timeout was taken for an absence, each of which can repeat for ever:
+
+1. A node that was quiet for 350 ms counted as having nothing, and its reply was thrown away. Behind a line that delivers in bursts, the text never came.
+2. An owner's late answer was kept for 4 s. A reader asks for about 500 texts at a time, so with thousands missing it comes back later than that.
+3. The time taken to vet the owner's device came out of the owner's 1.5 s. On a busy node, nobody was asked at all.
+
+`server/seeking.rs` shows the first two. The search now outlives its reader, and keeps what it finds for 20 s. Whether these caused the 120 is not proved. A miss still asks every node.
+
+## Lessons of the special cases that this replaced
+
+| What went wrong | What must stay true | Test in `hearth-server/tests/server` |
+|---|---|---|
+| Copying took a silent peer for an empty one, went by the readers' rule, and was noted in memory. A new disk for each node in turn left no text. | A lender says "try later" when it cannot tell. Texts that are only held back are copied. | `inheriting::each_new_disk_*`, `bodies_that_are_only_held_back_*` |
+| Going from three replicas to one lost 10 of 30 texts. | Every replica that stays makes a round for each placement that has lenders. | `inheriting::the_one_replica_that_stays_*` |
+| "Copied from a filled cache" was forgotten at each new copying, and then at a restart. A dead node's drain never ended. | That fact is on the disk before a move relies on it. | `inheriting::a_dead_node_is_not_waited_for_*` |
+| A replayed revision or hiding erased a newer text. Comparing at once failed too: the files were unread, and the cache was ahead of the state. | Entries up to the mark are skipped. A state that is not level erases only versions that it knows to be earlier. | `inheriting::a_revision_that_is_replayed_*`, `a_checkpoint_between_*` |
+| Waiting for a majority kept hidden texts on disk. | A state that stands still is gone by. | `inheriting::a_replayed_hiding_*` |
+| A replica saves its commit index only at the next heartbeat, so it can replay a hiding without its unhiding. | A text is let in again only once the stored mark has passed the unhiding. Consensus is unchanged. | `mending::a_text_that_is_offered_after_*` |
+| A snapshot discarded the only cache: 0 to 168 of 2,000 texts were left. Replaying only the skipped retractions would keep a fork's posts. | Only leaving the shard discards a cache. A sweep with no marks also erases strays. | `sifting::*` |
+| A node that had lost its log kept the texts of shards that moved. Doubting every cache with no *state* would have hit each young shard. | A cache with no replica is erased once a confirmed catalog says that it is not needed. | `sifting::a_node_with_no_log_*` |
+| A drain erased the only cache of a shard that was given up. | A node is not drained while it lends one. | `giving_up::a_drain_does_not_erase_*` |
+| A lender may not answer, so it dropped late texts. Two models blamed its lending instead, and fixing that gained nothing. | A late text is checked against any level state, and leaves transit only once it is on the shelf. | `inheriting::a_lender_caches_*` |
+| The notes outlasted an emptied disk of attachments. The copies of a file went 2, 1, 0. | The marks name the lengths of both shelves' files. | `damage::a_node_that_has_lost_only_*` |
+| The bulk link fails apart from the quick one: 36 to 121 of 1,650 texts were lost. The quick link is no fallback, since long texts would hold up Raft. Nor can texts go with each new proposal, which an overloaded leader causes many times a second. | Texts are sent again after the verdict, and only those that are lacked. | `handover::*` |
+| A reader's fetch cached an offered text on one replica alone. | An offer goes to every replica, and a gain is told to the fellows. | `mending::a_text_that_no_replica_had_*` |
+
+## Wrong guesses while building it
+
+- Reads seemed safe during a sweep, since the door checks each post's state. It does not for the frame that leads a feed. The door now asks whether the group is swept.
+- The first version forgot "filled" at an upgrade and at a new epoch. That would have brought back the drain that never ends.
+- It also followed an entry again if the state was level. But consensus hears that a command is applied a moment before the cache does, so the last replayed revision could have erased its own text.
+- A test waited for a revision to erase the file that it pinned again. That erasure was itself a loss whenever the owner left before uploading the file anew.
