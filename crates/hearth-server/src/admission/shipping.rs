@@ -116,7 +116,8 @@ impl<'a> Shipper<'a> {
                 .max();
             let (sender, is_over) = oneshot::channel();
             tokio::spawn(async move {
-                let (run, last) = (Run::open(&run).ok()?, last?);
+                let run = Run::open_admitted(&run).expect("the leader has opened it");
+                let last = last.expect("only an answer with a saved text is held");
                 let texts =
                     Vec::from_iter(saved.iter().filter_map(|it| Shipment::cacheable(&run, it)));
                 let to = (leader, &placed[..]);

@@ -1,6 +1,7 @@
 //! A sender is told "saved" only once the replicas have its texts.
 
 use futures_util::future::join_all;
+use hearth_core::Grounds;
 use hearth_core::wire::{AttachedBody, Submission};
 use serde_json::{Value, json};
 
@@ -57,6 +58,17 @@ async fn a_text_that_can_reach_only_one_replica_is_saved_and_the_others_get_it_f
     let mut client = lines.cluster.connect(outsider).await;
     client.post(&owner, group, &long_text()).await;
     until_copies(&lines.cluster, TEXT, 3).await;
+}
+
+#[tokio::test]
+async fn a_text_is_handed_over_though_its_run_was_wrapped_in_its_grounds() {
+    let cluster = Cluster::start(1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let (group, text) = (client.found(&owner).await, long_text());
+    let (id, mut run) = owner.edit(group.id, group.post(&text));
+    run.grounds = Some(Grounds::unchain(&owner.device, id).into());
+    client.save(&[attach(run, &text, false)]).await;
+    until_copies(&cluster, TEXT, 1).await;
 }
 
 #[tokio::test]

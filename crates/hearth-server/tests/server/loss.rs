@@ -19,7 +19,12 @@ pub(crate) fn copy_folder(from: &Path, to: &Path) {
     for item in fs::read_dir(from).unwrap().map(Result::unwrap) {
         match item.file_type().unwrap().is_dir() {
             true => copy_folder(&item.path(), &to.join(item.file_name())),
-            false => drop(fs::copy(item.path(), to.join(item.file_name())).unwrap()),
+            false => {
+                let copied = fs::copy(item.path(), to.join(item.file_name()));
+                // A node that is running may have renamed a draft.
+                let is_draft = item.path().extension().is_some_and(|it| it == "draft");
+                assert!(copied.is_ok() || is_draft, "{copied:?}");
+            }
         }
     }
 }
