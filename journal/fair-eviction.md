@@ -56,6 +56,8 @@ I had guessed that oldest-first would leave the garbage in the oldest files, and
 small groups' texts that stay. 1/8 writes less, but can evict while a quarter of the cache is garbage, and a text is worth more than a write. A full cache is a state for
 the operator to leave, and `texts_evicted_total` says so. If it proves common, give moved records files of their own, as log-structured file systems do.
 
+A reader can find that a body has moved since it looked it up. At first it tried once more, and on a busy machine the test of moves missed one body of 100. It now follows for as long as the place changes.
+
 ## Still open
 
 - A start reads every file, so it takes longer as the cache grows. An index at the end of each full file would end that.

@@ -17,7 +17,7 @@ use std::{io, mem};
 
 use bytes::Bytes;
 use hearth_core::{EditId, Seq};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use self::state::State;
@@ -254,13 +254,22 @@ impl Shelf {
 
     /// A post's body. The caller checks it against the CID that it wants. This may read the disk.
     pub fn get(&self, post: &EditId) -> Option<Bytes> {
-        // It may have moved to another file while it was read.
-        self.read(post).or_else(|| self.read(post))
+        let mut tried = None;
+        // It may move to another file while it is read, and more than once.
+        loop {
+            let state = self.state.lock();
+            let place = state
+                .index
+                .place(key(post))
+                .filter(|it| tried != Some(*it))?;
+            tried = Some(place);
+            if let Some(body) = Self::read(state, place, post) {
+                return Some(body);
+            }
+        }
     }
 
-    fn read(&self, post: &EditId) -> Option<Bytes> {
-        let state = self.state.lock();
-        let place = state.index.place(key(post))?;
+    fn read(state: MutexGuard<State>, place: Place, post: &EditId) -> Option<Bytes> {
         let segment = state.segments.get(&place.segment())?;
         let record = match place.offset().checked_sub(segment.written) {
             Some(offset) => {
