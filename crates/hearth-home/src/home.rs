@@ -38,6 +38,8 @@ pub(crate) struct Home {
     pub(crate) settled: Notify,
     /// Told when someone waits for the texts that are owed.
     pub(crate) flushing: Notify,
+    /// Each who does holds a clone.
+    pub(crate) flushers: Arc<()>,
     pub(crate) peers: Peers,
     /// Where browsers reach this server.
     pub(crate) site: Site,
@@ -113,6 +115,7 @@ impl Home {
             unsaved: Notify::new(),
             settled: Notify::new(),
             flushing: Notify::new(),
+            flushers: Arc::default(),
             peers,
             site,
         }))

@@ -15,6 +15,8 @@ const MISSES: u32 = 100;
 pub(crate) struct Offer {
     pub(crate) place: i64,
     pub(crate) uri: PostUri,
+    /// How often in a row the host has given no word on it.
+    pub(crate) misses: u32,
 }
 
 /// Lists every post whose record may be cached, unless that was done in this epoch. The first epoch
@@ -83,13 +85,14 @@ pub(crate) fn page(
     place: i64,
     limit: usize,
 ) -> Result<Vec<Offer>, Error> {
-    let sql = "SELECT place, o.post FROM offers AS o CROSS JOIN edits USING (place)
+    let sql = "SELECT place, o.post, misses FROM offers AS o CROSS JOIN edits USING (place)
                WHERE o.author = ? AND o.grp = ? AND place < ? AND NOT pending
                ORDER BY place DESC LIMIT ?";
     rows(db, sql, (owner.as_str(), group.0, place, limit), |row| {
         let (place, post) = (row.get(0)?, EditId(row.get(1)?));
         let uri = PostUri { owner, post };
-        Ok(Offer { place, uri })
+        let misses = row.get(2)?;
+        Ok(Offer { place, uri, misses })
     })
 }
 
@@ -98,10 +101,10 @@ pub(crate) fn remove(db: &Connection, offer: &Offer) -> Result<(), Error> {
     execute(db, "DELETE FROM offers WHERE place = ?", [offer.place]).map(drop)
 }
 
-/// The host gave no word on them.
-pub(crate) fn miss(db: &Connection, offer: &Offer) -> Result<(), Error> {
-    let sql = "UPDATE offers SET misses = misses + 1 WHERE place = ?";
-    execute(db, sql, [offer.place])?;
-    let sql = "DELETE FROM offers WHERE place = ? AND misses >= ?";
-    execute(db, sql, (offer.place, MISSES)).map(drop)
+pub(crate) fn set_misses(db: &Connection, offer: &Offer, misses: u32) -> Result<(), Error> {
+    if misses >= MISSES {
+        return remove(db, offer);
+    }
+    let sql = "UPDATE offers SET misses = ? WHERE place = ?";
+    execute(db, sql, (misses, offer.place)).map(drop)
 }

@@ -35,7 +35,7 @@ const STEP_BYTES: usize = 1 << 20;
 /// Those that it offers to a host which sends them back.
 const ECHOED_BYTES: usize = 32 << 10;
 /// A step is followed by a pause this many times as long, so that a thin line or a busy host is left
-/// mostly to other work.
+/// mostly to other work. There is none while `flush` waits.
 const PAUSE_FACTOR: u32 = 3;
 const LEAST_PAUSE: Duration = Duration::from_millis(100);
 /// The first rest between rounds, which doubles up to the longest.
@@ -150,7 +150,7 @@ impl Home {
     ) -> Result<OwedTexts, Error> {
         let (did, wait) = (member.did, Duration::from_millis(request.wait_ms.into()));
         let count = move |db: &_| Ok(offers::count(db, &did)? + uploads::count(db, &did)?);
-        let began = Instant::now();
+        let (began, _waiting) = (Instant::now(), self.flushers.clone());
         self.flushing.notify_one();
         loop {
             let owed = self.db.read(count).await?;
@@ -284,8 +284,8 @@ impl Home {
             };
             match (is_paid, answer) {
                 (true, _) => done.push(*offer),
-                (false, None) => missed.push(*offer),
-                (false, Some(_)) => {}
+                (false, None) => missed.push((*offer, offer.misses + 1)),
+                (false, Some(_)) => missed.extend((offer.misses > 0).then_some((*offer, 0))),
             }
         }
         round.has_gained |= !done.is_empty();
@@ -295,12 +295,14 @@ impl Home {
                 .write(move |db| {
                     done.iter()
                         .try_for_each(|offer| offers::remove(db, offer))?;
-                    missed.iter().try_for_each(|offer| offers::miss(db, offer))
+                    missed
+                        .iter()
+                        .try_for_each(|(offer, misses)| offers::set_misses(db, offer, *misses))
                 })
                 .await?;
             round.left = round.left.map(|left| left - struck);
         }
-        if !asked.is_empty() {
+        if !asked.is_empty() && Arc::strong_count(&self.flushers) == 1 {
             sleep((PAUSE_FACTOR * began.elapsed()).max(LEAST_PAUSE)).await;
         }
         Ok(next)
@@ -330,9 +332,10 @@ impl Home {
         match answers {
             Ok(Some(answers)) => Ok(answers),
             // The group is gone, or this device is revoked there.
-            Err(problem) if problem.error != ProblemCode::Unavailable => {
-                Ok(vec![None; asked.len()])
-            }
+            Err(Problem {
+                error: ProblemCode::NotFound | ProblemCode::Forbidden,
+                ..
+            }) => Ok(vec![None; asked.len()]),
             _ => Err(Error::Unavailable("the host cannot answer".into())),
         }
     }

@@ -55,13 +55,15 @@ fn a_flush_ends_with_the_texts_on_disk_and_waits_for_none_that_the_host_does_not
     let group = &author.found_with(&[]);
     let file = format!("{}/file", dev.dir().display());
     fs::write(&file, "a cut list").unwrap();
+    // A retraction may overtake a post that is still pending.
+    let regretted = author.post(group, "regretted");
     dev.go_offline("home-a");
     let post = |options: &[&str]| {
         let written = author.queue(&[&["post", group, "general"], options].concat());
         written["uri"].as_str().unwrap().to_owned()
     };
     post(&["not to be kept", "--no-cache"]);
-    author.queue(&["retract", &post(&["regretted"])]);
+    author.queue(&["retract", &regretted]);
     author.queue(&["hide", &post(&["off topic"]), "--group", group]);
     author.queue(&[
         "hide",
