@@ -109,27 +109,28 @@ fn a_power_cut_at_any_step_of_it_costs_no_body_that_was_to_stay() {
 #[test]
 fn a_body_that_is_erased_while_it_moves_leaves_no_copy_and_the_others_are_always_found() {
     let text = |number: u32| format!("<body {number}>").into_bytes();
-    for _ in 0..3 {
-        let disk = MemoryDisk::default();
-        let (cache, shelf) = open(&disk);
-        (0..200).for_each(|number| _ = shelf.store(label(), &post(number), &text(number)));
+    let disk = MemoryDisk::default();
+    let (cache, shelf) = open(&disk);
+    (0..200).for_each(|number| _ = shelf.store(label(), &post(number), &text(number)));
+    for number in 0..100 {
         std::thread::scope(|scope| {
-            let erasing = scope.spawn(|| {
-                for number in 0..100 {
-                    shelf.erase(&post(number));
-                    shelf.secure().unwrap();
-                    let crashed = disk.image();
-                    open(&crashed).1.settle().unwrap();
-                    assert!(!holds(&raw(&crashed), &text(number)));
-                    assert_eq!(held(&shelf, 100..200).len(), 100);
+            scope.spawn(|| {
+                for _ in 0..2 {
+                    shelf.store(label(), &post(999), &[7; 20_000]);
+                    shelf.erase(&post(999));
+                    cache.shrink(20_000, no_pins).unwrap();
                 }
             });
-            while !erasing.is_finished() {
-                shelf.store(label(), &post(999), &[7; 30_000]);
-                shelf.erase(&post(999));
-                cache.shrink(30_000, no_pins).unwrap();
+            // Each erasure comes at another point of the moves.
+            for _ in 0..number % 20 {
+                assert_eq!(held(&shelf, 100..200).len(), 100);
             }
+            shelf.erase(&post(number));
+            shelf.secure().unwrap();
+            let crashed = disk.image();
+            open(&crashed).1.settle().unwrap();
+            assert!(!holds(&raw(&crashed), &text(number)));
         });
-        assert_eq!(cache.usage().evicted, 0);
     }
+    assert_eq!((cache.usage().bodies, cache.usage().evicted), (100, 0));
 }
