@@ -14,6 +14,7 @@ mod peers;
 mod reading;
 mod records;
 pub(crate) mod routes;
+mod safety;
 mod sign_ups;
 mod web;
 mod writing;
@@ -30,6 +31,7 @@ pub use self::moderation::*;
 pub use self::peers::*;
 pub use self::reading::*;
 pub use self::records::*;
+pub use self::safety::*;
 pub use self::sign_ups::*;
 pub use self::web::*;
 pub use self::writing::*;
@@ -63,6 +65,10 @@ methods! {
     "web-link" MakeWebLink -> WebLink,
     "sign-out" SignOut -> Done,
     "end-session" EndSession -> Done,
+    "block" Block -> Done,
+    "report-post" ReportPost -> Done,
+    "close-report" CloseReport -> Done,
+    "set-push" SetPush -> Done,
     "add-passkey" AddPasskey -> Done,
     "remove-passkey" RemovePasskey -> Done,
     "set-sign-ups" SetSignUps -> SignUps,

@@ -30,6 +30,26 @@ pub struct EndSession {
     pub token: String,
 }
 
+/// Has a browser notified of mentions and replies, for as long as its session lasts, or ends that.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SetPush {
+    /// Its session's token.
+    pub token: String,
+    /// Where to push to, if anywhere.
+    pub subscription: Option<Subscription>,
+}
+
+/// A browser's address at its push service, with its keys in URL-safe base64.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Subscription {
+    /// An `https` address.
+    pub endpoint: String,
+    /// The browser's public key.
+    pub p256dh: String,
+    /// Its authentication secret.
+    pub auth: String,
+}
+
 /// Lets a passkey sign in as the member.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AddPasskey {

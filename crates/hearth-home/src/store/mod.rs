@@ -5,8 +5,10 @@
 
 pub(crate) mod attestations;
 mod ballast;
+pub(crate) mod blocks;
 pub(crate) mod closings;
 mod committing;
+pub(crate) mod complaints;
 mod database;
 pub(crate) mod edits;
 pub(crate) mod forgotten;
@@ -19,6 +21,7 @@ pub(crate) mod offers;
 pub(crate) mod parcels;
 pub(crate) mod passkeys;
 pub(crate) mod peers;
+pub(crate) mod pushes;
 pub(crate) mod read_marks;
 pub(crate) mod records;
 pub(crate) mod resends;

@@ -14,6 +14,7 @@ pub(super) fn router() -> Router {
     let files = files! {
         "text/html; charset=utf-8" => "courier.html" "index.html" "join.html";
         "image/svg+xml" => "icon.svg";
+        "application/manifest+json" => "manifest.json";
         "text/css" => "style/controls.css" "style/layout.css" "style/posts.css" "style/theme.css";
         "text/javascript" =>
             "app/actions.js" "app/api.js" "app/composer.js" "app/cursor.js" "app/dialogs.js" "app/dom.js"
@@ -22,7 +23,8 @@ pub(super) fn router() -> Router {
             "app/strays.js" "app/saving.js" "app/scrolling.js" "app/sending.js"
             "app/session.js" "app/socket.js" "app/steady.js" "app/times.js" "app/tray.js"
             "app/order.js" "app/silence.js" "app/turns.js" "app/verdicts.js" "app/courier.js"
-            "app/entry.js" "app/join.js" "app/passkeys.js" "app/phrase.js" "app/signing.js";
+            "app/entry.js" "app/join.js" "app/passkeys.js" "app/phrase.js" "app/signing.js"
+            "app/push.js" "notifier.js";
     };
     let serve = |router: Router, (path, kind, text): (&str, &'static str, &'static str)| {
         let path = match path {

@@ -71,6 +71,7 @@ pub(super) enum Page {
     Members,
     Settings,
     Audit,
+    Reports,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -80,6 +81,7 @@ pub(super) enum Dialog {
     Post,
     React,
     Revise,
+    Report,
     Text,
     Image,
     Member,

@@ -17,6 +17,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
+use tokio::sync::Notify;
 
 use super::entry::Challenges;
 use super::tokens::Tokens;
@@ -30,7 +31,7 @@ const DOMAIN: &str = "hearth.localhost";
 const COURIER: &str = "/courier.html";
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     img-src 'self' blob:; connect-src 'self'; base-uri 'none'; form-action 'none'; \
-    require-trusted-types-for 'script'; trusted-types server";
+    require-trusted-types-for 'script'; trusted-types server worker; manifest-src 'self'";
 const HEADERS: [(&str, &str); 6] = [
     ("cache-control", "no-store"),
     ("cross-origin-opener-policy", "same-origin"),
@@ -77,6 +78,8 @@ pub(crate) struct Site {
     pub(super) domain: String,
     pub(super) tokens: Tokens,
     pub(super) challenges: Challenges,
+    /// Told when a browser asks to be notified.
+    pub(super) subscribed: Notify,
 }
 
 impl Site {
@@ -98,6 +101,7 @@ impl Site {
             origins: first.chain(local).collect(),
             tokens: Tokens::new(proxy.is_some()),
             challenges: Challenges::new(),
+            subscribed: Notify::new(),
             domain,
             own,
             proxy,

@@ -158,6 +158,7 @@ async function carryOut(requests, dialog) {
     else if (output.unsearched?.length)
       toast("Some groups were not searched. Run it again.", "pending");
     else if (words && (tone === "pending" || does.quiet === undefined)) toast(words, tone);
+    if (does.says) toast(does.says, "saved");
     if (does.then && isIdle()) go(does.then + (edits[0]?.group ?? ""));
     if (does.reveal) reveal(does.reveal, output.link ?? output.code ?? "");
     if (does.save) saveAs(does.save, await allPages(does.call ?? "", output));

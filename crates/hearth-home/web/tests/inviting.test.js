@@ -15,7 +15,7 @@ test("the invite that `hearth dev` prints leads into its sample group", async ()
 });
 
 test("only an invite in force, to a group that the operator has named, makes a member", async () => {
-  const { home, group, invite, origin } = await openHouse("hall", "--people=1");
+  const { home, group, invite, origin } = await openHouse("hall", ["--people=1"]);
   const [link, revoked] = [await invite("--uses=5"), await invite()];
   await home.run("invite", "revoke", group, revoked);
   const other = await home.run(
@@ -51,7 +51,7 @@ test("only an invite in force, to a group that the operator has named, makes a m
 });
 
 test("a newcomer's room is limited, and a retraction gives it back", async () => {
-  const { invite } = await openHouse("shed", "--disk=1");
+  const { invite } = await openHouse("shed", ["--disk=1"]);
   const { tab } = await signUp(await invite(), "Wren");
   for (const name of ["first", "second"]) {
     const file = { name, mimeType: "application/zip", buffer: randomBytes(600_000).fill(0, 0, 64) };

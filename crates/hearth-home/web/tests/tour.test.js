@@ -38,7 +38,9 @@ for (const [screen, options] of Object.entries(SCREENS)) {
     const lookAndClose = (name, text) => look(name, text).then(() => tab.finish("Close"));
 
     const member = tab;
-    const link = await (await openHouse(screen)).invite();
+    const { home, group: choir, invite } = await openHouse(screen);
+    const link = await invite();
+    await home.run("post", choir, "general", "Cheap watches");
     tab = await open(link, options);
     await look("join", "Join Choir");
     await tab.fill("Your name", "Wren");
@@ -47,11 +49,22 @@ for (const [screen, options] of Object.entries(SCREENS)) {
     await tab.page.getByLabel("I have kept").check();
     await tab.press("Join");
     await look("joined", "This is the start");
+    await tab.post("Cheap watches").locator(".text").click();
+    await tab.use("Cheap watches", "More");
+    await tab.press("Report it");
+    await tab.fill("What is wrong with it?", "It is an advert.");
+    await look("report", "Send the report");
+    await tab.finish("Send the report");
     await tab.go("page=data");
+    await look("notifications", "Notify me here");
     await tab.page.getByText("Move to a server of your own").click();
     await look("lodging", "Shut this server out");
     tab = await open(link, options);
     await look("refused", "used up");
+
+    tab = await signIn(home, options);
+    await tab.go(`group=${choir}&page=reports`);
+    await look("reports", "It is an advert.");
 
     tab = member;
     await tab.enter(group);

@@ -82,6 +82,10 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("11-owing.sql"),
             // Texts behind a ban or a change to private that has failed.
             include_str!("11-guards.sql"),
+            // Blocking people, and reporting posts.
+            include_str!("11-safety.sql"),
+            // Notifying browsers whose page is closed.
+            include_str!("11-pushes.sql"),
         ],
     ),
 ];

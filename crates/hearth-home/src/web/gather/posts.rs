@@ -13,6 +13,7 @@ use crate::Error;
 use crate::api::Post;
 use crate::link::VIEW_BODY_BYTES;
 use crate::store::{records, web};
+use crate::web::place::Page;
 
 /// What stands where a post's text does.
 #[derive(Clone, Debug, PartialEq)]
@@ -25,6 +26,8 @@ pub(in crate::web) enum Body {
     /// Its record is not one with a text.
     Foreign,
     Hidden,
+    /// The member has blocked its author.
+    Blocked,
     Retracted,
     /// The member has retracted it, and the group does not show that yet.
     Retracting,
@@ -134,6 +137,9 @@ impl Group<'_> {
             Ok(erased)
         });
         let (posts, erased) = tokio::try_join!(home.shown(group, &did, posts), erased)?;
+        // A moderator must be able to judge a reported post, whoever wrote it.
+        let is_judging = self.look.place.page == Some(Page::Reports);
+        let blocked = self.look.tab.reading.blocked();
         let show = |(mut post, (channel, loading)): (Post, (ChannelNo, bool))| {
             let text = post.text.take();
             let has_failed = erased.get(&post.uri).copied();
@@ -141,6 +147,7 @@ impl Group<'_> {
                 PostStatus::Retracted => Body::Retracted,
                 _ if has_failed == Some(false) => Body::Retracting,
                 PostStatus::Hidden => Body::Hidden,
+                _ if blocked.contains(&post.author) && !is_judging => Body::Blocked,
                 PostStatus::Unavailable if has_failed == Some(true) => Body::Unretracted,
                 PostStatus::Unavailable if post.withheld => Body::Withheld,
                 PostStatus::Unavailable if loading => Body::Loading,

@@ -35,6 +35,8 @@ impl Query {
         Self(
             words
                 .split_whitespace()
+                .map(|word| word.trim_matches(['"', '“', '”', '„', '«', '»']))
+                .filter(|word| !word.is_empty())
                 .take(WORDS)
                 .map(Into::into)
                 .collect(),
@@ -55,7 +57,12 @@ impl Query {
         };
         let names = record.attachments.iter().map(|file| &file.name);
         let texts = names.chain([&record.text]).filter(|_| !self.is_empty());
-        let texts: Vec<_> = texts.map(|it| text::fold(it)).collect();
+        self.is_in(texts.map(String::as_str))
+    }
+
+    /// Whether each word is in one of these texts.
+    pub(in crate::web) fn is_in<'a>(&self, texts: impl Iterator<Item = &'a str>) -> bool {
+        let texts: Vec<_> = texts.map(text::fold).collect();
         (self.0.iter()).all(|word| texts.iter().any(|text| text.contains(word)))
     }
 }

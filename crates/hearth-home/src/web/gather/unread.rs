@@ -1,7 +1,7 @@
 //! Unread and mention marks.
 //!
 //! A read mark is a channel's count of posts when the member last saw its end. The posts after it are
-//! unread if others wrote them and they may be shown. Replies that were shown in a thread are
+//! unread if others whom the member has not blocked wrote them and they may be shown. Replies that were shown in a thread are
 //! noted one by one, until the mark passes them.
 //!
 //! The mark does not jump over posts that were never on the page. It stays until the member has gone
@@ -10,7 +10,7 @@
 //! A new epoch may have lost the channel's end, and given those places to other posts. The mark then
 //! moves back to the last post that was admitted no later than the one that it stood at.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -24,6 +24,7 @@ use super::Look;
 use super::watch::{Lacks, SCANNED, Watch, is_for, wrapper};
 use crate::Error;
 use crate::home::Home;
+use crate::store::blocks;
 use crate::store::read_marks::{self, ReadMark, ReadMarks, ReadReply};
 
 /// How often read marks are written, while a channel is busy.
@@ -66,6 +67,8 @@ struct State {
     /// The same for the replies that were read in threads.
     replies: HashSet<ReadReply>,
     unsaved_replies: Vec<ReadReply>,
+    /// Those whom the member has blocked, as of this rendering.
+    blocked: BTreeSet<Did>,
     saved_at: Option<Instant>,
     opened: Option<Stay>,
     watches: HashMap<Channel, Watch>,
@@ -101,12 +104,18 @@ impl Reading {
     /// Takes in what other tabs have read, and tells them what this one has.
     pub(in crate::web) async fn refresh(&self) -> Result<(), Error> {
         let (did, due) = (self.did, |at: Instant| at.elapsed() > SAVE_PERIOD);
-        let read = move |db: &_| Ok((read_marks::all(db, &did)?, read_marks::replies(db, &did)?));
-        let (mut marks, mut replies) = self.home.db.read(read).await?;
+        let read = move |db: &_| {
+            Ok((
+                read_marks::all(db, &did)?,
+                read_marks::replies(db, &did)?,
+                blocks::of(db, &did)?,
+            ))
+        };
+        let (mut marks, mut replies, blocked) = self.home.db.read(read).await?;
         let mut state = self.state.lock();
         marks.extend(&state.unsaved);
         replies.extend(&state.unsaved_replies);
-        (state.marks, state.replies) = (marks, replies);
+        (state.marks, state.replies, state.blocked) = (marks, replies, blocked);
         if state.saved_at.is_none_or(due) {
             self.save(&mut state);
         }
@@ -181,7 +190,7 @@ impl Reading {
 
     /// The oldest unread post of a channel that is known to mention or answer the member.
     pub(in crate::web) fn first_mention(&self, channel: Channel) -> Option<u32> {
-        self.state.lock().watches.get(&channel)?.first()
+        self.state.lock().watches.get(&channel)?.found().next()
     }
 
     /// These posts of a channel are in sight, in a thread or because the member has gone to them.
@@ -195,6 +204,15 @@ impl Reading {
         let unread = indexes.filter(|&index| mark.is_none_or(|mark| index >= mark.posts));
         let unread = unread.map(|index| (channel, epoch, index));
         (state.unsaved_replies).extend(unread.filter(|reply| state.replies.insert(*reply)));
+    }
+
+    /// The newest unread post of a channel that is known to mention or answer the member.
+    pub(in crate::web) fn last_mention(&self, channel: Channel) -> Option<u32> {
+        self.state.lock().watches.get(&channel)?.found().next_back()
+    }
+
+    pub(in crate::web) fn blocked(&self) -> BTreeSet<Did> {
+        self.state.lock().blocked.clone()
     }
 
     /// No channel is in sight.
@@ -280,11 +298,20 @@ impl Look<'_> {
             let clue = |index| {
                 (
                     index,
-                    watch.clue(view, PostAt { channel, index }, &did, &mut lacks),
+                    watch.clue(
+                        view,
+                        PostAt { channel, index },
+                        &did,
+                        &state.blocked,
+                        &mut lacks,
+                    ),
                 )
             };
             let clues = Vec::from_iter(due.into_iter().filter(|&it| is_unseen(it)).map(clue));
-            let posts = worth_reading(view, channel, unread, is_unseen, &did, &mut pages);
+            let counts = |index, owner: &Did| {
+                *owner != did && !state.blocked.contains(owner) && is_unseen(index)
+            };
+            let posts = worth_reading(view, channel, unread, counts, &mut pages);
             pages.extend(lacks.pages.iter().take(LACKING_PAGES));
             Some((posts, clues, lacks))
         };
@@ -319,14 +346,13 @@ impl Look<'_> {
     }
 }
 
-/// How many of the `unread` posts others wrote and may be shown, up to [`COUNTED`]. Those that cannot
+/// How many of the `unread` posts count and may be shown, up to [`COUNTED`]. Those that cannot
 /// be looked at yet all count. It adds the pages that it needs to `pages`.
 fn worth_reading(
     view: &View,
     channel: ChannelNo,
     mut unread: Range<u32>,
-    is_unseen: impl Fn(u32) -> bool,
-    did: &Did,
+    counts: impl Fn(u32, &Did) -> bool,
     pages: &mut Vec<PageKey>,
 ) -> u32 {
     let count = unread.end;
@@ -352,7 +378,7 @@ fn worth_reading(
             break;
         };
         let is_shown = post.showable(marks.mark(at), core).is_some();
-        posts += u32::from(post.owner != *did && is_shown && is_unseen(index));
+        posts += u32::from(is_shown && counts(index, &post.owner));
         unread.end = index;
     }
     (posts + unread.len() as u32).min(COUNTED)

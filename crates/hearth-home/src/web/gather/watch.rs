@@ -104,13 +104,20 @@ impl Watch {
         again.into_iter().chain(new).collect()
     }
 
-    /// The oldest post that is known to be for the member.
-    pub(super) fn first(&self) -> Option<u32> {
-        self.found.keys().next().copied()
+    /// The posts that are known to be for the member, oldest first.
+    pub(super) fn found(&self) -> impl DoubleEndedIterator<Item = u32> {
+        self.found.keys().copied()
     }
 
     /// What the view tells of a post that is due.
-    pub(super) fn clue(&self, view: &View, at: PostAt, did: &Did, lacks: &mut Lacks) -> Clue {
+    pub(super) fn clue(
+        &self,
+        view: &View,
+        at: PostAt,
+        did: &Did,
+        blocked: &BTreeSet<Did>,
+        lacks: &mut Lacks,
+    ) -> Clue {
         let found = self.found.get(&at.index).copied();
         let is_followed = at.index >= self.live || found.is_some();
         let Some(((post, mark), core)) = view.marked(at).zip(view.core()) else {
@@ -122,7 +129,10 @@ impl Watch {
             }
             return Clue::Plain(found.map_or(Answer::Unknown, Answer::Yes));
         };
-        if post.owner == *did || mark.is_some_and(|it| it.retracted.is_some()) {
+        if post.owner == *did
+            || blocked.contains(&post.owner)
+            || mark.is_some_and(|it| it.retracted.is_some())
+        {
             return Clue::Plain(Answer::No);
         }
         // It may be shown again.

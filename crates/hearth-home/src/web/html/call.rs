@@ -18,6 +18,7 @@ pub(in crate::web) struct Call {
     then: Option<&'static str>,
     reveal: Option<&'static str>,
     save: Option<&'static str>,
+    says: Option<&'static str>,
     quiet: bool,
     clear: bool,
     pressed: Option<bool>,
@@ -91,6 +92,12 @@ impl Call {
         }
     }
 
+    /// Says this afterwards, for a call that makes no edit.
+    pub(in crate::web) fn says(self, words: &'static str) -> Self {
+        let says = Some(words);
+        Self { says, ..self }
+    }
+
     /// Empties the form afterwards.
     pub(in crate::web) fn clear(self) -> Self {
         Self {
@@ -120,7 +127,7 @@ impl Call {
             form class=(class) autocomplete="off" data-call=(self.method) data-input=(self.input)
                 data-confirm=[self.confirm] data-then=[self.then] data-reveal=[self.reveal]
                 data-quiet[self.quiet] data-clear[self.clear] data-changes=[self.changes]
-                data-weigh[self.weigh] { (fields) }
+                data-weigh[self.weigh] data-says=[self.says] { (fields) }
         }
     }
 }

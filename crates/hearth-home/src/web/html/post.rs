@@ -160,6 +160,7 @@ fn placeholder(body: &Body) -> (&'static str, &'static str, &'static str) {
             "Retraction rejected: others still see this post",
         ),
         Body::Hidden => ("hidden", "shield", "Hidden by a moderator"),
+        Body::Blocked => ("blocked", "lock", "You have blocked its author"),
         Body::Withheld => (
             "unavailable",
             "shield",

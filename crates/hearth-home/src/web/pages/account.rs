@@ -1,21 +1,56 @@
-//! The parts of "My data" about signing in, and about leaving for a server of one's own.
+//! The parts of "My data" about notifications, signing in, blocking, and leaving for a server of one's own.
 
+use hearth_core::{Did, PageKey};
 use maud::{Markup, html};
 
 use crate::Error;
-use crate::api::{MakeWebLink, RemovePasskey, SignOut};
+use crate::api::{Block, MakeWebLink, RemovePasskey, SignOut};
 use crate::store::{passkeys, sign_ups};
-use crate::web::gather::Look;
+use crate::web::gather::{Group, Look};
 use crate::web::html::{Call, card, time};
+use crate::web::push::Sender;
 
 pub(super) async fn cards(look: &Look<'_>) -> Result<Markup, Error> {
     let did = look.me.did;
     let read = move |db: &_| Ok((passkeys::of(db, &did)?, sign_ups::disk(db, &did)?));
     let (passkeys, disk) = look.home.db.read(read).await?;
+    let blocked = look.tab.reading.blocked();
     Ok(html! {
+        (card("Notifications", notifications(look)))
         (card("Signing in", signing_in(&passkeys)))
+        @if !blocked.is_empty() { (card("Blocked", html! { div { @for did in blocked { (blocked_row(look, did)) } } })) }
         @if let Some(disk) = disk { (card("This server", lodging(look, disk))) }
     })
+}
+
+/// The browser knows whether it is subscribed, so the script shows one of the two buttons.
+fn notifications(look: &Look) -> Markup {
+    html! {
+        p.muted { "This browser can tell you of mentions and replies while the app is closed. A notification names the group and the channel, and has nothing of the post." }
+        @if look.home.site.proxy.is_some() {
+            div.row {
+                button.button #push-on type="button" data-sender=(Sender::of(look.me).public_key()) { "Notify me here" }
+                button.button #push-off type="button" { "Stop notifying me here" }
+            }
+        } @else { small { "That takes an https address, which this server does not have." } }
+    }
+}
+
+/// Their name is one that a view happens to hold.
+fn blocked_row(look: &Look, did: Did) -> Markup {
+    let mut link = look.home.link.lock();
+    let name = link.visible(&look.me.did).into_iter().find_map(|group| {
+        let names = link
+            .view_for(group, &look.me.did)?
+            .page(PageKey::names(&did))?;
+        names.name(&did).map(str::to_owned)
+    });
+    html! {
+        div.line id={ "blocked-" (did) } {
+            span.grow title=(did) { b { bdi { (name.unwrap_or_default()) } } " " (Group::tag(&did)) }
+            (Call::of(&Block { member: did, on: false }).button("button small", "Unblock"))
+        }
+    }
 }
 
 fn signing_in(passkeys: &[(String, u64)]) -> Markup {

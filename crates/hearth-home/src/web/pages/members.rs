@@ -1,21 +1,105 @@
 //! A group's members, and those who ask to be.
 
+use std::sync::Arc;
+
 use hearth_core::page::PAGE_ROWS;
 use hearth_core::{Did, PageKey, Permission, Standing};
 use maud::{Markup, html};
 
 use super::{Pane, pager};
-use crate::api::Change;
-use crate::web::gather::{Group, Seated, Subject};
-use crate::web::html::{Call, avatar, card, counted, time, unsent};
+use crate::Error;
+use crate::api::{Change, ListMembers, MemberInfo};
+use crate::web::gather::{Group, Query, Seated, Subject};
+use crate::web::html::{Call, avatar, card, counted, fetched, search_box, time, unsent};
 
 /// Requests shown: the oldest.
 const REQUESTS: usize = 50;
 
+/// Members who are searched at a time.
+const SEARCHED: u32 = 1024;
+
 pub(super) fn pane(group: &Group) -> Pane {
+    let (waiting, query) = (
+        group.core.door.requests.len(),
+        Query::new(&group.look.place.q),
+    );
+    let content = html! {
+        (search_box("Search by name or DID"))
+        @if waiting > 0 && group.may(Permission::Invite) && query.is_empty() {
+            (card(&counted(waiting, "request to join", "requests to join"), requests(group)))
+        }
+        @if query.is_empty() { (all(group)) } @else { (found(group, &query)) }
+    };
+    Pane::sheet("people", "Members", content)
+}
+
+/// Those who match, among some that are fetched once for all the letters of a query.
+fn found(group: &Group, query: &Query) -> Markup {
+    let (id, first) = (group.id, group.look.place.start().unwrap_or(0_u32));
+    let end = first.saturating_add(SEARCHED).min(group.core.known);
+    let listed = group.look.fetch(
+        format!("members {id} {first}"),
+        end.into(),
+        async move |home, me| {
+            let mut members = Vec::new();
+            for from in (first..end).step_by(2 * PAGE_ROWS as usize) {
+                let (group, limit) = (id.to_string(), (end - from).min(2 * PAGE_ROWS));
+                let page = home
+                    .list_members(&me, ListMembers { group, from, limit })
+                    .await?
+                    .members;
+                if page.len() < limit as usize {
+                    return Err(Error::Unavailable(
+                        "the members are not all on your server".into(),
+                    ));
+                }
+                members.extend(page);
+            }
+            Ok(Arc::new(members))
+        },
+    );
+    fetched(listed, |members| {
+        let fits = |(_, it): &(u32, &MemberInfo)| {
+            query.is_in(it.name.as_deref().into_iter().chain([Group::tag(&it.did)]))
+                || it.did.as_str() == group.look.place.q.trim()
+        };
+        let numbers = (first..)
+            .zip(members.iter())
+            .filter(fits)
+            .map(|(number, _)| number);
+        let mut numbers = Vec::from_iter(numbers.take(PAGE_ROWS as usize + 1));
+        let end = numbers
+            .split_off(numbers.len().min(PAGE_ROWS as usize))
+            .pop()
+            .unwrap_or(end);
+        let mut title = counted(numbers.len(), "match", "matches");
+        if (first, end) != (0, group.core.known) {
+            title += &format!(
+                " among members {} to {end} of {}",
+                first.saturating_add(1),
+                group.core.known
+            );
+        }
+        list(group, &title, &numbers, end)
+    })
+}
+
+fn all(group: &Group) -> Markup {
     let (core, first) = (&group.core, group.look.place.start().unwrap_or(0_u32));
     let numbers = first..first.saturating_add(PAGE_ROWS).min(core.known);
-    let held = group.load(&numbers.clone().map(PageKey::member).collect::<Vec<_>>());
+    let title = counted(core.active, "member", "members");
+    list(group, &title, &Vec::from_iter(numbers.clone()), numbers.end)
+}
+
+/// The members with these numbers, and a way to those from `next` on.
+fn list(group: &Group, title: &str, numbers: &[u32], next: u32) -> Markup {
+    let held = group.load(
+        &numbers
+            .iter()
+            .copied()
+            .map(PageKey::member)
+            .collect::<Vec<_>>(),
+    );
     let row = |number| {
         group.view(|view| {
             Some((
@@ -24,7 +108,7 @@ pub(super) fn pane(group: &Group) -> Pane {
             ))
         })
     };
-    let rows = numbers.clone().filter_map(row);
+    let rows = numbers.iter().copied().filter_map(row);
     let members = html! {
         div {
             @for seated in rows.filter(|(_, row)| row.standing != Standing::Requested) {
@@ -35,14 +119,10 @@ pub(super) fn pane(group: &Group) -> Pane {
         }
         @if !held { p.muted { "These members are not on your server yet." } }
     };
-    let content = html! {
-        @if !core.door.requests.is_empty() && group.may(Permission::Invite) {
-            (card(&counted(core.door.requests.len(), "request to join", "requests to join"), requests(group)))
-        }
-        (card(&counted(core.active, "member", "members"), members))
-        (pager(group.look, (numbers.end < core.known).then_some(numbers.end)))
-    };
-    Pane::sheet("people", "Members", content)
+    html! {
+        (card(title, members))
+        (pager(group.look, (next < group.core.known).then_some(next)))
+    }
 }
 
 fn requests(group: &Group) -> Markup {
@@ -65,7 +145,7 @@ fn requests(group: &Group) -> Markup {
 
 fn who(group: &Group, did: &Did) -> Markup {
     let name = group.name(did);
-    html! { (avatar(did, &name)) span.grow.clip { b { bdi { (name) } } small.clip { (did) } } }
+    html! { (avatar(did, &name)) span.grow.clip { b { bdi { (name) } } small.clip title=(did) { (Group::tag(did)) } } }
 }
 
 /// Someone's standing and roles.

@@ -6,6 +6,7 @@ use maud::{Markup, html};
 use super::group_name;
 use crate::Error;
 use crate::api::{GroupSummary, Status};
+use crate::store::complaints;
 use crate::web::gather::{Group, Look, Subject, Unread};
 use crate::web::html::{avatar, icon, tool, unsent};
 use crate::web::place::{Page, Place};
@@ -49,7 +50,17 @@ pub(super) async fn menu(
     let side = match open {
         Some(group) => {
             let listed = groups.iter().position(|it| it.group == group.id);
-            group_side(group, place, listed.map_or(&[], |at| &unread[at]))
+            let id = group.id;
+            let reports = match group.may(Permission::Hide) {
+                true => Some(
+                    look.home
+                        .db
+                        .read(move |db| complaints::count(db, id))
+                        .await?,
+                ),
+                false => None,
+            };
+            group_side(group, place, listed.map_or(&[], |at| &unread[at]), reports)
         }
         None => own_side(look, place),
     };
@@ -80,7 +91,8 @@ fn item(place: &Place, to: Place, symbol: &str, label: &str, badge: Markup) -> M
     html! { a.item id=[id] href=(to.href()) aria-current=[current] { (icon(symbol)) span.grow { (label) } (badge) } }
 }
 
-fn group_side(group: &Group, place: &Place, unread: &[Unread]) -> Markup {
+/// `reports` is how many wait, if the member is a moderator.
+fn group_side(group: &Group, place: &Place, unread: &[Unread], reports: Option<u32>) -> Markup {
     let (did, name) = (group.look.me.did, group.name(&group.look.me.did));
     let page = |page, symbol, label, badge| {
         item(
@@ -119,6 +131,7 @@ fn group_side(group: &Group, place: &Place, unread: &[Unread]) -> Markup {
                 (page(Page::Search, "search", "Search", html! {}))
                 (page(Page::Pins, "pin", "Pinned", html! {}))
                 (page(Page::Members, "people", "Members", count(requests, "", true)))
+                @if let Some(reports) = reports { (page(Page::Reports, "alert", "Reports", count(reports, "", true))) }
                 (page(Page::Audit, "list", "Audit log", html! {}))
                 (page(Page::Settings, "settings", "Settings", html! {}))
             }

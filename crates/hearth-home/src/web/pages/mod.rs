@@ -12,6 +12,7 @@ mod menu;
 mod outbox;
 mod outside;
 mod pins;
+mod reports;
 mod seal;
 mod search;
 mod settings;
@@ -134,6 +135,7 @@ async fn group_pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, Error>
         Some(Page::Pins) => pins::pane(group).await,
         Some(Page::Members) => Ok(members::pane(group)),
         Some(Page::Settings) => settings::pane(group).await,
+        Some(Page::Reports) => reports::pane(group).await,
         Some(Page::Audit) => Ok(audit::pane(group)),
         _ => channel::pane(group, place).await,
     }

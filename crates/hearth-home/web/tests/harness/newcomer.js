@@ -9,9 +9,10 @@ export const PHONE = { viewport: { width: 380, height: 760 }, isMobile: true, ha
  * A personal server behind a proxy, whose first member, Olive, has a private group that is open to sign-ups.
  * @param {string} name
  * @param {string[]} terms Options of `sign-up open`.
+ * @param {string[]} options Those of the server.
  */
-export async function openHouse(name, ...terms) {
-  const { home, ...proxy } = await behindProxy(name);
+export async function openHouse(name, terms = [], options = []) {
+  const { home, ...proxy } = await behindProxy(name, ...options);
   /** @type {{ group: string }} */
   const { group } = await home.run("group", "create", "Choir");
   await home.run("name", group, "Olive");

@@ -8,9 +8,9 @@ import { createServer } from "node:tls";
 import { dev } from "./scene.js";
 
 /** A key and a certificate, which the tests' browser is told to accept. */
-const PEM = execFileSync(
+export const PEM = execFileSync(
   "openssl",
-  "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -keyout -".split(
+  "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE -keyout -".split(
     " ",
   ),
   { stdio: ["ignore", "pipe", "ignore"] },

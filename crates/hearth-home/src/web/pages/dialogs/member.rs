@@ -4,7 +4,7 @@ use hearth_core::{Action, Did, Permission, Standing};
 use maud::{Markup, html};
 
 use super::{Content, submit};
-use crate::api::Change;
+use crate::api::{Block, Change};
 use crate::web::gather::{Group, Seated};
 use crate::web::html::{Call, choice, field, icon};
 use crate::web::pages::members::tags;
@@ -36,10 +36,14 @@ pub(super) fn own_name(group: &Group) -> Content {
 
 pub(super) fn dialog(group: &Group, did: Did) -> Content {
     let seated = group.member(did);
+    let on = !group.look.tab.reading.blocked().contains(&did);
     let content = html! {
         p { code { (did) } }
         div.row {
             button.button.small type="button" data-copy=(did) { "Copy" }
+            @if did != group.look.me.did {
+                (Call::of(&Block { member: did, on }).button("button small", if on { "Block" } else { "Unblock" }))
+            }
             @if let Some(seated) = &seated { (tags(group, seated)) }
         }
         @if let Some(seated) = seated.filter(|seated| group.outranks(seated)) {

@@ -40,7 +40,13 @@ pub(super) async fn dialog(look: &Look<'_>, group: Option<&Group<'_>>) -> Result
         },
         (None, _) | (_, None) => None,
         (
-            Some(kind @ (Dialog::Post | Dialog::React | Dialog::Revise | Dialog::Image)),
+            Some(
+                kind @ (Dialog::Post
+                | Dialog::React
+                | Dialog::Revise
+                | Dialog::Report
+                | Dialog::Image),
+            ),
             Some(group),
         ) => post::dialog(group, kind).await?,
         (Some(Dialog::Member), Some(group)) => place.member.map(|did| member::dialog(group, did)),

@@ -1,16 +1,17 @@
 //! The dialogs about one post.
 
-use hearth_core::{Action, EditId, Permission, PostAt, limits};
+use hearth_core::{Action, EditId, PageKey, Permission, PostAt, limits};
 use maud::{Markup, html};
 
 use super::{Content, submit};
 use crate::Error;
-use crate::api::Change;
+use crate::api::{Change, ReportPost};
 use crate::web::gather::{Body, Group, Look, Shown};
 use crate::web::html::post::react;
 use crate::web::html::{Call, field, files, icon, markdown, time, unsent};
 use crate::web::place::Dialog;
 use crate::web::questions::RETRACT;
+use crate::web::safety::REASON_LETTERS;
 
 const EMOJIS: [&str; 24] = [
     "👍", "❤️", "😂", "🎉", "🔥", "👀", "🙏", "✅", "😊", "😮", "😢", "🤔", "👏", "🙌", "💯", "🚀",
@@ -33,6 +34,7 @@ pub(super) async fn dialog(group: &Group<'_>, kind: Dialog) -> Result<Option<Con
     };
     Ok(match kind {
         Dialog::React => Some(reactions(group, &shown)),
+        Dialog::Report => Some(report(group, &shown)),
         Dialog::Image => image(group, &shown),
         Dialog::Revise => revise(group, &shown).await?,
         _ => Some(menu(group, &shown).await?),
@@ -50,6 +52,38 @@ fn reactions(group: &Group, shown: &Shown) -> Content {
         (Call::write(group.id, Change::React { post, emoji, on }).quiet().form("row fields", other))
     };
     ("React".into(), content)
+}
+
+fn report(group: &Group, shown: &Shown) -> Content {
+    group.load(&[PageKey::member(group.core.owner)]);
+    let moderators = group
+        .look
+        .home
+        .moderators_here(group.id, &group.look.me.did);
+    let names = Vec::from_iter(
+        moderators
+            .iter()
+            .map(|did| Group::with_tag(group.name(did), did)),
+    );
+    let fields = html! {
+        (field("What is wrong with it?", html! { textarea name="reason" required maxlength=(REASON_LETTERS) dir="auto" {} }))
+        small {
+            "Your name and your reason go only to the group's moderators who use this server, such as "
+            bdi { (names.join(", ")) } ". They are not in the group's log."
+        }
+        (submit("Send the report"))
+    };
+    let request = ReportPost {
+        group: group.id,
+        post: shown.post.uri.post,
+        reason: String::new(),
+    };
+    let content = html! {
+        @if names.is_empty() {
+            p { "Reports reach only moderators who use the same personal server as you, and none does. You can still block the author." }
+        } @else { (Call::of(&request).says("Reported").form("stack", fields)) }
+    };
+    ("Report this post".into(), content)
 }
 
 fn image(group: &Group, shown: &Shown) -> Option<Content> {
@@ -111,6 +145,9 @@ async fn menu(group: &Group<'_>, shown: &Shown) -> Result<Content, Error> {
                     .button("item", html! { (icon("shield")) @if hidden { "Show it again" } @else { "Hide it" } }))
             }
             @if group.may(Permission::Hide) && shown.stands() { (clearings(group, shown)) }
+            @if !own && shown.stands() {
+                button.item type="button" data-adjust="dialog=report" { (icon("alert")) "Report it" }
+            }
             @if own && (shown.stands() || hidden) {
                 (Call::write(group.id, Change::Retract { post })
                     .confirm(RETRACT).quiet()

@@ -1,0 +1,163 @@
+//! Watching one member's groups for posts that are for them. It is a tab that shows nothing, so what
+//! counts as a mention, and as read, is the same as for a badge.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use hearth_client::View;
+use hearth_core::{ChannelNo, Did, GroupId, Seq};
+use serde::Serialize;
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use super::sealing::Sender;
+use super::service::{self, Delivery};
+use crate::Error;
+use crate::home::Home;
+use crate::store::pushes::{self, Notified};
+use crate::web::gather::Look;
+use crate::web::place::Place;
+use crate::web::sessions::now_ms;
+use crate::web::tab::Tab;
+
+/// The pause between looks: the least, and else so many times their cost.
+const REST: (Duration, u32) = (Duration::from_secs(1), 20);
+/// How long a post stays unread first. An open page has stored its read mark by then.
+const GRACE: Duration = Duration::from_secs(4);
+/// How long a group is looked at after it has changed, since texts and names can come late.
+const LINGER: Duration = Duration::from_secs(30);
+
+/// What a browser is sent.
+#[derive(Serialize)]
+struct Notice {
+    title: String,
+    body: String,
+    /// A notice replaces the one before it that has the same tag.
+    tag: String,
+    address: String,
+}
+
+struct Lookout {
+    tab: Tab,
+    /// Each group's number, and when its view reached that.
+    changed: HashMap<GroupId, (Seq, Instant)>,
+    /// Since when each channel has had a post to tell of.
+    waiting: HashMap<(GroupId, ChannelNo), Instant>,
+    notified: Notified,
+}
+
+/// It ends when the disk or a push service fails. The next one finds again what was not told.
+pub(super) async fn keep(home: Arc<Home>, did: Did) -> Result<(), Error> {
+    let mut lookout = Lookout {
+        tab: Tab::new(home.clone(), did),
+        changed: HashMap::new(),
+        waiting: HashMap::new(),
+        notified: home.db.read(move |db| pushes::notified(db, &did)).await?,
+    };
+    loop {
+        let (member, groups) = (
+            home.member(Some(did.as_str())).await?,
+            lookout.stirring(&home),
+        );
+        let mut rest = REST.0;
+        if !groups.is_empty() {
+            lookout.tab.reading.refresh().await?;
+            let (look, began) = (
+                Look::new(&home, &member, &lookout.tab, Place::default(), false),
+                Instant::now(),
+            );
+            let mut due = block_in_place(|| newest_mentions(&look, &groups));
+            rest = rest.max(began.elapsed() * REST.1);
+            due.retain(|channel, post| lookout.notified.get(channel) < Some(post));
+            lookout
+                .waiting
+                .retain(|channel, _| due.contains_key(channel));
+            due.retain(|channel, _| {
+                lookout.waiting.entry(*channel).or_insert(began).elapsed() > GRACE
+            });
+            for (channel, post) in due {
+                if let Some(notice) = Notice::of(&look, channel, post.1) {
+                    tell(&look, &notice).await?;
+                }
+                lookout.notified.insert(channel, post);
+                lookout.waiting.remove(&channel);
+                home.db
+                    .write(move |db| pushes::put_notified(db, &did, &[(channel, post)].into()))
+                    .await?;
+            }
+        }
+        sleep(rest).await;
+    }
+}
+
+impl Lookout {
+    /// The member's groups that have changed lately, or have a post to tell of.
+    fn stirring(&mut self, home: &Home) -> Vec<GroupId> {
+        let mut link = home.link.lock();
+        let mut groups = link.visible(&self.tab.did);
+        groups.retain(|&group| {
+            let now = (
+                link.view_for(group, &self.tab.did).map_or(0, View::seq),
+                Instant::now(),
+            );
+            let last = self.changed.entry(group).or_insert(now);
+            if last.0 != now.0 {
+                *last = now;
+            }
+            last.1.elapsed() < LINGER || self.waiting.keys().any(|it| it.0 == group)
+        });
+        groups
+    }
+}
+
+fn newest_mentions(look: &Look, groups: &[GroupId]) -> Notified {
+    let mut found = Notified::new();
+    for &group in groups {
+        let channels = look.unread(group).len() as ChannelNo;
+        let epoch = (look.home.link.lock().view_for(group, &look.me.did)).and_then(View::epoch);
+        found.extend((0..channels).filter_map(|number| {
+            let index = look.tab.reading.last_mention((group, number))?;
+            Some(((group, number), (epoch?, index)))
+        }));
+    }
+    found
+}
+
+impl Notice {
+    fn of(look: &Look, (group, channel): (GroupId, ChannelNo), index: u32) -> Option<Self> {
+        let mut link = look.home.link.lock();
+        let core = link.view_for(group, &look.me.did)?.core()?;
+        let channel = core.channels.get(usize::from(channel))?;
+        Some(Self {
+            title: core.profile.name.clone(),
+            body: format!("You were mentioned or answered in #{}", channel.name),
+            tag: channel.id.to_string(),
+            address: Place::channel(group, Some(channel.id)).at(index).href(),
+        })
+    }
+}
+
+/// It fails if no browser's service took the notice, and one may yet.
+async fn tell(look: &Look<'_>, notice: &Notice) -> Result<(), Error> {
+    let (home, did, sender) = (look.home, look.me.did, Sender::of(look.me));
+    let browsers = home
+        .db
+        .read(move |db| pushes::of(db, &did, now_ms()))
+        .await?;
+    let text = serde_json::to_vec(notice).expect("plain data");
+    let deliver = |to| service::deliver(home, &sender, to, &text);
+    let outcomes = join_all(browsers.iter().map(deliver)).await;
+    for (browser, outcome) in browsers.into_iter().zip(&outcomes) {
+        if *outcome == Delivery::Gone {
+            home.db
+                .write(move |db| pushes::forget(db, &browser.endpoint))
+                .await?;
+        }
+    }
+    match outcomes.contains(&Delivery::Failed) && !outcomes.contains(&Delivery::Taken) {
+        true => Err(Error::Unavailable("no push service took the notice".into())),
+        false => Ok(()),
+    }
+}

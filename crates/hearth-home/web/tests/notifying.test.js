@@ -1,0 +1,70 @@
+// Notifications while the page is closed.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { eventually } from "./harness/dev.js";
+import { openHouse, send, signUp } from "./harness/newcomer.js";
+import { PushService } from "./harness/pushes.js";
+import { dev, signIn } from "./harness/scene.js";
+
+const LOOPBACK = ["--peer-network=127.0.0.0/8"];
+
+test("a closed app is told of a mention and a reply, with nothing of their texts", async () => {
+  const { home, group, invite, origin } = await openHouse("hall", [], LOOPBACK);
+  const [{ tab }, service] = [await signUp(await invite(), "Wren"), await PushService.start()];
+  await send(tab, "hello, all");
+  await tab.until("hello, all", "saved");
+  const tools = await tab.page.context().newCDPSession(tab.page);
+  let registrationId = "";
+  tools.on("ServiceWorker.workerRegistrationUpdated", ({ registrations }) => {
+    registrationId = registrations[0]?.registrationId ?? registrationId;
+  });
+  await tools.send("ServiceWorker.enable");
+  await service.subscribe(tab);
+  await tab.sees("Stop notifying me here");
+  assert.deepEqual((await tools.send("Page.getAppManifest")).errors, []);
+  await tab.page.goto(`${origin}/words.txt`);
+
+  await home.run("post", group, "general", "@Wren the key is under the mat");
+  const data = await service.next();
+  assert.doesNotMatch(data, /under the mat|Olive/);
+  await tools.send("ServiceWorker.deliverPushMessage", { origin, registrationId, data });
+  const shown = () =>
+    tab.page.evaluate(async () => {
+      const all = await (await navigator.serviceWorker.ready).getNotifications();
+      return all.map((it) => [it.title, it.body, it.data]);
+    });
+  await eventually("it is shown", async () => (await shown()).length);
+  const [[title, body, address]] = await shown();
+  assert.deepEqual([title, body], ["Choir", "You were mentioned or answered in #general"]);
+
+  await dev.goOnline("hall");
+  const [first] = (await home.run("read", group)).posts;
+  await home.run("post", group, "general", "welcome", "--reply-to", first.uri);
+  assert.match(JSON.parse(await service.next()).address, /&at=2$/);
+  await tab.page.goto(`${origin}/${address}`);
+  await tab.page.locator(".spotlight", { hasText: "under the mat" }).waitFor();
+});
+
+test("a browser that has signed out is told no more", async () => {
+  const { home, group, invite } = await openHouse("barn", [], LOOPBACK);
+  const [{ tab: wren }, services] = [await signUp(await invite(), "Wren"), [await PushService.start(), await PushService.start()]];
+  for (const service of services) {
+    const olive = await signIn(home);
+    await service.subscribe(olive);
+    await olive.sees("Stop notifying me here");
+    if (service !== services[0]) continue;
+    await olive.confirm("Sign out");
+    await olive.sees("Sign in to Hearth");
+  }
+  await send(wren, "@Olive hello");
+  await services[1].next();
+  assert.deepEqual(services[0].requests, []);
+});
+
+test("a push address in a private network is refused", async () => {
+  const [{ home }, service] = [await openHouse("shed"), await PushService.start()];
+  const olive = await signIn(home);
+  await service.subscribe(olive);
+  await olive.sees("is not on the open internet");
+});

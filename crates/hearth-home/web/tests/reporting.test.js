@@ -1,0 +1,79 @@
+// Blocking people, reporting posts, and finding members.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { filesHolding } from "./harness/dev.js";
+import { openHouse, signUp } from "./harness/newcomer.js";
+import { dev, signIn, together } from "./harness/scene.js";
+
+test("a blocked member's posts are not shown, found or counted, until the block ends", async () => {
+  const { group, ash, birch } = await together();
+  await ash.say("you again");
+  await birch.sees("you again");
+  await birch.press("Ash");
+  await birch.finish("Block");
+  await birch.loses("you again");
+  await birch.press("Search");
+  await birch.fill("Search for words", "again");
+  await birch.sees("Nothing found");
+  await dev.a.run("post", group, "general", "@Birch answer me");
+  const cedar = await dev.a.housemate("cedar");
+  await cedar.run("join", group);
+  await cedar.run("post", group, "general", "good morning");
+  await birch.badge("1");
+  await birch.press("My data");
+  await birch.press("Unblock");
+  await birch.go(`group=${group}&page=members`);
+  await birch.badge("@1");
+});
+
+test("a report reaches the moderators' queue, and neither the log nor other members", async () => {
+  const { home, group, invite } = await openHouse("hall");
+  const troll = await home.housemate("troll");
+  await troll.run("join", await invite());
+  await troll.run("post", group, "general", "cheap watches");
+  const { tab: wren } = await signUp(await invite(), "Wren");
+  const { seq } = await home.run("group", "show", group);
+  await wren.post("cheap watches").locator(".text").tap();
+  await wren.page.getByLabel("More").tap();
+  await wren.press("Report it");
+  await wren.sees("such as Olive");
+  await wren.fill("What is wrong with it?", "<b>an advert</b>");
+  await wren.finish("Send the report");
+  await wren.go(`group=${group}&page=reports`);
+  await wren.sees("No reports");
+  assert.equal((await home.run("group", "show", group)).seq, seq);
+  assert.deepEqual(filesHolding(dev.process("node-1").dir, "an advert"), []);
+
+  const olive = await signIn(home);
+  await olive.press("Reports 1");
+  await olive.sees("<b>an advert</b>");
+  const request = await olive.page.getByText("Close the report").getAttribute("data-input");
+  const status = await wren.page.evaluate(async (body) => {
+    const headers = { authorization: `Bearer ${localStorage.session}` };
+    return (await fetch("/api/close-report", { method: "POST", headers, body })).status;
+  }, request);
+  assert.equal(status, 403);
+  await olive.press("Hide the post");
+  await olive.sees("Hidden by a moderator");
+  await olive.press("Close the report");
+  await olive.sees("No reports");
+});
+
+test("no report is taken that nobody would see", async () => {
+  const { ash, birch } = await together();
+  await ash.say("cheap watches");
+  await birch.use("cheap watches", "More");
+  await birch.press("Report it");
+  await birch.sees("and none does");
+  assert.equal(await birch.dialog.locator("form").count(), 0);
+});
+
+test("members are found by name or by DID", async () => {
+  const { ash } = await together();
+  await ash.press("Members");
+  for (const [words, name] of [["“bír”", "Birch"], [(await dev.a.run("whoami")).did, "Ash"]]) {
+    await ash.fill("Search by name or DID", words);
+    await ash.page.getByLabel("1 match").getByText(name, { exact: true }).waitFor();
+  }
+});
