@@ -1,7 +1,5 @@
 // The service worker. It shows the notices that are pushed, and neither sees nor caches any request.
 
-/// <reference lib="webworker" />
-
 const worker = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (self));
 
 worker.addEventListener("push", (event) => {

@@ -4,6 +4,7 @@
 //! `api.json` in the server's folder as its bearer token, and may name one of the server's members
 //! in the `Hearth-Member` header. A refusal is an [`Error`](crate::Error) with a 4xx or 5xx status.
 
+mod apps;
 mod attachments;
 mod client;
 mod following;
@@ -22,6 +23,7 @@ mod writing;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::apps::*;
 pub use self::attachments::*;
 pub use self::client::Client;
 pub use self::following::*;
@@ -57,6 +59,12 @@ macro_rules! methods {
             const NAME: &str = $name;
             type Output = $output;
         })*
+
+        #[test]
+        fn the_reference_has_every_method() {
+            let reference = include_str!("../../../../docs/local-api.md");
+            $(assert!(reference.contains(concat!("`", $name, "`")), $name);)*
+        }
     };
 }
 
@@ -76,6 +84,9 @@ methods! {
     "add-guarded-peer" AddGuardedPeer -> PeerInfo,
     "dismiss" Dismiss -> Done,
     "weigh" Weigh -> Questions,
+    "create-token" CreateToken -> NewToken,
+    "revoke-token" RevokeToken -> Tokens,
+    "list-tokens" ListTokens -> Tokens,
     "add-member" AddMember -> Identity,
     "list-residents" ListResidents -> Residents,
     "show-phrase" ShowPhrase -> Phrase,

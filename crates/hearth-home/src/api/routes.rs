@@ -14,10 +14,16 @@ use futures_util::StreamExt;
 use hearth_core::Hash;
 use serde::Serialize;
 
+use super::apps::APP_METHODS;
 use super::*;
 use crate::Error;
 use crate::home::Home;
 use crate::members::Member;
+use crate::web::Way;
+
+/// The hash of the member's token that a request came with.
+#[derive(Clone, Copy)]
+struct AppToken(Hash);
 
 /// Every method, behind the credential `token`. A browser's session opens some of them.
 pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
@@ -30,6 +36,13 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             .member(|home, me, _: MakeWebLink| async move { home.web_link(&me).await })
             .member(|home, me, _: SignOut| async move { home.sign_out(&me).await })
             .server(|home, it: EndSession| async move { home.end_session(&it.token).await })
+            .member(
+                |home, me, it: CreateToken| async move { home.create_token(&me, it.name).await },
+            )
+            .member(
+                |home, me, it: RevokeToken| async move { home.revoke_token(&me, it.name).await },
+            )
+            .member(|home, me, _: ListTokens| async move { home.tokens(&me).await })
             .member(|home, me, it: Block| async move { home.block(&me, it).await })
             .member(|home, me, it: ReportPost| async move { home.report_post(&me, it).await })
             .member(|home, me, it: CloseReport| async move { home.close_report(&me, it).await })
@@ -156,9 +169,20 @@ impl Routes {
 }
 
 async fn follow(State(home): State<Arc<Home>>, request: Request) -> Result<Response, Error> {
+    let token = request.extensions().get::<AppToken>().copied();
     let (named, input) = parse::<Follow>(request).await?;
     let member = home.member(named.as_deref()).await?;
-    let lines = home.follow(member, input).await?.map(|updates| {
+    let updates = home.clone().follow(member, input).await?;
+    let until_revoked = updates.take_while(move |_| {
+        let home = home.clone();
+        async move {
+            match token {
+                Some(AppToken(hash)) => matches!(home.app_member(hash).await, Ok(Some(_))),
+                None => true,
+            }
+        }
+    });
+    let lines = until_revoked.map(|updates| {
         let lines = updates
             .iter()
             .map(|it| serde_json::to_string(it).expect("plain data") + "\n");
@@ -196,14 +220,31 @@ async fn authorize(
     let given = bearer(request.headers());
     if given.map(digest) != Some(expected) {
         let method = request.uri().path().trim_start_matches("/api/");
-        let Some(member) = home.caller(given.unwrap_or_default(), method).await? else {
+        let (token, hash) = (given.unwrap_or_default(), digest(given.unwrap_or_default()));
+        let did = if let Some(member) = home.caller(token, method).await? {
+            member.did
+        } else if let Some(did) = home.app_member(hash).await? {
+            if !APP_METHODS.contains(&method) {
+                return Err(Error::Forbidden(
+                    "a member's token cannot do this; use the command line".into(),
+                ));
+            }
+            if home.site.has_proxy() && request.extensions().get() != Some(&Way::Proxy) {
+                let origin = home.site.origin();
+                return Err(Error::Forbidden(format!(
+                    "send this token only to {origin}, since others can take a port"
+                )));
+            }
+            request.extensions_mut().insert(AppToken(hash));
+            did
+        } else {
             return Err(Error::Unauthorized(
                 "the credential is missing or wrong; send the token in api.json, in the personal \
                  server's folder, as a bearer token"
                     .into(),
             ));
         };
-        let did = member.did.as_str().parse().expect("a DID is plain ASCII");
+        let did = did.as_str().parse().expect("a DID is plain ASCII");
         request.headers_mut().insert(MEMBER_HEADER, did);
     }
     Ok(next.run(request).await)

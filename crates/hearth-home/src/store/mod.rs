@@ -3,6 +3,7 @@
 //! Each module holds the statements for its tables. They take the connection that
 //! [`Database::read`] or [`Database::write`] lends, so a caller can join several in one transaction.
 
+pub(crate) mod app_tokens;
 pub(crate) mod attestations;
 mod ballast;
 pub(crate) mod blocks;

@@ -17,6 +17,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
+use hearth_core::Hash;
 use tokio::sync::Notify;
 
 use super::entry::Challenges;
@@ -67,7 +68,7 @@ pub(crate) enum Way {
 /// This run of the server, as browsers know it.
 pub(crate) struct Site {
     /// The proxy's origin, if there is one.
-    pub(super) proxy: Option<String>,
+    proxy: Option<String>,
     /// The origins of its ports. Without a proxy, links use the first.
     origins: Vec<String>,
     /// This run's own origin. There is none behind a proxy, whose name is fixed.
@@ -107,6 +108,15 @@ impl Site {
             proxy,
             address: format!("{address} {port}"),
         }
+    }
+
+    pub(crate) fn has_proxy(&self) -> bool {
+        self.proxy.is_some()
+    }
+
+    /// It is the same in all the runs that a token may be good for.
+    pub(crate) fn era(&self) -> Hash {
+        Hash::of(&[self.page_origin().as_bytes()])
     }
 
     /// Where links lead.
@@ -172,7 +182,7 @@ impl Site {
 
 pub(super) async fn guard(
     State((home, way)): State<(Arc<Home>, Way)>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     let policy = home.site.policy(request.uri().path());
@@ -183,6 +193,7 @@ pub(super) async fn guard(
     } else if let Some(own) = home.site.elsewhere(&request) {
         Redirect::temporary(&own).into_response()
     } else {
+        request.extensions_mut().insert(way);
         next.run(request).await
     };
     let headers = response.headers_mut();

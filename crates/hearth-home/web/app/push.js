@@ -26,10 +26,14 @@ export function showPush() {
 /** @param {string | undefined} applicationServerKey */
 async function turnOn(applicationServerKey) {
   if (!("PushManager" in window)) {
-    throw new Error("This browser cannot notify you. On an iPhone, first add this page to the Home Screen.");
+    throw new Error(
+      "This browser cannot notify you. On an iPhone, first add this page to the Home Screen.",
+    );
   }
   if ((await Notification.requestPermission()) !== "granted") {
-    throw new Error("Notifications are not allowed for this site. Allow them in the browser's settings.");
+    throw new Error(
+      "Notifications are not allowed for this site. Allow them in the browser's settings.",
+    );
   }
   await navigator.serviceWorker.register(trusted?.createScriptURL(WORKER) ?? WORKER);
   const { pushManager } = await navigator.serviceWorker.ready;

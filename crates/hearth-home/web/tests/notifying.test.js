@@ -47,8 +47,11 @@ test("a closed app is told of a mention and a reply, with nothing of their texts
 });
 
 test("a browser that has signed out is told no more", async () => {
-  const { home, group, invite } = await openHouse("barn", [], LOOPBACK);
-  const [{ tab: wren }, services] = [await signUp(await invite(), "Wren"), [await PushService.start(), await PushService.start()]];
+  const { home, invite } = await openHouse("barn", [], LOOPBACK);
+  const [{ tab: wren }, services] = [
+    await signUp(await invite(), "Wren"),
+    [await PushService.start(), await PushService.start()],
+  ];
   for (const service of services) {
     const olive = await signIn(home);
     await service.subscribe(olive);

@@ -72,7 +72,10 @@ test("no report is taken that nobody would see", async () => {
 test("members are found by name or by DID", async () => {
   const { ash } = await together();
   await ash.press("Members");
-  for (const [words, name] of [["“bír”", "Birch"], [(await dev.a.run("whoami")).did, "Ash"]]) {
+  for (const [words, name] of [
+    ["“bír”", "Birch"],
+    [(await dev.a.run("whoami")).did, "Ash"],
+  ]) {
     await ash.fill("Search by name or DID", words);
     await ash.page.getByLabel("1 match").getByText(name, { exact: true }).waitFor();
   }

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 use axum::body::{Body, to_bytes};
 use axum::extract::Request;
-use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
+use axum::http::{HeaderValue, header};
 use axum::middleware::{Next, from_fn};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::{FutureExt, TryFutureExt};
@@ -26,12 +25,13 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor};
+use tungstenite::handshake::server::create_response_with_body;
 
 use super::certificate::acceptor;
 use super::intake::Metered;
 use super::outflow::guarded;
 use super::places::{Limits, Place, Places};
-use super::xrpc::Failure;
+use super::xrpc::{self, Failure};
 use super::{Service, connection};
 use crate::Tls;
 use crate::spare::{Chore, Spare};
@@ -182,10 +182,6 @@ async fn shake_hands(
 
 fn router(service: Arc<dyn Service>) -> Router {
     let (described, routes) = (service.clone(), service.routes());
-    let unknown = |method: Method, uri: Uri| async move {
-        let message = format!("there is no method {method} {}", uri.path());
-        Failure(ProblemCode::NotFound.because(message))
-    };
     routes
         .route(
             "/xrpc/example.hearth.describeServer",
@@ -195,8 +191,9 @@ fn router(service: Arc<dyn Service>) -> Router {
             CONNECT_PATH,
             get(move |request| async move { upgrade(request, service) }),
         )
-        .method_not_allowed_fallback(unknown)
-        .fallback(unknown)
+        .method_not_allowed_fallback(xrpc::wrong_verb)
+        .fallback(xrpc::unknown)
+        .layer(from_fn(xrpc::for_any_origin))
         .layer(from_fn(charge_reply))
         .with_state(())
 }
@@ -253,16 +250,16 @@ where
 
 /// The server's half of RFC 6455's opening handshake.
 fn upgrade(mut request: Request, service: Arc<dyn Service>) -> Result<Response, Failure> {
-    let field = |name| Some(request.headers().get(name)?.as_bytes());
-    let is_upgrade = field(header::UPGRADE).is_some_and(|to| to.eq_ignore_ascii_case(b"websocket"))
-        && field(header::SEC_WEBSOCKET_VERSION) == Some(b"13");
-    let key = field(header::SEC_WEBSOCKET_KEY).filter(|_| is_upgrade);
-    let key = key.ok_or_else(|| {
-        ProblemCode::InvalidRequest.because("this method is a WebSocket; connect with version 13")
+    let accepted = create_response_with_body(&request, Body::empty).map_err(|why| {
+        ProblemCode::InvalidRequest
+            .because(format!("this method is a WebSocket of version 13 ({why})"))
     })?;
-    let salted = [key, b"258EAFA5-E914-47DA-95CA-C5AB0DC85B11"].concat();
-    let proof = data_encoding::BASE64.encode(digest(&SHA1_FOR_LEGACY_USE_ONLY, &salted).as_ref());
-
+    // The library leaves the key's form unchecked.
+    let key = data_encoding::BASE64.decode(request.headers()[header::SEC_WEBSOCKET_KEY].as_bytes());
+    if !key.is_ok_and(|key| key.len() == 16) {
+        let why = "a WebSocket's key must be 16 bytes in base64";
+        return Err(ProblemCode::InvalidRequest.because(why).into());
+    }
     let place = request
         .extensions_mut()
         .remove::<Option<Arc<Place>>>()
@@ -274,12 +271,7 @@ fn upgrade(mut request: Request, service: Arc<dyn Service>) -> Result<Response, 
             connection::serve(TokioIo::new(stream), &*service, place, approach).await;
         }
     });
-    let headers = [
-        (header::CONNECTION, "upgrade"),
-        (header::UPGRADE, "websocket"),
-        (header::SEC_WEBSOCKET_ACCEPT, &proof),
-    ];
-    Ok((StatusCode::SWITCHING_PROTOCOLS, headers).into_response())
+    Ok(accepted)
 }
 
 pub(crate) fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {

@@ -118,3 +118,53 @@ async fn a_silent_client_is_pinged_and_then_dropped() {
     assert_eq!(bytes, [0x89, 0]);
     assert_eq!(start.elapsed(), Duration::from_secs(180));
 }
+
+/// The head of the reply to a request with this first line and these headers, in lower case.
+async fn reply_to(line: &str, headers: &str) -> String {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let (mut near, far) = tokio::io::duplex(4096);
+    tokio::spawn(serve_stream(far, Arc::new(<[Puppet; 2]>::default())));
+    let request = format!("{line} HTTP/1.1\r\nhost: a.test\r\n{headers}\r\n");
+    near.write_all(request.as_bytes()).await.unwrap();
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        head.push(near.read_u8().await.unwrap().to_ascii_lowercase().into());
+    }
+    head
+}
+
+#[tokio::test]
+async fn only_a_well_formed_handshake_opens_a_socket() {
+    let good = "connection: upgrade\r\nupgrade: websocket\r\nsec-websocket-version: 13\r\n\
+                sec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==\r\n";
+    for (old, new, status) in [
+        ("", "", 101),
+        ("connection:", "other:", 400),
+        ("13", "8", 400),
+        ("AA==", "", 400),
+    ] {
+        let head = reply_to("GET /xrpc/example.hearth.connect", &good.replace(old, new)).await;
+        assert!(
+            head.starts_with(&format!("http/1.1 {status}")),
+            "{old}: {head}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn another_sites_page_may_call_and_is_told_how_to_show_a_pass() {
+    use axum::response::IntoResponse;
+    for verb in ["GET", "OPTIONS"] {
+        let head = reply_to(&format!("{verb} /xrpc/example.hearth.describeServer"), "").await;
+        assert!(
+            head.starts_with("http/1.1 20") && head.contains("allow-origin: *"),
+            "{head}"
+        );
+        assert_eq!(
+            head.contains("allow-headers: authorization"),
+            verb == "OPTIONS"
+        );
+    }
+    let refusal = xrpc::Failure(ProblemCode::AuthRequired.because("private")).into_response();
+    assert_eq!(refusal.headers()["www-authenticate"], "Bearer");
+}

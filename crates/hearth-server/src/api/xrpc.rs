@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::{Body, to_bytes};
-use axum::http::StatusCode;
-use axum::http::header::RETRY_AFTER;
+use axum::extract::Request;
+use axum::http::header::{self, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::TryStreamExt;
 use hearth_client::silence::Ear;
@@ -36,8 +38,46 @@ impl IntoResponse for Failure {
             ProblemCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         };
         let after_s = self.0.retry_ms.map(|ms| [(RETRY_AFTER, ms.div_ceil(1000))]);
-        (status, after_s, Json(self.0)).into_response()
+        let scheme = (status == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);
+        (status, after_s, scheme, Json(self.0)).into_response()
     }
+}
+
+/// The answer to a GET of a procedure, or a POST of a query.
+pub(super) async fn wrong_verb(verb: Method, uri: Uri) -> Failure {
+    Failure(
+        ProblemCode::InvalidRequest.because(format!("there is no method {verb} {}", uri.path())),
+    )
+}
+
+/// The answer for a path that no method has.
+pub(super) async fn unknown(uri: Uri) -> Response {
+    let message = format!("there is no method {}", uri.path());
+    if !uri.path().starts_with("/xrpc/") {
+        return Failure(ProblemCode::NotFound.because(message)).into_response();
+    }
+    let refusal = serde_json::json!({"error": "MethodNotImplemented", "message": message});
+    (StatusCode::NOT_IMPLEMENTED, Json(refusal)).into_response()
+}
+
+/// Lets any site's page call the methods. A browser adds no credential of its own here, so a page gets
+/// only what is public, or what a pass that it holds allows.
+pub(super) async fn for_any_origin(request: Request, next: Next) -> Response {
+    let allowed = [
+        (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
+        (header::ACCESS_CONTROL_EXPOSE_HEADERS, "*"),
+    ];
+    if request.method() != Method::OPTIONS {
+        return (allowed, next.run(request).await).into_response();
+    }
+    let preflight = [
+        (
+            header::ACCESS_CONTROL_ALLOW_HEADERS,
+            "authorization, content-type",
+        ),
+        (header::ACCESS_CONTROL_MAX_AGE, "86400"),
+    ];
+    (StatusCode::NO_CONTENT, allowed, preflight).into_response()
 }
 
 /// Reads a procedure's JSON input, within the limits of size and silence.

@@ -150,8 +150,8 @@ async fn bad_http_requests_get_xrpc_errors() {
     let cases = [
         ("POST", "submit", "{", 400, "not the expected JSON"),
         ("POST", "submit", &too_long, 400, "split it"),
-        ("GET", "submit", "", 404, "no method GET"),
-        ("GET", "nothing", "", 404, "no method"),
+        ("GET", "submit", "", 400, "no method GET"),
+        ("GET", "nothing", "", 501, "no method"),
         ("GET", "connect", "", 400, "WebSocket"),
     ];
     for (method, name, body, expected, reason) in cases {

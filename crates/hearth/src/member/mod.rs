@@ -13,6 +13,7 @@ mod posts;
 mod reading;
 mod roles;
 mod sign_ups;
+mod tokens;
 mod web;
 
 use std::io;
@@ -101,6 +102,9 @@ pub(crate) enum Command {
     /// Let people who have only a browser sign up on this personal server
     #[command(subcommand)]
     SignUp(sign_ups::Command),
+    /// Let a bot or an app act for you, through the local API
+    #[command(subcommand)]
+    Token(tokens::Command),
 }
 
 impl Command {
@@ -123,6 +127,7 @@ impl Command {
             Self::Ownership(command) => command.run(session),
             Self::Peers(command) => command.run(session),
             Self::SignUp(command) => command.run(session),
+            Self::Token(command) => command.run(session),
             Self::Web(command) => command.run(session),
         }
     }

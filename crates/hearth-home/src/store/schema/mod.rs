@@ -86,6 +86,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("11-safety.sql"),
             // Notifying browsers whose page is closed.
             include_str!("11-pushes.sql"),
+            // Programs that act for one member.
+            include_str!("11-apps.sql"),
         ],
     ),
 ];

@@ -113,6 +113,9 @@ impl Reading {
         };
         let (mut marks, mut replies, blocked) = self.home.db.read(read).await?;
         let mut state = self.state.lock();
+        if blocked != state.blocked {
+            state.watches.clear();
+        }
         marks.extend(&state.unsaved);
         replies.extend(&state.unsaved_replies);
         (state.marks, state.replies, state.blocked) = (marks, replies, blocked);

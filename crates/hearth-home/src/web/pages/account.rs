@@ -27,7 +27,7 @@ pub(super) async fn cards(look: &Look<'_>) -> Result<Markup, Error> {
 fn notifications(look: &Look) -> Markup {
     html! {
         p.muted { "This browser can tell you of mentions and replies while the app is closed. A notification names the group and the channel, and has nothing of the post." }
-        @if look.home.site.proxy.is_some() {
+        @if look.home.site.has_proxy() {
             div.row {
                 button.button #push-on type="button" data-sender=(Sender::of(look.me).public_key()) { "Notify me here" }
                 button.button #push-off type="button" { "Stop notifying me here" }

@@ -43,12 +43,19 @@ export class PushService {
    * @param {import("./tab.js").Tab} tab
    */
   async subscribe(tab) {
-    const keys = { p256dh: this.#public.toString("base64url"), auth: this.#auth.toString("base64url") };
+    const keys = {
+      p256dh: this.#public.toString("base64url"),
+      auth: this.#auth.toString("base64url"),
+    };
     await tab.page.context().grantPermissions(["notifications"]);
     await tab.go("page=data");
     this.#sender = (await tab.page.locator("#push-on").getAttribute("data-sender")) ?? "";
     await tab.page.evaluate(
-      (made) => void Object.assign(PushManager.prototype, { subscribe: () => ({ toJSON: () => made }), getSubscription: () => null }),
+      (made) =>
+        void Object.assign(PushManager.prototype, {
+          subscribe: () => ({ toJSON: () => made }),
+          getSubscription: () => null,
+        }),
       { endpoint: `${this.origin}/a-phone`, keys },
     );
     await tab.press("Notify me here");
@@ -58,18 +65,26 @@ export class PushService {
   async next() {
     await eventually("a notice comes", () => this.requests.length);
     const [{ authorization = "", body }] = this.requests.splice(0, 1);
-    const [, head, claims, signature, key] = /^vapid t=(.+)\.(.+)\.(.+), k=(.+)$/.exec(authorization) ?? [];
+    const [, head, claims, signature, key] =
+      /^vapid t=(.+)\.(.+)\.(.+), k=(.+)$/.exec(authorization) ?? [];
     const bytes = (/** @type {string} */ text) => Buffer.from(text, "base64url");
     const [x, y] = [1, 33].map((at) => bytes(key).toString("base64url", at, at + 32));
-    const signer = /** @type {const} */ ({ key: { kty: "EC", crv: "P-256", x, y }, format: "jwk", dsaEncoding: "ieee-p1363" });
+    const signer = /** @type {const} */ ({
+      key: { kty: "EC", crv: "P-256", x, y },
+      format: "jwk",
+      dsaEncoding: "ieee-p1363",
+    });
     assert.ok(verify("sha256", Buffer.from(`${head}.${claims}`), signer, bytes(signature)));
     assert.deepEqual([key, JSON.parse(`${bytes(claims)}`).aud], [this.#sender, this.origin]);
 
     const [salt, theirs] = [body.subarray(0, 16), body.subarray(21, 86)];
     const info = Buffer.concat([Buffer.from("WebPush: info\0"), this.#public, theirs]);
-    const mixed = Buffer.from(hkdfSync("sha256", this.#keys.computeSecret(theirs), this.#auth, info, 32));
+    const mixed = Buffer.from(
+      hkdfSync("sha256", this.#keys.computeSecret(theirs), this.#auth, info, 32),
+    );
     /** @type {(name: string, size: number) => Buffer} */
-    const derive = (name, size) => Buffer.from(hkdfSync("sha256", mixed, salt, `Content-Encoding: ${name}\0`, size));
+    const derive = (name, size) =>
+      Buffer.from(hkdfSync("sha256", mixed, salt, `Content-Encoding: ${name}\0`, size));
     const cipher = createDecipheriv("aes-128-gcm", derive("aes128gcm", 16), derive("nonce", 12));
     cipher.setAuthTag(body.subarray(-16));
     return `${Buffer.concat([cipher.update(body.subarray(86, -16)), cipher.final()]).subarray(0, -1)}`;
