@@ -102,7 +102,7 @@ pub(super) fn on(action: &Action, core: &Core, name: impl Fn(&Did) -> String) ->
         ),
         Action::HandOver { member } => fate(
             member,
-            "will own the group, which ends their timeout if they have one. Only they can hand it back.",
+            "will own the group, which ends their timeout if they have one. Only they can hand it back. Your invites end, unless a role lets you invite.",
         ),
         Action::Leave {} => format!(
             "Leave “{}”? Your posts stay until you retract them.",

@@ -181,6 +181,9 @@ impl EditState {
                     (Action::Hide { on: false, .. }, Reason::NoChange) => NOT_HIDDEN,
                     (_, Reason::NoChange) if stored.edit.first_sending().is_some() => SENT_ALREADY,
                     (_, Reason::DependencyRejected) if !stored.guards.is_empty() => EXPOSED,
+                    (Action::RequestJoin {}, Reason::NotPermitted) => {
+                        "This group takes no requests; try to join it, or use an invite."
+                    }
                     (_, reason) => reason.sentence(),
                 };
                 state.message = Some(message.into());

@@ -75,11 +75,20 @@ export function inputOf(source, more = {}) {
       if (isCheckbox(field) && Array.isArray(old))
         return field.checked ? [...old, field.value] : old;
       if (typeof old === "number") return Number(field.value);
-      return old === null ? field.value.trim() || null : field.value;
+      return old === null ? tidied(field).trim() || null : tidied(field);
     });
   }
   for (const [path, value] of Object.entries(more)) put(path, () => value);
   return input;
+}
+
+/**
+ * A line loses the spaces around it, and what its `data-drop` matches. A longer text stays as it is.
+ * @param {import("./fields.js").Field} field
+ */
+function tidied(field) {
+  if (field instanceof HTMLTextAreaElement) return field.value;
+  return field.value.trim().replace(new RegExp(field.dataset.drop ?? ""), "");
 }
 
 /** @param {unknown} error */
@@ -152,6 +161,9 @@ async function carryOut(requests, dialog) {
     ask();
     await Promise.all(made.map(async (it) => Object.assign(it, await verdictsOn(it.edits))));
     const [{ output = {}, edits }, { words, tone }] = [made[0], sumUp(made)];
+    // The group's own page has the way to ask.
+    if (does.then && isIdle() && edits[0]?.reason === "approval_required")
+      go(does.then + edits[0].group);
     if (tone === "rejected") return toast(words, tone);
     if (output.refused?.length)
       toast("The host does not know you or this device in some groups.", "rejected");

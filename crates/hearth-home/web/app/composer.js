@@ -19,6 +19,7 @@ export function handleComposers() {
     if (!draft.text.trim() && draft.files.length === 0) return;
     enqueue(form, draft);
     changeDraft(form, { text: "", files: [] });
+    form.querySelector(".offers")?.replaceChildren();
     form.querySelector("textarea")?.focus();
     if (form.closest("#main")) toNewest();
   });

@@ -4,7 +4,7 @@ import { call } from "./api.js";
 
 /**
  * @typedef {"saved" | "pending" | "rejected"} Tone
- * @typedef {{ id: string, group: string, status: Tone | "lost", why: string | null, message: string | null }} Edit
+ * @typedef {{ id: string, group: string, action: string, status: Tone | "lost", why: string | null, reason: string | null, message: string | null }} Edit
  * @typedef {object} Outcome Of one request.
  * @property {string} [name] What it changes, if others may be made beside it.
  * @property {Edit[]} edits
@@ -13,6 +13,8 @@ import { call } from "./api.js";
 
 /** How long to wait for a verdict, before saying that there is none yet. */
 const VERDICT_MS = 2500;
+/** The actions that have nothing left to do if the group finds no change in them. */
+const CALM = ["join", "requestJoin", "pin"];
 /** The worst comes first. @type {Tone[]} */
 const TONES = ["rejected", "pending", "saved"];
 
@@ -24,7 +26,15 @@ const TONES = ["rejected", "pending", "saved"];
 export async function verdictsOn(edits) {
   if (edits.length === 0) return { edits };
   const input = { edits: edits.slice(-1000).map((edit) => edit.id), wait_ms: VERDICT_MS };
-  return /** @type {{ edits: Edit[] }} */ (await call("settle", input));
+  const settled = /** @type {{ edits: Edit[] }} */ (await call("settle", input));
+  // The member has what they asked for, so it is no failure, and need not wait in the outbox.
+  for (const edit of settled.edits.filter(
+    (it) => it.reason === "no_change" && CALM.includes(it.action),
+  )) {
+    await call("dismiss", { edit: edit.id });
+    edit.why = "done";
+  }
+  return settled;
 }
 
 /** @param {Outcome} outcome */

@@ -39,7 +39,7 @@ macro_rules! stories {
     };
 }
 
-stories! { apps buttons chat forms inviting joining moderation notifying outage own_data pending promises reading rejections reporting safety search sessions tour tunnel typing unread writing }
+stories! { apps buttons chat forms inviting joining moderation notifying outage own_data pending promises reading rejections reporting safety search sessions tour tunnel typing unread ways_on writing }
 
 #[tokio::test]
 #[ignore = "a benchmark"]

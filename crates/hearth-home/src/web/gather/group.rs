@@ -199,11 +199,12 @@ impl Group<'_> {
 
     /// Whether the member ranks above someone, and so can moderate them.
     pub(in crate::web) fn outranks(&self, (number, row): &Seated) -> bool {
-        let mine = self
-            .me
-            .as_ref()
-            .map(|(me, row)| self.core.rank(*me, &row.roles));
-        mine > Some(self.core.rank(*number, &row.roles))
+        self.is_above(self.core.rank(*number, &row.roles))
+    }
+
+    /// Whether the member's rank is higher than this.
+    pub(in crate::web) fn is_above(&self, rank: u32) -> bool {
+        (self.me.as_ref()).is_some_and(|(me, row)| self.core.rank(*me, &row.roles) > rank)
     }
 
     /// When someone's timeout ends, if one binds them. None binds the owner.

@@ -20,6 +20,8 @@ pub(super) use self::markdown::{GAP, markdown, plain, prose};
 use super::gather::Group;
 use crate::Error;
 
+/// What a sentence puts after a link or an address, as a field's `data-drop`.
+pub(super) const PUNCTUATION: &str = "[.,;!]+$";
 /// Colours that the style sheet has for avatars.
 const HUES: u64 = 8;
 

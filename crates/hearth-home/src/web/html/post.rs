@@ -1,6 +1,8 @@
 //! A post of a group.
 
-use hearth_core::{Action, Did};
+use std::collections::HashSet;
+
+use hearth_core::{Action, ChannelNo, Did};
 use maud::{Markup, html};
 
 use super::{Call, avatar, counted, files, icon, markdown, person, plain, time, unsent};
@@ -23,11 +25,14 @@ pub(in crate::web) struct Posts<'a> {
     mentions: Mentions<'a>,
     /// The member's edits that the view does not show.
     unshown: &'a [OwnEdit],
+    pinned: HashSet<(ChannelNo, u32)>,
 }
 
 impl<'a> Posts<'a> {
     pub(in crate::web) fn new(group: &'a Group, pane: &'a str, unshown: &'a [OwnEdit]) -> Self {
+        let pins = group.core.lists.iter().flat_map(|list| list.pinned());
         Self {
+            pinned: pins.map(|pin| (pin.at.channel, pin.at.index)).collect(),
             group,
             pane,
             mentions: group.look.mentions(group.id),
@@ -73,6 +78,7 @@ impl<'a> Posts<'a> {
                     }
                     div.marks {
                         @if post.revised && shown.stands() { small { "revised" } }
+                        @if shown.stands() && self.is_pinned(shown) { small { "pinned" } }
                         @if shown.stands() { (reactions(group, shown)) }
                         @if post.replies > 0 && self.pane == "main" {
                             a.replies href=(thread) { (counted(post.replies, "reply", "replies")) }
@@ -83,6 +89,12 @@ impl<'a> Posts<'a> {
             }
         };
         group.look.part(&id, element)
+    }
+
+    fn is_pinned(&self, shown: &Shown) -> bool {
+        let index = shown.post.index;
+        (self.group.core.channel(&shown.channel))
+            .is_some_and(|(channel, _)| self.pinned.contains(&(channel, index)))
     }
 
     fn changes_to(&self, shown: &Shown) -> impl Iterator<Item = &OwnEdit> {
@@ -187,6 +199,7 @@ fn quote(group: &Group, parent: &Shown, here: Place) -> Markup {
             (icon("reply"))
             b.clip { bdi { (group.name(&parent.post.author)) } }
             @match parent.text() {
+                Some("") => i.clip { @for file in &parent.post.attachments { bdi { (file.name) } " " } },
                 Some(text) => span.clip dir="auto" { (start(text)) },
                 None => i.clip { (placeholder(&parent.body).2) },
             }

@@ -38,13 +38,14 @@ pub(super) fn composer(group: &Group, channel: &Channel, parent: Option<PostUri>
 
 fn join(group: &Group) -> Markup {
     let label = match (group.standing, group.core.door.approval) {
-        (Some(Standing::Banned | Standing::Requested), _) => None,
+        (Some(Standing::Banned), _) | (Some(Standing::Requested), true) => None,
         (_, true) => Some("Ask to join"),
         _ => Some("Join this group").filter(|_| group.core.profile.open),
     };
     html! {
         (outside::standing(group.standing))
         @if let Some(label) = label { (Call::write(group.id, Change::Join {}).button("button primary", label)) }
+        @if group.standing == Some(Standing::Requested) { (outside::withdrawal(group.id)) }
         (unsent::marks(group, Subject::Member(group.look.me.did)))
     }
 }

@@ -10,7 +10,7 @@ use crate::api::{
     PeerKind, PeerList, RemovePeer, Resend, RetractAll, RevokeDevice, SyncPeers,
 };
 use crate::web::gather::{Look, OwnEdit, Query};
-use crate::web::html::{Call, card, counted, field, search_box, time, unsent};
+use crate::web::html::{Call, PUNCTUATION, card, counted, field, search_box, time, unsent};
 use crate::web::place::{Page, Place};
 use crate::web::questions::RETRACT;
 
@@ -115,7 +115,7 @@ fn devices(known: &Devices, root_key_here: bool) -> Markup {
 
 fn peers(list: &PeerList, own_address: Option<String>) -> Markup {
     let add = html! {
-        (field("A fellow member's address", html! { input name="address" required placeholder="KEY@HOST:PORT" spellcheck="false"; }))
+        (field("A fellow member's address", html! { input name="address" required data-drop=(PUNCTUATION) placeholder="KEY@HOST:PORT" spellcheck="false"; }))
         button.button { "Add" }
     };
     html! {
@@ -132,7 +132,10 @@ fn peers(list: &PeerList, own_address: Option<String>) -> Markup {
                     }
                     span.tag { @match peer.kind { PeerKind::Own => "yours", PeerKind::Added => "added", PeerKind::Published => "published" } }
                     @if let (Ok(key), false) = (key.parse(), peer.kind == PeerKind::Published) {
-                        (Call::of(&RemovePeer { key }).button("button small", "Remove"))
+                        @let remove = Call::of(&RemovePeer { key });
+                        @let question = "Stop syncing with this device of yours? It can still act as you until you revoke it.";
+                        @let remove = if peer.kind == PeerKind::Own { remove.confirm(question) } else { remove };
+                        (remove.button("button small", "Remove"))
                     }
                 }
             }

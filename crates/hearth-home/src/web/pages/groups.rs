@@ -7,7 +7,7 @@ use maud::{Markup, html};
 use super::{Pane, pager, settings};
 use crate::api::{Change, FindGroups, Write};
 use crate::web::gather::Look;
-use crate::web::html::{Call, avatar, card, counted, fetched, field, search_box};
+use crate::web::html::{Call, PUNCTUATION, avatar, card, counted, fetched, field, search_box};
 use crate::web::place::Place;
 
 /// Public groups on a page.
@@ -28,7 +28,7 @@ fn join(look: &Look) -> Markup {
     let (group, change) = (None, Change::Join {});
     let invite = look.place.invite.as_deref().unwrap_or_default();
     let fields = html! {
-        (field("Invite link, or a group's id", html! { input name="group" required value=(invite) spellcheck="false"; }))
+        (field("Invite link, or a group's id", html! { input name="group" required data-drop=(PUNCTUATION) value=(invite) spellcheck="false"; }))
         button.button.primary { "Join" }
     };
     html! {

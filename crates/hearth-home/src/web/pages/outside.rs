@@ -1,7 +1,7 @@
 //! A group that the member cannot see, and what became of their edits to it.
 
 use hearth_core::{GroupId, Standing};
-use maud::html;
+use maud::{Markup, html};
 
 use super::Pane;
 use crate::Error;
@@ -19,6 +19,11 @@ pub(super) fn standing(standing: Option<Standing>) -> &'static str {
         Some(Standing::Active) => "This device is revoked, or the host no longer lists you.",
         None => "You are not a member of this group.",
     }
+}
+
+/// Takes back a request to join.
+pub(super) fn withdrawal(group: GroupId) -> Markup {
+    Call::write(group, Change::Leave {}).button("button", "Withdraw my request")
 }
 
 /// `why` is `None` while the host is being asked.
@@ -63,7 +68,8 @@ pub(super) async fn pane(
             (icon(symbol)) h2 { bdi { (title) } } p { (about) }
             @if was_in { small { "Its id is " code { (id) } } }
             div.row {
-                @if was_in { (Call::write(id, Change::Join {}).button("button", "Try to join again")) }
+                @if is_shut { (Call::write(id, Change::Join {}).button("button", if was_in { "Try to join again" } else { "Try to join" })) }
+                @if stands == Some(Standing::Requested) { (withdrawal(id)) }
                 @if may_ask { (Call::write(id, Change::RequestJoin {}).button("button primary", "Ask to join")) }
                 @if why.is_some() && stands.is_none() {
                     (Call::of(&ForgetGroup { group: id.to_string() }).then("#page=groups").button("button", "Forget this group"))

@@ -43,10 +43,11 @@ pub(in crate::web::pages) fn permission(permission: Permission) -> (&'static str
     }
 }
 
+/// A channel's name is shown after a `#`, so one that is typed there is dropped.
 fn name_field(path: &str, name: &str) -> Markup {
     field(
         "Name",
-        html! { input name=(path) required maxlength=(limits::NAME_BYTES) value=(name); },
+        html! { input name=(path) data-drop=[path.contains("_channel/").then_some("^#+ *")] required maxlength=(limits::NAME_BYTES) value=(name); },
     )
 }
 

@@ -65,7 +65,7 @@ fn roles(group: &Group, (_, row): &Seated) -> Markup {
         @if group.may(Permission::Roles) && !group.core.roles.is_empty() {
             div.row {
                 b { "Roles" }
-                @for (number, role) in (0..).zip(&group.core.roles) {
+                @for (number, role) in (0..).zip(&group.core.roles).filter(|(_, it)| group.is_above(it.spec.rank.into())) {
                     @let has = ahead(role.id).unwrap_or(row.roles.contains(&number));
                     (Call::write(group.id, Change::AssignRole { role: role.id.to_string(), member: row.did, on: !has })
                         .pressed(has).button("button small", html! { (icon(if has { "check" } else { "plus" })) (role.spec.name) }))
