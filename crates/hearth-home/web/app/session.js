@@ -7,6 +7,7 @@ import { agrees } from "./notices.js";
 /** @typedef {{ id: string, key: string, secret: string, address: string }} Ticket */
 
 const KEY = "session";
+const RETRY_MS = 1000;
 
 /** Storage is read only while the page loads, since a stranger may get to write there later. */
 let current = "";
@@ -63,7 +64,12 @@ export async function signIn() {
   // A tab whose own token has ended takes the one that a link has brought since.
   for (const found of new Set([storedToken(), localStorage.getItem(KEY)])) {
     if (!found) continue;
-    const reply = await post("/ticket", found);
+    let reply = await post("/ticket", found);
+    // A proxy whose server is restarting must not cost a phone its token.
+    while (reply.status >= 500) {
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+      reply = await post("/ticket", found);
+    }
     if (!reply.ok) continue;
     renewToken({ token: found, origin: null });
     return reply.json();

@@ -204,6 +204,7 @@ test("an impostor gets no page to a proxy's origin, where a browser stays signed
 
   await dev.restart("porch");
   const again = new Tab(await context.newPage());
+  await again.page.route("**/ticket", (route) => route.fulfill({ status: 502 }), { times: 1 });
   await again.page.goto(origin);
   await again.page.locator("#main").waitFor();
   await home.run("web", "--sign-out");

@@ -61,6 +61,7 @@ test("a reply to a file quotes its name, and a suggestion goes with its post", a
   const [{ uri }] = (await dev.a.run("read", group)).posts;
   await dev.a.run("post", group, "general", "good", "--reply-to", uri);
   await birch.page.locator(".quote", { hasText: "plan.txt" }).waitFor();
+  await birch.page.locator(".post .author", { hasText: "Ash" }).waitFor();
   await birch.box.fill("thanks @A");
   await birch.page.locator(".offers button").waitFor();
   await birch.press("Send");
