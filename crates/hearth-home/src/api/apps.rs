@@ -24,6 +24,7 @@ pub(super) const APP_METHODS: &[&str] = &[
     ListPins::NAME,
     ListRequests::NAME,
     ListWithdrawals::NAME,
+    PayTexts::NAME,
     Read::NAME,
     Resend::NAME,
     Settle::NAME,

@@ -145,7 +145,7 @@ fn requests(group: &Group) -> Markup {
 
 fn who(group: &Group, did: &Did) -> Markup {
     let name = group.name(did);
-    html! { (avatar(did, &name)) span.grow.clip { b { bdi { (name) } } small.clip title=(did) { (Group::tag(did)) } } }
+    html! { (avatar(did, &name)) span.grow.clip { b { bdi { (name) } } small.did { (did) } } }
 }
 
 /// Someone's standing and roles.
