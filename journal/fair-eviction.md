@@ -57,6 +57,7 @@ small groups' texts that stay. 1/8 writes less, but can evict while a quarter of
 the operator to leave, and `texts_evicted_total` says so. If it proves common, give moved records files of their own, as log-structured file systems do.
 
 A reader can find that a body has moved since it looked it up. At first it tried once more, and on a busy machine the test of moves missed one body of 100. It now follows for as long as the place changes.
+That test had a fault too: it compacted until another thread was done, on a simulated disk that keeps removed files, and twenty copies used up the machine's memory. Its work is now fixed.
 
 ## Still open
 

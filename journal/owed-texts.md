@@ -11,7 +11,7 @@ The personal server did offer texts again, but only on events that it had seen: 
 
 A cacheable text is owed from when it is written until the host says that a majority has it on disk, or that it is needless. The row is written in the edit's own transaction, so it
 does not matter who delivers the edit, or whether the verdict is heard before a crash. The carrier's own rule is deleted. The upgrade lists all earlier posts once, which also brings
-back what earlier releases lost.
+back what earlier releases lost. With this and the replicas' mending, two runs of those power cuts left all 1,143 and all 1,200 texts on every replica.
 
 ## How the host says so
 

@@ -3,6 +3,8 @@
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use parking_lot::Mutex;
+
 use super::*;
 use crate::disk::File;
 
@@ -15,7 +17,10 @@ struct Worn<T> {
     inner: T,
     unwritable: Arc<AtomicU64>,
     unreadable: Arc<AtomicU64>,
+    before_next_sync: Arc<Mutex<Option<Interruption>>>,
 }
+
+type Interruption = Box<dyn FnOnce() + Send>;
 
 impl<T> Worn<T> {
     fn around<U>(&self, inner: U) -> Worn<U> {
@@ -24,6 +29,7 @@ impl<T> Worn<T> {
             inner,
             unwritable,
             unreadable,
+            before_next_sync: self.before_next_sync.clone(),
         }
     }
 }
@@ -80,6 +86,10 @@ impl File for Worn<Box<dyn File>> {
         self.inner.truncate(size_bytes)
     }
     fn sync(&self) -> io::Result<()> {
+        let interruption = self.before_next_sync.lock().take();
+        if let Some(interrupt) = interruption {
+            interrupt();
+        }
         self.inner.sync()
     }
     fn fingerprint(&self) -> io::Result<u128> {
@@ -92,6 +102,7 @@ fn open_worn(disk: &MemoryDisk) -> (Worn<Arc<dyn Disk>>, BodyCache, Arc<Shelf>) 
         inner: Arc::new(disk.clone()),
         unwritable: Arc::new(NO_PAGE.into()),
         unreadable: Arc::new(NO_PAGE.into()),
+        before_next_sync: Arc::default(),
     };
     let cache = BodyCache::new(Arc::new(worn.clone()));
     let shelf = cache.shelf(ShardId(0)).unwrap();
@@ -161,4 +172,22 @@ fn an_end_that_cannot_be_overwritten_is_not_cut_off_and_brings_no_erased_body_ba
         assert!(!holds(&raw(&disk), b"a regret"));
         assert_eq!(shelf.has(&post(1)), is_mended);
     }
+}
+
+#[test]
+fn an_erasure_reaches_a_copy_that_the_index_does_not_know_of_yet() {
+    let disk = MemoryDisk::default();
+    let (worn, cache, shelf) = open_worn(&disk);
+    shelf.store(label(), &post(1), b"a regret");
+    shelf.store(label(), &post(2), &[7; 10_000]);
+    shelf.erase(&post(2));
+    assert!(shelf.sync().unwrap());
+    *worn.before_next_sync.lock() = Some(Box::new(move || {
+        assert_eq!(disk.paths(), ["0/0", "0/1"]);
+        shelf.erase(&post(1));
+        shelf.secure().unwrap();
+        assert!(!holds(&raw(&disk), b"a regret"));
+    }));
+    cache.shrink(5_000, |_| Some(Vec::new())).unwrap();
+    assert_eq!((cache.usage().bodies, cache.usage().evicted), (0, 0));
 }
