@@ -57,6 +57,9 @@ No rule that picks a side is free of loss: the old image may have served for a m
 
 **Tests.** `naming.rs` on real nodes, `restoring::a_recovery_asks_before_it_goes_on_from_less_than_a_backup_has`, and the simulator's `forks.rs` and `a_node_goes_on_from_no_other_nodes_folder_or_copy_of_one`.
 
+**What fresh seeds found.** Nothing in 1,500 each of `commands` and `grown`, or in 600 of `edits`. Seed 5371 of the random disasters reported a fork that was the oracle's own. An old disk replayed its
+given-up log from exactly the index at which the new one ended, and the oracle took that for the new history. No log of an earlier epoch may now extend it.
+
 **Left.** A group whose founding was placed but never saved is named too, as is the number of a token that was never used. If the best copy is a log that has lost its state, its groups cannot be listed, and none is named.
 
 ## Defaults that only warned
@@ -68,3 +71,8 @@ the newer one counts. A machine with one volume has no such place, which is [the
 **`remove`** left the signing key and the admin token valid. Replacing both at every removal was the simplest rule, but a new key makes every client reconnect, and a new token stops a remote backup until it is given that.
 So a node that runs erases both, as it does its bodies, and they are replaced only if it was away. The token travels with the key, so it reaches nodes that are down. The replacement is an order, so a restore keeps it.
 For 30 days after a disaster `remove` keeps both and says so: dead nodes are usually removed just then, and a new key would void the proofs of every member who has yet to return.
+
+## Two cases that stay
+
+Both were read through, and neither is a loss or a wrong answer. A founding that was sent to a shard as it died stays pending, which is true, since the dead disk may have saved it.
+A post that is withdrawn while it waits for a bad block only gets its verdict late.

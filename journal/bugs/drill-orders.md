@@ -26,7 +26,7 @@ So the restore itself has to say which it is.
 - **Fix.** A trial signs with serial 1, below every real key, since real serials are times. Hosts of every release already ignore what a lower key has signed, so no signed object needed a new field.
   A personal server that knows a real key refuses the trial's greeting, and so neither takes its epoch nor has edits saved there. A trial's key cannot be replaced.
 - **Leaving the flag out.** Either default is wrong for somebody, so `restore` asks. It does not if every new node has a peer address of the old cluster, which the backup now records: both cannot then be running, and the released
-  manual's usual restore still works. A loopback address counts only on the same machine. A trial's own backup is restored as a trial.
+  manual's usual restore still works. A loopback address counts only on the same machine. A trial's own backup records no addresses, so restoring it asks again.
 - **Not chosen.** Keeping the backup's epoch on a trial: a member who wrote there would return with numbers that the real host has given to others. Asking whether the old cluster still answers: a firewall makes it look dead.
 - **Tests.** `restoring::a_restore_elsewhere_must_say_what_it_is_*` replaces the story, and `proofs::a_real_restore_stops_only_a_group_that_was_followed_there_and_a_trial_none`.
 - **Left.** A released personal server that is pointed at a trial takes its epoch, and then needs a `recover`. It no longer stops the group for others. A clone of the whole network, with the same addresses, has to be told `--trial`.

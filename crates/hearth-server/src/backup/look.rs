@@ -104,7 +104,7 @@ pub(crate) async fn look(
         orders: book::digest(&node.orders.book()),
         cluster,
         format: FORMAT,
-        sites: Sites::of(node.catalog().nodes().values()),
+        sites: Sites::of_cluster(&node),
     }))
 }
 

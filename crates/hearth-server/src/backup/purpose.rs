@@ -10,8 +10,11 @@ use std::net::SocketAddr;
 
 use anyhow::{Result, bail};
 use clap::Args;
+use hearth_core::Warrant;
 use hearth_replica::catalog::NodeInfo;
 use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
 
 /// The operator's word, if they gave it.
 #[derive(Debug, Args)]
@@ -25,10 +28,10 @@ pub(crate) struct Purpose {
 }
 
 impl Purpose {
-    /// Whether nodes at `new` are a trial. The backup is of nodes at `old`, which `were_trial`.
-    pub(super) fn is_trial(&self, new: &Sites, old: &Sites, were_trial: bool) -> Result<bool> {
+    /// Whether nodes at `new` are a trial. The backup is of nodes at `old`.
+    pub(super) fn is_trial(&self, new: &Sites, old: &Sites) -> Result<bool> {
         match (self.trial, self.real) {
-            (false, false) if new.0.is_subset(&old.0) => Ok(were_trial),
+            (false, false) if new.0.is_subset(&old.0) => Ok(false),
             (false, false) => bail!(
                 "the backup does not show that the old cluster had these addresses. If this is a \
                  rehearsal, add --trial. If it is to replace the old cluster, add --real"
@@ -43,6 +46,14 @@ impl Purpose {
 pub(super) struct Sites(BTreeSet<String>);
 
 impl Sites {
+    /// What a backup of this node's cluster records. A trial's records none, so restoring it asks again.
+    pub(super) fn of_cluster(node: &Node) -> Self {
+        match node.signing_key().warrant().serial {
+            Warrant::TRIAL_SERIAL => Self::default(),
+            _ => Self::of(node.catalog().nodes().values()),
+        }
+    }
+
     /// A loopback address is another place on each machine, so it comes with this machine's name.
     pub(super) fn of<'a>(nodes: impl IntoIterator<Item = &'a NodeInfo>) -> Self {
         let machine = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();

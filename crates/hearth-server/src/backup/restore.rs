@@ -139,7 +139,7 @@ pub(crate) fn restore(
     };
     let next = move || ahead.take().map_or_else(&mut next, Ok);
     let sites = Sites::of(layout.plan()?.nodes.values());
-    let is_trial = purpose.is_trial(&sites, &old_sites, backed_up == Warrant::TRIAL_SERIAL)?;
+    let is_trial = purpose.is_trial(&sites, &old_sites)?;
     // Of two restores at once, the second reads what the first has noted.
     let turn = File::open(host_key)?;
     turn.lock()?;

@@ -64,7 +64,7 @@ impl Taking<'_> {
             shards,
         })
         .await?;
-        let sites = Sites::of(node.catalog().nodes().values());
+        let sites = Sites::of_cluster(node);
         self.send(Record::Sites(sites)).await?;
         let (mut live, given_up) = (all.clone(), given_up(node));
         live.retain(|shard| !given_up.contains(shard));

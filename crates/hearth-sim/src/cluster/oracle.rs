@@ -44,6 +44,8 @@ pub(super) struct Oracle {
     given_up: BTreeSet<((ShardId, u64), Step)>,
     /// The machines that have done so. They get nothing else until their state is dropped.
     outdated: BTreeSet<(NodeId, ShardId)>,
+    /// The epoch in which each shard was last recovered.
+    pub(super) recovered_in: BTreeMap<ShardId, u64>,
     /// The last task that each machine has had.
     cursors: BTreeMap<(NodeId, ShardId), u64>,
     /// The index of each snapshot whose last chunk a machine has.
@@ -142,7 +144,14 @@ impl Oracle {
         }
     }
 
-    pub(super) fn task(&mut self, node: NodeId, shard: ShardId, task: &Task) {
+    /// `epoch` gives that of the node's log of the shard, if it still has one.
+    pub(super) fn task(
+        &mut self,
+        node: NodeId,
+        shard: ShardId,
+        task: &Task,
+        epoch: impl Fn() -> Option<u64>,
+    ) {
         let cursor = self.cursor(node, shard);
         let (index, command) = match task {
             Task::Apply {
@@ -189,8 +198,11 @@ impl Oracle {
             }
         };
         let step = (cursor, command);
+        // What an old disk replays may happen to begin where the new log ends. It is no part of that.
+        let is_old = |recovered_in: &u64| epoch().is_some_and(|it| it < *recovered_in);
         let is_one_log = match self.log.get(&(shard, index)) {
             Some(known) => *known == step,
+            None if self.recovered_in.get(&shard).is_some_and(is_old) => false,
             None => cursor == self.head(shard) && index > cursor,
         };
         let is_one_log = is_one_log && !self.outdated.contains(&(node, shard));

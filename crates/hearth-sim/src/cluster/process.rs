@@ -114,7 +114,8 @@ impl<M: Machine> Process<M> {
         rng: &mut impl Rng,
     ) -> anyhow::Result<()> {
         while let Some((shard, task)) = self.tasks.pop_front_if(|_| rng.random_bool(0.8)) {
-            oracle.task(node, shard, &task);
+            let epoch = || Some(self.consensus.status().get(&shard)?.epoch);
+            oracle.task(node, shard, &task, epoch);
             self.machine.run(shard, task)?;
         }
         if has_disk && rng.random_bool(0.2) {

@@ -88,6 +88,8 @@ impl<M: Machine> Cluster<M> {
             waiting.retain(|node| !this.consensus(*node).is_some_and(|it| it.resume(&recovery)));
             waiting.is_empty()
         });
+        let shards = recovery.sources().into_keys();
+        (self.oracle.recovered_in).extend(shards.map(|it| (it, recovery.epoch())));
         let end = Change::Regrouped(recovery.epoch());
         self.wait_until("the recovery ends", |this| {
             this.wait(100);
