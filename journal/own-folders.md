@@ -59,6 +59,7 @@ No rule that picks a side is free of loss: the old image may have served for a m
 
 **What fresh seeds found.** Nothing in 1,500 each of `commands` and `grown`, or in 600 of `edits`. Seed 5371 of the random disasters reported a fork that was the oracle's own. An old disk replayed its
 given-up log from exactly the index at which the new one ended, and the oracle took that for the new history. No log of an earlier epoch may now extend it.
+Seeds 5961 and 6040 found a real hang. No running node was on its recorded folder, so an empty shard had no safe place to begin again, and never did. With more than one replica it now begins where it was.
 
 **Left.** A group whose founding was placed but never saved is named too, as is the number of a token that was never used. If the best copy is a log that has lost its state, its groups cannot be listed, and none is named.
 

@@ -299,6 +299,23 @@ fn no_shard_begins_again_on_folders_that_stand_in_for_the_disks_of_a_lost_one() 
     }
 }
 
+#[test]
+fn an_empty_shard_begins_again_though_no_survivor_is_known_to_be_on_its_own_folder() {
+    let mut cluster = five_nodes_with_three_replicas();
+    for shard in [ShardId::CATALOG, SHARD] {
+        place(&mut cluster, shard, [1, 2, 3]);
+    }
+    place(&mut cluster, ShardId(1), [3, 4, 5]);
+    // These two copy the catalog, but claim nothing while a shard of theirs has no leader.
+    lose_disks(&mut cluster, [D, E]);
+    cluster.wait(3_000);
+    lose_disks(&mut cluster, [A, B, C]);
+    cluster.wait(3_000);
+    cluster.start_epoch(D);
+    write(&mut cluster, D);
+    converge(&mut cluster);
+}
+
 /// Moves, writes and an absence; lost disks; a recovery that a power cut interrupts; a whole one; and
 /// then the old disks. `SEEDS=40..1000` runs others.
 #[test]

@@ -147,7 +147,11 @@ impl Stock<'_> {
         // A new catalog knows no folders.
         let stands_in =
             |node: &NodeId| founding.is_none() && self.running[node].stands_in(*node, &catalog);
-        let stand_ins = BTreeSet::from_iter(self.running.keys().copied().filter(stands_in));
+        let mut stand_ins = BTreeSet::from_iter(self.running.keys().copied().filter(stands_in));
+        // The survivors may be on new disks whose claims were lost. No place is then safer than another.
+        if stand_ins.len() == self.running.len() && !catalog.has_only_copies() {
+            stand_ins.clear();
+        }
         let fork = |shard: &ShardId| self.fork(*shard, self.best(*shard)?);
         let forks = Vec::from_iter(catalog.placements().keys().filter_map(fork));
         if !forks.is_empty() {
