@@ -36,7 +36,7 @@ that ties a copy to its original is not in the entry. The record's hash is, so a
 in the channel before it sends.
 
 That leaves two devices that both send before either can see the other's post. Retracting one copy when they sync would be an irreversible act
-that nobody asked for, on a post that may have replies. Closing the gap takes a rule at the host, with an index of nonces on every write.
+that nobody asked for, on a post that may have replies. Closing the gap took [a rule at the host](members-order.md#a-copy-names-its-first-sending).
 
 ## Questions follow from the edit
 

@@ -6,4 +6,4 @@
   for an earlier one to that channel, which it still took for pending. The product was right.
 - **Fix.** The simulated server tells its client. No check, limit or seed changed.
 - **Test.** The same one. At a load of about 300, 60 of 60 runs passed with the fix, and 13 of 24 beside them without it.
-- **Wrong guess.** Two failures in 36 runs, against none for the build before, were taken to convict [a fresh change to the order of edits](author-passes-abandoned-link.md), which was undone for that.
+- **Wrong guess.** Two failures in 36 runs, against none for the build before, were taken to convict [a fresh change to the order of edits](../members-order.md), which was undone for that.

@@ -4,7 +4,7 @@
 - **It showed** only where nodes were slow enough. On a faster machine that seed passed, and another built 150,000 views where 83,000 were wanted. `one-core-day` built 218,000 and was still at it.
 - **Cause.** A view without frames is fresh for 10 s after it was asked for, and is then asked for again. A node kept a view in line for up to 45 s. Once the wait passed 10 s, views came stale
   and joined the line again, so the wait stayed that long. Views have twice the backlog's share of the budget. The loop is older than the fixes for order, whose cost only made the line longer.
-  And while a view is stale, a live post is [held for its author's backlog](chains-that-do-not-hold.md), which nothing hurried.
+  And while a view is stale, a live post is [held for its author's backlog](../members-order.md), which nothing hurried.
 - **Fix.** A view whose turn comes after 5 s is not built. Its client is told to ask again, and keeps its turn (`read/turns.rs`). A live post hurries the backlog that it is held for.
 - **That was not enough on one core.** The killed node came back to no senders, and used half its core. And carried copies that waited for their originals were tried 2,000 times a second.
   So a node with far more senders than the mean tells some to move (`admission/spread.rs`), and such backlog is tried ever more rarely.
