@@ -289,6 +289,7 @@ impl Outbox {
                 self.unanswered[kind as usize] += ordinals.len();
                 self.sent += ordinals.len() as u64;
                 count!("edits_sent", ordinals.len());
+                count!("runs_sent");
                 count!("bodies_uploaded", run.bodies.len());
                 let flight = Flight {
                     queue: (number, kind),

@@ -118,10 +118,12 @@ fn kill_9_of_everything_loses_and_repeats_nothing() {
     let numbers = b
         .fresh(&["read", group, "--limit", "200"])
         .column("posts", "seq");
-    assert_eq!(
-        a.ok(&["outbox", "--limit", "200"]).column("edits", "seq"),
-        numbers
-    );
+    // Each start of `dev` also has this member make an invite, in another group.
+    let outbox = a.ok(&["outbox"]);
+    let edits = outbox["edits"].as_array().unwrap().iter();
+    let posts = edits.filter(|it| it["group"] == **group && it["action"] == "post");
+    let saved = Vec::from_iter(posts.skip(1).map(|it| it["seq"].clone()));
+    assert_eq!(saved, numbers);
 }
 
 #[test]
