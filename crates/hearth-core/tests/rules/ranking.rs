@@ -316,3 +316,17 @@ fn a_thing_that_was_set_more_often_than_is_remembered_ends_as_it_was() {
     }
     assert_eq!(host.slowness(), 1);
 }
+
+#[test]
+fn the_proof_of_an_edit_that_survived_or_is_not_ranked_makes_no_entry() {
+    let mut host = Host::under(4);
+    let [old] = host.slows([1]);
+    host.rules = 5;
+    let ([new], post) = (host.slows([2]), host.keep("bob", host.post()));
+    host.back_up();
+    let lost = host.keep("ann", host.post());
+    host.restore();
+    for edit in [old, new, post, lost] {
+        assert!(is_rejected(host.prove("mod", &edit), Reason::NoChange));
+    }
+}

@@ -25,7 +25,7 @@ use crate::store::edits::Fate;
 use crate::store::{attestations, closings};
 
 /// How long to leave a group whose call failed, and how often to look for one.
-const PAUSE: Duration = Duration::from_secs(2);
+pub(super) const PAUSE: Duration = Duration::from_secs(2);
 
 /// The longest pause between two looks for revoked devices' edits. A new connection begins with [`PAUSE`].
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
@@ -107,9 +107,6 @@ impl Home {
             failed.retain(|_, at| at.elapsed() < PAUSE);
             let mut due = Vec::new();
             if self.link.lock().trouble().is_none() {
-                if let Err(error) = self.prove_late().await {
-                    tracing::debug!("no proofs can be shown for now: {error}");
-                }
                 let found = self.db.read(|db| {
                     Ok([attestations::due(db)?, closings::due(db, now_us() / 1000)?].concat())
                 });

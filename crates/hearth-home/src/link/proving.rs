@@ -4,12 +4,15 @@
 //! new one. Its new attestation then tells less than its old one, and a `prove` brings the old one.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use hearth_core::rules::RANKING_SINCE_RULES;
 use hearth_core::{Action, Attestation, EditId, Grounds, GroupId, Origin, Precedent, Signed};
 use rusqlite::Connection;
+use tokio::time::sleep;
 
 use super::Link;
+use super::attesting::PAUSE;
 use super::returning::Pair;
 use crate::Error;
 use crate::home::Home;
@@ -81,8 +84,19 @@ impl Link {
 }
 
 impl Home {
-    /// Shows the host the proofs that it lacks of saved edits. Those that it does not answer for are kept.
-    pub(super) async fn prove_late(&self) -> Result<(), Error> {
+    /// Shows the host the proofs that it lacks, for ever.
+    pub(crate) async fn keep_proving(self: Arc<Self>) {
+        loop {
+            sleep(PAUSE).await;
+            let is_online = self.link.lock().trouble().is_none();
+            if is_online && let Err(error) = self.prove_late().await {
+                tracing::debug!("no proofs can be shown for now: {error}");
+            }
+        }
+    }
+
+    /// Those that the host does not answer for are kept for the next time.
+    async fn prove_late(&self) -> Result<(), Error> {
         let epoch = self.link.lock().host.epoch;
         let due = self.db.read(move |db| {
             let mut due = BTreeMap::<Pair, (Vec<_>, Vec<_>)>::new();

@@ -10,6 +10,8 @@ fn until_proved(dev: &Dev, member: &Cli, edit: &Value) {
     eventually("its proof is on the disk", || {
         attested_serial(dev, member, edit).is_some()
     });
+    // That copy of the file may show a write which is not committed yet. A later write follows it.
+    member.ok(&["group", "create", "Another"]);
 }
 
 #[track_caller]

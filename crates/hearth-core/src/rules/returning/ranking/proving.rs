@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::returning::trail::Subject;
 use crate::rules::returning::void;
-use crate::rules::{Barred, Ledger, Memo, Signer, is_member};
+use crate::rules::{Barred, Decided, Ledger, Memo, Signer, is_member};
 use crate::{
     Action, Did, Earlier, Edit, EditId, Effect, Origin, Permission, Precedent, PublicKey, Reason,
 };
@@ -37,8 +37,13 @@ impl<L: Ledger> Case<'_, L> {
         let is_news = ranking.learn_from(self.ledger, id, precedent);
         ensure(is_news.map_err(Halt::Storage)?, Reason::NoChange)?;
         let stamp = ranking.stamp(self.ledger, id).map_err(Halt::Storage)?;
-        let is_own = stamp.past.author.is_none_or(|it| it == self.signer.did);
-        ensure(is_own, Reason::NotOwner)?;
+        if let Some(author) = stamp.past.author {
+            ensure(author == self.signer.did, Reason::NotOwner)?;
+        } else {
+            // Anyone can collect old attestations, and must not get an entry for each.
+            let is_back = matches!(self.decided(&id)?, Some(Decided::Saved { .. }));
+            ensure(!is_back && precedent.origin.is_some(), Reason::NoChange)?;
+        }
         let mut contests = Vec::new();
         for subject in &stamp.past.sets {
             contests.push(self.contest(&ranking, subject.clone())?);
