@@ -20,6 +20,19 @@ impl Client {
         taken.unwrap_or(Ok(()))
     }
 
+    /// Begins a view anew from pages of a later epoch, if the group has no seal and is public or `even_private`.
+    pub(crate) fn offer_epoch(
+        &mut self,
+        group: GroupId,
+        view: &call::View,
+        even_private: bool,
+    ) -> Result<(), Invalid> {
+        let taken = self.with_follower(group, |it, session| {
+            it.offered_epoch(session, view, even_private)
+        });
+        taken.unwrap_or(Ok(()))
+    }
+
     /// Tells the server in use that the bodies with these digests can be had here. The offer ends
     /// with the connection.
     pub fn keep(&mut self, digests: &[Hash]) {

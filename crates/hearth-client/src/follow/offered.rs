@@ -2,7 +2,7 @@
 
 use hearth_core::proof::check_view;
 use hearth_core::wire::call;
-use hearth_core::{Device, Frame, Invalid};
+use hearth_core::{Device, Frame, Invalid, Warrant};
 
 use super::Follower;
 use crate::session::Session;
@@ -39,6 +39,36 @@ impl Follower {
         } else if seq <= self.view.seq || session.hello.is_none() {
             // Pages that wait for the view would keep a server's from being asked for.
             self.loading.arrived = Some((seq, proven.pages));
+        }
+        Ok(())
+    }
+
+    /// Under a seal the group's state is known to be partial, so the view from before the loss is kept.
+    pub(crate) fn offered_epoch(
+        &mut self,
+        session: &mut Session,
+        reply: &call::View,
+        even_private: bool,
+    ) -> Result<(), Invalid> {
+        let (group, why, serial) = (self.view.group, Reload::Epoch, reply.header.serial());
+        let Some(host) = self.view.host.filter(|_| session.hello.is_none()) else {
+            return Ok(());
+        };
+        let proven = check_view(reply, group, host)?;
+        let core = proven.pages.iter().find_map(|(_, page)| page.core());
+        if proven.epoch > self.view.epoch
+            && serial >= session.signers.newest.max(Warrant::TRIAL_SERIAL + 1)
+            && core.is_some_and(|it| it.seal.is_none() && (it.is_public() || even_private))
+        {
+            session.signed_by(host, serial)?;
+            let (seq, mut bodies) = (proven.log.seq(), std::mem::take(&mut self.view.bodies));
+            self.view.rebase(proven);
+            self.view.seen = Some(reply.header.clone().into());
+            self.view.take_bodies_from(&mut bodies);
+            self.freshness.revoke();
+            (self.subscribed, self.live_after) = (false, None);
+            (self.loading, self.missing) = Default::default();
+            session.events.push_back(Event::Reset { group, seq, why });
         }
         Ok(())
     }

@@ -80,6 +80,9 @@ impl<L: Line> Session<L> {
                     let offer = access.offered(&mut offered, group, clearance).await?;
                     let mut batch = access.items(offer, &ids).await?;
                     if is_ahead {
+                        // A listener's own turn is still to come, and may bring it to that epoch.
+                        let may_catch_up = !self.dialled && access.chosen;
+                        batch.items.retain(|it| it.body.is_none() || !may_catch_up);
                         batch.items.iter_mut().for_each(|item| item.body = None);
                     }
                     access

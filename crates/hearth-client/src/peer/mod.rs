@@ -17,6 +17,7 @@
 mod access;
 mod card;
 mod cargo;
+mod epochs;
 mod giving;
 mod index;
 mod item;
@@ -110,6 +111,19 @@ pub trait Site: Sync {
     /// Takes receipts that the host signed, for edits of the member's. They are of the view's epoch,
     /// and the site may know of a later one.
     fn settle(&self, receipts: &[&Receipt]);
+    /// What a new epoch has put in doubt: the member's saved edits, and the closings that this server knows of.
+    fn doubted(
+        &self,
+        _: GroupId,
+    ) -> impl Future<Output = io::Result<(Vec<EditId>, Vec<EditId>)>> + Send {
+        async { Ok(Default::default()) }
+    }
+    /// Takes the receipts of those closings that are saved.
+    fn confirm_closings(&self, _: &[&Receipt]) {}
+    /// Whether no other member lives here, so that reading a private group's view needs no word of the host's.
+    fn is_alone(&self) -> bool {
+        true
+    }
     /// Hears of retractions that a fellow member's server has given, before they are carried.
     fn heed(&self, _retractions: &[&Genuine]) -> impl Future<Output = io::Result<()>> + Send {
         async { Ok(()) }

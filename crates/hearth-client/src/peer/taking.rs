@@ -23,7 +23,11 @@ const FAR_ENTRIES: u64 = 4096;
 impl<L: Line> Session<L> {
     pub(super) async fn take(&mut self, access: &mut Access<'_, impl Site>) -> Result<(), Failure> {
         let (site, taken_before, mut left) = (access.site, self.tally.taken, 0);
+        self.take_epoch(access).await?;
         for group in access.shared.clone() {
+            if access.cut_off && access.entrusts(access.last_known(group)) {
+                self.take_survivors(site, group).await?;
+            }
             // An edit that a frame settles still needs its receipt, for the attestation in that.
             let own = site.queued(group).await?;
             // Frames come first: they may show that the peer has joined, or is banned.
@@ -192,33 +196,44 @@ impl<L: Line> Session<L> {
         own: &[Stamp],
     ) -> Result<(), Failure> {
         let own: foldhash::HashSet<EditId> = own.iter().map(|stamp| stamp.id).collect();
+        let ids = Vec::from_iter(asked.iter().map(|stamp| stamp.id));
+        let proven = self.receipts(site, group, &ids).await?;
+        self.tally.verdicts += proven.len() as u64;
+        let receipts = proven.iter().map(|(receipt, _)| receipt);
+        site.settle(&Vec::from_iter(receipts.filter(|it| own.contains(&it.id))));
+        site.with(|_, cargo| {
+            proven
+                .into_iter()
+                .for_each(|(receipt, signed)| cargo.prove(&receipt, signed))
+        });
+        Ok(())
+    }
+
+    /// The receipts that the peer can get for these edits, if they are of the view's epoch.
+    pub(super) async fn receipts(
+        &mut self,
+        site: &impl Site,
+        group: GroupId,
+        ids: &[EditId],
+    ) -> Result<Vec<(Receipt, Signed<Receipt>)>, Failure> {
         let signer = site.with(|client, _| client.view(group).and_then(|it| it.host.zip(it.epoch)));
         let Some((host, epoch)) = signer else {
-            return Ok(());
+            return Ok(Vec::new());
         };
-        let serial = site.with(|client, _| client.serial());
-        for some in asked.chunks(limits::CALL_ITEMS).take(ROUNDS) {
-            let ids = some.iter().map(|stamp| stamp.id).collect();
+        let (serial, mut proven) = (site.with(|client, _| client.serial()), Vec::new());
+        for some in ids.chunks(limits::CALL_ITEMS).take(ROUNDS) {
+            let ids = some.into();
             let receipts: Vec<Signed<Receipt>> =
                 self.ask(Question::Verdicts { group, ids }).await?;
             Invalid::within("the number of receipts", receipts.len(), some.len())?;
-            let mut proven = Vec::new();
             for signed in receipts {
                 let receipt = signed.verify(host)?;
                 if (receipt.group, receipt.epoch) == (group, epoch) && signed.serial() >= serial {
                     proven.push((receipt, signed));
                 }
             }
-            self.tally.verdicts += proven.len() as u64;
-            let receipts = proven.iter().map(|(receipt, _)| receipt);
-            site.settle(&Vec::from_iter(receipts.filter(|it| own.contains(&it.id))));
-            site.with(|_, cargo| {
-                proven
-                    .into_iter()
-                    .for_each(|(receipt, signed)| cargo.prove(&receipt, signed))
-            });
         }
-        Ok(())
+        Ok(proven)
     }
 
     async fn take_bodies(&mut self, site: &impl Site, group: GroupId) -> Result<(), Failure> {

@@ -29,9 +29,11 @@ impl Link {
         id: EditId,
         verdict: Verdict,
     ) {
-        // A carrier's copy may have been rejected, which the edit's attestation will overrule.
-        let is_doubtful =
-            matches!(verdict, Verdict::Rejected(_)) && self.returns.has((group, author));
+        // A carrier's copy may have been rejected, which the edit's attestation will overrule. A server
+        // that is cut off asks about its returning edits apart, and takes only word that they are saved.
+        let is_doubtful = matches!(verdict, Verdict::Rejected(_))
+            && self.returns.has((group, author))
+            && !self.returns_by_peers();
         if epoch >= self.host.epoch && !is_doubtful {
             self.answered(group, author, id, verdict.into());
         }

@@ -42,6 +42,7 @@ use self::errands::Errands;
 pub(crate) use self::files::{Download, Parts};
 pub(crate) use self::following::{Followed, VIEW_BODY_BYTES};
 pub(crate) use self::news::News;
+pub(crate) use self::reporting::ReadersKnown;
 use self::returning::Returns;
 pub(crate) use self::saving::Note;
 use self::waits::Waits;

@@ -26,16 +26,37 @@ use crate::store::{closings, members, returning};
 /// How often the disk is asked whether a member's own closings have their verdicts.
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
 
+/// Whether it is certain who a group's members are, so that a member's new posts may be handed to them.
+#[derive(PartialEq, Eq)]
+pub(crate) enum ReadersKnown {
+    Yes,
+    No,
+    /// The host is out of reach, so it is if a peer has shown that the member's own edits all survived.
+    IfNoneLost,
+}
+
 impl Link {
-    /// Whether a member's new posts may not be handed to fellow members, since it is not certain who
-    /// those are.
-    pub(crate) fn is_in_doubt(&mut self, group: GroupId, member: Did) -> bool {
+    pub(crate) fn readers_known(&mut self, group: GroupId, member: Did) -> ReadersKnown {
         let (epoch, is_returning) = (self.host.epoch, self.returns.holds((group, member)));
         let view = self.client().view(group).filter(|it| it.epoch() >= epoch);
         let is_open = view
             .and_then(|it| it.core())
             .is_some_and(|it| it.seal.is_none());
-        is_returning || epoch > Some(1) && !is_open
+        match is_returning {
+            _ if epoch > Some(1) && !is_open => ReadersKnown::No,
+            true if self.returns_by_peers() => ReadersKnown::IfNoneLost,
+            true => ReadersKnown::No,
+            false => ReadersKnown::Yes,
+        }
+    }
+
+    /// Whether only peers can tell what a loss has left, and the disk lists what is in doubt.
+    pub(super) fn returns_by_peers(&self) -> bool {
+        self.trouble().is_some() && !self.returns.reopening
+    }
+
+    pub(crate) fn has_one_member(&self) -> bool {
+        self.devices.len() == 1
     }
 
     /// Whether the seal in a group's view withholds the body that entry `seq` pins.
@@ -61,7 +82,7 @@ impl Link {
 
     /// A member who is put out of a sealed group will not see it if the seal comes to wait for them.
     pub(super) fn report_on_parting(&mut self, group: GroupId, member: Did) {
-        if self.host.epoch > Some(1) && self.is_in_doubt(group, member) {
+        if self.host.epoch > Some(1) && self.readers_known(group, member) != ReadersKnown::Yes {
             self.returns.hurry((group, member));
         }
     }

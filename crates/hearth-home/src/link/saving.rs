@@ -64,6 +64,8 @@ pub(crate) enum Note {
     Stranded(EditId),
     /// A rejection cannot be taken back to the host.
     Returned(EditId),
+    /// A closing is saved in the present epoch, and so need not be recalled.
+    Survived(GroupId, EditId),
     /// A member has reported to a group, or has no need to.
     Reported(GroupId, Did),
     Membership(Membership),
@@ -303,6 +305,7 @@ impl Batch {
                 &Note::Listed(log, seq) => closings::hear(db, log, seq)?,
                 Note::Stranded(id) => returning::strand(db, *id)?,
                 Note::Reported(group, author) => returning::reported(db, *group, author)?,
+                Note::Survived(group, id) => closings::survived(db, *group, *id)?,
                 Note::Returned(id) => returning::remove(db, *id)?,
                 Note::Settled(id, fate) => sending.extend(settle(db, *id, fate, &mut doubted)?),
                 Note::Membership(membership) => groups::put_membership(db, membership)?,

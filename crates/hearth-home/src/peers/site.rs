@@ -15,14 +15,18 @@ use tokio::time::timeout;
 
 use crate::Error;
 use crate::home::Home;
+use crate::link::{Note, ReadersKnown};
 use crate::members::Member;
 use crate::owning::Checked;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::retractions::{self, Known};
-use crate::store::{attestations, members, records, settings, stamps};
+use crate::store::{attestations, closings, members, records, returning, settings, stamps};
 
 /// How long a sync waits for another, which may have stalled. After that both may fetch the same edits.
 const INTAKE_PATIENCE: Duration = Duration::from_millis(500);
+
+/// The most of a member's edits that one sync asks after in a new epoch.
+const DOUBTED: usize = 32_000;
 
 /// A member, at home.
 pub(super) struct Resident {
@@ -91,11 +95,18 @@ impl Site for Resident {
     async fn items(&self, ids: Vec<EditId>, bare: bool) -> io::Result<Batch> {
         let (did, device) = (self.member.did, self.member.device.clone());
         let groups = self.groups().into_iter();
-        let in_doubt = |group: &GroupId| self.home.link.lock().is_in_doubt(*group, did);
-        let in_doubt = HashSet::<_>::from_iter(groups.filter(in_doubt));
+        let trust = |group| (group, self.home.link.lock().readers_known(group, did));
+        let trust = Vec::from_iter(groups.map(trust));
         let batch = self.home.db.read(move |db| {
             let (epoch, mut bytes) = (settings::host(db)?.epoch, 0);
-            let mut given = HashSet::new();
+            let (mut given, mut in_doubt) = (HashSet::new(), HashSet::new());
+            for (group, known) in trust {
+                let is_known = match known {
+                    ReadersKnown::IfNoneLost => returning::reopened(db, group, &did, 1)?.is_empty(),
+                    known => known == ReadersKnown::Yes,
+                };
+                in_doubt.extend((!is_known).then_some(group));
+            }
             let mut batch = Batch {
                 epoch,
                 ..Batch::default()
@@ -147,6 +158,27 @@ impl Site for Resident {
         for it in receipts {
             link.receive(self.member.did, it);
         }
+    }
+
+    async fn doubted(&self, group: GroupId) -> io::Result<(Vec<EditId>, Vec<EditId>)> {
+        let did = self.member.did;
+        let doubted = self.home.db.read(move |db| {
+            let (closings, _) = closings::unrecalled(db, group)?;
+            Ok((returning::reopened(db, group, &did, DOUBTED)?, closings))
+        });
+        Ok(doubted.await?)
+    }
+
+    fn confirm_closings(&self, receipts: &[&Receipt]) {
+        let mut link = self.home.link.lock();
+        let epoch = link.host().epoch;
+        for it in receipts.iter().filter(|it| Some(it.epoch) == epoch) {
+            link.note(Note::Survived(it.group, it.id));
+        }
+    }
+
+    fn is_alone(&self) -> bool {
+        self.home.link.lock().has_one_member()
     }
 
     async fn heed(&self, retractions: &[&Genuine]) -> io::Result<()> {

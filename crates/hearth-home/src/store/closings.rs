@@ -130,6 +130,12 @@ pub(crate) fn recalled(db: &Connection, group: GroupId) -> Result<(), Error> {
     execute(db, sql, [group.0]).map(drop)
 }
 
+/// One of them is known to be saved.
+pub(crate) fn survived(db: &Connection, group: GroupId, id: EditId) -> Result<(), Error> {
+    let sql = "UPDATE closings SET unrecalled = 0 WHERE grp = ? AND id = ?";
+    execute(db, sql, (group.0, id.0)).map(drop)
+}
+
 /// Whether the bodies in a group may be given to nobody yet.
 pub(crate) fn withhold(db: &Connection, group: GroupId) -> Result<bool, Error> {
     let sql = "SELECT 1 FROM closings WHERE grp = ? AND unrecalled";

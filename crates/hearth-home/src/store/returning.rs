@@ -95,6 +95,20 @@ pub(crate) fn unreturned(
     })
 }
 
+/// The oldest of a member's edits in a group that a new epoch has made pending again.
+pub(crate) fn reopened(
+    db: &Connection,
+    group: GroupId,
+    author: &Did,
+    most: usize,
+) -> Result<Vec<EditId>, Error> {
+    let sql = "SELECT id FROM returns JOIN edits USING (place)
+               WHERE returns.author = ? AND returns.grp = ? AND pending ORDER BY place LIMIT ?";
+    rows(db, sql, (author.as_str(), group.0, most), |row| {
+        Ok(EditId(row.get(0)?))
+    })
+}
+
 /// Whether an edit is still to be sent.
 pub(crate) fn is_wanted(db: &Connection, id: EditId) -> Result<bool, Error> {
     let sql = format!("SELECT 1 FROM edits WHERE {WANTED} AND id = ?");

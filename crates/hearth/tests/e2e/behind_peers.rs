@@ -31,6 +31,7 @@ fn bring(author: &Cli, carrier: &Device, edit: &Value, receipts: &[Signed<Receip
             is_given = true;
             peer.send(&receipts)
         }
+        Question::Items { .. } => peer.send(&Batch::default()),
         _ => peer.send(&Vec::<Frame>::new()),
     });
     assert!(is_given);

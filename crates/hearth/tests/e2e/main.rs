@@ -10,6 +10,7 @@ mod carriers;
 #[cfg(target_os = "linux")]
 mod clocks;
 mod commands;
+mod cut_off;
 mod dev;
 mod disasters;
 mod durability;
