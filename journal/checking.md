@@ -170,8 +170,8 @@ that the excuses are wide enough when much is lost; only a product that passes c
 | With most of the fixes since | 41 from 42000 | 42030: a removal got no reply in 30 seconds and was saved later, so the record did not know what it set. The record now keeps such writes. |
 | With the fix of the report too | 43000 to 43069 | None |
 | `b244734`, twenty at a time | 44000 to 44199 | 44099, [a second wait](bugs/pending-and-never-lost.md). The other 199 held. |
-| `af0483b` | 50001 to 50100 | 50028 and 50036, [a wrong check](bugs/stale-at-one-look.md). 50099, [another](bugs/unheard-limit-is-new.md). |
-| With the fix of a peer's frames | 51001 to 51200 | 51154, [a sibling's limit](bugs/own-device-outranks-lifting.md) |
+| `af0483b` | 50001 to 50100 | 50028 and 50036, [a wrong check](bugs/stale-at-one-look.md). 50099, [another](ranking.md#what-was-tried-before). |
+| With the fix of a peer's frames | 51001 to 51200 | 51154, [a sibling's limit](ranking.md#what-was-tried-before) |
 | With the carrier's wider hold too | 52001 to 52200 | 52174, [a late proof](bugs/first-edit-has-no-proof.md) |
 | With that fixed too | 53001 to 53200 | None. The bug of 51154 was fixed later. |
 

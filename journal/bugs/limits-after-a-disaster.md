@@ -13,11 +13,9 @@ only a synchronous copy off the site would tell them apart. It can wait for whoe
 | A moderator whose ban is away can still ban, remove and hide. | The same. Holding all moderation would leave a sealed group open to a member who must be put out. Once anyone proves the ban, [they have no say](seal-heeds-the-shut-out.md). |
 | Whoever could read at the backup can read what survived, and sees who posted when. | They had what survived already. Until someone proves that edit, the past without it looks the same, so only stopping every reader would stop them. Once a private group's seal lists it, [they are refused](listed-ban-still-reads.md). So are strangers, once it [lists a change to private](listed-privacy-still-public.md). No lost text is given meanwhile. |
 | A post whose retraction is away. | No fix is possible while the retracting device and [all witnesses](restore-revives-text.md) are away. The host and the author's other device then hold just what they would if the first device had broken before retracting anything, and in that past the text must return. Waiting for all of an author's devices would blank their posts for as long as one is broken, and would miss a device that was paired after the backup. |
-| An edit with no valid proof is decided anew. | The host cannot tell it from one that was never saved, and a [replaced key](replaced-key-attests.md) must admit nothing. [Claims](seal-ends-before-ban.md), also of [a revoked device's closings](revoked-ban-lost.md), and [their order](unproven-undo-overtakes.md) keep that from leaking. A revoked device's retraction is signed again, which was [tried and undone](revoked-ban-returns-without-unban.md) for its unban, a [carrier waits for the author](carried-limit-outranks-lifting.md), and a peer's log [settles nothing](saved-with-no-proof.md). |
-| A ban or limit takes effect again after its lifting, if a device that never heard its verdict sends it first. | The host gets the same bytes as in a past where that edit was written after the lifting and never delivered, and it must then [hold](unheard-limit-is-new.md). A sibling with both proofs [has its lifting placed after it](own-device-outranks-lifting.md). Doing so for a ban was built, and leaked. It fails closed. |
+| An edit with no valid proof is decided anew. | The host cannot tell it from one that was never saved, and a [replaced key](replaced-key-attests.md) must admit nothing. [Claims](seal-ends-before-ban.md), also of [a revoked device's closings](revoked-ban-lost.md), and [their order](unproven-undo-overtakes.md) keep that from leaking. A revoked device's retraction is signed again, which was [tried and undone](../ranking.md#what-was-tried-before) for its unban, a [carrier waits for the author](carried-limit-outranks-lifting.md), and a peer's log [settles nothing](saved-with-no-proof.md). |
 | A pin that returns late can change its list's order. | See [pending-and-never-lost](pending-and-never-lost.md). |
 | After a seal is ended early, new posts can reach someone whom an absent moderator had banned. | No fix is possible. While that moderator and all who saw the ban are away, the past without it looks the same. The default is to wait, so this takes the owner's or the operator's own command. |
-| A seal needs a waiver if a door with no proof shut after a newcomer got a role. | See [seal-ends-before-ban](seal-ends-before-ban.md). With no proofs, the host cannot tell the newcomer's lost join from a stranger's new one, so it must let both in or neither. No order of the present edits helps. Without the claim strangers get in, and with the profile first the join, the role and the newcomer's own bans all fail, so those need the waiver. A claim that spares the join [was built, and made another seal hang](claimed-profile-needs-waiver.md). The cost now is one waiver, and nothing leaks. |
 | A returning clearing is void after 1,000 later reactions. | An entry has a bounded size, and must list what it [spares](returning-wipes-later.md). One edit makes one entry, so the only other choice is to clear later reactions too, which undoes more saved edits. The moderator can clear again. |
 | Two channels or roles can have one name. | A name may be taken only until a renaming returns, so rejecting or renaming the later one would change a saved edit. A new one waits for the seal, so this takes an absent or waived maker. |
 | A returning ban can put out the present owner while the hand-over before it is away. | The host has one saved edit of two, and must either put out an owner or let in someone whom it knows to be banned. It keeps the ban, and all is right once the hand-over returns. A new hand-over waits for the seal. |

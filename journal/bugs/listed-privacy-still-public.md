@@ -10,7 +10,7 @@
 
 **Test.** `sealed::a_group_is_private_while_its_seal_lists_a_lost_change_to_private`. An older test in `returning.rs` asserted that a stranger sees such a group's posts without their texts, and now asserts that they are refused.
 
-**Cost.** Someone who joined after the backup cannot read until their join is back. A group that was made private and then public again is [closed to strangers](reopened-group-stays-private.md) until the first edit is back or waived.
+**Cost.** Someone who joined after the backup cannot read until their join is back. A group that was made private and then public again was at first [closed to strangers](../ranking.md#what-was-tried-before) until the first edit was back or waived.
 
 **Wrong guess.** We had thought that the profile would have to flip, and flip back at a waiver.
 

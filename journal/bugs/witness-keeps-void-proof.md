@@ -8,4 +8,4 @@
 - **Test:** `retracted::a_witness_has_its_retractions_attested_again_under_a_new_signing_key`. The case of an upgraded host has none.
 - **Cost:** A start reads the witnessed runs once. A new key costs each witness one call for 1,000 retractions.
 - **Left:** A witness that is away from the replacement until the loss has no proof, and a replaced key must admit nothing. The retraction is then decided as a new one, which fails only
-  if its device was revoked. The author's other device [signs it again](revoked-ban-returns-without-unban.md) if it had seen it saved.
+  if its device was revoked. The author's other device [signs it again](../ranking.md#what-was-tried-before) if it had seen it saved.
