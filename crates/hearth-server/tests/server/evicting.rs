@@ -2,12 +2,13 @@
 
 use hearth_core::Action;
 use hearth_core::wire::call::Keeping::{Needless, Stored};
+use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::bodies::until_copies;
+use crate::bodies::{TEXT, until_copies};
 use crate::keeping::{save, until_kept};
-use crate::support::{Cluster, Member};
+use crate::support::{Cluster, Member, eventually};
 
 #[tokio::test]
 async fn a_flood_evicts_its_own_oldest_texts_and_no_pinned_one_and_no_neighbours() {
@@ -67,4 +68,31 @@ async fn a_flood_evicts_its_own_oldest_texts_and_no_pinned_one_and_no_neighbours
     };
     let evicted = metric("hearth_texts_evicted_total ");
     assert!(evicted > 0 && evicted + metric("hearth_texts_cached ") >= 34);
+}
+
+#[tokio::test]
+async fn a_post_is_blank_only_if_no_replica_has_its_text() {
+    for keeper in 1..=2 {
+        let mut cluster = Cluster::write(3, |layout| layout.shards = 1);
+        for node in 1..=3 {
+            cluster.configs.get_mut(&node).unwrap().body_cache_mib = (node != keeper).then_some(0);
+            cluster.start_node(node);
+        }
+        cluster.ready().await;
+        let (mut client, owner) = (cluster.connect(keeper).await, Member::new());
+        let group = client.found(&owner).await;
+        save(&mut client, &owner, group, TEXT, false).await;
+        save(&mut client, &owner, group, b"on no replica", true).await;
+        for node in (1..=3).filter(|node| *node != keeper) {
+            let note = cluster.configs[&node].data.join("bodies/0/evicted");
+            eventually("it is evicted", async || note.exists().then_some(())).await;
+        }
+        until_copies(&cluster, TEXT, 1).await;
+        let counts = eventually("the group is counted", async || {
+            let counted: Value = cluster.admin_client(1).get("/blank").unwrap();
+            let [posts, blank] = ["posts", "blank"].map(|key| counted["groups"][0][key].as_u64());
+            posts.zip(blank)
+        });
+        assert_eq!(counts.await, (2, 1));
+    }
 }

@@ -3,7 +3,6 @@
 use hearth_core::wire::call::{KeepTexts, Keeping, Method, OwnText};
 use hearth_core::wire::{ClientMessage, Problem, ProblemCode, Request, ServerMessage};
 use hearth_core::{Action, Content};
-use serde_json::Value;
 
 use crate::bodies::{TEXT, attach, setting, until_copies};
 use crate::offers::while_supplying;
@@ -142,7 +141,7 @@ async fn a_text_that_is_withdrawn_or_replaced_is_needless_and_a_call_takes_in_on
 }
 
 #[tokio::test]
-async fn a_text_that_only_one_replica_can_write_is_still_owed_but_is_not_blank() {
+async fn a_text_that_only_one_replica_can_write_is_still_owed() {
     let mut cluster = Cluster::write(3, |layout| layout.shards = 1);
     (1..=3).for_each(|node| cluster.start_node(node));
     cluster.ready().await;
@@ -154,16 +153,9 @@ async fn a_text_that_only_one_replica_can_write_is_still_owed_but_is_not_blank()
             .unwrap();
     }
     let text = save(&mut client, &owner, group, TEXT, false).await;
-    save(&mut client, &owner, group, b"on no replica", true).await;
     until_copies(&cluster, TEXT, 1).await;
     assert_eq!(
         keep(&cluster, &owner, group, &[text]).await.unwrap(),
         [Keeping::Owed]
     );
-    eventually("one of two posts is blank", async || {
-        let counted: Value = cluster.admin_client(1).get("/blank").unwrap();
-        let counts = ["posts", "blank"].map(|key| counted["groups"][0][key].as_u64());
-        (counts == [Some(2), Some(1)]).then_some(())
-    })
-    .await;
 }
