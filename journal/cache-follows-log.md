@@ -35,6 +35,9 @@ The options below were weighed by reading and counting, and only the chosen ones
 The leader's word alone would not slow a sender whose node is the leader, so long texts always wait for a majority. If no replica can be given a text, the answer is "try again", not
 "saved". That makes the sender's outbox the durable queue, also in released personal servers, and a stop needs no queue on disk.
 
+In one run each of a debug build, 2 runs took the round trip while a dozen nodes saved 600 edits a second for 24 s with one node cut off. In the small storm, which sends
+duplicates, 182 did, and only 5 texts had to be sent again.
+
 No new flow control was needed. A run that waits keeps its bytes in its sender's budget, which already bounded them.
 
 ### How are holes kept?
@@ -87,4 +90,6 @@ with relays and without). A sixth, which overloaded its four cores, counted 21. 
 - Reads seemed safe during a sweep, since the door checks each post's state. It does not for the frame that leads a feed. The door now asks whether the group is swept.
 - The first version forgot "filled" at an upgrade and at a new epoch. That would have brought back the drain that never ends.
 - It also followed an entry again if the state was level. But consensus hears that a command is applied a moment before the cache does, so the last replayed revision could have erased its own text.
+- The hand-over opened the run as its sender had signed it, but a run with grounds is wrapped by then. The failure counted as "no replica", so a returning post was told to retry for ever.
+  Only the outside checker's random disasters found it.
 - A test waited for a revision to erase the file that it pinned again. That erasure was itself a loss whenever the owner left before uploading the file anew.

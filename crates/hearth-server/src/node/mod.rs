@@ -129,8 +129,8 @@ pub struct Node {
     pub(crate) revocations: Arc<revocations::Revocations>,
     routes: watch::Sender<Routes>,
     directory: watch::Sender<directory::Directory>,
-    /// Where each shard's log ended at the start. No earlier run has applied anything after that.
-    replay_ends: BTreeMap<ShardId, u64>,
+    /// The shards that had a log here at the start.
+    logs_at_start: Vec<ShardId>,
     /// The first error that the node cannot go on after.
     failure: watch::Sender<Option<String>>,
     /// Last, so that it is unlocked only after the machine's files are closed.
@@ -145,7 +145,7 @@ impl Node {
 
     /// Whether the node started with a log of a shard.
     pub(crate) fn had_log(&self, shard: ShardId) -> bool {
-        self.replay_ends.contains_key(&shard)
+        self.logs_at_start.contains(&shard)
     }
 
     /// The host's key, which founding edits name.

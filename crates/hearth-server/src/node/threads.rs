@@ -108,7 +108,7 @@ impl Opened {
             revocations: Arc::new(revocations),
             routes: Default::default(),
             directory: Default::default(),
-            replay_ends: consensus.last_tasks(),
+            logs_at_start: consensus.last_tasks().into_keys().collect(),
             failure: Default::default(),
             folder,
         });
