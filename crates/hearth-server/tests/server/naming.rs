@@ -7,7 +7,7 @@ use serde_json::Value;
 use crate::dropping::SmallDisk;
 use crate::loss::{back_up, roll_back};
 use crate::recovery::{head, recover_with};
-use crate::support::{Cluster, Member, eventually};
+use crate::support::{Cluster, Group, Member, eventually};
 
 /// Has a node run on another data folder, and keeps its present one under the name `aside`.
 fn swap_folder(cluster: &mut Cluster, node: usize, aside: &str, other: Option<&str>) {
@@ -77,7 +77,14 @@ async fn a_recovery_names_the_groups_of_an_adopted_folder_that_the_old_volume_hi
 async fn a_recovery_finds_by_their_roots_two_histories_that_no_terms_show() {
     let mut cluster = Cluster::start_with(3, |layout| layout.shards = 2).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
-    let groups = [client.found(&owner).await, client.found(&owner).await];
+    let shard_of = async |group: Group| {
+        cluster.admin(1, &format!("/groups/{}", group.id)).await["shard"].take()
+    };
+    // A founding passes over a shard that is between two leaders.
+    let mut groups = [client.found(&owner).await; 2];
+    while shard_of(groups[0]).await == shard_of(groups[1]).await {
+        groups[1] = client.found(&owner).await;
+    }
     back_up(&mut cluster);
     for group in groups {
         cluster.connect(1).await.save(&owner.posts(group, 1)).await;
