@@ -59,7 +59,7 @@ pub(crate) fn write_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
     keep(draft, path)
 }
 
-/// Removes a file, if there is one, and overwrites it first unless it has another name too.
+/// Leaves an empty file in the place of one, which is overwritten first unless it has another name too.
 pub(crate) fn erase(path: &Path) -> io::Result<()> {
     let found = match fs::symlink_metadata(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
@@ -70,8 +70,7 @@ pub(crate) fn erase(path: &Path) -> io::Result<()> {
         file.write_all(&vec![0; found.len() as usize])?;
         file.sync_all()?;
     }
-    fs::remove_file(path)?;
-    sync_name(path)
+    write_private(path, &[])
 }
 
 /// A file beside `path` that is removed unless it is [kept](keep).

@@ -82,9 +82,9 @@ fn a_node_that_is_removed_while_it_runs_erases_them_and_nothing_is_replaced() {
     });
     dev.order("node-1", &["remove", "4"]);
     eventually("both are erased", || {
-        !["signing.key", "admin.token"]
+        ["signing.key", "admin.token"]
             .iter()
-            .any(|it| credentials.join(it).exists())
+            .all(|it| fs::read(credentials.join(it)).unwrap().is_empty())
     });
     assert_eq!(look(&dev, "node-1", "/status")["serial"], serial);
 }
