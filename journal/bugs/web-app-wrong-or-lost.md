@@ -19,3 +19,8 @@ They were met by using the app in Chromium as a newcomer would. Each has a brows
 - **Telling look-alike names apart by a table of confusable letters.** It would need that table, and still miss pairs. Showing the id always is shorter.
 - **An index for older posts.** It would be one more copy for a retraction to erase. A sweep passes them through the view, 256 at a time, and the tab keeps only the places of matches.
   Each is fetched and matched again when it is shown, so a retraction or a revision needs no code of its own.
+
+## One more, found under load
+
+A new test of withdrawing a request failed 5 times in 35 with five copies on three cores. The outbox showed a `join` where a `leave` was pressed. The page matched buttons by their
+position, so when another appeared before it, the one under the pointer became that other. Buttons are now matched by the kind of change that they ask for.

@@ -96,5 +96,9 @@ function kind(node) {
   if (!(node instanceof Element)) return node.nodeName;
   if (node instanceof HTMLOptionElement) return `OPTION=${node.value}`;
   if (isField(node)) return `${node.nodeName}=${node.name}`;
+  // A button that is being pressed must not come to ask for another kind of thing.
+  if (node instanceof HTMLButtonElement && node.dataset.call) {
+    return `${node.dataset.call} ${node.dataset.input?.match(/"change":\{"\w+/) ?? ""}`;
+  }
   return `${node.nodeName}#${node.id || `.${node.classList[0]}`}`;
 }

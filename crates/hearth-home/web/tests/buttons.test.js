@@ -155,3 +155,19 @@ test("a press that may pass a post does not pass an earlier press", async () => 
     ["saved", "saved"],
   );
 });
+
+test("a button stays what it is when another appears before it", async () => {
+  const { birch } = await together();
+  const label = await birch.page.evaluate(async (path) => {
+    const { morph, parse } = await import(path);
+    /** @param {string} kind */
+    const button = (kind) =>
+      `<button data-call="write" data-input='{"change":{"${kind}":{}}}'>${kind}</button>`;
+    const row = document.createElement("div");
+    morph(row, parse(button("leave")));
+    const aimedAt = row.firstChild;
+    morph(row, parse(button("join") + button("leave")));
+    return aimedAt?.textContent;
+  }, "/app/morph.js");
+  assert.equal(label, "leave");
+});

@@ -69,7 +69,7 @@ pub(super) async fn pane(
             @if was_in { small { "Its id is " code { (id) } } }
             div.row {
                 @if is_shut { (Call::write(id, Change::Join {}).button("button", if was_in { "Try to join again" } else { "Try to join" })) }
-                @if stands == Some(Standing::Requested) { (withdrawal(id)) }
+                @if is_shut && stands == Some(Standing::Requested) { (withdrawal(id)) }
                 @if may_ask { (Call::write(id, Change::RequestJoin {}).button("button primary", "Ask to join")) }
                 @if why.is_some() && stands.is_none() {
                     (Call::of(&ForgetGroup { group: id.to_string() }).then("#page=groups").button("button", "Forget this group"))
