@@ -179,7 +179,7 @@ impl Follower {
             return;
         }
         self.review_wishes(session);
-        let Some((purpose, keys)) = self.next_pages() else {
+        let Some((purpose, keys)) = self.next_pages(session.now_ms) else {
             return;
         };
         let (group, channels) = (self.view.group, self.view.channels.as_deref());
@@ -247,16 +247,14 @@ impl Follower {
     }
 
     /// The pages to ask for now, if any.
-    fn next_pages(&mut self) -> Option<(Purpose, Vec<PageKey>)> {
-        let (loading, view) = (&mut self.loading, &self.view);
+    fn next_pages(&mut self, now_ms: u64) -> Option<(Purpose, Vec<PageKey>)> {
+        let loading = &self.loading;
         let is_idle =
             loading.reload.is_none() && loading.arrived.is_none() && !loading.has_wishes();
-        if is_idle && let Some(regaining) = &mut loading.regaining {
-            // More would push out the newest.
-            let room = self.options.max_pages.saturating_sub(view.pages().count());
-            loading.wanted = regaining.next_pages(view, room.min(CALL_PAGES));
-            loading.regaining.take_if(|_| loading.wanted.is_empty());
+        if is_idle && !self.view.to_regain.is_empty() && !self.options.light {
+            self.loading.wanted = self.regain(now_ms, CALL_PAGES);
         }
+        let (loading, view) = (&mut self.loading, &self.view);
         let wanted = loading.wanted.iter().copied().take(CALL_PAGES);
         if let Some(why) = loading.reload {
             let keys = [PageKey::Core].into_iter().chain(wanted);

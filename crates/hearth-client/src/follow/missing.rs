@@ -97,6 +97,11 @@ impl Missing {
         wanted.is_some_and(|it| it.body == body && it.answered > ticket)
     }
 
+    /// Whether a body is listed, and has yet to be asked for in vain.
+    pub(super) fn is_awaited(&self, post: &EditId) -> bool {
+        self.by_post.get(post).is_some_and(|it| it.misses == 0)
+    }
+
     /// The reply to a call has all the bodies that can be had.
     pub(super) fn answered(&mut self, token: u64) {
         for post in self.calls.get(&token).into_iter().flatten() {

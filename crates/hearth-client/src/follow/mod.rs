@@ -283,6 +283,7 @@ impl Follower {
     fn refused(&mut self, session: &mut Session, problem: Problem) {
         if problem.error == ProblemCode::Forbidden {
             (self.view.bodies, self.missing, self.loading.regaining) = Default::default();
+            self.view.to_regain.clear();
         }
         self.pause(session, problem.is_outage());
         if let Some(busy_ms) = session.busy_ms(&problem) {

@@ -46,6 +46,8 @@ pub struct View {
     recounted: Seq,
     /// Whether an earlier release kept it, which passed over what its rules lacked. It must then be loaded anew.
     pub(crate) is_suspect: bool,
+    /// The pages of that earlier view, until they and their bodies have all been fetched again.
+    pub(crate) to_regain: Vec<PageKey>,
     /// The channels that are followed; all, if `None`.
     pub(crate) channels: Option<Vec<ChannelNo>>,
     /// Absent once a channel has been left out.
@@ -69,6 +71,7 @@ impl View {
             began: 0,
             recounted: 0,
             is_suspect: false,
+            to_regain: Vec::new(),
             channels: None,
             history: Some(History::default()),
             pages: Pages::default(),

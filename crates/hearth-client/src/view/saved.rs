@@ -22,6 +22,8 @@ struct Saved {
     began: Seq,
     #[serde(default)]
     knows_seals: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    to_regain: Vec<PageKey>,
     channels: Option<Vec<ChannelNo>>,
     log: Option<LogTree>,
     pages: Vec<(PageKey, Blob)>,
@@ -57,6 +59,7 @@ impl View {
             seq: self.seq,
             began: self.began,
             knows_seals: !self.is_suspect,
+            to_regain: self.to_regain.clone(),
             channels: self.channels.clone(),
             log: self.history.as_ref().map(History::tree),
             pages,
@@ -81,6 +84,7 @@ impl View {
             began: saved.began,
             recounted: saved.seq,
             is_suspect: !saved.knows_seals,
+            to_regain: saved.to_regain,
             channels: saved.channels,
             history: saved.log.map(History::new),
             pages: Pages::at(saved.seq),

@@ -488,9 +488,9 @@ fn a_view_that_is_loaded_anew_after_an_upgrade_keeps_the_texts_that_still_stand(
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_view_that_is_stopped_while_an_upgrade_loads_it_anew_gets_its_older_posts_back() {
-    let mut world = World::following(busy_host().0, Following::default());
+    let (host, posts) = busy_host();
+    let mut world = World::following(host, Following::default());
     world.read(0, Some(100), 100);
     let mut world = upgraded(world);
     world.client.connect();
@@ -501,13 +501,15 @@ fn a_view_that_is_stopped_while_an_upgrade_loads_it_anew_gets_its_older_posts_ba
         start,
         ..Following::default()
     };
+    world.host.write("ann", Action::Retract { post: posts[77] });
+    world.host.flush();
     let mut world = starting(world.host, following);
     world.run(5_000);
-    let first = world.view().post(PostAt {
-        channel: 0,
-        index: 0,
-    });
-    assert!(first.is_some(), "known issue: the older posts are gone");
+    for at in (0..100).map(|index| PostAt { channel: 0, index }) {
+        assert_eq!(world.view().post(at), Some(world.host.shown(at)));
+    }
+    let lists_pages = |saved: &[u8]| saved.windows(9).any(|it| it == b"to_regain");
+    assert!(lists_pages(&saved) && !lists_pages(&world.view().save()));
 }
 
 /// A client that is offline, and takes the view for one that an earlier release has saved.
