@@ -173,7 +173,7 @@ impl Client {
 
     /// Follows a group until the stream ends.
     pub fn follow(&self, request: &Follow) -> Result<Follower, Error> {
-        Follower::new(self.clone(), self.send(request)?, request.beats)
+        Follower::new(self.clone(), self.send(request)?, request)
     }
 
     /// What it takes to download a group's whole log straight from its host, as the member.

@@ -13,7 +13,7 @@ use hearth_core::{Did, EditId, GroupId, PostUri, Seq};
 use serde::{Deserialize, Serialize};
 
 use super::client::lost;
-use super::{AsOf, Client, NewEntry, Update};
+use super::{AsOf, Client, Follow, NewEntry, Update};
 use crate::Error;
 use crate::home::now_us;
 
@@ -106,10 +106,21 @@ impl Withdrawals {
         seq >= self.after && !uri.is_none_or(is_withdrawn)
     }
 
+    /// Whether an entry's text must go only because the list does not reach back to it.
+    fn doubts(&self, entry: &NewEntry, checked: Seq) -> bool {
+        entry.text.is_some() && entry.seq.max(checked) < self.after
+    }
+
+    /// The same for an update. Its listener must then be told that it has skipped.
+    pub(crate) fn skips(&self, update: &Update, checked: Seq) -> bool {
+        matches!(update, Update::Entry(it) | Update::Text(it) if self.doubts(it, checked))
+    }
+
     /// Takes an entry's text and attachments away, unless they may still be shown. They were
     /// current at the entry `checked`, or at their own.
     pub fn apply(&self, entry: &mut NewEntry, checked: Seq) {
         if !self.allows(entry.uri, entry.seq.max(checked)) {
+            entry.text_missing |= self.doubts(entry, checked);
             (entry.text, entry.attachments) = (None, Vec::new());
         }
     }
@@ -132,6 +143,12 @@ pub struct Follower {
     lines: Receiver<io::Result<String>>,
     /// Whether the server writes a line each second, so that its silence means something.
     beats: bool,
+    /// Whether the stream was asked to begin after an entry.
+    resumes: bool,
+    /// A `skipped` that is due, since a text was left out in doubt.
+    skipped: Option<Dated>,
+    /// Where the list of withdrawals began that last caused one. One is enough for each.
+    doubted: Seq,
     /// A line that waits behind a stale mark.
     held: Option<Line>,
     /// What the server last said of the stream, and whether the caller was told that it is stale.
@@ -145,7 +162,7 @@ impl Follower {
     pub(super) fn new(
         client: Client,
         stream: Box<dyn BufRead + Send>,
-        beats: bool,
+        request: &Follow,
     ) -> Result<Self, Error> {
         let (sender, lines) = mpsc::sync_channel(READ_AHEAD);
         let read = move || stream.lines().try_for_each(|line| sender.send(line));
@@ -153,7 +170,10 @@ impl Follower {
         Ok(Self {
             client,
             lines,
-            beats,
+            beats: request.beats,
+            resumes: request.after.is_some(),
+            skipped: None,
+            doubted: 0,
             held: None,
             said: AsOf::NOTHING,
             told_stale: None,
@@ -180,6 +200,9 @@ impl Follower {
 
     fn next_update(&mut self) -> Result<Option<Dated>, Error> {
         loop {
+            if let Some(skipped) = self.skipped.take() {
+                return Ok(Some(skipped));
+            }
             let patience = self.patience().filter(|_| self.beats);
             let mut line: Line = match self.held.take() {
                 Some(line) => line,
@@ -189,6 +212,13 @@ impl Follower {
                     Err(RecvTimeoutError::Timeout) => return Ok(Some(self.turn_stale())),
                 },
             };
+            if self.resumes && line.checked == 0 {
+                return Err(Error::Unavailable(
+                    "the personal server is of an earlier release, which cannot resume a stream; \
+                     restart it with this program"
+                        .into(),
+                ));
+            }
             let age_ms = now_ms().abs_diff(line.sent);
             if let Update::View { seq, stale } = line.update {
                 (self.said.seq, self.said.stale) = (seq, stale);
@@ -216,8 +246,18 @@ impl Follower {
                         let (patience, asked) = (self.patience(), Instant::now());
                         let checked = seq.max(line.checked);
                         match self.withdrawn_after(line.group, epoch, checked) {
-                            Ok(withdrawn) if withdrawn.apply_to(&mut line.update, checked) => {}
-                            Ok(_) => continue,
+                            Ok(list) => {
+                                let (skips, after) =
+                                    (list.skips(&line.update, checked), list.after);
+                                let tells = list.apply_to(&mut line.update, checked);
+                                if skips && std::mem::replace(&mut self.doubted, after) != after {
+                                    let update = Update::Skipped { seq };
+                                    self.skipped = Some(Dated { update, epoch });
+                                }
+                                if !tells {
+                                    continue;
+                                }
+                            }
                             Err(_) if patience.is_some_and(|it| asked.elapsed() >= it) => {
                                 self.held = Some(line);
                                 return Ok(Some(self.turn_stale()));

@@ -439,6 +439,9 @@ pub struct NewEntry {
     pub subject: Option<PostUri>,
     /// The text that it brings.
     pub text: Option<String>,
+    /// Whether it has a text that is left out here, though that is not known to be withdrawn or replaced.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub text_missing: bool,
     /// The attachments that go with that text.
     pub attachments: Vec<FileInfo>,
     /// What its author did, in words.
@@ -463,6 +466,7 @@ impl NewEntry {
             uri: post.map(|post| PostUri { owner, post }),
             subject: None,
             text: None,
+            text_missing: false,
             attachments: Vec::new(),
             summary: String::new(),
             effect: entry.effect.clone(),

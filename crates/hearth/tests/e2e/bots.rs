@@ -2,9 +2,10 @@
 
 use std::io::{BufRead, BufReader};
 
+use hearth_home::api::{Follow, NewEntry, Update};
 use serde_json::{Value, json};
 
-use crate::harness::{Cli, Dev, Fields, agent};
+use crate::harness::{Cli, Dev, Fields, agent, post};
 
 /// The lines of `follow --after`, until it says that it has caught up.
 fn catch_up(bot: &Cli, group: &str, after: &Value) -> Vec<Value> {
@@ -56,6 +57,62 @@ fn a_bot_that_resumes_gets_each_missed_entry_with_its_post_and_no_withdrawn_text
 
     let refusal = ann.fails(&["follow", group, "--after", "5000"]);
     assert!(refusal.contains("of epoch 1"), "{refusal}");
+}
+
+/// A stream from the group's start that tells no text late, once it has begun.
+fn resume(bot: &Cli, group: &str) -> impl Iterator<Item = Update> + use<> {
+    let request: Follow = serde_json::from_value(json!({"group": group, "after": 0})).unwrap();
+    let mut updates = bot.api().follow(&request).unwrap();
+    updates.next();
+    updates.map(|it| it.unwrap().update)
+}
+
+fn as_post(update: Update) -> Option<Box<NewEntry>> {
+    match update {
+        Update::Entry(entry) if entry.uri.is_some() => Some(entry),
+        _ => None,
+    }
+}
+
+#[test]
+fn a_slow_bot_that_resumes_in_a_busy_group_gets_more_texts_than_a_view_holds() {
+    let mut dev = Dev::start();
+    let (ann, _) = dev.members();
+    let (group, api) = (&ann.found_with(&[]), ann.api());
+    let texts = Vec::from_iter((0..500).map(|n| format!("{n} {}", "x".repeat(60_000))));
+    for text in &texts {
+        api.call(&post(group, text)).unwrap();
+    }
+    ann.ok(&["flush"]);
+
+    let updates = resume(&dev.add_home("bot"), group);
+    // Each is a frame of its own, and they pile up behind the bot.
+    (0..160).for_each(|_| drop(ann.post(group, "live")));
+    let told = updates.filter_map(as_post).take(texts.len()).zip(&texts);
+    let whole = told.filter(|(told, text)| told.text.as_ref() == Some(text));
+    assert_eq!(whole.count(), texts.len());
+}
+
+#[test]
+fn a_bot_is_told_of_each_text_that_is_left_out_since_nobody_knows_if_it_stands() {
+    let mut dev = Dev::start();
+    let (ann, _) = dev.members();
+    let (group, bot) = (&ann.found_with(&[]), dev.add_home("bot"));
+    ann.queue_posts(group, 3);
+    ann.ok(&["flush"]);
+    assert_eq!(bot.texts(group).len(), 3);
+    let mut updates = resume(&bot, group);
+    assert!(updates.find_map(as_post).unwrap().text.is_some());
+
+    // The other two have been sent, and the server's list of withdrawals goes with the group.
+    bot.ok(&["group", "forget", group]);
+    std::thread::sleep(std::time::Duration::from_millis(250));
+    let rest = Vec::from_iter(updates);
+    let is_skip = |it: &&Update| matches!(it, Update::Skipped { .. });
+    assert_eq!(rest.iter().filter(is_skip).count(), 1);
+    let posts = rest.into_iter().filter_map(as_post);
+    let told = Vec::from_iter(posts.map(|it| (it.text, it.text_missing)));
+    assert_eq!(told, [(None, true), (None, true)]);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Groups and addresses that a member has no more use for.
 
+use std::io::{BufRead, BufReader};
+
 use crate::harness::{Dev, Fields, eventually};
 
 #[test]
@@ -12,7 +14,12 @@ fn a_group_that_was_left_and_forgotten_is_not_followed_but_still_takes_retractio
     assert_eq!(bob.texts(group).len(), 2);
     bob.ok(&["leave", group]);
     let lists = |args: &[&str]| bob.ok(args).to_string().contains(group);
+    let mut follower = bob.command(&["follow", group, "--json"]).spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    lines.next();
     assert!(!lists(&["group", "forget", group]));
+    eventually("the stream ends", || follower.try_wait().unwrap().is_some());
+    assert!(!follower.wait().unwrap().success());
     dev.until_erased("home-b", "from before");
 
     dev.go_online("home-b");

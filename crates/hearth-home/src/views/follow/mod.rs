@@ -62,6 +62,8 @@ struct Listener {
     /// What the member was last told, and when they last heard anything.
     told: AsOf,
     heard: Instant,
+    /// When it was last given updates to take.
+    given: Instant,
     /// The epoch that its number belongs to.
     epoch: Option<u32>,
     /// Whether it is told again after each quiet [`BEAT`].
@@ -117,6 +119,7 @@ impl Home {
             checked: now.seq,
             unconfirmed,
             heard: Instant::now(),
+            given: Instant::now(),
             home: self,
             member,
             group,
@@ -130,7 +133,10 @@ impl Home {
         let first = listener.lines(Vec::from_iter(rewound.into_iter().chain([told.into()])));
         let updates = stream::unfold(Some(listener), async |listener| {
             let mut listener = listener?;
-            Some(match listener.next_saved().await {
+            listener.discount_stall();
+            let updates = listener.next_saved().await;
+            listener.given = Instant::now();
+            Some(match updates {
                 Ok(updates) => (listener.lines(updates), Some(listener)),
                 Err(error) => {
                     let message = error.to_string();
@@ -224,7 +230,9 @@ impl Listener {
         self.saved = reached.unwrap_or(self.saved);
         self.rest_ends = Instant::now() + (REST_FACTOR * began.elapsed()).min(LONGEST_REST);
         let withdrawn = withdrawn_after(&mut self.home.link.lock(), group, before);
+        let skips = updates.iter().any(|it| withdrawn.skips(it, before.seq));
         updates.retain_mut(|update| withdrawn.apply_to(update, before.seq));
+        updates.extend(skips.then_some(Update::Skipped { seq: self.told.seq }));
         Ok(updates)
     }
 
@@ -243,13 +251,14 @@ impl Listener {
     }
 
     /// Asks for the bodies that a frame lacks. Returns the first entry that should wait for its own.
-    fn first_waiting(&self, entries: &[Applied], age: Duration) -> Option<Seq> {
+    fn first_waiting(&mut self, entries: &[Applied], age: Duration) -> Option<Seq> {
+        let may_wait = self.may_wait();
         let bare = Some(self.bare(entries)).filter(|bare| !bare.is_empty())?;
         let mut link = self.home.link.lock();
         let is_current = link.client().view(self.group).and_then(View::epoch) == self.epoch;
         let late = late_bodies::look_for(link.client(), self.group, &bare);
         let waiting = bare.iter().zip(late).find(|it| it.1.is_awaited(age));
-        let waiting = waiting.filter(|_| is_current && self.news.len() < MOST_HELD_UP);
+        let waiting = waiting.filter(|_| is_current && may_wait);
         waiting.map(|(entry, _)| entry.seq)
     }
 
@@ -291,9 +300,7 @@ impl Listener {
         let news = match news {
             Err(_) if looks => News::Entries([].into(), self.told.seq, Instant::now()),
             Err(_) => return Ok(Vec::new()),
-            Ok(Err(RecvError::Closed)) => {
-                return Err(Error::NotFound("the group was forgotten".into()));
-            }
+            Ok(Err(RecvError::Closed)) => return Err(forgotten()),
             Ok(news) => news.unwrap_or(News::Changed),
         };
         if let News::Entries(entries, ..) = &news {
@@ -330,6 +337,9 @@ impl Listener {
     fn tell(&mut self, news: &News) -> Result<Vec<Update>, Error> {
         let (home, member, group) = (self.home.clone(), self.member.clone(), self.group);
         let mut link = home.link.lock();
+        if link.has_forgotten(group, &member.did) {
+            return Err(forgotten());
+        }
         let withdrawn = withdrawn_after(&mut link, group, self.checked_place());
         let current = link.followed(group).map_or(0, |it| it.current);
         self.unconfirmed.take_if(|ticket| current >= *ticket);
@@ -385,7 +395,9 @@ impl Listener {
             if !self.wants(entry) {
                 continue;
             }
-            let body = match is_bare(applied).then(|| late.next()).flatten() {
+            let late = is_bare(applied).then(|| late.next()).flatten();
+            let is_owed = matches!(late, Some(Late::Asked | Late::Nowhere));
+            let body = match late {
                 None => body.clone(),
                 Some(Late::Here(body)) => Some(body),
                 Some(Late::Gone) => None,
@@ -396,8 +408,11 @@ impl Listener {
             };
             let mut shown = shown(view, entry, body.as_ref());
             shown.subject = self.subjects.remove(&entry.seq).flatten();
-            withdrawn.apply(&mut shown, self.checked);
-            updates.push(Update::Entry(shown));
+            shown.text_missing = is_owed;
+            let mut update = Update::Entry(shown);
+            is_whole &= !withdrawn.skips(&update, self.checked);
+            withdrawn.apply_to(&mut update, self.checked);
+            updates.push(update);
         }
         self.told.seq = self.told.seq.max(to);
         updates.extend((!is_whole).then_some(Update::Skipped { seq: self.told.seq }));
@@ -409,6 +424,10 @@ impl Listener {
         }
         Ok(updates)
     }
+}
+
+fn forgotten() -> Error {
+    Error::NotFound("the group was forgotten".into())
 }
 
 /// Whether an entry has a body, and came without it.

@@ -11,7 +11,7 @@ use hearth_core::wire::call::{GetLog, Log};
 use hearth_core::{Place, Seq};
 use tokio::time::{Instant, sleep};
 
-use super::Listener;
+use super::{Listener, MOST_HELD_UP};
 use crate::Error;
 use crate::api::{AsOf, Follow, Update};
 use crate::link::News;
@@ -52,6 +52,24 @@ pub(super) fn beginning(request: &Follow, now: AsOf) -> Result<(Option<Update>, 
 }
 
 impl Listener {
+    /// Whether the next entry may wait for its text or its subject. A missed one always may, since the
+    /// news that gathers behind it can be fetched in its turn.
+    pub(super) fn may_wait(&mut self) -> bool {
+        let is_pressed = self.news.len() >= MOST_HELD_UP;
+        self.is_resuming |= is_pressed && self.told.seq < self.checked;
+        self.is_resuming || !is_pressed
+    }
+
+    /// Texts are fetched only as the listener takes them. So the time that it took over its last
+    /// updates is no part of the missed entries' wait.
+    pub(super) fn discount_stall(&mut self) {
+        if let Some(News::Entries(.., fetched)) = &mut self.held
+            && self.told.seq < self.checked
+        {
+            *fetched += self.given.elapsed();
+        }
+    }
+
     /// The next entries that were missed, or nothing while the host cannot answer. If they cannot be
     /// had at all it is [`News::Changed`], so that the listener hears that it has skipped, and why.
     pub(super) async fn missed(&mut self) -> Option<News> {

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use hearth_client::Applied;
 use hearth_core::{Effect, Entry, PageKey, PostAt, PostUri, Seq};
 
-use super::{Listener, MOST_HELD_UP};
+use super::Listener;
 use crate::views::Visit;
 
 /// The entries that are looked up at a time, so that the view has room for all their pages.
@@ -35,12 +35,13 @@ impl Listener {
                 && !self.subjects.contains_key(&entry.seq)
         });
         for some in Vec::from_iter(sought).chunks(AT_ONCE) {
+            let may_wait = self.may_wait();
             let visit = Visit {
                 member: &self.member,
                 group: self.group,
                 confirmed: self.unconfirmed.is_none(),
             };
-            if self.news.len() < MOST_HELD_UP {
+            if may_wait {
                 let places = some.iter().filter_map(|entry| place_of(entry));
                 let pages = places.flat_map(|at| [PageKey::timeline(at), PageKey::marks(at)]);
                 let pages = Vec::from_iter(pages);
