@@ -43,6 +43,10 @@ pub struct HomeArgs {
     /// Trust the system's certificates again
     #[arg(long, conflicts_with = "ca")]
     system_ca: bool,
+    /// Connect again to a host that has gone back to a release whose servers do not prove who they
+    /// are. Give this once, and only on the operator's word
+    #[arg(long)]
+    older_host: bool,
     /// Where the web app and the local API listen; it must be a loopback address. Port 0 is the
     /// one of last time if that is free, or else any
     #[arg(long, default_value = "127.0.0.1:0", value_name = "IP:PORT")]
@@ -175,6 +179,9 @@ impl HomeArgs {
         if !self.servers.is_empty() {
             host.servers = self.servers.iter().map(Address::to_string).collect();
             host.is_fenced = false;
+        }
+        if self.older_host {
+            host.vetting.allow_older_host();
         }
         host.roots.take_if(|_| self.system_ca);
         if let Some(path) = &self.ca {

@@ -33,7 +33,7 @@ pub struct Config {
     pub anyone_may_found: bool,
     /// Whether a proxy ends clients' TLS, so that `listen` may be plain on any address.
     pub behind_proxy: bool,
-    /// The URLs at which proxies end clients' TLS for this node. Clients refuse any other.
+    /// The URLs at which proxies end clients' TLS for this node. Once any relay is revoked, clients refuse any other.
     pub proxy_urls: Vec<String>,
     /// The most connections from one IPv4 address or IPv6 /64, unless a proxy is in front.
     pub connections_per_address: u32,

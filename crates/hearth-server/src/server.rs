@@ -119,7 +119,7 @@ impl Running {
             &config.limits(),
             config.behind_proxy,
         )?;
-        listener.name_proxies(&config.proxy_urls)?;
+        listener.name_proxies(&config.proxy_urls, config.behind_proxy)?;
         listener.spare = Some(node.spare.clone());
         let admin_listener = AdminListener::bind(config)?;
         let send_threads = SendThreads::start()?;

@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use hearth_core::wire::Hello;
+use hearth_core::wire::{ANY_PROXY, CHALLENGE_BYTES, Hello};
 use hearth_core::{Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use super::Address;
 
 /// What a client has learnt from a host whose servers show their [identity](hearth_core::wire::Identity).
-/// It should outlast a restart: without it, a stranger can pass for a host that is too old to show any.
+/// It should outlast a restart: without it, a stranger can pass for a host that is too old to show any, and be
+/// sent the client's edits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vetting {
     /// Whether a server of the host has shown its identity, so that all must.
@@ -20,6 +21,12 @@ pub struct Vetting {
 }
 
 impl Vetting {
+    /// Takes greetings with no identity again, until the next that has one. This is for a host that has
+    /// gone back to an earlier release.
+    pub fn allow_older_host(&mut self) {
+        self.is_required = false;
+    }
+
     /// Judges the greeting that came from `address` in this TLS `session`. Without TLS, anyone on the
     /// way can read the connection, whoever is at its end.
     pub(super) fn check(
@@ -31,15 +38,23 @@ impl Vetting {
         let refuse = |why: &str| Err(io::Error::other(why));
         let identity = match &hello.identity {
             _ if session.is_none() => return Ok(()),
-            None if !self.is_required => return Ok(()),
-            None => return refuse("it does not show that it is one of the host's servers"),
+            // A stranger can take the identity out of a greeting, but cannot shorten a challenge that works.
+            None if !self.is_required && hello.challenge.len() < CHALLENGE_BYTES => return Ok(()),
+            None => {
+                return refuse(
+                    "it does not show that it is one of the host's servers; if the operator says that the \
+                 host has gone back to an earlier release, start `hearth home` once with --older-host",
+                );
+            }
             Some(identity) => identity,
         };
         identity.verify(hello).map_err(io::Error::other)?;
         let approach = &identity.approach;
+        let names = |url: &str| approach.urls.iter().any(|it| it == url);
+        let is_named = names(&address.to_string()) || self.revoked.is_empty() && names(ANY_PROXY);
         if (identity.relay).is_some_and(|(key, _)| self.revoked.contains(&key)) {
             return refuse("the host has revoked this relay");
-        } else if approach.session != session && !approach.urls.contains(&address.to_string()) {
+        } else if approach.session != session && !is_named {
             return refuse(
                 "something that the host does not name ends TLS at this address; if that is the \
                  operator's proxy, they must give its URL to the server with --proxy-url",

@@ -14,6 +14,10 @@ use crate::{
 
 /// The label under which both ends export 32 bytes from their TLS session, with no context.
 pub const SESSION_LABEL: &[u8] = b"EXPORTER-hearth-server";
+/// Stands among an [`Approach`]'s URLs for any proxy. It holds only while the host has revoked no relay.
+pub const ANY_PROXY: &str = "*";
+/// The length of a challenge whose server shows its identity. Those of earlier releases are shorter.
+pub const CHALLENGE_BYTES: usize = 100;
 
 /// The ways by which a client may have reached a server with no stranger between them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

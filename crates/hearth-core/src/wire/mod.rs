@@ -15,7 +15,9 @@ mod problem;
 mod submit;
 
 pub use self::call::{Call, Reply};
-pub use self::identity::{Approach, Identity, RevokedRelays, SESSION_LABEL, issuer_of};
+pub use self::identity::{
+    ANY_PROXY, Approach, CHALLENGE_BYTES, Identity, RevokedRelays, SESSION_LABEL, issuer_of,
+};
 pub use self::message::*;
 pub use self::pass::Pass;
 pub use self::post::{PostStatus, PostView, ReactionCount};

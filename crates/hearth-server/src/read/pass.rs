@@ -14,7 +14,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::ensure;
 use aws_lc_rs::hmac;
 use hearth_core::wire::{
-    Approach, Hello, Identity, Pass, Problem, ProblemCode, RevokedRelays, issuer_of,
+    ANY_PROXY, Approach, CHALLENGE_BYTES, Hello, Identity, Pass, Problem, ProblemCode,
+    RevokedRelays, issuer_of,
 };
 use hearth_core::{Blob, Device, Did, GroupId, Hash, PublicKey, SecretKey, Signed, Warrant, cbor};
 use parking_lot::RwLock;
@@ -28,8 +29,8 @@ use crate::node::{Node, RevokedList};
 const LIFETIME: Duration = Duration::from_secs(600);
 /// The time in seconds (8 bytes), the issuer (32), the nonce (8), then the stamp.
 const STATEMENT_BYTES: usize = 48 + size_of::<Stamp>();
-/// The statement, then its tag.
-const CHALLENGE_BYTES: usize = STATEMENT_BYTES + 32;
+// A challenge is the statement, then its tag.
+const _: () = assert!(CHALLENGE_BYTES == STATEMENT_BYTES + 32);
 
 /// How many relays are revoked (4 bytes, big-endian), then a keyed hash of their keys. It is all
 /// zero while there are none, so a relay can greet clients before it has heard from upstream.
@@ -180,7 +181,14 @@ impl Passes {
     }
 
     /// Adds this server's identity to its greeting.
-    pub(crate) fn identify(&self, hello: &mut Hello, approach: Approach) {
+    pub(crate) fn identify(&self, hello: &mut Hello, mut approach: Approach) {
+        let has_heard = match &self.orders {
+            Orders::Node(_) => true,
+            Orders::Relay(heard) => !heard.read().clocks.is_empty(),
+        };
+        if !has_heard || !self.with_revoked(BTreeSet::is_empty) {
+            approach.urls.retain(|it| it != ANY_PROXY);
+        }
         hello.identity = Some(Box::new(match &self.orders {
             Orders::Node(node) => {
                 // The key may have been replaced since the greeting was made.

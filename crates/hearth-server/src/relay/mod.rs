@@ -94,7 +94,7 @@ impl Relay {
             &config.limits,
             config.behind_proxy,
         )?;
-        listener.name_proxies(&config.proxy_urls)?;
+        listener.name_proxies(&config.proxy_urls, config.behind_proxy)?;
         listener.spare = Some(Spare::start());
         relay.address = listener.address()?;
         clients.spawn(listener.serve(Arc::new(Front {

@@ -135,6 +135,9 @@ async fn a_client_uses_only_a_proxy_that_the_operator_has_named() {
     cluster.configs.get_mut(&1).unwrap().proxy_urls = vec![proxy.address.to_string()];
     cluster.start_node(1);
     cluster.ready().await;
+    let why = stand_in.pass_on_to(cluster.address(1)).await.unwrap_err();
+    assert!(why.contains("--proxy-url"), "{why}");
+    cluster.revoke(&cluster.operator());
     let relay = cluster.relay(&[cluster.address(1)]);
     assert_eq!(proxy.pass_on_to(cluster.address(1)).await, Ok(()));
     for server in [cluster.address(1), relay.address()] {
@@ -145,6 +148,51 @@ async fn a_client_uses_only_a_proxy_that_the_operator_has_named() {
     altered.identity.as_mut().unwrap().approach.urls = vec![stand_in.address.to_string()];
     let why = stand_in.greet_with(altered).await.unwrap_err();
     assert!(why.contains("signature"), "{why}");
+}
+
+#[tokio::test]
+async fn a_proxy_needs_no_name_until_a_relay_is_revoked() {
+    let (cluster, proxy) = (Cluster::start(1).await, Front::new().await);
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let servers = [cluster.address(1), relay.address()];
+    for server in servers {
+        eventually("it is used", async || proxy.pass_on_to(server).await.ok()).await;
+    }
+    let from_before = cluster.connect(1).await.hello;
+
+    cluster.revoke(&cluster.operator());
+    for server in servers {
+        let has_heard = async || (!connect(server).await.hello.revoked.is_empty()).then_some(());
+        eventually("the server has heard", has_heard).await;
+        let why = proxy.pass_on_to(server).await.unwrap_err();
+        assert!(why.contains("--proxy-url"), "{why}");
+    }
+    proxy.network.greeted(&cluster.connect(1).await.hello);
+    let why = proxy.greet_with(from_before).await.unwrap_err();
+    assert!(why.contains("--proxy-url"), "{why}");
+}
+
+#[tokio::test]
+async fn a_new_client_signs_no_working_challenge_that_comes_without_an_identity() {
+    let (cluster, front) = (Cluster::start(1).await, Front::new().await);
+    let mut hello = cluster.connect(1).await.hello;
+    hello.identity = None;
+    let why = front.greet_with(hello).await.unwrap_err();
+    assert!(why.contains("does not show"), "{why}");
+}
+
+#[tokio::test]
+async fn a_client_takes_a_host_that_has_gone_back_to_an_earlier_release_only_when_told_to() {
+    let (cluster, mut front) = (Cluster::start(1).await, Front::new().await);
+    let mut hello = cluster.connect(1).await.hello;
+    front.network.greeted(&hello);
+    (hello.identity, hello.challenge) = (None, hello.challenge[..68].to_vec().into());
+    let why = front.greet_with(hello.clone()).await.unwrap_err();
+    assert!(why.contains("--older-host"), "{why}");
+    let mut vetting = front.network.vetting();
+    vetting.allow_older_host();
+    front.network = front.network.with_vetting(vetting);
+    assert_eq!(front.greet_with(hello).await, Ok(()));
 }
 
 #[tokio::test]
