@@ -21,6 +21,7 @@ mod replay;
 mod report;
 #[cfg(test)]
 mod tests;
+mod texts;
 mod timeline;
 mod trail;
 
@@ -34,6 +35,8 @@ pub use self::history::History;
 pub use self::nodes::NodeLogs;
 pub use self::record::{Record, ShownPost, View};
 pub use self::report::{Property, Report, Violation};
+pub use self::texts::TextCensus;
+pub(crate) use self::texts::{Holdings, Owner, Text};
 pub use self::trail::Trail;
 
 /// The groups' final logs. It is called from several threads at once, none of them async.

@@ -12,6 +12,7 @@ use super::readers::Readers;
 use super::record::{Event, Print};
 use super::rejections::Rejections;
 use super::report::{Findings, Property, Report};
+use super::texts::LiveTexts;
 use super::timeline::Timeline;
 use super::{Conditions, Outage};
 
@@ -71,16 +72,16 @@ impl Group {
         )?;
         self.readers.start(&timeline, &outages, findings);
 
+        let mut texts = LiveTexts::default();
         let mut next = log.next(findings)?;
         let (mut head, mut before_ms, mut is_modelled) = (0, 0, true);
         while let Some(entry) = next {
             next = log.next(findings)?;
             head = entry.seq;
             if !entry.is_reset() {
-                let is_known = self
-                    .fates
-                    .get(&entry.id)
-                    .is_some_and(|it| it.offset().is_some());
+                let fate = self.fates.get(&entry.id);
+                texts.apply(&entry, fate.map_or(NEVER, |it| it.sent_us));
+                let is_known = fate.is_some_and(|it| it.offset().is_some());
                 is_modelled &= is_known || !conditions.unsettled;
                 let model_so_far = is_modelled.then_some(&mut model);
                 self.replay(&entry, model_so_far, &races, &timeline, part, findings)?;
@@ -105,6 +106,7 @@ impl Group {
                 .compare(&entry, is_modelled.then_some(&model), findings);
         }
         findings.report.entries += head;
+        findings.report.texts.push((self.id, texts.finish()));
         match is_modelled {
             true => rejections.finish(&model, &self.fates, part, findings)?,
             false => findings.report.rejections -= rejections.unjudged(),

@@ -6,6 +6,8 @@ use std::fmt;
 use hearth_core::GroupId;
 use serde::Serialize;
 
+use super::Text;
+
 /// How many violations of one property are spelled out.
 const EXAMPLES: usize = 5;
 
@@ -69,6 +71,9 @@ pub struct Report {
     pub broken: BTreeMap<Property, u64>,
     /// The first few cases of each.
     pub violations: Vec<Violation>,
+    /// The texts that are live at the end of each group's log.
+    #[serde(skip)]
+    pub(crate) texts: Vec<(GroupId, Vec<Text>)>,
 }
 
 impl Report {
@@ -86,6 +91,7 @@ impl Report {
         self.unmodelled_entries += other.unmodelled_entries;
         self.readers_compared += other.readers_compared;
         self.readers_viewed += other.readers_viewed;
+        self.texts.extend(other.texts);
         for (property, count) in other.broken {
             *self.broken.entry(property).or_default() += count;
         }

@@ -59,6 +59,8 @@ pub(crate) enum Command {
 pub(crate) struct Briefing {
     /// The worker's number among all of the run's workers.
     pub(crate) worker: u32,
+    /// Whether it runs only when the other workers leave a core free.
+    pub(crate) gives_way: bool,
     pub(crate) seed: u64,
     /// How many runs have used these groups before.
     pub(crate) earlier_runs: u32,
@@ -219,6 +221,11 @@ impl ReaderPlan {
         self.sampled && self.mode == Mode::Live && self.has_plain_link()
     }
 
+    /// Whether it only compares its frames with verified copies. Nothing is timed by such a reader.
+    pub(crate) fn is_in_crowd(&self) -> bool {
+        !self.sampled && self.mode == Mode::Live && self.bytes_per_second.is_none()
+    }
+
     /// Whether it is unlimited and never away, so that its own link excuses nothing.
     pub(crate) fn has_plain_link(&self) -> bool {
         self.bytes_per_second.is_none() && self.cycle.is_none()
@@ -250,10 +257,12 @@ pub(crate) enum Notice {
     Ready,
     /// A submission has its answer.
     Settled(Settled),
-    /// An order was carried out this long after its time.
-    Lag(Micros),
-    /// A worker of readers was this late for a timer.
-    ReaderLag(Micros),
+    /// An order, a timer or a round of the crowd was seen to.
+    Lag {
+        of: Clients,
+        due: Micros,
+        done: Micros,
+    },
     /// A personal server has got a connection that was greeted, or has none any more.
     Link { home: Home, at: Micros, up: bool },
     /// A connected personal server has finished.
@@ -282,6 +291,16 @@ pub(crate) enum Notice {
     Unable(String),
     /// The last message.
     Done(Usage),
+}
+
+/// The kinds of client that have workers of their own.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Clients {
+    /// Personal servers.
+    Writers,
+    /// The readers that are not in the crowd.
+    Readers,
+    Crowd,
 }
 
 /// The final answer to one submission.
@@ -316,6 +335,8 @@ pub(crate) struct Trace {
     pub(crate) applied: SeqSet,
     /// How many entries it applied.
     pub(crate) entries: u64,
+    /// How many of its frames were the same as a verified copy, if it was in the crowd.
+    pub(crate) frames_compared: u64,
     /// When it first jumped ahead, having been current.
     pub(crate) jumped: Option<Micros>,
     pub(crate) waits: Vec<BodyWait>,

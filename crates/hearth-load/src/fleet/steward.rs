@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::gather::Part;
 use super::plan::{Machine, Plan, Port, RELAY_CREDENTIALS, Role};
+use crate::check::Holdings;
 use crate::clock::{Clock, Micros};
 use crate::cluster::injector::{Blow, Disk, Injector};
 use crate::cluster::layout::{self, CERTIFICATE};
@@ -35,6 +36,7 @@ pub(crate) enum Cue {
     End(usize),
     CountSockets,
     WeighDisk,
+    ListTexts,
     /// Time 0 is this long after the cue was sent.
     StartGauge(Micros),
     StopGauge,
@@ -52,6 +54,8 @@ pub(crate) struct Bulletin {
     /// The gauge's readings since the last bulletin, each with its second.
     pub(crate) readings: Vec<(usize, Spent)>,
     pub(crate) death: Option<String>,
+    /// The texts on a node's disk, beside the answer to the cue that asked for them.
+    pub(crate) holdings: Option<Holdings>,
     /// The outcome of a cue, with the figure that it asked for.
     pub(crate) answer: Option<Result<u64, String>>,
 }
@@ -69,6 +73,7 @@ struct Steward<'a> {
     gauge: Option<(ServerGauge, f64)>,
     readings: Arc<Mutex<Vec<(usize, Spent)>>>,
     timed_cpu_s: Option<f64>,
+    holdings: Option<Holdings>,
 }
 
 pub(super) fn serve(
@@ -123,6 +128,7 @@ pub(super) fn serve(
         gauge: None,
         readings: Arc::default(),
         timed_cpu_s: None,
+        holdings: None,
     };
     steward.process.start()?;
     let served = steward.attend(plan, place, abandoned);
@@ -156,6 +162,7 @@ impl Steward<'_> {
                 is_reachable: self.injector.is_reachable(),
                 is_out: self.injector.is_out(&self.process),
                 usage: self.process.usage(),
+                holdings: self.holdings.take(),
                 answer,
             };
             // A call that has ended shows when the cues do.
@@ -184,6 +191,11 @@ impl Steward<'_> {
                 .map(|()| 0),
             Cue::CountSockets => Ok(self.process.open_files()? as u64),
             Cue::WeighDisk => Ok(cluster::disk_bytes(&self.home.join("data").canonicalize()?)),
+            Cue::ListTexts => {
+                let metrics = self.page.get("/metrics")?;
+                self.holdings = Some(Holdings::read(&self.home.join("data"), &metrics)?);
+                Ok(0)
+            }
             Cue::StartGauge(wait) => {
                 self.gauge = Some((self.start_gauge(wait), self.process.usage().cpu_s));
                 Ok(0)

@@ -21,6 +21,8 @@ pub struct Coverage {
     pub timed: u64,
     /// Those whose missing bodies were held to the five-second rule.
     pub bodies: u64,
+    /// Those that kept no view, and compared their frames with verified copies.
+    pub compared_bytes: u64,
 }
 
 impl Outcome<'_> {
@@ -29,6 +31,7 @@ impl Outcome<'_> {
         coverage.reported += self.readers.len() as u64;
         for (plan, trace) in self.judged_readers() {
             coverage.settled += u64::from(trace.final_seq.is_some() && !self.is_stopped);
+            coverage.compared_bytes += u64::from(trace.frames_compared > 0);
             if plan.start < trace.ended {
                 coverage.never_jump += u64::from(plan.has_plain_link());
                 coverage.timed += u64::from(plan.is_timed());
@@ -43,8 +46,14 @@ impl fmt::Display for Coverage {
         write!(
             f,
             "{} of {} readers reported: {} were checked for settling, {} for jumps and {} for \
-             late bodies, and {} were timed",
-            self.reported, self.planned, self.settled, self.never_jump, self.bodies, self.timed
+             late bodies, {} were timed, and {} compared their frames with verified copies",
+            self.reported,
+            self.planned,
+            self.settled,
+            self.never_jump,
+            self.bodies,
+            self.timed,
+            self.compared_bytes
         )
     }
 }

@@ -5,6 +5,7 @@
 
 mod coverage;
 mod homes;
+mod lag;
 mod scoreboard;
 mod tally;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use hearth_core::wire::call::BodyRef;
 use hearth_core::{Did, Seq};
 
 pub use self::coverage::Coverage;
+pub(crate) use self::lag::Lag;
 pub(crate) use self::scoreboard::Scoreboard;
 pub use self::scoreboard::{CheckResult, MetricResult};
 pub(crate) use self::tally::Tally;

@@ -25,7 +25,7 @@ use foldhash::{HashMap, HashSet};
 
 pub use self::ledger::Sent;
 pub(crate) use self::loading::Chronicler;
-pub(crate) use self::readers::draw_readers;
+pub(crate) use self::readers::{SAMPLED_READERS, draw_readers};
 pub(crate) use self::storm::Absentee;
 use self::storm::Outage;
 use self::traffic::{LEAD, Phase};

@@ -11,7 +11,7 @@ use crate::population::Group;
 use crate::workload::{BlockId, Workload};
 
 /// How many readers of a block keep a full view, check signatures, and are timed.
-const SAMPLED_READERS: u32 = 200;
+pub(crate) const SAMPLED_READERS: u32 = 200;
 
 /// Every reader of a workload. They are drawn independently, so the first are a fair sample.
 pub(crate) fn draw_readers(workload: &Workload, world: &World) -> Vec<ReaderPlan> {

@@ -46,6 +46,8 @@ pub struct Report {
     pub deaths: Complaints,
     /// What the checker found, for each copy of the workload that it could check.
     pub promises: Vec<check::Report>,
+    /// Where the saved texts were, if the run settled and the nodes' disks were within reach.
+    pub texts: Option<check::TextCensus>,
     /// How many readers each rule was checked on.
     pub readers: Coverage,
     /// How each copy ended, if each had a coordinator of its own. All else is this copy's alone.
@@ -78,8 +80,12 @@ pub struct Report {
     pub work_by_second: Vec<Work>,
     /// How long after their scheduled times operations were handed to their outboxes, in milliseconds.
     pub schedule_lag_ms: Option<Summary>,
-    /// How late the workers that host readers were for their timers, in milliseconds.
+    /// How late the workers that host timed readers were for their timers, in milliseconds.
     pub reader_lag_ms: Option<Summary>,
+    /// How long after its time each round of the unsampled readers ended, in milliseconds.
+    pub crowd_lag_ms: Option<Summary>,
+    /// When the tool itself was too far behind for the figures to be the servers' alone.
+    pub lagged: Vec<String>,
     /// How long loading took.
     pub loading_s: f64,
     /// How many edits a second were answered, in each whole million of the first copy's histories.

@@ -24,7 +24,8 @@ impl Report {
         });
         let lags = [
             ("tool behind schedule, ms", &self.schedule_lag_ms),
-            ("readers' workers behind, ms", &self.reader_lag_ms),
+            ("timed readers behind, ms", &self.reader_lag_ms),
+            ("unsampled readers behind, ms", &self.crowd_lag_ms),
         ];
         for (name, summary) in metrics.chain(
             lags.into_iter()
@@ -167,6 +168,13 @@ impl Report {
         self.promises
             .iter()
             .try_for_each(|report| writeln!(f, "{report}"))?;
+        match &self.texts {
+            Some(census) => writeln!(f, "{census}")?,
+            None => writeln!(f, "the texts on the nodes' disks were not checked")?,
+        }
+        for remark in &self.lagged {
+            writeln!(f, "THE TOOL LAGGED: {remark}")?;
+        }
         for (label, complaints) in [
             ("VIOLATION", &self.violations),
             ("TOO LATE", &self.delays),

@@ -7,10 +7,11 @@ use hearth_core::GroupId;
 
 use super::crew::Crew;
 use super::logbook::Logbook;
+use super::staffing::Staffing;
 use crate::clock::{self, Clock, MILLISECOND, Micros, NEVER, SECOND};
 use crate::cluster::Usage;
 use crate::control::{Command, Notice, Op, Order, ReaderPlan, Trace};
-use crate::measure::Tally;
+use crate::measure::{Lag, Tally};
 use crate::plan::{Chronicler, Schedule, Sent, World, draw_readers};
 use crate::workload::{Homes, Workload};
 
@@ -46,8 +47,8 @@ pub(super) struct Copy<'a> {
     pub(super) history_sent: Sent,
     /// How many edits a second were answered, in each whole million of its histories.
     pub(super) history_per_s: Vec<f64>,
-    pub(super) lag: Tally,
-    pub(super) reader_lag: Tally,
+    /// For each of [`Clients::ALL`](crate::control::Clients::ALL).
+    pub(super) lags: [Lag; 3],
     pub(super) violations: Vec<String>,
     /// What each worker that has finished used.
     pub(super) usages: Vec<Usage>,
@@ -62,6 +63,7 @@ pub(super) struct Copy<'a> {
     /// The second that is under way, and how long each block's verdicts in it took.
     latest: (usize, Vec<Tally>),
     crew: Crew,
+    staffing: Staffing,
     clock: Clock,
     /// Time 0. While loading it is long ago, so every order is due at once.
     zero: Micros,
@@ -75,6 +77,7 @@ impl<'a> Copy<'a> {
         workload: Workload,
         world: World,
         crew: Crew,
+        staffing: Staffing,
         logbook: Logbook,
         clock: Clock,
         abandoned: &'a AtomicBool,
@@ -93,11 +96,11 @@ impl<'a> Copy<'a> {
             traces: Vec::new(),
             history_sent: Sent::default(),
             history_per_s: Vec::new(),
-            lag: Tally::default(),
-            reader_lag: Tally::default(),
+            lags: Default::default(),
             violations: Vec::new(),
             usages: Vec::new(),
             crew,
+            staffing,
             clock,
             zero: 0,
             ready_workers: 0,
@@ -216,23 +219,9 @@ impl<'a> Copy<'a> {
         self.schedule.prepare(&mut self.world);
         self.send_orders();
         self.plans = draw_readers(&self.workload, &self.world);
-        let first = self.crew.home_workers.min(self.crew.len() - 1);
-        let workers = self.crew.len() - first;
-        for place in 0..workers {
-            let plans = self
-                .plans
-                .iter()
-                .skip(place)
-                .step_by(workers)
-                .cloned()
-                .collect();
-            self.crew.send(
-                first + place,
-                Command::Readers {
-                    plans,
-                    heads: self.world.heads(),
-                },
-            );
+        for (worker, plans) in self.staffing.deal(&self.plans).into_iter().enumerate() {
+            let heads = self.world.heads();
+            self.crew.send(worker, Command::Readers { plans, heads });
         }
         self.await_ready(STALL_LIMIT)
     }
@@ -397,8 +386,10 @@ impl<'a> Copy<'a> {
                 second,
                 spent,
             } => (self.logbook).spent(second, &format!("worker-{}", worker + 1), &spent),
-            Notice::Lag(lag) => self.lag.add(lag),
-            Notice::ReaderLag(lag) => self.reader_lag.add(lag),
+            Notice::Lag { of, due, done } if self.zero > 0 && due >= self.zero => {
+                self.lags[of as usize].add(of, due - self.zero, done - due);
+            }
+            Notice::Lag { .. } => {}
             Notice::Link { home, at, up } => {
                 // What happened before the timed part counts as of its start.
                 let at = if self.zero == 0 { 0 } else { at - self.zero };

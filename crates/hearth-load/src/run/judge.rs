@@ -12,6 +12,7 @@ use super::{Played, Run};
 use crate::check::{self, Conditions, NodeLogs};
 use crate::clock::{self, Micros, NEVER, SECOND};
 use crate::cluster::{self, Usage};
+use crate::control::Clients;
 use crate::keys;
 use crate::measure::{Outcome, Scoreboard, Tally};
 use crate::report::{ProcessReport, Work};
@@ -102,10 +103,16 @@ impl Run<'_> {
                 .incomplete
                 .add(format!("the promises could not be checked: {error:#}"));
         }
+        played.faults.note_recoveries(&mut self.report);
+        if !self.report.promises.is_empty()
+            && !copies[0].is_unsettled()
+            && let Err(error) = self.check_texts(&copies[0], played)
+        {
+            (self.report.incomplete).add(format!("the texts could not be checked: {error:#}"));
+        }
         if let Some(cluster) = &mut self.cluster {
             self.report.deaths.extend(cluster.deaths());
         }
-        played.faults.note_recoveries(&mut self.report);
         self.weigh_entries();
         Ok(())
     }
@@ -163,7 +170,7 @@ impl Run<'_> {
 
     fn count(&mut self, copies: &[Copy]) {
         let report = &mut self.report;
-        let (mut lag, mut reader_lag) = (Tally::default(), Tally::default());
+        let mut lags = <[Tally; 3]>::default();
         report.history_per_s = copies[0].history_per_s.clone();
         let duration_s = self.workload.duration_s;
         let mut last =
@@ -199,13 +206,18 @@ impl Run<'_> {
                 report.absent_bodies += u64::from(wait.until == NEVER);
                 report.outdated_bodies += u64::from(wait.long_until().is_some());
             }
-            lag.merge(&copy.lag);
-            reader_lag.merge(&copy.reader_lag);
+            for ((all, lag), of) in lags.iter_mut().zip(&copy.lags).zip(Clients::ALL) {
+                all.merge(&lag.all);
+                report.lagged.extend(lag.remark(of));
+            }
         }
         report.saved_per_s =
             report.saved_by_second.iter().sum::<u64>() as f64 * SECOND as f64 / last as f64;
-        [report.schedule_lag_ms, report.reader_lag_ms] =
-            [lag, reader_lag].map(|lag| (lag.samples() > 0).then(|| lag.summary()));
+        [
+            report.schedule_lag_ms,
+            report.reader_lag_ms,
+            report.crowd_lag_ms,
+        ] = lags.map(|lag| (lag.samples() > 0).then(|| lag.summary()));
     }
 
     /// The nodes whose logs can be read. One that has died is started again, since what it

@@ -13,8 +13,10 @@ mod meeting;
 mod options;
 pub(crate) mod outside;
 mod site;
+mod staffing;
 mod stage;
 pub(crate) mod stewards;
+mod texts;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -33,7 +35,8 @@ use self::logbook::{Gauges, Logbook};
 use self::meeting::Meeting;
 pub use self::options::Options;
 use self::outside::Locator;
-use self::site::{Office, Programs, Staffing};
+use self::site::{Office, Programs};
+use self::staffing::Staffing;
 use self::stage::Stage;
 use self::stewards::Stewards;
 use crate::check::History;
@@ -298,6 +301,8 @@ impl<'a> Run<'a> {
             let keeps_records = self.options.keep.is_some() && worker < staffing.homes;
             let briefing = Briefing {
                 worker: (copy * crew.len() + worker) as u32,
+                // On cores that other programs use too, it might never run.
+                gives_way: self.cores.pinned() && staffing.crowd_workers().contains(&worker),
                 seed: workload.seed,
                 earlier_runs: self.report.earlier_runs,
                 population: workload.population.clone(),
@@ -318,6 +323,7 @@ impl<'a> Run<'a> {
             workload,
             world,
             crew,
+            staffing,
             self.logbook.clone(),
             self.clock,
             self.abandoned,

@@ -18,15 +18,6 @@ use crate::control::socket;
 use crate::worker::Servers;
 use crate::workload::{Fault, FaultKind, Part, Who, Workload};
 
-/// A process has 20,000 descriptors, and a client that changes servers needs two for a moment.
-const CLIENTS_PER_WORKER: usize = 16_000;
-
-/// Fewer personal servers than this are not worth another process.
-const LEAST_HOMES_PER_WORKER: usize = 50;
-
-/// The same for readers. Fifty full views of a hot group are more than one core can keep up.
-const LEAST_READERS_PER_WORKER: usize = 12;
-
 /// The `hearth-load` and `hearth` programs.
 pub(super) struct Programs {
     pub(super) tool: PathBuf,
@@ -146,66 +137,6 @@ pub(super) fn host_key(servers: &Servers) -> Result<PublicKey> {
                 }
             }
         })
-}
-
-/// How many workers one copy has for personal servers, and for readers.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Staffing {
-    pub(super) homes: usize,
-    pub(super) readers: usize,
-}
-
-impl Staffing {
-    /// For workers on this machine. They keep apart, so that busy readers do not delay verdicts.
-    pub(super) fn for_cores(workload: &Workload, cores: usize) -> Self {
-        let workers = |clients: usize, least: usize, cores: usize| {
-            clients
-                .div_ceil(least)
-                .min(cores.max(1))
-                .max(clients.div_ceil(CLIENTS_PER_WORKER))
-        };
-        // Few of either kind are busy all the time, so together they may outnumber the cores.
-        let readers = workers(
-            reader_count(workload),
-            LEAST_READERS_PER_WORKER,
-            cores - cores / 4,
-        );
-        let homes = workers(
-            workload.population.personal_servers as usize,
-            LEAST_HOMES_PER_WORKER,
-            cores.saturating_sub(readers + 1).max(cores * 2 / 3),
-        );
-        Self { homes, readers }
-    }
-
-    /// For a given number of workers. A lone one hosts everything.
-    pub(super) fn for_workers(workload: &Workload, workers: usize) -> Self {
-        let wanted = if reader_count(workload) == 0 {
-            workers
-        } else {
-            workers.div_ceil(2)
-        };
-        // A duplicate's carrier lives beside the original, so each worker needs two personal servers.
-        let homes = wanted
-            .min(workload.population.personal_servers as usize / 2)
-            .max(1);
-        Self {
-            homes,
-            readers: workers - homes,
-        }
-    }
-
-    pub(super) fn total(self) -> usize {
-        self.homes + self.readers
-    }
-}
-
-fn reader_count(workload: &Workload) -> usize {
-    workload
-        .readers
-        .iter()
-        .map(|block| block.count as usize)
-        .sum()
 }
 
 /// Takes in workers, from this machine or from others.

@@ -1,4 +1,4 @@
-//! What faults need of a cluster, whether it is on this machine or on others.
+//! What faults and checks need of a cluster, whether it is on this machine or on others.
 
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use hearth_core::GroupId;
 
-use crate::cluster::{Cluster, Placement};
+use crate::check::Holdings;
+use crate::cluster::{Cluster, Node, Placement};
+use crate::gauge::ServerGauge;
 use crate::workload::Fault;
 
 /// Nodes and relays that can be struck. A *place* counts the nodes from 0, and then the relays.
@@ -24,6 +26,9 @@ pub(super) trait Stage {
 
     /// Where a group lives now.
     fn placement(&self, group: GroupId) -> Result<Placement>;
+
+    /// The texts on each node's disk.
+    fn holdings(&self) -> Result<Vec<Holdings>>;
 
     /// Begins the workload's fault of this `number`, at all these places together.
     fn begin(&mut self, places: &[usize], number: usize, fault: &Fault) -> Result<()>;
@@ -60,6 +65,14 @@ impl Stage for Cluster {
 
     fn placement(&self, group: GroupId) -> Result<Placement> {
         self.placement(group)
+    }
+
+    fn holdings(&self) -> Result<Vec<Holdings>> {
+        let read = |node: &Node| {
+            let page = ServerGauge::page(&format!("http://{}", node.admin()), "", "");
+            Ok(Holdings::read(&node.data, &page.get("/metrics")?)?)
+        };
+        self.nodes.iter().map(read).collect()
     }
 
     fn begin(&mut self, places: &[usize], _: usize, fault: &Fault) -> Result<()> {

@@ -14,7 +14,7 @@ use super::logbook::Logbook;
 use super::outside::Locator;
 use super::stage::Stage;
 use super::{Options, Run, meeting};
-use crate::check::Outage;
+use crate::check::{Holdings, Outage};
 use crate::clock::{Clock, Micros, NEVER};
 use crate::cluster::{Placement, admin};
 use crate::control::socket;
@@ -69,6 +69,7 @@ struct Link {
     socket: TcpStream,
     latest: Arc<Mutex<Bulletin>>,
     answers: mpsc::Receiver<Result<u64, String>>,
+    holdings: mpsc::Receiver<Holdings>,
 }
 
 impl Link {
@@ -76,6 +77,7 @@ impl Link {
         let mut incoming = socket.try_clone()?;
         let latest: Arc<Mutex<Bulletin>> = Arc::new(Mutex::new(socket::receive(&mut incoming)?));
         let (kept, (sender, answers)) = (Arc::clone(&latest), mpsc::channel());
+        let (lister, holdings) = mpsc::channel();
         std::thread::spawn(move || {
             loop {
                 let mut bulletin = kept.lock();
@@ -83,6 +85,7 @@ impl Link {
                     logbook.spent(second, &bulletin.name, &spent);
                 }
                 bulletin.death.take().map(|it| deaths.send(it));
+                bulletin.holdings.take().map(|it| lister.send(it));
                 bulletin.answer.take().map(|it| sender.send(it));
                 let name = bulletin.name.clone();
                 drop(bulletin);
@@ -96,6 +99,7 @@ impl Link {
             socket,
             latest,
             answers,
+            holdings,
         })
     }
 }
@@ -194,6 +198,14 @@ impl Stage for Stewards {
     fn placement(&self, group: GroupId) -> Result<Placement> {
         let ask = |node: usize| self.admins.0[node].placement(group);
         admin::find_leader(self.nodes(), |node| self.is_reachable(node), ask)
+    }
+
+    fn holdings(&self) -> Result<Vec<Holdings>> {
+        let answers = self.ask(0..self.nodes(), Cue::ListTexts).into_iter();
+        let listed = answers.zip(&self.links);
+        listed
+            .map(|(answer, link)| answer.and_then(|_| Ok(link.holdings.try_recv()?)))
+            .collect()
     }
 
     fn begin(&mut self, places: &[usize], number: usize, _: &Fault) -> Result<()> {

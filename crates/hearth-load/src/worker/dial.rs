@@ -9,6 +9,10 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::BoxFuture;
 use hearth_client::{Address, Dial, Network, Stream, Tcp};
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use rustls::{ClientConfig, RootCertStore};
+use tokio::net::TcpStream;
 use tokio_util::io::InspectReader;
 
 use super::shape::{Throttle, shape};
@@ -26,8 +30,12 @@ impl Meter {
         self.0.swap(0, Relaxed)
     }
 
+    pub(super) fn add(&self, bytes: usize) {
+        self.0.fetch_add(bytes as u64, Relaxed);
+    }
+
     fn on(self, stream: impl Stream + 'static) -> Box<dyn Stream> {
-        let note = move |bytes: &[u8]| _ = self.0.fetch_add(bytes.len() as u64, Relaxed);
+        let note = move |bytes: &[u8]| self.add(bytes.len());
         Box::new(InspectReader::new(stream, note))
     }
 }
@@ -64,15 +72,15 @@ impl Servers {
         self.network.clone()
     }
 
-    /// The way to them for one worker's client.
-    pub(super) fn shaped(
+    /// What opens the sockets of one worker's client.
+    pub(super) fn dialer(
         &self,
         worker: u32,
         client: u32,
         round_trip: Duration,
         throttle: Option<Throttle>,
         meter: Meter,
-    ) -> Network {
+    ) -> Dialer {
         let source = Ipv4Addr::new(
             127,
             1 + (worker >> 8) as u8,
@@ -80,43 +88,59 @@ impl Servers {
             1 + (client % SOURCES) as u8,
         );
         let source = self.on_loopback.then_some(IpAddr::V4(source));
-        self.direct().with_dialer(Arc::new(Dialer {
+        Dialer {
             source,
             round_trip,
             throttle,
             meter,
-        }))
+        }
+    }
+
+    /// What trusts them, if any has TLS.
+    pub(super) fn tls(&self) -> Result<Option<Arc<ClientConfig>>> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(match self.network.roots() {
+            _ if !self.network.servers().iter().any(|it| it.tls) => return Ok(None),
+            Some(pem) => CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?,
+            None => rustls_native_certs::load_native_certs().certs,
+        });
+        let config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots);
+        Ok(Some(config.with_no_client_auth().into()))
     }
 }
 
 #[derive(Clone)]
-struct Dialer {
+pub(super) struct Dialer {
     source: Option<IpAddr>,
-    round_trip: Duration,
+    pub(super) round_trip: Duration,
     throttle: Option<Throttle>,
-    meter: Meter,
+    pub(super) meter: Meter,
 }
 
-impl Dial for Dialer {
-    fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
-        let (
-            Self {
-                source,
-                round_trip,
-                throttle,
-                meter,
-            },
-            address,
-        ) = (self.clone(), address.clone());
+impl Dialer {
+    /// A socket with no delay, throttle or meter on it.
+    pub(super) fn connect(&self, address: &Address) -> BoxFuture<'static, io::Result<TcpStream>> {
+        let (source, round_trip, address) = (self.source, self.round_trip, address.clone());
         Box::pin(async move {
             if !round_trip.is_zero() {
                 // TCP's own handshake, or its refusal, takes a round trip too.
                 tokio::time::sleep(round_trip).await;
             }
-            let socket = Tcp { source }.connect(&address).await?;
-            Ok(match round_trip.is_zero() && throttle.is_none() {
-                true => meter.on(socket),
-                false => meter.on(shape(socket, round_trip / 2, throttle)),
+            Tcp { source }.connect(&address).await
+        })
+    }
+}
+
+impl Dial for Dialer {
+    fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        let (this, socket) = (self.clone(), self.connect(address));
+        Box::pin(async move {
+            let (socket, one_way) = (socket.await?, this.round_trip / 2);
+            Ok(match one_way.is_zero() && this.throttle.is_none() {
+                true => this.meter.on(socket),
+                false => this.meter.on(shape(socket, one_way, this.throttle)),
             })
         })
     }

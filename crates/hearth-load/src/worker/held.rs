@@ -11,12 +11,18 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use tokio::io::{AsyncRead, Interest, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::time::{Instant, Sleep};
 
 /// The bytes in flight, as far as the system allows. Thousands of readers share this machine's
 /// memory for sockets with the servers, as they would not in life, so it is no more than they need.
 const WINDOW_BYTES: usize = 512 << 10;
+
+pub(super) fn set_window(socket: &TcpStream) {
+    // A smaller window only makes the link slower.
+    let _ = rustix::net::sockopt::set_socket_recv_buffer_size(socket, WINDOW_BYTES);
+}
 
 /// The receiving half of a link with a delay and no limit on its speed.
 pub(super) struct Held {
@@ -31,8 +37,7 @@ pub(super) struct Held {
 
 impl Held {
     pub(super) fn new(socket: OwnedReadHalf, one_way: Duration) -> Self {
-        // A smaller window only makes the link slower.
-        let _ = rustix::net::sockopt::set_socket_recv_buffer_size(socket.as_ref(), WINDOW_BYTES);
+        set_window(socket.as_ref());
         Self {
             socket,
             one_way,
@@ -102,7 +107,7 @@ impl AsyncRead for Held {
 #[cfg(test)]
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::{TcpListener, TcpStream};
+    use tokio::net::TcpListener;
 
     use super::*;
 

@@ -11,7 +11,7 @@ use super::POLL;
 use super::home::{Heads, PersonalServer, SealedCopy};
 use super::shared::{Caller, Shared};
 use crate::clock::Micros;
-use crate::control::{Notice, Order, Residence};
+use crate::control::{Clients, Notice, Order, Residence};
 use crate::population::{Home, People};
 
 /// Connections that the tool itself keeps, for untimed operations.
@@ -129,7 +129,7 @@ impl Homes {
             Order::Return(order) => self.home(home).borrow_mut().come_back(order)?,
         }
         if timed {
-            self.shared.tell(&Notice::Lag(self.shared.clock.now() - at));
+            self.shared.tell_lag(Clients::Writers, at);
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! All its clients run on one thread. Three more threads read the coordinator's socket, hold
 //! orders until they are due, and write notices, so that the clients' thread never waits for those.
 
+mod crowd;
 mod dial;
 mod first_view;
 mod held;
@@ -36,7 +37,7 @@ use self::shared::Shared;
 pub use self::specimen::Specimen;
 use crate::clock::{Clock, MILLISECOND, Micros};
 use crate::cluster::Usage;
-use crate::control::{CLOCK_PROBES, Command, Notice, ReaderPlan, socket};
+use crate::control::{CLOCK_PROBES, Clients, Command, Notice, ReaderPlan, socket};
 use crate::gauge::Gauge;
 
 const POLL: Duration = Duration::from_millis(20);
@@ -73,6 +74,9 @@ pub fn work(address: &str) -> Result<()> {
         notices.try_for_each(|bytes| writer.write_all(&bytes)).ok()
     });
 
+    if briefing.gives_way {
+        crate::cluster::cores::give_way();
+    }
     let (to_carriers, copies) = tokio::sync::mpsc::unbounded_channel();
     let shared = Rc::new(Shared::new(*briefing, clock, to_coordinator, to_carriers)?);
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -135,7 +139,7 @@ async fn serve(
                     .into_iter()
                     .try_for_each(|(at, home, order)| homes.obey(at, home, order))?;
             }
-            Command::Readers { plans, heads } => readers.add(&shared, plans, &heads),
+            Command::Readers { plans, heads } => readers.add(&shared, plans, &heads)?,
             Command::GetReady => {
                 while !readers.are_ready() || homes.as_mut().is_some_and(|homes| !homes.are_ready())
                 {
@@ -183,17 +187,20 @@ async fn serve(
 struct Readers {
     tasks: JoinSet<()>,
     stage: watch::Sender<Stage>,
+    /// Whether any is outside the crowd, which tells of its own delay.
+    are_timed: bool,
     /// Each reader holds a share of this until it is prepared.
     unprepared: Rc<()>,
 }
 
 impl Readers {
-    fn add(&mut self, shared: &Rc<Shared>, plans: Vec<ReaderPlan>, heads: &[Seq]) {
+    fn add(&mut self, shared: &Rc<Shared>, plans: Vec<ReaderPlan>, heads: &[Seq]) -> Result<()> {
+        self.are_timed = !plans.iter().all(ReaderPlan::is_in_crowd);
         let turns = Rc::new(Semaphore::new(PREPARING_READERS));
         for plan in plans {
             let (head, stage) = (heads[plan.group as usize], self.stage.subscribe());
             let (mut reader, turns, unprepared) = (
-                Reader::new(shared, plan),
+                Reader::new(shared, plan)?,
                 Rc::clone(&turns),
                 Rc::clone(&self.unprepared),
             );
@@ -204,6 +211,7 @@ impl Readers {
                 reader.run(stage).await;
             });
         }
+        Ok(())
     }
 
     fn are_ready(&self) -> bool {
@@ -213,14 +221,14 @@ impl Readers {
     fn start(&self, shared: &Rc<Shared>, zero: Micros, end: Micros) {
         self.stage
             .send_modify(|stage| stage.span = Some((zero, end)));
-        if self.tasks.is_empty() {
+        if !self.are_timed {
             return;
         }
         let shared = Rc::clone(shared);
         spawn_local(async move {
             for due in (zero..end).step_by(PULSE as usize) {
                 shared.clock.sleep_until(due).await;
-                shared.tell(&Notice::ReaderLag(shared.clock.now() - due));
+                shared.tell_lag(Clients::Readers, due);
             }
         });
     }

@@ -1,23 +1,26 @@
 //! What all the clients of one worker share. They run on one thread, so nothing is locked.
 
 use std::cell::{OnceCell, RefCell};
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use hearth_client::{Config, Connection};
+use hearth_client::{Config, Connection, Network};
 use hearth_core::GroupId;
 use rand::Rng;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::dial::{Meter, Servers};
+use super::crowd::Crowd;
+use super::dial::{Dialer, Meter, Servers};
 use super::home::SealedCopy;
 use super::records::Records;
 use super::shape::Throttle;
 use crate::check::Record;
 use crate::clock::{Clock, Micros};
-use crate::control::{Briefing, Notice, socket};
+use crate::control::{Briefing, Clients, Notice, socket};
 use crate::draw;
 use crate::gauge::Gauge;
 use crate::population::Group;
@@ -33,6 +36,7 @@ pub(super) struct Shared {
     pub(super) records: RefCell<Records>,
     nodes: Servers,
     relays: Option<Servers>,
+    crowd: RefCell<Weak<RefCell<Crowd>>>,
     notices: RefCell<Vec<u8>>,
     has_notices: Notify,
     /// Duplicates from storms' queues, on their way to their carriers.
@@ -70,6 +74,7 @@ impl Shared {
             briefing,
             clock,
             groups: OnceCell::new(),
+            crowd: RefCell::default(),
             notices: RefCell::default(),
             has_notices: Notify::new(),
             copies,
@@ -79,6 +84,12 @@ impl Shared {
 
     /// A client that is not connected yet, with a meter on its sockets.
     pub(super) fn metered_connection(&self, caller: Caller, meter: Meter) -> Connection {
+        let (network, dialer, config) = self.way(caller, meter);
+        Connection::new(network.with_dialer(Arc::new(dialer)), config)
+    }
+
+    /// A client's servers, what dials them, and its settings.
+    pub(super) fn way(&self, caller: Caller, meter: Meter) -> (Network, Dialer, Config) {
         let Briefing {
             worker,
             seed,
@@ -110,15 +121,38 @@ impl Shared {
                 throttle,
             ),
         };
-        let network = servers.shaped(worker, rng.random(), round_trip, throttle, meter);
-        Connection::new(
-            network,
-            Config {
-                seed: rng.random(),
-                host: Some(host),
-                ..Config::default()
-            },
-        )
+        let dialer = servers.dialer(worker, rng.random(), round_trip, throttle, meter);
+        let config = Config {
+            seed: rng.random(),
+            host: Some(host),
+            ..Config::default()
+        };
+        (servers.direct(), dialer, config)
+    }
+
+    /// This worker's crowd, which lasts as long as any of its readers.
+    pub(super) fn crowd(self: &Rc<Self>) -> Result<Rc<RefCell<Crowd>>> {
+        if let Some(crowd) = self.crowd.borrow().upgrade() {
+            return Ok(crowd);
+        }
+        let (tls, shared) = (
+            self.relays.as_ref().unwrap_or(&self.nodes).tls()?,
+            Rc::clone(self),
+        );
+        let crowd = Crowd::start(tls, move |lag| {
+            shared.tell_lag(
+                Clients::Crowd,
+                shared.clock.now() - lag.as_micros() as Micros,
+            );
+        })?;
+        self.crowd.replace(Rc::downgrade(&crowd));
+        Ok(crowd)
+    }
+
+    /// Something that was `due` has just been done.
+    pub(super) fn tell_lag(&self, of: Clients, due: Micros) {
+        let done = self.clock.now();
+        self.tell(&Notice::Lag { of, due, done });
     }
 
     pub(super) fn group_id(&self, group: Group) -> GroupId {

@@ -26,6 +26,10 @@ impl Stage for Pretence {
         self.vanished.contains(&node)
     }
 
+    fn holdings(&self) -> Result<Vec<crate::check::Holdings>> {
+        unreachable!("faults read no disk")
+    }
+
     fn placement(&self, _: GroupId) -> Result<Placement> {
         let (leader, replicas) = (Some(3 - self.faults_begun % 3), vec![1, 2, 3]);
         Ok(Placement { leader, replicas })

@@ -2,6 +2,7 @@
 
 mod browsing;
 mod joining;
+mod link;
 mod missing;
 mod timetable;
 mod witness;
@@ -9,7 +10,8 @@ mod witness;
 use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 
-use hearth_client::{Applied, Connection, Event, Reload, Window};
+use anyhow::Result;
+use hearth_client::{Applied, Event, Reload, Window};
 use hearth_core::wire::call::BodyRef;
 use hearth_core::wire::{PostStatus, ProblemCode};
 use hearth_core::{ChannelNo, Device, Effect, GroupId, PostUri, Seq};
@@ -18,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::joining::Joining;
+use self::link::Link;
 use self::missing::MissingBodies;
 use self::timetable::Timetable;
 use self::witness::Witness;
@@ -51,7 +54,7 @@ pub(super) struct Reader {
     /// Shown only to a private group.
     member: Option<Device>,
     rng: Stream,
-    connection: Connection,
+    connection: Link,
     meter: Meter,
     /// How many entries its client had taken by time 0.
     early_entries: u64,
@@ -75,7 +78,7 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    pub(super) fn new(shared: &Rc<Shared>, plan: ReaderPlan) -> Self {
+    pub(super) fn new(shared: &Rc<Shared>, plan: ReaderPlan) -> Result<Self> {
         let briefing = &shared.briefing;
         let mut rng = draw::stream(briefing.seed, "browsing", plan.id.into());
         let throttle_end = Arc::<OnceLock<_>>::default();
@@ -86,7 +89,7 @@ impl Reader {
         let device = || keys::device(briefing.seed, plan.member);
         let meter = Meter::default();
         let caller = Caller::Reader(plan.id, throttle);
-        Self {
+        Ok(Self {
             shared: Rc::clone(shared),
             group: shared.group_id(plan.group),
             channel: match &plan.channels {
@@ -95,7 +98,7 @@ impl Reader {
             },
             member: briefing.private.then(device),
             rng,
-            connection: shared.metered_connection(caller, meter.clone()),
+            connection: Link::new(shared, &plan, caller, meter.clone())?,
             meter,
             early_entries: 0,
             linked: false,
@@ -114,7 +117,7 @@ impl Reader {
                 ..Trace::default()
             },
             plan,
-        }
+        })
     }
 
     /// Plays its part from time 0 on, and sends its trace.
@@ -149,6 +152,7 @@ impl Reader {
         self.witness.finish(self.connection.client(), self.channel);
         self.trace.lacking = self.missing.lacking();
         self.trace.entries += self.entries() - self.early_entries;
+        self.trace.frames_compared = self.connection.frames_compared();
         self.trace.received_bytes = self.meter.take();
         (self.trace.ended, self.trace.waits) = (clock.now(), self.missing.waits);
         self.shared.tell(&Notice::Trace(Box::new(self.trace)));

@@ -1,0 +1,137 @@
+//! How many workers a copy has, and which readers each one hosts.
+//!
+//! Personal servers, timed readers and the crowd keep apart, so that none waits behind another.
+
+use std::ops::Range;
+
+use crate::control::ReaderPlan;
+use crate::plan::SAMPLED_READERS;
+use crate::workload::{Mode, Workload};
+
+/// A process has 20,000 descriptors, and a client that changes servers needs two for a moment.
+const CLIENTS_PER_WORKER: usize = 16_000;
+
+/// Fewer personal servers than this are not worth another process.
+const LEAST_HOMES_PER_WORKER: usize = 50;
+
+/// The same for readers. Fifty full views of a hot group are more than one core can keep up.
+const LEAST_READERS_PER_WORKER: usize = 12;
+
+/// The same for the crowd.
+const LEAST_CROWD_PER_WORKER: usize = 400;
+
+/// How many workers host each kind of client. They are numbered in this order.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Staffing {
+    pub(super) homes: usize,
+    readers: usize,
+    crowd: usize,
+}
+
+impl Staffing {
+    /// For workers on this machine.
+    pub(super) fn for_cores(workload: &Workload, cores: usize) -> Self {
+        let workers = |clients: usize, least: usize, cores: usize| {
+            clients
+                .div_ceil(least)
+                .min(cores.max(1))
+                .max(clients.div_ceil(CLIENTS_PER_WORKER))
+        };
+        // Few of any kind are busy all the time, so together they may outnumber the cores.
+        let (readers, crowd) = count_readers(workload);
+        let readers = workers(readers, LEAST_READERS_PER_WORKER, cores - cores / 4);
+        Self {
+            homes: workers(
+                workload.population.personal_servers as usize,
+                LEAST_HOMES_PER_WORKER,
+                cores.saturating_sub(readers + 1).max(cores * 2 / 3),
+            ),
+            readers,
+            crowd: workers(crowd, LEAST_CROWD_PER_WORKER, cores / 2),
+        }
+    }
+
+    /// For a given number of workers. A lone one hosts everything.
+    pub(super) fn for_workers(workload: &Workload, workers: usize) -> Self {
+        let (readers, crowd) = count_readers(workload);
+        let wanted = match readers {
+            0 => workers,
+            _ => workers.div_ceil(2),
+        };
+        // A duplicate's carrier lives beside the original, so each worker needs two personal servers.
+        let homes = wanted
+            .min(workload.population.personal_servers as usize / 2)
+            .max(1);
+        let rest = workers - homes;
+        let needed = crowd.div_ceil(CLIENTS_PER_WORKER);
+        let crowd = match needed < rest {
+            true => needed.max(crowd.div_ceil(LEAST_CROWD_PER_WORKER).min(rest / 2)),
+            false => 0,
+        };
+        Self {
+            homes,
+            readers: rest - crowd,
+            crowd,
+        }
+    }
+
+    pub(super) fn total(self) -> usize {
+        self.homes + self.readers + self.crowd
+    }
+
+    /// The workers that host only the crowd.
+    pub(super) fn crowd_workers(self) -> Range<usize> {
+        self.homes + self.readers..self.total()
+    }
+
+    /// Each worker's readers. A kind that has no workers shares those of the kind before it.
+    pub(super) fn deal(self, plans: &[ReaderPlan]) -> Vec<Vec<ReaderPlan>> {
+        let end = self.homes + self.readers;
+        let mut for_readers = (self.homes.min(end - 1)..end).cycle();
+        let mut for_crowd = self.crowd_workers().cycle();
+        let mut hands = vec![Vec::new(); self.total()];
+        for plan in plans {
+            let worker = plan.is_in_crowd().then(|| for_crowd.next()).flatten();
+            let worker = worker.or_else(|| for_readers.next());
+            hands[worker.expect("a copy has a worker")].push(plan.clone());
+        }
+        hands
+    }
+}
+
+/// How many readers are outside the crowd, and how many in it.
+fn count_readers(workload: &Workload) -> (usize, usize) {
+    let blocks = || workload.readers.iter();
+    let all: usize = blocks().map(|block| block.count as usize).sum();
+    let live = blocks().filter(|block| block.mode == Mode::Live && block.kbit_s.is_none());
+    let crowd: usize = live
+        .map(|block| block.count.saturating_sub(SAMPLED_READERS) as usize)
+        .sum();
+    (all - crowd, crowd)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::{World, draw_readers};
+
+    #[test]
+    fn every_reader_is_dealt_and_the_crowd_keeps_apart_if_there_are_three_workers() {
+        let workload = include_str!("../../../../workloads/small/readers.toml");
+        let (workload, folder) = (
+            Workload::parse(workload).unwrap(),
+            tempfile::tempdir().unwrap(),
+        );
+        let plans = draw_readers(&workload, &World::new(&workload, 1, folder.path()).unwrap());
+        let in_crowd = |plans: &[ReaderPlan]| plans.iter().filter(|it| it.is_in_crowd()).count();
+        assert_eq!(count_readers(&workload).1, in_crowd(&plans));
+        for count in 1..20 {
+            for staff in [Staffing::for_workers, Staffing::for_cores] {
+                let hands = staff(&workload, count).deal(&plans);
+                assert_eq!(hands.concat().len(), plans.len());
+                let is_mixed = |hand: &Vec<_>| (1..hand.len()).contains(&in_crowd(hand));
+                assert_eq!(hands.iter().any(is_mixed), hands.len() < 3);
+            }
+        }
+    }
+}
