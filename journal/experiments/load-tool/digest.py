@@ -5,7 +5,7 @@ import statistics
 import sys
 from typing import Any
 
-report: dict[str, Any] = json.load(open(sys.argv[1]))
+report: dict[str, Any] = json.loads(open(sys.argv[1]).read().replace('"infinite"', "Infinity"))
 PHASES = [(3, 19), (20, 28), (28, 39), (42, 55)]
 
 

@@ -265,6 +265,8 @@ pub(crate) enum Notice {
     },
     /// A personal server has got a connection that was greeted, or has none any more.
     Link { home: Home, at: Micros, up: bool },
+    /// After settling, the personal servers that are online still owe this many texts.
+    TextsOwed(usize),
     /// A connected personal server has finished.
     HomeTrace(Box<HomeTrace>),
     /// A storm server that was cut off is connecting again.

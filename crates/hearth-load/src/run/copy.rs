@@ -58,6 +58,8 @@ pub(super) struct Copy<'a> {
     pub(super) failures: Vec<String>,
     /// How many submissions had no verdict by the end of the settling.
     pub(super) overdue: usize,
+    /// How many texts were then still owed by servers that were online.
+    pub(super) texts_owed: usize,
     lost_workers: usize,
     logbook: Logbook,
     /// The second that is under way, and how long each block's verdicts in it took.
@@ -86,6 +88,7 @@ impl<'a> Copy<'a> {
             stopped: None,
             failures: Vec::new(),
             overdue: 0,
+            texts_owed: 0,
             lost_workers: 0,
             logbook,
             latest: (0, vec![Tally::default(); workload.block_names().count()]),
@@ -404,6 +407,7 @@ impl<'a> Copy<'a> {
                 self.schedule
                     .caught_up(&mut self.world, block, home, at - self.zero)
             }
+            Notice::TextsOwed(count) => self.texts_owed += count,
             Notice::Ready => self.ready_workers += 1,
             Notice::Trace(trace) => self.traces.push(from_zero(*trace, self.zero)),
             Notice::Violation(what) => self.violations.push(what),

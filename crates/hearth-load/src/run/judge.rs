@@ -145,6 +145,10 @@ impl Run<'_> {
                 );
                 self.report.delays.add(overdue);
             }
+            if copy.texts_owed > 0 && !copy.is_unsettled() {
+                let owed = format!("texts were still owed after settling: {}", copy.texts_owed);
+                self.report.delays.add(owed);
+            }
             self.report.delays.extend(outcome.delays(&outages));
             self.report.incomplete.extend(copy.schedule.shortfalls());
         }

@@ -116,7 +116,7 @@ mod tests {
     use crate::plan::{World, draw_readers};
 
     #[test]
-    fn every_reader_is_dealt_and_the_crowd_keeps_apart_if_there_are_three_workers() {
+    fn every_reader_is_dealt_and_the_crowd_keeps_apart_if_workers_allow() {
         let workload = include_str!("../../../../workloads/small/readers.toml");
         let (workload, folder) = (
             Workload::parse(workload).unwrap(),
@@ -126,11 +126,14 @@ mod tests {
         let in_crowd = |plans: &[ReaderPlan]| plans.iter().filter(|it| it.is_in_crowd()).count();
         assert_eq!(count_readers(&workload).1, in_crowd(&plans));
         for count in 1..20 {
-            for staff in [Staffing::for_workers, Staffing::for_cores] {
-                let hands = staff(&workload, count).deal(&plans);
+            for (staffing, is_too_few) in [
+                (Staffing::for_workers(&workload, count), count < 4),
+                (Staffing::for_cores(&workload, count), false),
+            ] {
+                let hands = staffing.deal(&plans);
                 assert_eq!(hands.concat().len(), plans.len());
                 let is_mixed = |hand: &Vec<_>| (1..hand.len()).contains(&in_crowd(hand));
-                assert_eq!(hands.iter().any(is_mixed), hands.len() < 3);
+                assert_eq!(hands.iter().any(is_mixed), is_too_few);
             }
         }
     }

@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::BoxFuture;
-use hearth_client::{Address, Dial, Network, Stream, Tcp};
+use hearth_client::{Address, Config, Connection, Dial, Network, Stream, Tcp};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio_util::io::InspectReader;
 
-use super::shape::{Throttle, shape};
+use super::shape::{Throttle, delay_on, shape};
 
 /// Each worker dials from this many loopback addresses, since one has too few ports.
 const SOURCES: u32 = 64;
@@ -93,6 +94,7 @@ impl Servers {
             round_trip,
             throttle,
             meter,
+            keeper: None,
         }
     }
 
@@ -111,12 +113,27 @@ impl Servers {
     }
 }
 
+/// All that one client is made from.
+pub(super) struct Way {
+    pub(super) network: Network,
+    pub(super) dialer: Dialer,
+    pub(super) config: Config,
+}
+
+impl From<Way> for Connection {
+    fn from(way: Way) -> Self {
+        Self::new(way.network.with_dialer(Arc::new(way.dialer)), way.config)
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Dialer {
     source: Option<IpAddr>,
     pub(super) round_trip: Duration,
     throttle: Option<Throttle>,
     pub(super) meter: Meter,
+    /// Another thread, on which the link's delays are kept.
+    pub(super) keeper: Option<Handle>,
 }
 
 impl Dialer {
@@ -138,9 +155,10 @@ impl Dial for Dialer {
         let (this, socket) = (self.clone(), self.connect(address));
         Box::pin(async move {
             let (socket, one_way) = (socket.await?, this.round_trip / 2);
-            Ok(match one_way.is_zero() && this.throttle.is_none() {
-                true => this.meter.on(socket),
-                false => this.meter.on(shape(socket, one_way, this.throttle)),
+            Ok(match this.keeper {
+                _ if one_way.is_zero() && this.throttle.is_none() => this.meter.on(socket),
+                Some(keeper) => this.meter.on(delay_on(&keeper, socket, one_way)?),
+                None => this.meter.on(shape(socket, one_way, this.throttle)),
             })
         })
     }

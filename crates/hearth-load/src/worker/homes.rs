@@ -86,10 +86,12 @@ impl Homes {
         (0..).zip(heads).map(head).collect()
     }
 
-    /// Lets the returning servers get their views, and the connected ones reach these heads.
+    /// Lets the returning servers get their views, the connected ones reach these heads, and all
+    /// that are online hear that their texts are safe.
     pub(super) async fn settle(&self, heads: &[Seq], deadline: Micros) {
         let heads = self.by_id(heads);
         let mut short: Vec<_> = self.homes.values().collect();
+        short.iter().for_each(|home| home.borrow_mut().pay_now());
         loop {
             short.retain(|home| !home.borrow().has_settled(&heads));
             if short.is_empty() || self.shared.clock.now() >= deadline {
@@ -97,6 +99,8 @@ impl Homes {
             }
             tokio::time::sleep(POLL).await;
         }
+        let owed = short.iter().map(|home| home.borrow().texts_owed());
+        self.shared.tell(&Notice::TextsOwed(owed.sum()));
     }
 
     pub(super) fn send_traces(&self, heads: &[Seq]) {

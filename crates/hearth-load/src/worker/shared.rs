@@ -2,19 +2,19 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::rc::{Rc, Weak};
-use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use hearth_client::{Config, Connection, Network};
+use hearth_client::Config;
 use hearth_core::GroupId;
 use rand::Rng;
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::crowd::Crowd;
-use super::dial::{Dialer, Meter, Servers};
+use super::dial::{Meter, Servers, Way};
 use super::home::SealedCopy;
 use super::records::Records;
 use super::shape::Throttle;
@@ -37,6 +37,7 @@ pub(super) struct Shared {
     nodes: Servers,
     relays: Option<Servers>,
     crowd: RefCell<Weak<RefCell<Crowd>>>,
+    keeper: OnceCell<Handle>,
     notices: RefCell<Vec<u8>>,
     has_notices: Notify,
     /// Duplicates from storms' queues, on their way to their carriers.
@@ -75,6 +76,7 @@ impl Shared {
             clock,
             groups: OnceCell::new(),
             crowd: RefCell::default(),
+            keeper: OnceCell::new(),
             notices: RefCell::default(),
             has_notices: Notify::new(),
             copies,
@@ -82,14 +84,8 @@ impl Shared {
         })
     }
 
-    /// A client that is not connected yet, with a meter on its sockets.
-    pub(super) fn metered_connection(&self, caller: Caller, meter: Meter) -> Connection {
-        let (network, dialer, config) = self.way(caller, meter);
-        Connection::new(network.with_dialer(Arc::new(dialer)), config)
-    }
-
-    /// A client's servers, what dials them, and its settings.
-    pub(super) fn way(&self, caller: Caller, meter: Meter) -> (Network, Dialer, Config) {
+    /// A new client's way to its servers, with a meter on its sockets.
+    pub(super) fn way(&self, caller: Caller, meter: Meter) -> Way {
         let Briefing {
             worker,
             seed,
@@ -127,7 +123,11 @@ impl Shared {
             host: Some(host),
             ..Config::default()
         };
-        (servers.direct(), dialer, config)
+        Way {
+            network: servers.direct(),
+            dialer,
+            config,
+        }
     }
 
     /// This worker's crowd, which lasts as long as any of its readers.
@@ -147,6 +147,20 @@ impl Shared {
         })?;
         self.crowd.replace(Rc::downgrade(&crowd));
         Ok(crowd)
+    }
+
+    /// The thread that keeps the delays of this worker's timed readers, for as long as it runs.
+    pub(super) fn keeper(&self) -> Result<Handle> {
+        if let Some(keeper) = self.keeper.get() {
+            return Ok(keeper.clone());
+        }
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let keeper = self.keeper.get_or_init(|| runtime.handle().clone());
+        let keep = move || runtime.block_on(std::future::pending::<()>());
+        std::thread::Builder::new()
+            .name("delays".into())
+            .spawn(keep)?;
+        Ok(keeper.clone())
     }
 
     /// Something that was `due` has just been done.

@@ -141,13 +141,14 @@ impl Gist {
     }
 }
 
-struct Verified {
-    bytes: Vec<u8>,
+/// A frame that is what the host signed.
+pub(super) struct Verified {
+    pub(super) bytes: Vec<u8>,
     /// Where the definitions begin. A plain frame ends there.
     definitions_at: usize,
     /// The slot of each author that it defines, and the definition's place in [`Copies::definitions`].
     places: Vec<(u16, u32)>,
-    gist: Gist,
+    pub(super) gist: Gist,
 }
 
 impl Verified {
@@ -173,8 +174,6 @@ pub(super) struct Copies {
     /// The newer is first.
     generations: [Generation; 2],
     newer_bytes: usize,
-    /// The copy that the last frame matched.
-    matched: Option<Rc<Verified>>,
     /// Is taught anew what each frame needs.
     legend: Legend,
 }
@@ -190,7 +189,7 @@ impl Copies {
         subject: SubjectNo,
         message: &[u8],
         learned: &mut Learned,
-    ) -> Result<Option<&Gist>, Invalid> {
+    ) -> Result<Option<Rc<Verified>>, Invalid> {
         let start = match message {
             [COMPACT_MARK, ..] => message.get(..PREAMBLE_BYTES).ok_or(MALFORMED)?,
             _ if message.starts_with(PLAIN_MARK) => message,
@@ -217,7 +216,7 @@ impl Copies {
                 copy
             }
         };
-        Ok(Some(&self.matched.insert(copy).gist))
+        Ok(Some(copy))
     }
 
     fn keep(&mut self, key: (SubjectNo, u64), copy: Rc<Verified>) {

@@ -1,6 +1,7 @@
 //! What an unsampled reader has received and checked, until the workload's delay has passed.
 
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use hearth_client::Socket;
 use hearth_core::{Cid, EditId, Invalid};
 use tokio::time::Instant;
 
-use super::copies::{Copies, Learned, Span, Subject, SubjectNo};
+use super::copies::{Copies, Learned, Span, Subject, SubjectNo, Verified};
 use crate::worker::dial::Meter;
 
 /// How long an arrival that asks nothing of its client may wait for others. A client that has
@@ -19,6 +20,8 @@ const GATHERING: Duration = Duration::from_millis(100);
 pub(super) enum Arrival {
     /// Frames that follow each other, and change nothing about the bodies that are missing.
     Frames(Span),
+    /// Any other frame. All readers share its bytes.
+    Frame(Rc<Verified>),
     /// Any other message.
     Message(Vec<u8>),
     /// A frame that is not what the host signed.
@@ -72,7 +75,8 @@ impl Inbox {
         let arrival = match copies.check(self.subject, message, learned) {
             Err(invalid) => Arrival::Wrong(invalid),
             Ok(None) => Arrival::Message(message.to_vec()),
-            Ok(Some(gist)) => {
+            Ok(Some(copy)) => {
+                let gist = &copy.gist;
                 self.frames += 1;
                 let mut is_news = false;
                 if gist.lacks_a_body || !self.lacking.is_empty() {
@@ -82,7 +86,7 @@ impl Inbox {
                     }
                 }
                 let span = gist.span.filter(|_| !is_news);
-                span.map_or_else(|| Arrival::Message(message.to_vec()), Arrival::Frames)
+                span.map_or(Arrival::Frame(copy), Arrival::Frames)
             }
         };
         self.push(socket, arrival, now);

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use hearth_client::{Address, Client, Config, Event, Network, Output, Socket, now_ms};
+use hearth_client::{Address, Client, Event, Network, Output, Socket, now_ms};
 use hearth_core::wire::call::Body;
 use hearth_core::{Cid, GroupId};
 use tokio::net::TcpStream;
@@ -17,7 +17,7 @@ use tokio::time::{Instant, Sleep};
 use super::inbox::{Arrival, Inbox};
 use super::line::Line;
 use super::{Crowd, Subject};
-use crate::worker::dial::Dialer;
+use crate::worker::dial::{Dialer, Way};
 
 /// What a [`Connection`](hearth_client::Connection) is to other clients. It must follow one group, lightly.
 pub(in crate::worker) struct Skimmer {
@@ -30,13 +30,19 @@ pub(in crate::worker) struct Skimmer {
     dials: Vec<(Socket, Address, BoxFuture<'static, io::Result<TcpStream>>)>,
     /// The place in the crowd of each open socket.
     lines: Vec<(Socket, usize)>,
+    /// Tells of a wrong frame, after the client's own events.
+    fault: Option<Event>,
     timer: Pin<Box<Sleep>>,
 }
 
 impl Skimmer {
     pub(in crate::worker) fn new(
         crowd: &Rc<RefCell<Crowd>>,
-        (network, dialer, config): (Network, Dialer, Config),
+        Way {
+            network,
+            dialer,
+            config,
+        }: Way,
         subject: Subject,
     ) -> Self {
         let (group, copies) = (subject.group, &mut crowd.borrow_mut().copies);
@@ -50,6 +56,7 @@ impl Skimmer {
             inbox: Rc::new(RefCell::new(inbox)),
             dials: Vec::new(),
             lines: Vec::new(),
+            fault: None,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
         }
     }
@@ -77,9 +84,7 @@ impl Skimmer {
             }
             let (now, now_ms) = (Instant::now(), now_ms());
             self.client.set_time(now_ms);
-            if let Some(fault) = self.deliver(now) {
-                return Poll::Ready(fault);
-            }
+            self.deliver(now);
             self.obey(now);
             while self.poll_dials(cx) {
                 self.obey(now);
@@ -100,7 +105,7 @@ impl Skimmer {
     }
 
     fn take_event(&mut self) -> Option<Event> {
-        let event = self.client.poll_event()?;
+        let event = self.client.poll_event().or_else(|| self.fault.take())?;
         if let Event::Bodies { bodies, .. } = &event {
             let lacking = &mut self.inbox.borrow_mut().lacking;
             for Body { uri, bytes, .. } in bodies {
@@ -113,13 +118,13 @@ impl Skimmer {
         Some(event)
     }
 
-    /// Gives the client what is due, up to the first wrong frame.
-    fn deliver(&mut self, now: Instant) -> Option<Event> {
-        let group = self.group;
-        loop {
-            let (socket, arrival) = self.inbox.borrow_mut().pop(now)?;
+    /// Gives the client what is due.
+    fn deliver(&mut self, now: Instant) {
+        let (group, inbox) = (self.group, Rc::clone(&self.inbox));
+        for (socket, arrival) in std::iter::from_fn(|| inbox.borrow_mut().pop(now)) {
             match arrival {
                 Arrival::Frames(span) => self.client.receive(socket, &span.message(group)),
+                Arrival::Frame(copy) => self.client.receive(socket, &copy.bytes),
                 Arrival::Message(message) => {
                     self.client.receive(socket, &message);
                     self.network.heed(&mut self.client);
@@ -128,7 +133,7 @@ impl Skimmer {
                 Arrival::End(why) => self.fail(socket, why),
                 Arrival::Wrong(invalid) => {
                     self.fail(socket, invalid.to_string());
-                    return Some(Event::Fault { group, invalid });
+                    self.fault = Some(Event::Fault { group, invalid });
                 }
             }
         }

@@ -15,7 +15,7 @@ use tokio_websockets::{Message, ServerBuilder};
 
 use super::copies::Learned;
 use super::*;
-use crate::worker::Servers;
+use crate::worker::dial::{Servers, Way};
 
 const GROUP: GroupId = GroupId([7; 20]);
 const FRAMES: Seq = 4;
@@ -140,8 +140,12 @@ async fn read<const N: usize>(feeds: [Vec<Vec<u8>>; N]) -> [Result<(), (Seq, Str
             let url = format!("ws://{}", listener.local_addr().unwrap());
             let servers = Servers::new(&[url], None).unwrap();
             let dialer = servers.dialer(0, 0, Duration::from_millis(4), None, Default::default());
-            let parts = (servers.direct(), dialer, Config::default());
-            let mut reader = Skimmer::new(&crowd, parts, subject());
+            let way = Way {
+                network: servers.direct(),
+                dialer,
+                config: Config::default(),
+            };
+            let mut reader = Skimmer::new(&crowd, way, subject());
             let following = Following {
                 start: Start::After(0),
                 light: true,

@@ -71,7 +71,7 @@ impl PersonalServer {
     }
 
     pub(in crate::worker) fn has_settled(&self, heads: &Heads) -> bool {
-        !self.storm.is_catching_up() && self.short_of(heads).is_none()
+        !self.storm.is_catching_up() && self.short_of(heads).is_none() && self.texts_owed() == 0
     }
 
     /// A group whose head it is online for and has not reached, and where it has got to.

@@ -5,7 +5,8 @@ use std::rc::Rc;
 use anyhow::{Context, Result};
 use foldhash::HashMap;
 use hearth_client::{Queued, Writing};
-use hearth_core::wire::{AttachedBody, Problem, Submission};
+use hearth_core::wire::call::{KeepTexts, OwnText};
+use hearth_core::wire::{AttachedBody, Call, Problem, Submission};
 use hearth_core::{Action, Answer, Device, Did, EditId, GroupId, Standing, Verdict, Wait};
 
 use super::PersonalServer;
@@ -39,6 +40,8 @@ pub(super) struct Awaited {
     carrier: Option<Home>,
     may_refuse: bool,
     is_post: bool,
+    /// Whether its text will be owed to the host once it is saved.
+    brings_debt: bool,
     /// The standing that it asks for.
     moves_to: Option<Standing>,
     /// For a revision: its post, and the version to go back to if it is not saved.
@@ -68,6 +71,7 @@ impl PersonalServer {
                     carrier,
                     may_refuse: false,
                     is_post: false,
+                    brings_debt: false,
                     moves_to: None,
                     revises: None,
                 },
@@ -93,9 +97,11 @@ impl PersonalServer {
         let group = (!matches!(op.act, Act::Found)).then(|| shared.group_id(op.group));
         let device = records.device(op.member).clone();
         self.hold(op.member, &device);
+        let uncached = self.people.forbids_caching(op.member);
+        let brings_debt = body.is_some() && !uncached && self.home.is_some();
         let writing = Writing {
             body,
-            uncached: self.people.forbids_caching(op.member),
+            uncached,
             // Nothing may wait for an edit that might be dropped.
             chained: !op.may_refuse,
             backlog: setting.backlog,
@@ -131,6 +137,7 @@ impl PersonalServer {
                 carrier: None,
                 may_refuse: op.may_refuse,
                 is_post: matches!(op.act, Act::Post { .. }),
+                brings_debt,
                 moves_to: matches!(op.act, Act::Join).then_some(Standing::Active),
                 revises,
             },
@@ -168,11 +175,27 @@ impl PersonalServer {
         }
     }
 
-    /// Keeps what a connected server needs to know of a verdict.
+    /// Keeps what a server needs to know of a verdict.
     fn learn_from(&mut self, group: GroupId, author: Did, id: EditId, verdict: Verdict) {
         let Some(awaited) = self.awaited.get(&id) else {
             return;
         };
+        if let (Verdict::Saved(seq), true) = (verdict, awaited.brings_debt) {
+            let (client, revises) = (self.connection.client(), awaited.revises.map(|it| it.0));
+            let texts = Vec::new();
+            // It would otherwise come back from an absence only to find that the host cannot be asked.
+            if !client.is_too_old_for(&Call::KeepTexts(KeepTexts { group, texts })) {
+                client.owe(
+                    group,
+                    author,
+                    OwnText {
+                        edit: id,
+                        seq,
+                        revises,
+                    },
+                );
+            }
+        }
         let is_needed = self.shared.briefing.population.homes == Homes::Connected;
         if let (Verdict::Saved(seq), true) = (verdict, awaited.is_post && is_needed) {
             self.shared

@@ -53,6 +53,8 @@ pub(super) struct PersonalServer {
     linked: bool,
     /// Whether `timer` is counting idle time. Otherwise it may be counting a storm's cut.
     idle: bool,
+    /// Whether its idle time is over, and it stays only until the host has its texts.
+    is_paying: bool,
     timer: Pin<Box<Sleep>>,
     /// The members whose bodies it offers, and whether each forbids caching.
     held: HashMap<Did, bool>,
@@ -81,10 +83,11 @@ impl PersonalServer {
             shared: Rc::clone(shared),
             people: Rc::clone(people),
             home,
-            connection: shared.metered_connection(caller, meter.clone()),
+            connection: shared.way(caller, meter.clone()).into(),
             presence: Presence::OnDemand,
             linked: false,
             idle: false,
+            is_paying: false,
             timer: Box::pin(tokio::time::sleep_until(Instant::now())),
             held: HashMap::default(),
             awaited: HashMap::default(),
@@ -126,6 +129,20 @@ impl PersonalServer {
         }
     }
 
+    /// How many texts it has yet to hear are safe. One that is offline cannot ask, so it gives 0.
+    pub(super) fn texts_owed(&self) -> usize {
+        match self.presence {
+            Presence::Offline => 0,
+            Presence::OnDemand | Presence::Connected => self.connection.peek().texts_owed(),
+        }
+    }
+
+    pub(super) fn pay_now(&mut self) {
+        if self.texts_owed() > 0 {
+            self.connection.client().pay_now();
+        }
+    }
+
     fn has_work(&self) -> bool {
         !self.awaited.is_empty() || self.storm.is_catching_up()
     }
@@ -137,8 +154,9 @@ impl PersonalServer {
             _ if self.has_work() => self.link(true),
             Presence::Connected => self.link(true),
             Presence::Offline => self.link(false),
-            Presence::OnDemand if self.linked && !self.idle => {
-                self.idle = true;
+            Presence::OnDemand if !self.linked => self.link(self.texts_owed() > 0),
+            Presence::OnDemand if !self.idle => {
+                (self.idle, self.is_paying) = (true, false);
                 self.set_timer(IDLE);
             }
             Presence::OnDemand => {}
@@ -183,7 +201,11 @@ impl PersonalServer {
             self.shared.tell(&Notice::Unable(format!("{error:#}")));
         }
         if self.idle && self.timer.as_mut().poll(cx).is_ready() {
-            self.link(false);
+            if self.texts_owed() == 0 {
+                self.link(false);
+            } else if !std::mem::replace(&mut self.is_paying, true) {
+                self.pay_now();
+            }
         }
         Poll::Pending
     }

@@ -22,15 +22,16 @@ impl Link {
         caller: Caller,
         meter: Meter,
     ) -> Result<Self> {
+        let mut way = shared.way(caller, meter);
         if !plan.is_in_crowd() {
-            return Ok(Self::Full(shared.metered_connection(caller, meter)));
+            way.dialer.keeper = plan.is_timed().then(|| shared.keeper()).transpose()?;
+            return Ok(Self::Full(way.into()));
         }
         let subject = Subject {
             host: shared.briefing.host,
             group: shared.group_id(plan.group),
             channels: plan.channels.clone(),
         };
-        let way = shared.way(caller, meter);
         Ok(Self::InCrowd(Skimmer::new(&shared.crowd()?, way, subject)))
     }
 
