@@ -116,17 +116,6 @@ pub(crate) fn pin(cores: &[usize]) -> std::io::Result<()> {
     Ok(rustix::thread::sched_setaffinity(None, &set)?)
 }
 
-/// Lets any other thread that wakes take this one's core at once. A refusal costs only delay.
-#[cfg(target_os = "linux")]
-#[expect(unsafe_code, reason = "rustix does not wrap this system call")]
-pub(crate) fn give_way() {
-    // SAFETY: all zeros are valid parameters, and the call only reads them.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
-}
-
-#[cfg(not(target_os = "linux"))]
-pub(crate) fn give_way() {}
-
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn available() -> Vec<usize> {
     Vec::new()

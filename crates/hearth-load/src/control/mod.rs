@@ -59,8 +59,6 @@ pub(crate) enum Command {
 pub(crate) struct Briefing {
     /// The worker's number among all of the run's workers.
     pub(crate) worker: u32,
-    /// Whether it runs only when the other workers leave a core free.
-    pub(crate) gives_way: bool,
     pub(crate) seed: u64,
     /// How many runs have used these groups before.
     pub(crate) earlier_runs: u32,

@@ -301,8 +301,6 @@ impl<'a> Run<'a> {
             let keeps_records = self.options.keep.is_some() && worker < staffing.homes;
             let briefing = Briefing {
                 worker: (copy * crew.len() + worker) as u32,
-                // On cores that other programs use too, it might never run.
-                gives_way: self.cores.pinned() && staffing.crowd_workers().contains(&worker),
                 seed: workload.seed,
                 earlier_runs: self.report.earlier_runs,
                 population: workload.population.clone(),

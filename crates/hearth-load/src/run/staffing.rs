@@ -4,8 +4,11 @@
 
 use std::ops::Range;
 
+use foldhash::HashMap;
+
 use crate::control::ReaderPlan;
 use crate::plan::SAMPLED_READERS;
+use crate::population::Group;
 use crate::workload::{Mode, Workload};
 
 /// A process has 20,000 descriptors, and a client that changes servers needs two for a moment.
@@ -19,6 +22,9 @@ const LEAST_READERS_PER_WORKER: usize = 12;
 
 /// The same for the crowd.
 const LEAST_CROWD_PER_WORKER: usize = 400;
+
+/// A group's crowd is dealt out this many at a time.
+const CROWD_TOGETHER: usize = 50;
 
 /// How many workers host each kind of client. They are numbered in this order.
 #[derive(Debug, Clone, Copy)]
@@ -79,19 +85,19 @@ impl Staffing {
         self.homes + self.readers + self.crowd
     }
 
-    /// The workers that host only the crowd.
-    pub(super) fn crowd_workers(self) -> Range<usize> {
-        self.homes + self.readers..self.total()
-    }
-
     /// Each worker's readers. A kind that has no workers shares those of the kind before it.
     pub(super) fn deal(self, plans: &[ReaderPlan]) -> Vec<Vec<ReaderPlan>> {
         let end = self.homes + self.readers;
         let mut for_readers = (self.homes.min(end - 1)..end).cycle();
-        let mut for_crowd = self.crowd_workers().cycle();
         let mut hands = vec![Vec::new(); self.total()];
+        let mut dealt = HashMap::<Group, usize>::default();
         for plan in plans {
-            let worker = plan.is_in_crowd().then(|| for_crowd.next()).flatten();
+            // Each worker verifies its groups' frames, so a small group's crowd stays together.
+            let worker = (plan.is_in_crowd() && self.crowd > 0).then(|| {
+                let dealt = dealt.entry(plan.group).or_default();
+                *dealt += 1;
+                end + (plan.group as usize + *dealt / CROWD_TOGETHER) % self.crowd
+            });
             let worker = worker.or_else(|| for_readers.next());
             hands[worker.expect("a copy has a worker")].push(plan.clone());
         }

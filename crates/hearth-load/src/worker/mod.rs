@@ -74,9 +74,6 @@ pub fn work(address: &str) -> Result<()> {
         notices.try_for_each(|bytes| writer.write_all(&bytes)).ok()
     });
 
-    if briefing.gives_way {
-        crate::cluster::cores::give_way();
-    }
     let (to_carriers, copies) = tokio::sync::mpsc::unbounded_channel();
     let shared = Rc::new(Shared::new(*briefing, clock, to_coordinator, to_carriers)?);
     let runtime = tokio::runtime::Builder::new_current_thread()

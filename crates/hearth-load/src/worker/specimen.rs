@@ -48,7 +48,6 @@ impl Specimen {
     /// Starts one that reaches `host` at `server`, and has it join these open groups.
     pub fn start(server: &str, host: PublicKey, groups: &[GroupId]) -> Result<Self> {
         let briefing = Briefing {
-            gives_way: false,
             worker: 0,
             seed: 1,
             earlier_runs: 0,

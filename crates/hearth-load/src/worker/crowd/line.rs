@@ -31,6 +31,8 @@ pub(super) struct Line {
     unsent: Vec<u8>,
     /// What is to be written, and when.
     outgoing: VecDeque<(Instant, Vec<u8>)>,
+    /// Whether the server has closed it, so that it must be read to its end.
+    pub(super) is_closing: bool,
     has_ended: bool,
 }
 
@@ -54,38 +56,30 @@ impl Line {
             inbox,
             unsent: websocket::upgrade(address),
             outgoing: VecDeque::new(),
+            is_closing: false,
             has_ended: false,
         };
         line.seal(due)?;
         Ok(line)
     }
 
-    /// Moves all that has come into the inbox.
-    pub(super) fn read(
-        &mut self,
-        buffer: &mut [u8],
-        is_closing: bool,
-        copies: &mut Copies,
-        now: Instant,
-    ) {
-        while !self.has_ended {
-            let start = self.unread.len();
-            let (end, taken) = match self.stream.read(&mut buffer[start..]) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
-                Err(error) => (start, Err(error)),
-                Ok(0) => (start, Err(ErrorKind::UnexpectedEof.into())),
-                Ok(length) => {
-                    self.inbox.borrow().meter.add(length);
-                    buffer[..start].copy_from_slice(&self.unread);
-                    let end = start + length;
-                    (end, self.take(&mut buffer[..end], copies, now))
-                }
-            };
-            self.end_on(taken);
-            if end < buffer.len() && !is_closing {
-                return;
+    /// Moves what has come into the inbox, as far as `buffer` allows. Returns whether there may be more.
+    pub(super) fn read(&mut self, buffer: &mut [u8], copies: &mut Copies, now: Instant) -> bool {
+        let start = self.unread.len();
+        let (end, taken) = match self.stream.read(&mut buffer[start..]) {
+            _ if self.has_ended => return false,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+            Err(error) => (start, Err(error)),
+            Ok(0) => (start, Err(ErrorKind::UnexpectedEof.into())),
+            Ok(length) => {
+                self.inbox.borrow().meter.add(length);
+                buffer[..start].copy_from_slice(&self.unread);
+                let end = start + length;
+                (end, self.take(&mut buffer[..end], copies, now))
             }
-        }
+        };
+        self.end_on(taken);
+        end == buffer.len() || self.is_closing
     }
 
     fn take(&mut self, received: &mut [u8], copies: &mut Copies, now: Instant) -> io::Result<()> {

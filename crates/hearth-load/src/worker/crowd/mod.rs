@@ -32,11 +32,14 @@ pub(super) use self::copies::Subject;
 use self::line::Line;
 pub(super) use self::skimmer::Skimmer;
 
-/// How often the sockets are read, if the worker keeps up.
+/// How often the sockets are read, if the worker keeps up. Servers call a reader late from 30 ms on.
 const ROUND: Duration = Duration::from_millis(10);
 
-/// The most that one call reads.
-const READ_BYTES: usize = 128 << 10;
+/// The clients have their turn after this many lines.
+const STRIDE: usize = 32;
+
+/// The most that a line gives in one round.
+const READ_BYTES: usize = 512 << 10;
 
 /// More than a process may have descriptors.
 const MOST_LINES: usize = 1 << 16;
@@ -44,8 +47,11 @@ const MOST_LINES: usize = 1 << 16;
 /// The sockets of one worker's unsampled readers.
 pub(super) struct Crowd {
     poll: Poll,
-    ready: Events,
+    events: Events,
     lines: Slab<Line>,
+    /// The places of the lines that have something to read.
+    this_round: Vec<usize>,
+    next_round: Vec<usize>,
     copies: Copies,
     tls: Option<Arc<ClientConfig>>,
     /// All lines are read through this one, which so stays in the processor's cache.
@@ -60,7 +66,9 @@ impl Crowd {
     ) -> io::Result<Rc<RefCell<Self>>> {
         let crowd = Rc::new(RefCell::new(Self {
             poll: Poll::new()?,
-            ready: Events::with_capacity(MOST_LINES),
+            this_round: Vec::new(),
+            next_round: Vec::new(),
+            events: Events::with_capacity(MOST_LINES),
             lines: Slab::new(),
             copies: Copies::default(),
             tls,
@@ -71,25 +79,43 @@ impl Crowd {
             let mut rounds = tokio::time::interval(ROUND);
             rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
             while let (due, Some(crowd)) = (rounds.tick().await, walked.upgrade()) {
-                crowd.borrow_mut().walk();
-                // The clients that were woken are part of the round.
-                tokio::task::yield_now().await;
+                crowd.borrow_mut().begin_round();
+                while crowd.borrow_mut().walk_on() {
+                    tokio::task::yield_now().await;
+                }
                 tell_lag(due.elapsed());
             }
         });
         Ok(crowd)
     }
 
-    fn walk(&mut self) {
-        match self.poll.poll(&mut self.ready, Some(Duration::ZERO)) {
-            Err(error) if error.kind() == ErrorKind::Interrupted => return,
+    fn begin_round(&mut self) {
+        match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
             polled => polled.expect("its arguments are sound"),
         }
-        for event in &self.ready {
-            let is_closing = event.is_read_closed() || event.is_error();
-            let (line, now) = (&mut self.lines[event.token().0], Instant::now());
-            line.read(&mut self.buffer, is_closing, &mut self.copies, now);
+        for event in &self.events {
+            let line = &mut self.lines[event.token().0];
+            line.is_closing |= event.is_read_closed() || event.is_error();
+            self.next_round.push(event.token().0);
         }
+        std::mem::swap(&mut self.this_round, &mut self.next_round);
+        self.this_round.sort_unstable();
+        self.this_round.dedup();
+    }
+
+    /// Reads the next few lines of this round, unless none is left. Each is read only once, so a
+    /// worker that cannot keep up falls behind on all of them alike.
+    fn walk_on(&mut self) -> bool {
+        let (left, now) = (self.this_round.len(), Instant::now());
+        for place in self.this_round.drain(left.saturating_sub(STRIDE)..) {
+            if let Some(line) = self.lines.get_mut(place)
+                && line.read(&mut self.buffer, &mut self.copies, now)
+            {
+                self.next_round.push(place);
+            }
+        }
+        left > 0
     }
 
     /// Returns the line's place.

@@ -97,6 +97,8 @@ async fn serve(listener: TcpListener, mut feed: Vec<Vec<u8>>) -> Option<EditId> 
         revoked: Vec::new(),
         node: None,
         pieces: true,
+        identity: None,
+        revocations: Default::default(),
         rules: Default::default(),
     };
     let (mut replies, mut seq) = (vec![ServerMessage::Hello(hello).encode()], 0);
@@ -185,13 +187,10 @@ async fn a_wrong_byte_a_gap_and_a_reordering_are_caught_with_or_without_a_copy()
         swapped.swap(1, 2);
         for (faulty, is_out_of_order) in [(wrong, false), (gap, true), (swapped, true)] {
             let [first, control, later] = read([faulty.clone(), sound.clone(), faulty]).await;
-            assert_eq!((&control, &later), (&Ok(()), &first));
-            let (seq, complaint) = first.unwrap_err();
-            assert_eq!(
-                (seq, complaint.contains("gap")),
-                (3, is_out_of_order),
-                "{complaint}"
-            );
+            assert_eq!(control, Ok(()));
+            let [(first_seq, _), (seq, complaint)] = [first, later].map(Result::unwrap_err);
+            assert_eq!([first_seq, seq], [3, 3]);
+            assert_eq!(complaint.contains("gap"), is_out_of_order, "{complaint}");
         }
     }
 }

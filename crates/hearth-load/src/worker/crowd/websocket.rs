@@ -2,10 +2,12 @@
 //! connection's own; this hands a message on from where it lies.
 
 use std::io;
+use std::ops::Range;
 
 use hearth_client::Address;
 use hearth_core::{limits, wire};
 
+const LONGEST_HEAD_BYTES: usize = 10;
 const FINAL: u8 = 0x80;
 const MASKED: u8 = 0x80;
 const CONTINUATION: u8 = 0;
@@ -53,34 +55,49 @@ impl Decoder {
         bytes: &[u8],
         mut take: impl FnMut(u8, &[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut joined = std::mem::take(&mut self.partial);
-        let mut rest = bytes;
-        if !joined.is_empty() {
-            joined.extend_from_slice(bytes);
-            rest = &joined;
+        if !self.is_upgraded {
+            self.partial.extend_from_slice(bytes);
+            let Some(end) = memchr::memmem::find(&self.partial, b"\r\n\r\n") else {
+                return within_limit(self.partial.len());
+            };
+            let reply = std::mem::take(&mut self.partial);
+            self.is_upgraded = true;
+            return match reply.starts_with(b"HTTP/1.1 101") {
+                true => self.take_frames(&reply[end + 4..], &mut take),
+                false => Err(io::Error::other("the server refused the WebSocket")),
+            };
         }
-        if !self.is_upgraded
-            && let Some(end) = memchr::memmem::find(rest, b"\r\n\r\n")
-        {
-            if !rest.starts_with(b"HTTP/1.1 101") {
-                return Err(io::Error::other("the server refused the WebSocket"));
+        self.take_frames(bytes, &mut take)
+    }
+
+    /// Only a frame that is cut in two is copied.
+    fn take_frames(
+        &mut self,
+        mut bytes: &[u8],
+        take: &mut impl FnMut(u8, &[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        while !bytes.is_empty() {
+            if self.partial.is_empty()
+                && let Some(payload) = payload_of(bytes).filter(|it| it.end <= bytes.len())
+            {
+                self.take_frame(bytes[0], &bytes[payload.clone()], take)?;
+                bytes = &bytes[payload.end..];
+                continue;
             }
-            (self.is_upgraded, rest) = (true, &rest[end + 4..]);
+            let held = self.partial.len();
+            let end = payload_of(&self.partial).map_or(held + 1, |it| it.end);
+            within_limit(end.saturating_sub(LONGEST_HEAD_BYTES))?;
+            let (more, rest) = bytes.split_at(bytes.len().min(end - held));
+            self.partial.reserve(end - held);
+            self.partial.extend_from_slice(more);
+            bytes = rest;
+            if let Some(payload) =
+                payload_of(&self.partial).filter(|it| it.end == held + more.len())
+            {
+                let frame = std::mem::take(&mut self.partial);
+                self.take_frame(frame[0], &frame[payload], take)?;
+            }
         }
-        while self.is_upgraded
-            && let Some((head, payload, after)) = split_frame(rest)
-        {
-            self.take_frame(head, payload, &mut take)?;
-            rest = after;
-        }
-        let held_bytes = rest.len() + self.fragments.as_ref().map_or(0, |(_, it)| it.len());
-        if held_bytes > limits::SERVER_MESSAGE_BYTES + 10 {
-            return Err(io::Error::other("the server's message is too long"));
-        }
-        self.partial = match rest.len() == joined.len() {
-            true => joined,
-            false => rest.to_vec(),
-        };
         Ok(())
     }
 
@@ -96,21 +113,28 @@ impl Decoder {
         }
         let (_, message) = self.fragments.get_or_insert((opcode, Vec::new()));
         message.extend_from_slice(payload);
+        within_limit(message.len())?;
         let whole = self.fragments.take_if(|_| is_final);
         whole.map_or(Ok(()), |(opcode, message)| take(opcode, &message))
     }
 }
 
-/// The first byte and the payload of a whole frame, and what follows it.
-fn split_frame(bytes: &[u8]) -> Option<(u8, &[u8], &[u8])> {
-    let (&[head, mark], mut rest) = bytes.split_first_chunk()?;
-    let length = match mark {
-        126 => rest.split_off(..2)?,
-        127 => rest.split_off(..8)?,
-        _ => &bytes[1..2],
+/// Where the payload is in a frame that begins with these bytes, if they are enough to tell.
+fn payload_of(bytes: &[u8]) -> Option<Range<usize>> {
+    let (length, start) = match bytes.get(1)? {
+        126 => (bytes.get(2..4)?, 4),
+        127 => (bytes.get(2..LONGEST_HEAD_BYTES)?, LONGEST_HEAD_BYTES),
+        _ => (&bytes[1..2], 2),
     };
     let length = length.iter().fold(0, |sum, &it| sum << 8 | usize::from(it));
-    Some((head, rest.split_off(..length)?, rest))
+    Some(start..usize::saturating_add(start, length))
+}
+
+fn within_limit(bytes: usize) -> io::Result<()> {
+    match bytes <= limits::SERVER_MESSAGE_BYTES {
+        true => Ok(()),
+        false => Err(io::Error::other("the server's message is too long")),
+    }
 }
 
 #[cfg(test)]
