@@ -155,15 +155,18 @@ fn every_kind_of_operation_is_sent_through_the_added_round_trip() {
 
 #[test]
 fn private_groups_over_tls_keep_every_promise() {
-    let workload = small("operations").replace("relays = 0", "relays = 1");
+    let crowd = "[[readers]]\nname = \"crowd\"\ncount = 205\ngroups = [1, 1]\n";
+    let workload = small("operations").replace("relays = 0", "relays = 1") + crowd;
     let report = Bench::new().pass(&workload, &["--private", "--tls", "--seed", "7"]);
     assert_eq!((&report["tls"], &report["seed"]), (&true.into(), &7.into()));
+    assert!(number(&report["readers"]["compared_bytes"]) > 0.0);
 }
 
 #[test]
 fn every_kind_of_reader_ends_at_the_head() {
     let report = Bench::new().pass(&small("readers"), &[]);
     assert_eq!(report["promises"][0]["readers"], 457);
+    assert_eq!(report["readers"]["compared_bytes"], 20);
     assert_eq!(metric(&report, "join_ms", "audience")["samples"], 200);
     assert!(number(&metric(&report, "page_ms", "browsers")["samples"]) > 0.0);
 }
@@ -177,6 +180,13 @@ fn a_storm_meets_all_three_conflicts_and_a_cut_server_waits_five_seconds() {
     // Twelve of the 250 are in no group.
     assert_eq!(metric(&report, "join_ms", "outage")["samples"], 238);
     assert!(number(&metric(&report, "drain_ms", "outage")["max"]) >= 5000.0);
+}
+
+#[test]
+fn long_texts_that_nobody_reads_reach_a_majority_though_a_node_stops() {
+    let report = Bench::new().pass(&small("texts"), &[]);
+    assert!(number(&report["texts"]["kept"]) > 3000.0);
+    assert_eq!(report["texts"]["evicted"], 0);
 }
 
 #[test]

@@ -94,7 +94,8 @@ impl Run<'_> {
             let (sent, left) = (text.sent_us - played.zero, absences[&text.owner]);
             (crashes.iter()).any(|crash| sent <= crash.at && left < crash.paid_by)
         };
-        let deadline = self.clock.now() + LEAST_MENDING;
+        let allowed = clock::seconds(self.workload.duration_s + self.workload.settle_s);
+        let deadline = (played.zero + allowed).max(self.clock.now() + LEAST_MENDING);
         let census = loop {
             let is_last = self.clock.now() >= deadline;
             let census = TextCensus::take(&stage.holdings()?, &groups, is_owner_away);
@@ -109,7 +110,7 @@ impl Run<'_> {
                 "a saved text is not on a majority: {copies} replicas have entry {seq} of {group}"
             )
         });
-        complaints.take(3).for_each(|it| eprintln!("{it}"));
+        self.report.violations.extend(complaints);
         self.report.texts = Some(census);
         Ok(())
     }

@@ -59,6 +59,7 @@ fn one_command_runs_two_copies_with_faults_and_gathers_their_reports() {
     assert!(number(&majority["at_s"]) >= 4.0 && number(&majority["ready_after_s"]) > 0.0);
     assert!(number(&metric(&report(6), "verdict_ms", "steady")["max"]) >= 1000.0);
     let first = report(5);
+    assert!(number(&first["texts"]["kept"]) > 0.0);
     let seconds = first["work_by_second"].as_array().unwrap();
     for name in ["node-1", "node-2", "node-3", "relay-1"] {
         let is_gauged = |second: &Value| {
