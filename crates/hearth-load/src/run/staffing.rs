@@ -2,8 +2,6 @@
 //!
 //! Personal servers, timed readers and the crowd keep apart, so that none waits behind another.
 
-use std::ops::Range;
-
 use foldhash::HashMap;
 
 use crate::control::ReaderPlan;

@@ -10,6 +10,7 @@ use crate::worker::crowd::{Skimmer, Subject};
 use crate::worker::dial::Meter;
 use crate::worker::shared::{Caller, Shared};
 
+#[expect(clippy::large_enum_variant, reason = "most of either is a client")]
 pub(super) enum Link {
     Full(Connection),
     InCrowd(Skimmer),
