@@ -24,4 +24,6 @@ An absent owner excuses only a text that no replica has, since replicas can spre
 | `small/crashes` | 0 / 0 / 1,340, but 173 not on all | None short |
 | `worst-day` | 0 / 0 / 2,033,929, but 415,582 not on all | Not run |
 
+With both, `storm` (1,521,704 texts), `failover` (147,557) and `short-day` (2,221,763) each ended with every text on every replica, and needed no excuse, in one run each.
+
 The power workload had always passed. The worst day passes on 981eb36, although a fifth of its texts are one more failure from a minority, so the report gives that number too.

@@ -54,6 +54,9 @@ The crowd's cost hardly depends on the frames: 3.7 cores at 50 ms, and 4.7 at 8 
 - **Reading each socket until it is empty.** A round that was late found more in each socket, and grew to 55 s, in which no client probed. Each socket is now read once a round.
 - **One table of authors for all the readers of a relay** was turned down on paper. Frames for a reader that is catching up use the same slots for other authors. Each line has its own, at four bytes a slot.
 
+A test that gave a private group 205 more readers then failed 19 times in 20, with an infinite `visible_ms`. The fault was old, and the tool's: a reader who was banned while waiting for a body
+was owed it for ever. That wait now ends when the reader is shut out.
+
 ## What is left
 
 A sampled reader spends about 4 µs on an entry here, nearly all in the product's client. So the next gains are the product's: one signature for each read, if headers are chained, and a cheaper view.

@@ -91,7 +91,9 @@ pub(super) fn score(outcome: &Outcome, board: &mut Scoreboard) {
                 .filter(|step| !step.jumped)
                 .map_or(NEVER, |step| step.at);
             if let Some((_, wait)) = waits.next_if(|&(seq, _)| seq == saved.seq) {
-                visible = visible.max(outcome.owed_until(wait, saved.scheduled));
+                // A member who is banned meanwhile must not be given the body.
+                let allowed_until = if shut_out { trace.ended } else { NEVER };
+                visible = visible.max(outcome.owed_until(wait, saved.scheduled).min(allowed_until));
             }
             add(Metric::VisibleMs, saved.block, saved.scheduled, visible);
         }
