@@ -2,7 +2,7 @@
 # Type-checks and lints the example, then runs it and the check of the Lexicons against a fresh `hearth dev`.
 set -euo pipefail
 cd "$(dirname "$0")"
-npm ci --no-audit --no-fund
+flock package.json npm install --no-save --no-audit --no-fund
 npm run check
 timeout 150 npm test
 
