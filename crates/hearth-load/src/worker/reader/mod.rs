@@ -66,6 +66,8 @@ pub(super) struct Reader {
     started: bool,
     /// The head to reach, and by when.
     finish: Option<(Seq, Micros)>,
+    /// When it was told of that head. Every edit had its verdict by then.
+    settled: Option<Micros>,
     joining: Option<Joining>,
     seq: Seq,
     missing: MissingBodies,
@@ -106,6 +108,7 @@ impl Reader {
             timetable: None,
             started: false,
             finish: None,
+            settled: None,
             joining: None,
             seq: 0,
             missing: MissingBodies::default(),
@@ -165,6 +168,7 @@ impl Reader {
     fn on_stage(&mut self, stage: &Stage) {
         if let Some((heads, deadline)) = &stage.finish {
             self.finish = Some((heads[self.plan.group as usize], *deadline));
+            self.settled.get_or_insert(self.shared.clock.now());
         }
         if let (None, Some((zero, end))) = (self.timetable, stage.span) {
             self.timetable = Some(Timetable::new(&self.plan, zero, end));
@@ -189,11 +193,10 @@ impl Reader {
             None => leave,
             Some((head, deadline)) if is_busy || self.seq < head => leave.min(deadline),
             Some((_, deadline)) => {
-                // A body that is still missing gets the time that the rule allows it.
-                let done = self
-                    .missing
-                    .newest()
-                    .map_or(now, |since| since + BODY_LIMIT);
+                // A body that is still missing gets the time that the rule allows it. What it has had
+                // so far may have been an outage, which the rule does not count.
+                let since = self.missing.newest().zip(self.settled);
+                let done = since.map_or(now, |(since, settled)| since.max(settled) + BODY_LIMIT);
                 leave.min(deadline).min(done)
             }
         }
