@@ -48,6 +48,7 @@ The rest that we read had two fields of which one was refused, a removal ahead o
   would make it a true proof. So its names count only for edits that are in the log, and of the changes of standing only bans and unbans are ranked by it.
 - **A closing that a new edit has met replaces nothing,** since its id may be only claimed.
 - **Passing names on was wrong.** A new edit first also named what the returned edits' proofs had named, as in the model. In 2 of 2,000 seeds with two restores that put it after an edit which its log had never held, and the outcome was too loose. Without it, the other counts moved by 2 at most.
+- **Proofs of release 56c5a26 have no base in any epoch.** We first read every such proof as of epoch 1, which compared the numbers of two different logs. They now keep their own epoch.
 - **The test found a fault of version 4.** An edit with two fields could have the first noted and then be rejected for the second. An audit sees no rejection, so it can fail such a log. Version 5 checks all fields first. Logs that have it cannot be mended.
 
 **Cost.** Each ranked edit writes two memos where it wrote one, and its attestation grows by about 40 bytes for each name. Posts and reactions pay nothing. We did not time it.

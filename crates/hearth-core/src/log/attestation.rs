@@ -46,8 +46,8 @@ impl Origin {
     /// All that an attestation with no origin shows of an edit, which it gives this place.
     fn implied(Place { epoch, seq }: Place, base: Option<Place>) -> Self {
         let epoch = match base {
-            Some(base) if base.seq < seq => epoch,
-            _ => base.map_or(1, |it| it.epoch.max(1)),
+            Some(base) if seq <= base.seq => base.epoch.max(1),
+            _ => epoch,
         };
         Self {
             place: Place { epoch, seq },

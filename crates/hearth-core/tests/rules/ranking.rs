@@ -330,3 +330,36 @@ fn the_proof_of_an_edit_that_survived_or_is_not_ranked_makes_no_entry() {
         assert!(is_rejected(host.prove("mod", &edit), Reason::NoChange));
     }
 }
+
+/// Version 2 of the rules had no seals, so its attestations of a later epoch have no base.
+#[test]
+fn numbers_from_two_epochs_with_no_seal_between_them_are_not_compared() {
+    let mut host = Host::under(4);
+    let [.., mut lifting] = host.slows([1, 2, 3, 4, 5, 0]);
+    host.restore();
+    let [mut limit] = host.slows([600]);
+    let mut said = limit.attestations[0].unverified().unwrap();
+    said.base = None;
+    limit.attestations = vec![Signed::new(&said, &key("host"))];
+    host.restore();
+    host.rules = 5;
+    assert!(host.take_back(&mut limit) && !host.take_back(&mut lifting));
+}
+
+#[test]
+fn a_group_that_was_founded_after_a_loss_keeps_its_order_across_an_upgrade() {
+    let mut host = Host::under(4);
+    host.slows([900]);
+    host.back_up();
+    let [limit] = host.slows([600]);
+    host.rules = 5;
+    let [lifting] = host.slows([0]);
+    (0..2).for_each(|_| host.restore());
+    for (mut edit, seconds) in [(limit, 600), (lifting, 0)] {
+        let mut said = edit.attestations[0].unverified().unwrap();
+        said.epoch = 2;
+        edit.attestations = vec![Signed::new(&said, &key("host"))];
+        host.take_back(&mut edit);
+        assert_eq!(host.slowness(), seconds);
+    }
+}

@@ -63,7 +63,8 @@ impl Past {
             first_epoch: place.epoch,
             first_seq: place.seq,
             first_time: self.time_ms,
-            first_base: None,
+            // A name does not tell where its log left the one before.
+            first_base: Some(Place { epoch: 0, seq: 0 }),
             origin: Some(Origin { place, after }),
             voucher: None,
             is_barred: false,
@@ -154,13 +155,17 @@ impl Ranking {
             is_news |= self.learn(ledger, earlier.id, told)?;
         }
         let [first, latest] = precedent.places();
-        let is_first = place == first || precedent.origin.is_none();
-        let passed = precedent.first_base.filter(|_| place == first);
+        // Unless the edit was new when it was first attested, that log's past is not its own.
+        let passed = match precedent.first_base {
+            Some(base) if place == first => vec![first, base],
+            None if place.seq == first.seq => vec![first, Place { epoch: 0, ..first }],
+            _ => Vec::new(),
+        };
         let told = Past {
             time_ms: precedent.time,
             lost: Some(place),
             after,
-            passed: Vec::from_iter(passed.into_iter().chain(is_first.then_some(first))),
+            passed,
             again: Vec::from_iter([first, latest].into_iter().filter(|it| *it != place)),
             ..Past::default()
         };
