@@ -20,6 +20,15 @@ They were met by using the app in Chromium as a newcomer would. Each has a brows
 - **An index for older posts.** It would be one more copy for a retraction to erase. A sweep passes them through the view, 256 at a time, and the tab keeps only the places of matches.
   Each is fetched and matched again when it is shown, so a retraction or a revision needs no code of its own.
 
+## Two that had been seen once
+
+Neither sighting left a record, so these are causes that give the same symptom, and may not be the only ones.
+
+- **A search missed a recent post.** It read only what the view held, and a view fetches the newest posts of just 16 channels, a moment after it begins. A search now fetches the newest 50 of every channel.
+- **A page showed counts from two moments.** A rendering takes the view's lock many times, so that a costly page does not hold up the group. With 400 replies pouring in, a post said 79 replies beside a thread that said 81.
+  Three first tries showed nothing, probably because the page followed the channel's end and the post left it. The thread is now counted once for both. A copy of the view for each rendering would cure the whole kind,
+  but is megabytes up to ten times a second for each tab. Other parts of a page can still be one rendering apart.
+
 ## One more, found under load
 
 A new test of withdrawing a request failed 5 times in 35 with five copies on three cores. The outbox showed a `join` where a `leave` was pressed. The page matched buttons by their

@@ -28,6 +28,16 @@ test("a search says how far it looked, and goes on into older posts", async () =
   await birch.sees("post 449.");
 });
 
+test("a search finds the newest post of a channel that the server has never opened", async () => {
+  const { group } = await dev.a.run("group", "create", "Rooms", "--public");
+  for (let room = 0; room < 17; room++) await dev.a.run("channel", "create", group, `room${room}`);
+  await dev.a.run("post", group, "room16", "a new shino cup");
+  await dev.b.run("join", group);
+  const birch = await signIn(dev.b);
+  await birch.go(`group=${group}&page=search&q=shino`);
+  await birch.sees("a new shino cup");
+});
+
 test("a version that was replaced is marked so", async () => {
   const { group, birch } = await together();
   const { uri } = await dev.b.run("post", group, "general", "meet on Tuesday");

@@ -99,6 +99,32 @@ test("a post and its thread give one count of replies, however far off those are
   }
 });
 
+test("a post and its thread agree on every page while replies pour in", async () => {
+  const { group, root, say } = await unwatched();
+  await say("tenmoku", "--reply-to", root);
+  await dev.a.postAll(group, chatter(160, "post"));
+  const tab = await signIn(dev.b);
+  await tab.go(`group=${group}&at=0`);
+  await tab.post("which glaze?").getByText("1 reply").click();
+  await tab.page.locator("#thread .divider").waitFor();
+  const pairs = await tab.page.evaluateHandle(() => {
+    const seen = /** @type {number[][]} */ ([]);
+    const count = (/** @type {string} */ place) =>
+      Number.parseInt(document.querySelector(place)?.textContent ?? "", 10);
+    const note = () => seen.push(["#main .post a.replies", "#thread .divider"].map(count));
+    new MutationObserver(note).observe(document, { subtree: true, childList: true });
+    return seen;
+  });
+  await Promise.all(chatter(8, "glaze").map((it) => dev.a.queueAll(group, chatter(50, it), root)));
+  await tab.page.locator("#thread .divider", { hasText: "401 replies" }).waitFor();
+  const both = (await pairs.jsonValue()).filter(([post]) => post);
+  assert.ok(both.length);
+  assert.deepEqual(
+    both.filter(([post, thread]) => post !== thread),
+    [],
+  );
+});
+
 test("posts get their date when the day ends", async () => {
   const { ash } = await together();
   await ash.say("good night");

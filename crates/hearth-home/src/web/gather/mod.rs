@@ -23,6 +23,7 @@ pub(super) use self::own::{LISTED, OwnEdit};
 pub(super) use self::posts::{Body, Shown};
 pub(super) use self::search::{FOUND, Query, Results, Sweep};
 pub(super) use self::subject::Subject;
+pub(super) use self::thread::Replies;
 pub(super) use self::unread::{Reading, Unread};
 use super::html::stand_in;
 use super::place::Place;

@@ -1,8 +1,8 @@
 //! Searching a view. It holds a few megabytes of text, so they are read through each time: an index
 //! would be one more copy for a retraction to erase.
 //!
-//! On request a [`Sweep`] goes on through older posts. They pass through the view, and the tab keeps only
-//! the places of those that match.
+//! A [`Sweep`] goes through each channel's newest posts, and on request through older ones. They pass through
+//! the view, and the tab keeps only the places of those that match.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -20,6 +20,8 @@ pub(in crate::web) const FOUND: usize = 50;
 const WORDS: usize = 16;
 /// The newest matches that are kept.
 const MATCHES: usize = 1000;
+/// The newest posts of each channel, which are fetched unasked if the view lacks them.
+const NEWEST: u32 = 50;
 /// The posts that a sweep fetches at a time, and goes through each time that the member asks.
 const STEP: u32 = 4 * PAGE_ROWS;
 const REACH: u64 = 10_000;
@@ -184,11 +186,13 @@ impl Group<'_> {
             };
         }
         let is_online = self.look.home.link.lock().trouble().is_none();
-        while is_online
-            && sweep.passed < REACH * u64::from(self.look.place.further)
-            && let Some((channel, end)) = sweep.next(extents)
-        {
-            let start = end - self.room_for(channel, &(end.saturating_sub(STEP)..end));
+        while is_online && let Some((channel, end)) = sweep.next(extents) {
+            let step = match sweep.reached.contains_key(&channel) {
+                false => NEWEST,
+                true if sweep.passed < REACH * u64::from(self.look.place.further) => STEP,
+                true => break,
+            };
+            let start = end - self.room_for(channel, &(end.saturating_sub(step)..end));
             let posts = self.held(channel, start..end);
             if posts.len() < (start..end).len() || posts.iter().any(|(.., loading)| *loading) {
                 return true;

@@ -71,6 +71,18 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
         reading.see((group.id, number), seen.map(|it| it.post.index));
     }
     let backlog = backlog.unwrap_or_default();
+    let thread = place.thread.filter(|&index| index < count).map(|index| {
+        let root = PostAt {
+            channel: number,
+            index,
+        };
+        let replies = group.replies(root, count);
+        // The view may have moved on since the post was read.
+        if let Some(it) = shown.iter_mut().find(|it| it.post.index == index) {
+            it.post.replies = replies.total();
+        }
+        (root, replies)
+    });
     unshown.retain(|edit| shown.iter().all(|it| it.post.uri.post != edit.state.id));
     let first = shown.first().map_or(window.end, |it| it.post.index);
     let earlier = shown
@@ -116,14 +128,8 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
             (composer::composer(group, channel, None))
         }
     };
-    let beside = match place.thread.filter(|&index| index < count) {
-        Some(index) => {
-            let root = PostAt {
-                channel: number,
-                index,
-            };
-            thread::pane(group, channel, root, count, &unshown).await?
-        }
+    let beside = match thread {
+        Some((root, replies)) => thread::pane(group, channel, root, replies, &unshown).await?,
         None => html! {},
     };
     Ok(Pane {

@@ -6,7 +6,7 @@ use maud::{Markup, html};
 
 use super::{composer, stale_banner};
 use crate::Error;
-use crate::web::gather::{Body, Group, OwnEdit, Shown};
+use crate::web::gather::{Body, Group, OwnEdit, Replies, Shown};
 use crate::web::html::post::Posts;
 use crate::web::html::{counted, icon, unsent};
 use crate::web::place::Place;
@@ -18,10 +18,9 @@ pub(super) async fn pane(
     group: &Group<'_>,
     channel: &Channel,
     root: PostAt,
-    count: u32,
+    replies: Replies,
     unshown: &[OwnEdit],
 ) -> Result<Markup, Error> {
-    let replies = group.replies(root, count);
     let newest = replies.found.iter().rev().take(REPLIES).copied();
     let left_out = replies.found.len().saturating_sub(group.room_at(newest));
     let shown = group

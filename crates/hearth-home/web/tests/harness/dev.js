@@ -73,11 +73,15 @@ export class Cli {
    * Queues posts to "general" through the local API, which is quicker than a command for each.
    * @param {string} group
    * @param {string[]} texts
+   * @param {string} [parent] The post that they answer.
    */
-  async queueAll(group, texts) {
+  async queueAll(group, texts, parent) {
     const { address, token } = this.contact();
     for (const text of texts) {
-      const body = JSON.stringify({ group, change: { post: { channel: "general", text } } });
+      const body = JSON.stringify({
+        group,
+        change: { post: { channel: "general", text, parent } },
+      });
       const request = { method: "POST", headers: { authorization: `Bearer ${token}` }, body };
       assert.ok((await (await fetch(`http://${address}/api/write`, request)).json()).edits);
     }
