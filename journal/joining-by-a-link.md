@@ -32,6 +32,24 @@ The server counts its own sign-ups against each invite, in the transaction that 
 A member's disk is counted by triggers on the two tables that grow, and checked where every edit is stored. A check in the `write` method would have missed edits that come by
 sync from the member's other devices. One limit for everything would have stopped a full member from retracting, so texts stop first and withdrawals last.
 
+## Four ways round the limit
+
+A review found that the room bounded little. A newcomer could read or found any number of groups, each with a view of many megabytes. Their own second server could name 16,384 groups at each
+meeting. The check ran only for a new edit, so an edit could come bare and its file later. And a crash between taking a place and becoming a member spent a single-use invite for good.
+
+| Option for views | Outcome |
+|---|---|
+| Charge a view's size on disk | Others decide that size. A member could follow a thousand empty groups, and have them filled afterwards. |
+| A fixed number of groups | It is a second limit, which `--disk` would not raise. |
+| Charge each group as a full view, when it is taken up | Chosen. The 16 MiB are the view's 8 MiB of texts and a guess at its pages, which were not measured. |
+
+Views count only against what adds a text or a group. Otherwise an operator who lowered `--disk` would leave a member unable to leave the groups that fill their room.
+
+## Removing an account
+
+About twenty tasks hold a member's edits, seats or device in memory, and two index the devices by author. Erasing under them would need each to expect that. So the member is shut out at once, in the one
+function that adds a session, and is erased at the next start, before anything is loaded. The price is that the disk comes back only with a restart. Their row of `sign_ups` stays, since it has used an invite.
+
 ## A flag or a command
 
 `--sign-up GROUP` was the first idea. A group has no id until the running server has founded it, so every organiser, and `hearth dev`, would have had to restart. The terms are a row
@@ -43,6 +61,9 @@ in the database, set by a command. The row also says whose view checks the invit
 four comparisons and one signature check by `aws-lc-rs`. Signature counters are ignored, since synced passkeys do not keep them.
 
 Until now a session could make nothing that outlasted it. A passkey does, so "Sign out everywhere" removes passkeys too, and plain "Sign out" became local to one browser.
+
+That was not enough, in two ways. A token was judged when a request's head came, so a thief could hold back the input of `web-link` or `add-passkey` until after the sign-out. And links were ended
+before sessions, so a thief who kept trading one for the other slipped between the two. A token is now judged again once the input is whole. Each trade shares a lock that signing out takes alone.
 
 ## Hosts in links
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use futures_util::future::try_join_all;
 use hearth_client::{Network, View};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -14,8 +15,8 @@ use crate::members::Members;
 use crate::peers::Peers;
 use crate::store::settings::Host;
 use crate::store::{
-    Database, attestations, edits, forgotten, groups, parcels, records, retractions, returning,
-    sweeps,
+    Database, attestations, edits, forgotten, groups, parcels, records, removals, retractions,
+    returning, sweeps,
 };
 use crate::web::Site;
 
@@ -55,6 +56,10 @@ impl Home {
         peers: Peers,
         site: Site,
     ) -> Result<Arc<Self>, Error> {
+        match db.write(removals::finish).await {
+            Ok(devices) => drop(try_join_all(devices.into_iter().map(|it| keys.erase(it))).await?),
+            Err(error) => tracing::warn!("removed accounts are left for the next start: {error}"),
+        }
         let members = Members::load(&db, &keys).await?;
         let mut link = Link::new(host, network, peers.quota());
         for parcel in db.read(parcels::all).await? {

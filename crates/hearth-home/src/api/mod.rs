@@ -80,6 +80,7 @@ methods! {
     "add-passkey" AddPasskey -> Done,
     "remove-passkey" RemovePasskey -> Done,
     "set-sign-ups" SetSignUps -> SignUps,
+    "remove-sign-up" RemoveSignUp -> SignUps,
     "list-sign-ups" ListSignUps -> SignUps,
     "add-guarded-peer" AddGuardedPeer -> PeerInfo,
     "dismiss" Dismiss -> Done,

@@ -4,13 +4,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::{Request, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
-use futures_util::StreamExt;
+use futures_util::{FutureExt, StreamExt};
 use hearth_core::Hash;
 use serde::Serialize;
 
@@ -50,6 +51,7 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             .member(|home, me, it: AddPasskey| async move { home.add_passkey(&me, it).await })
             .member(|home, me, it: RemovePasskey| async move { home.remove_passkey(&me, it).await })
             .member(|home, me, it: SetSignUps| async move { home.set_sign_ups(&me, it).await })
+            .server(|home, it: RemoveSignUp| async move { home.remove_sign_up(&it.member).await })
             .server(|home, _: ListSignUps| async move { home.sign_ups().await })
             .member(|home, me, it: Dismiss| async move { home.dismiss(&me, it.edit).await })
             .member(|home, me, it: Weigh| async move { home.weigh(&me, it).await })
@@ -214,52 +216,79 @@ pub(crate) fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
 
 async fn authorize(
     State((home, expected)): State<(Arc<Home>, Hash)>,
-    mut request: Request,
+    request: Request,
     next: Next,
 ) -> Result<Response, Error> {
-    let given = bearer(request.headers());
-    if given.map(digest) != Some(expected) {
-        let method = request.uri().path().trim_start_matches("/api/");
-        let (token, hash) = (given.unwrap_or_default(), digest(given.unwrap_or_default()));
-        let did = if let Some(member) = home.caller(token, method).await? {
-            member.did
-        } else if let Some(did) = home.app_member(hash).await? {
-            if !APP_METHODS.contains(&method) {
-                return Err(Error::Forbidden(
-                    "a member's token cannot do this; use the command line".into(),
-                ));
-            }
-            if home.site.has_proxy() && request.extensions().get() != Some(&Way::Proxy) {
-                let origin = home.site.origin();
-                return Err(Error::Forbidden(format!(
-                    "send this token only to {origin}, since others can take a port"
-                )));
-            }
-            request.extensions_mut().insert(AppToken(hash));
-            did
-        } else {
-            return Err(Error::Unauthorized(
-                "the credential is missing or wrong; send the token in api.json, in the personal \
-                 server's folder, as a bearer token"
-                    .into(),
-            ));
-        };
-        let did = did.as_str().parse().expect("a DID is plain ASCII");
-        request.headers_mut().insert(MEMBER_HEADER, did);
+    if bearer(request.headers()).map(digest) == Some(expected) {
+        return Ok(next.run(request).await);
     }
-    Ok(next.run(request).await)
+    // A stranger's input is never read. A member's can be held back until their token has ended, so
+    // that is judged again.
+    let (mut head, body) = request.into_parts();
+    identify(&home, &mut head).await?;
+    let body = whole(body).await?;
+    let entering = home.before_calling(method_of(&head)).await;
+    identify(&home, &mut head).await?;
+    let response = next.run(Request::from_parts(head, body.into()));
+    match entering {
+        None => Ok(response.await),
+        // A caller who hangs up must not release it early.
+        Some(entering) => tokio::spawn(response.inspect(|_| drop(entering)))
+            .await
+            .map_err(|error| Error::Unavailable(error.to_string())),
+    }
+}
+
+fn method_of(head: &Parts) -> &str {
+    head.uri.path().trim_start_matches("/api/")
+}
+
+/// Names in a request the member whom its token acts for, if that token may call the method.
+async fn identify(home: &Home, head: &mut Parts) -> Result<(), Error> {
+    let (method, token) = (method_of(head), bearer(&head.headers).unwrap_or_default());
+    let hash = digest(token);
+    let did = if let Some(member) = home.caller(token, method).await? {
+        member.did
+    } else if let Some(did) = home.app_member(hash).await? {
+        if !APP_METHODS.contains(&method) {
+            return Err(Error::Forbidden(
+                "a member's token cannot do this; use the command line".into(),
+            ));
+        }
+        if home.site.has_proxy() && head.extensions.get() != Some(&Way::Proxy) {
+            let origin = home.site.origin();
+            return Err(Error::Forbidden(format!(
+                "send this token only to {origin}, since others can take a port"
+            )));
+        }
+        head.extensions.insert(AppToken(hash));
+        did
+    } else {
+        return Err(Error::Unauthorized(
+            "the credential is missing or wrong; send the token in api.json, in the personal \
+             server's folder, as a bearer token"
+                .into(),
+        ));
+    };
+    let did = did.as_str().parse().expect("a DID is plain ASCII");
+    head.headers.insert(MEMBER_HEADER, did);
+    Ok(())
+}
+
+async fn whole(body: Body) -> Result<Bytes, Error> {
+    let bytes = axum::body::to_bytes(body, REQUEST_BYTES).await;
+    bytes.map_err(|_| {
+        Error::Invalid(format!(
+            "the request is cut short, or past the limit of {REQUEST_BYTES} bytes"
+        ))
+    })
 }
 
 /// The member that a request names, and its input.
 async fn parse<M: Method>(request: Request) -> Result<(Option<String>, M), Error> {
     let named = request.headers().get(MEMBER_HEADER);
     let named = named.map(|name| String::from_utf8_lossy(name.as_bytes()).into_owned());
-    let body = axum::body::to_bytes(request.into_body(), REQUEST_BYTES).await;
-    let body = body.map_err(|_| {
-        Error::Invalid(format!(
-            "the request is cut short, or past the limit of {REQUEST_BYTES} bytes"
-        ))
-    })?;
+    let body = whole(request.into_body()).await?;
     let input = strictly(&body).map_err(|error| {
         Error::Invalid(format!(
             "this is not the JSON that {} takes: {error}",

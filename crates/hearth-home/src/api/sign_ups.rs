@@ -17,7 +17,14 @@ pub struct SetSignUps {
     pub disk_bytes: Option<u64>,
 }
 
-/// Asks for those terms.
+/// Shuts out a member who signed up, and has their account erased when the server next starts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveSignUp {
+    /// Their name on this server, or their DID.
+    pub member: String,
+}
+
+/// Asks for each group's terms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListSignUps {}
 

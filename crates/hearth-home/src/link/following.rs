@@ -15,6 +15,7 @@ use super::news::Audience;
 use super::{Link, News, Note};
 use crate::api::Withdrawals;
 use crate::store::groups::Membership;
+use crate::store::rooms;
 
 /// Bytes of bodies that a view holds.
 pub(crate) const VIEW_BODY_BYTES: usize = Room::HOME.body_bytes;
@@ -108,6 +109,27 @@ impl Link {
             })
         };
         self.groups.iter().filter_map(membership).collect()
+    }
+
+    /// Whether a group is followed for a member, or is being asked for.
+    pub(crate) fn follows(&self, group: GroupId, member: &Did) -> bool {
+        let seat = self.groups.get(&group).and_then(|it| it.seats.get(member));
+        seat.is_some_and(|it| !it.is_forgotten())
+    }
+
+    /// Whether a member, who may have a limited room, can follow this group.
+    pub(crate) fn has_room_for(
+        &self,
+        group: GroupId,
+        member: &Did,
+        room: Option<&rooms::Room>,
+    ) -> bool {
+        room.is_none_or(|room| {
+            let counts = |it: &&GroupId| !room.free.contains(it) && self.follows(**it, member);
+            room.free.contains(&group)
+                || self.follows(group, member)
+                || self.groups.keys().filter(counts).count() < room.most_views()
+        })
     }
 
     /// The members here who wait to be let into a group that they cannot read.

@@ -15,7 +15,7 @@ use crate::Error;
 use crate::api::KnownDevice;
 use crate::link::Note;
 use crate::store::edits::{self, DISOWNED, Fate, Stored};
-use crate::store::{forgotten, groups, members, settings};
+use crate::store::{forgotten, groups, members, rooms, settings};
 use crate::views::CONFIRM_PATIENCE;
 
 /// The groups that are asked at once whether a device is revoked.
@@ -186,10 +186,14 @@ impl Resident {
         }
 
         let named = self.last_names().await?;
+        let room = home.db.read(move |db| rooms::of(db, &did)).await?;
         let alone = home.members.read().iter().len() == 1;
         let (mut link, mut wanted) = (home.link.lock(), Vec::new());
         let believed = alone && theirs.epoch == link.host().epoch;
         for (group, standing, since) in theirs.groups.into_iter().take(GROUPS) {
+            if !link.has_room_for(group, &did, room.as_ref()) {
+                continue;
+            }
             let seat = link.seat(group, &did).copied();
             if seat.is_none_or(|seat| seat.standing.is_none()) && link.trouble().is_none() {
                 let (home, member) = (home.clone(), self.member.clone());

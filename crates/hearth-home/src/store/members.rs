@@ -58,6 +58,7 @@ pub(crate) fn put(db: &Connection, member: &Row) -> Result<(), Error> {
     {
         return Err(name_taken(&member.name));
     }
+    super::removals::undo(db, &member.did)?;
     let device = KnownDevice {
         key: member.device,
         name: String::new(),

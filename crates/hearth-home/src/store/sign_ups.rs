@@ -1,7 +1,7 @@
 //! Who may sign up here, who has, and the limits on both.
 
 use hearth_core::page::Invite;
-use hearth_core::{Action, Class, Did, GroupId};
+use hearth_core::{Did, GroupId};
 use rusqlite::{Connection, Params};
 
 use super::{did, execute, rows};
@@ -14,7 +14,7 @@ const HOUR_MS: u64 = 3_600_000;
 
 fn select(db: &Connection, which: &str, params: impl Params) -> Result<Vec<SignUpTerms>, Error> {
     let sql = format!(
-        "SELECT *, (SELECT count(*) FROM sign_ups WHERE grp = it.grp) AS signed_up
+        "SELECT *, (SELECT count(*) FROM sign_ups WHERE grp = it.grp AND NOT removed) AS signed_up
          FROM sign_up_terms AS it {which}"
     );
     rows(db, &sql, params, |row| {
@@ -82,31 +82,19 @@ pub(crate) fn add(
 ) -> Result<(), Error> {
     let left = vacancy(db, group, invite, now_ms)? - 1;
     let row = (member.as_str(), group.0, invite.id.0, left, now_ms);
-    execute(db, "INSERT INTO sign_ups VALUES (?, ?, ?, ?, ?, 0)", row).map(drop)
+    execute(db, "INSERT INTO sign_ups VALUES (?, ?, ?, ?, ?, 0, 0)", row).map(drop)
 }
 
-/// The bytes that a member who signed up has used, and those that they may.
-pub(crate) fn disk(db: &Connection, member: &Did) -> Result<Option<(u64, u64)>, Error> {
-    let sql =
-        "SELECT bytes, disk_bytes FROM sign_ups JOIN sign_up_terms USING (grp) WHERE member = ?";
-    Ok(rows(db, sql, [member.as_str()], |row| Ok(row.try_into()?))?.pop())
-}
-
-/// Refuses the edit that has just been stored, if it takes its member past their limit. Texts stop
-/// first and withdrawals last, so whoever is full can still moderate, leave, and retract everything.
-pub(crate) fn check_room(db: &Connection, member: &Did, action: &Action) -> Result<(), Error> {
-    let times = match action.class() {
-        Class::Withdrawal => 4,
-        _ if action.content().is_none() => 2,
-        _ => 1,
-    };
-    match disk(db, member)? {
-        Some((used, limit)) if used > limit.saturating_mul(times) => Err(Error::Invalid(
-            "you have used all your room on this server; retract some posts with large files, or \
-             ask whoever runs it for more"
+/// Whether someone has signed up here. One whom the operator has removed is refused.
+pub(crate) fn has_signed_up(db: &Connection, member: &Did) -> Result<bool, Error> {
+    let sql = "SELECT removed FROM sign_ups WHERE member = ?";
+    match rows(db, sql, [member.as_str()], |row| Ok(row.get(0)?))?.pop() {
+        Some(true) => Err(Error::Forbidden(
+            "Whoever runs this server has removed your account. Your recovery phrase still works on \
+             a server of your own."
                 .into(),
         )),
-        _ => Ok(()),
+        found => Ok(found.is_some()),
     }
 }
 

@@ -16,12 +16,14 @@ pub(crate) struct Session {
 }
 
 /// Adds a session, and drops those that have ended. A member keeps the 1,000 that were used last.
+/// One who has been removed gets none.
 pub(crate) fn add_session(
     db: &Connection,
     id: Hash,
     new: &Session,
     now_ms: u64,
 ) -> Result<(), Error> {
+    super::sign_ups::has_signed_up(db, &new.member)?;
     execute(db, "DELETE FROM sessions WHERE expires_ms <= ?", [now_ms])?;
     let sql = "DELETE FROM sessions WHERE id IN
                (SELECT id FROM sessions WHERE member = ? ORDER BY expires_ms DESC LIMIT -1 OFFSET 999)";

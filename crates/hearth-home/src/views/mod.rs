@@ -36,6 +36,7 @@ use crate::api::AsOf;
 use crate::home::Home;
 use crate::link::Link;
 use crate::members::Member;
+use crate::store::rooms;
 
 /// How long a read waits for its confirmation. It outlasts an election.
 pub(crate) const CONFIRM_PATIENCE: Duration = Duration::from_secs(3);
@@ -84,10 +85,7 @@ impl Home {
         patience: Duration,
     ) -> Result<Visit<'a>, Error> {
         let began = Instant::now();
-        if self.link.lock().has_forgotten(group, &member.did) {
-            self.set_forgotten(group, member.did, false).await?;
-        }
-        let ticket = self.link.lock().ask(group, member.did);
+        let ticket = self.begin_visit(group, member.did).await?;
         let hopeful = |link: &mut Link| {
             let offline = link
                 .trouble()
@@ -127,6 +125,28 @@ impl Home {
             Err(_) => {}
         }
         Ok(visit)
+    }
+
+    /// Asks for a group's view, and returns the ticket. A member needs room for one that is new to them.
+    async fn begin_visit(&self, group: GroupId, did: Did) -> Result<u64, Error> {
+        let is_new = !self.link.lock().follows(group, &did);
+        let room = match is_new {
+            true => self.db.read(move |db| rooms::of(db, &did)).await?,
+            false => None,
+        };
+        {
+            let mut link = self.link.lock();
+            if !link.has_room_for(group, &did, room.as_ref()) {
+                return Err(rooms::full());
+            }
+            if !link.has_forgotten(group, &did) {
+                return Ok(link.ask(group, did));
+            }
+            // It takes its room now, ahead of any other visit.
+            link.keep_seat(group, did).forgotten = false;
+        }
+        self.set_forgotten(group, did, false).await?;
+        Ok(self.link.lock().ask(group, did))
     }
 
     /// Why a visit shows nothing.

@@ -8,6 +8,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use hearth_core::Did;
 use serde::Serialize;
+use tokio::sync::OwnedRwLockReadGuard;
 
 use super::resuming::Secret;
 use crate::Error;
@@ -50,7 +51,18 @@ const METHODS: &[&str] = &[
     api::Write::NAME,
 ];
 
+/// Those of them that make a new way in.
+const WAYS_IN: [&str; 2] = [api::AddPasskey::NAME, api::MakeWebLink::NAME];
+
 impl Home {
+    /// What to hold from judging a token until its call of `method` is done.
+    pub(crate) async fn before_calling(&self, method: &str) -> Option<OwnedRwLockReadGuard<()>> {
+        match WAYS_IN.contains(&method) {
+            true => Some(self.site.entering.clone().read_owned().await),
+            false => None,
+        }
+    }
+
     pub(crate) async fn web_link(&self, member: &Member) -> Result<WebLink, Error> {
         let key = self
             .site
@@ -62,17 +74,17 @@ impl Home {
     }
 
     pub(crate) async fn sign_out(&self, member: &Member) -> Result<Done, Error> {
-        let did = member.did;
+        let (did, _alone) = (member.did, self.site.entering.write().await);
         self.site.tokens.end_links(&did);
         let end = move |db: &_| web::end_sessions(db, &did).and(passkeys::remove(db, &did, None));
-        self.db.write(end).await?;
+        self.db.write_urgently(end).await?;
         Ok(Done {})
     }
 
     pub(crate) async fn end_session(&self, token: &str) -> Result<Done, Error> {
         if let Some(secret) = self.site.tokens.session(token.as_bytes()) {
             self.db
-                .write(move |db| web::end_session(db, secret.id()))
+                .write_urgently(move |db| web::end_session(db, secret.id()))
                 .await?;
         }
         Ok(Done {})
@@ -140,6 +152,7 @@ pub(super) async fn sign_in(
     headers: HeaderMap,
     key: Bytes,
 ) -> Result<Json<Granted>, Error> {
+    let _entering = home.site.entering.read().await;
     let (tokens, now_ms) = (&home.site.tokens, now_ms());
     let did = tokens.take_link(&key, now_ms).ok_or_else(|| {
         let why =

@@ -18,7 +18,7 @@ use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
 use hearth_core::Hash;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, RwLock};
 
 use super::entry::Challenges;
 use super::tokens::Tokens;
@@ -79,6 +79,9 @@ pub(crate) struct Site {
     pub(super) domain: String,
     pub(super) tokens: Tokens,
     pub(super) challenges: Challenges,
+    /// Shared by those who trade one way in for another, such as a session for a link. Signing out
+    /// everywhere takes it alone, and so misses none.
+    pub(super) entering: Arc<RwLock<()>>,
     /// Told when a browser asks to be notified.
     pub(super) subscribed: Notify,
 }
@@ -102,6 +105,7 @@ impl Site {
             origins: first.chain(local).collect(),
             tokens: Tokens::new(proxy.is_some()),
             challenges: Challenges::new(),
+            entering: Arc::default(),
             subscribed: Notify::new(),
             domain,
             own,

@@ -53,7 +53,10 @@ impl Tab {
 
     /// Whether the open group was forgotten while it was open. To show it would follow it again.
     pub(super) fn has_forgotten(&self, link: &mut Link, open: Option<GroupId>) -> bool {
-        let is_kept = |group: &GroupId| link.seat(*group, &self.did).is_some_and(|seat| seat.kept);
+        let is_kept = |group: &GroupId| {
+            link.seat(*group, &self.did)
+                .is_some_and(|seat| seat.kept && !seat.is_forgotten())
+        };
         let (now, mut before) = (open.filter(is_kept), self.kept.lock());
         let has_forgotten = open.is_some() && *before == open && now.is_none();
         if !has_forgotten {

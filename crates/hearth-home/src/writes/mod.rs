@@ -34,7 +34,7 @@ use crate::api::EditState;
 use crate::home::{Home, now_us};
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
-use crate::store::{members, offers, records, resends, sign_ups, uploads};
+use crate::store::{members, offers, records, resends, rooms, uploads};
 
 /// Pending edits of all members together. Past it, only withdrawals are accepted.
 const PENDING_EDITS: usize = 1_000_000;
@@ -119,6 +119,7 @@ impl Prepared {
                 since: 0,
             },
         )?;
+        let is_new_group = db.changes() > 0;
         let added = edits::put(db, stored)?;
         if self.record.as_ref().is_some_and(|it| !it.uncached) && stored.stands() {
             // An upload ends with its text.
@@ -130,8 +131,9 @@ impl Prepared {
         if added && stored.edit.action.class() != Class::Withdrawal {
             resends::tie(db, stored)?;
         }
-        if added {
-            sign_ups::check_room(db, &member, &stored.edit.action)?;
+        // A peer can bring an edit first, and its record later.
+        if added || self.record.is_some() {
+            rooms::check(db, stored, is_new_group)?;
         }
         if added && self.is_guess {
             crate::store::guesses::add(db, stored.id())?;

@@ -65,6 +65,28 @@ test("a browser that has signed out is told no more", async () => {
   assert.deepEqual(services[0].requests, []);
 });
 
+test("a notice that a service fails to take is sent again, until that says the browser has gone", async () => {
+  const { home, invite } = await openHouse("mill", [], LOOPBACK);
+  const [{ tab: wren }, olive] = [await signUp(await invite(), "Wren"), await signIn(home)];
+  const [failing, sound] = [await PushService.start(), await PushService.start()];
+  await failing.subscribe(olive);
+  await olive.sees("Stop notifying me here");
+  failing.status = 503;
+  await send(wren, "@Olive hello");
+  const notice = await failing.next();
+
+  // A restart only spares the test the minute until the next try.
+  failing.status = 410;
+  await dev.goOnline("mill");
+  assert.equal(await failing.next(), notice);
+  const laptop = await signIn(home);
+  await sound.subscribe(laptop);
+  await laptop.sees("Stop notifying me here");
+  await send(wren, "@Olive again");
+  assert.match(await sound.next(), /at=1/);
+  assert.deepEqual(failing.requests, []);
+});
+
 test("a push address in a private network is refused", async () => {
   const [{ home }, service] = [await openHouse("shed"), await PushService.start()];
   const olive = await signIn(home);

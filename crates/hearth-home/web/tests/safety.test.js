@@ -121,6 +121,7 @@ test("a session is for one member, whoever else lives on the server", async () =
     "add-member",
     "set-sign-ups",
     "list-sign-ups",
+    "create-token",
     "import",
     "offer-pairing",
     "add-peer",

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Subcommand;
-use hearth_home::api::{ListSignUps, SetSignUps};
+use hearth_home::api::{ListSignUps, RemoveSignUp, SetSignUps};
 
 use super::Session;
 use crate::output;
@@ -27,6 +27,11 @@ pub(crate) enum Command {
         /// The group's id or name
         group: String,
     },
+    /// Shut out someone who signed up, and free their place. Their records are erased when the server next starts
+    Remove {
+        /// Their name in `hearth account list`, or their DID
+        name: String,
+    },
     /// List the groups, and how many have signed up for each
     List,
 }
@@ -48,6 +53,7 @@ impl Command {
                 disk,
             } => set(group, people, disk),
             Self::Close { group } => set(group, 0, None),
+            Self::Remove { name } => session.home.call(&RemoveSignUp { member: name }),
             Self::List => session.home.call(&ListSignUps {}),
         };
         session.show(&all?, |all| {

@@ -8,15 +8,18 @@ CREATE TABLE sign_up_terms (
 ) WITHOUT ROWID;
 
 -- The members who signed up. `uses_left` is what the invite had left after them. `bytes` counts
--- their records, and each edit as its size and 1,024 more for its indexes and proofs.
+-- their records, and each edit as its size and 1,024 more for its indexes and proofs. The row of one who
+-- is `removed` outlasts their account, since they have used their invite.
 CREATE TABLE sign_ups (
     member TEXT PRIMARY KEY,
     grp BLOB NOT NULL,
     invite BLOB NOT NULL,
     uses_left INTEGER NOT NULL,
     time_ms INTEGER NOT NULL,
-    bytes INTEGER NOT NULL DEFAULT 0
+    bytes INTEGER NOT NULL DEFAULT 0,
+    removed INTEGER NOT NULL DEFAULT 0
 ) WITHOUT ROWID;
+CREATE INDEX memberships_by_member ON memberships (member);
 CREATE TRIGGER charge_for_edit AFTER INSERT ON edits BEGIN
     UPDATE sign_ups SET bytes = bytes + 1024 + length(new.run) WHERE member = new.author;
 END;

@@ -75,6 +75,7 @@ pub(super) async fn sign_in(
     Json(assertion): Json<Assertion>,
 ) -> Result<Json<Begun>, Error> {
     let (id, site) = (assertion.id.clone(), &home.site);
+    let _entering = site.entering.read().await;
     let found = home.db.read(move |db| passkeys::get(db, &id)).await?;
     let (did, key) = found.ok_or_else(|| {
         Error::NotFound("This passkey was removed. Use your recovery phrase.".into())

@@ -17,7 +17,7 @@ use crate::Error;
 use crate::api::{Change, SetSignUps, Settle, SignUpTerms, SignUps, WriteOnce};
 use crate::home::Home;
 use crate::members::Member;
-use crate::store::sign_ups;
+use crate::store::{removals, sign_ups};
 use crate::views::CONFIRM_PATIENCE;
 use crate::web::gather::Group;
 use crate::web::sessions::{Begun, now_ms};
@@ -116,6 +116,17 @@ impl Home {
     pub(crate) async fn sign_ups(&self) -> Result<SignUps, Error> {
         let groups = self.db.read(sign_ups::all_terms).await?;
         Ok(SignUps { groups })
+    }
+
+    pub(crate) async fn remove_sign_up(&self, name: &str) -> Result<SignUps, Error> {
+        let did = self.member(Some(name)).await?.did;
+        let begin = move |db: &_| removals::begin(db, &did);
+        if !self.db.write_urgently(begin).await? {
+            return Err(Error::Invalid(format!(
+                "{name} did not sign up from a link, and so cannot be removed"
+            )));
+        }
+        self.sign_ups().await
     }
 
     /// A code's group and its invite, if the operator has named that group and the host confirms the invite.
@@ -224,10 +235,7 @@ impl Home {
             action: naming,
         };
         device.draft(Some(code.group), &trial)?;
-        let has_vacancy = || {
-            self.db
-                .read(move |db| Ok(sign_ups::disk(db, &did)?.is_some()))
-        };
+        let has_vacancy = || self.db.read(move |db| sign_ups::has_signed_up(db, &did));
         let invite = match has_vacancy().await? {
             true => None,
             false => Some(self.invite_in_force(&code).await?.1),

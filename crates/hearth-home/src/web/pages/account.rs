@@ -5,21 +5,21 @@ use maud::{Markup, html};
 
 use crate::Error;
 use crate::api::{Block, MakeWebLink, RemovePasskey, SignOut};
-use crate::store::{passkeys, sign_ups};
+use crate::store::{passkeys, rooms};
 use crate::web::gather::{Group, Look};
 use crate::web::html::{Call, card, time};
 use crate::web::push::Sender;
 
 pub(super) async fn cards(look: &Look<'_>) -> Result<Markup, Error> {
     let did = look.me.did;
-    let read = move |db: &_| Ok((passkeys::of(db, &did)?, sign_ups::disk(db, &did)?));
-    let (passkeys, disk) = look.home.db.read(read).await?;
+    let read = move |db: &_| Ok((passkeys::of(db, &did)?, rooms::of(db, &did)?));
+    let (passkeys, room) = look.home.db.read(read).await?;
     let blocked = look.tab.reading.blocked();
     Ok(html! {
         (card("Notifications", notifications(look)))
         (card("Signing in", signing_in(&passkeys)))
         @if !blocked.is_empty() { (card("Blocked", html! { div { @for did in blocked { (blocked_row(look, did)) } } })) }
-        @if let Some(disk) = disk { (card("This server", lodging(look, disk))) }
+        @if let Some(room) = room { (card("This server", lodging(look, &room))) }
     })
 }
 
@@ -77,11 +77,11 @@ fn signing_in(passkeys: &[(String, u64)]) -> Markup {
 }
 
 /// For a member who signed up on someone else's server.
-fn lodging(look: &Look, (used, limit): (u64, u64)) -> Markup {
+fn lodging(look: &Look, room: &rooms::Room) -> Markup {
     let mib = |bytes: u64| format!("{:.1}", bytes as f64 / f64::from(1 << 20));
     let server = look.home.link.lock().servers().into_iter().next();
     html! {
-        p { "You have used " (mib(used)) " of your " (mib(limit)) " MiB here." }
+        p { "You have used " (mib(room.used())) " of your " (mib(room.limit)) " MiB here." }
         p.muted { "Whoever runs this server can read what you can, and could write as you. They do not have your recovery phrase, so you can always leave and shut this server out." }
         details {
             summary { "Move to a server of your own" }

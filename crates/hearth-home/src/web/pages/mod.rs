@@ -73,9 +73,12 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
     // Those that the member cannot see come last.
     groups.sort_by_key(|it| it.name.is_none());
     look.home.recall_names(look.me.did, &mut groups).await?;
+    // One that is forgotten is offered only for retracting from.
+    let mut followed = groups.clone();
+    followed.retain(|it| look.home.link.lock().follows(it.group, &look.me.did));
     let mut place = look.place.clone();
     if place.page.is_none() {
-        place.group = place.group.or(groups.first().map(|first| first.group));
+        place.group = place.group.or(followed.first().map(|first| first.group));
     }
     let group = match place.group {
         Some(id) => Some((id, look.group(id).await)),
@@ -92,7 +95,7 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
     if place.channel.is_none() {
         look.tab.reading.close();
     }
-    let menu = menu::menu(look, &place, &groups, group.as_ref()).await?;
+    let menu = menu::menu(look, &place, &followed, group.as_ref()).await?;
     let dialog = dialogs::dialog(look, group.as_ref()).await?;
     let retracted = look.retracted_of_kept().await?;
     let body = html! {

@@ -9,6 +9,15 @@ use crate::api::{Change, ForgetGroup, GroupSummary};
 use crate::web::gather::Look;
 use crate::web::html::{Call, card, icon, unsent};
 
+/// The button that ends the following of a group, for someone who is not in it and has not asked to be.
+pub(super) fn forgetting(group: GroupId, standing: Option<Standing>) -> Markup {
+    html! {
+        @if !matches!(standing, Some(Standing::Active | Standing::Requested)) {
+            (Call::of(&ForgetGroup { group: group.to_string() }).then("#page=groups").button("button", "Forget this group"))
+        }
+    }
+}
+
 /// Where someone stands who is not in a group.
 pub(super) fn standing(standing: Option<Standing>) -> &'static str {
     match standing {
@@ -71,9 +80,7 @@ pub(super) async fn pane(
                 @if is_shut { (Call::write(id, Change::Join {}).button("button", if was_in { "Try to join again" } else { "Try to join" })) }
                 @if is_shut && stands == Some(Standing::Requested) { (withdrawal(id)) }
                 @if may_ask { (Call::write(id, Change::RequestJoin {}).button("button primary", "Ask to join")) }
-                @if why.is_some() && stands.is_none() {
-                    (Call::of(&ForgetGroup { group: id.to_string() }).then("#page=groups").button("button", "Forget this group"))
-                }
+                @if why.is_some() { (forgetting(id, stands)) }
             }
         }
         @if !unsaved.is_empty() {

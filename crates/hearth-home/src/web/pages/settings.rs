@@ -6,7 +6,7 @@ use maud::{Markup, html};
 use super::Pane;
 use super::dialogs::permission;
 use crate::Error;
-use crate::api::{Change, ForgetGroup, Status};
+use crate::api::{Change, Status};
 use crate::web::gather::{Group, Subject};
 use crate::web::html::{Call, card, check, counted, field, person, time, unsent};
 
@@ -157,9 +157,10 @@ fn membership(group: &Group) -> Markup {
                 (Call::write(group.id, Change::Leave {})
                     .confirm_as(group, &Action::Leave {})
                     .button("button danger", "Leave the group"))
-            } @else if group.standing.is_none() {
-                (Call::of(&ForgetGroup { group: group.id.to_string() }).then("#page=groups").button("button", "Forget this group"))
-            } @else { p.muted { (super::outside::standing(group.standing)) } }
+            } @else {
+                @if group.standing.is_some() { p.muted { (super::outside::standing(group.standing)) } }
+                (super::outside::forgetting(group.id, group.standing))
+            }
             (unsent::marks(group, Subject::Member(group.look.me.did)))
         }
     }

@@ -24,6 +24,8 @@ export class PushService {
   /** What has come, and has not been taken. @type {{ authorization?: string, body: Buffer }[]} */
   requests = [];
   origin = "";
+  /** What it answers a well-formed request with. */
+  status = 201;
 
   static async start() {
     const service = new PushService();
@@ -31,7 +33,7 @@ export class PushService {
       const { authorization, ttl, "content-encoding": encoding } = request.headers;
       const [body, isGood] = [await buffer(request), ttl && encoding === "aes128gcm"];
       if (isGood) service.requests.push({ authorization, body });
-      reply.writeHead(isGood ? 201 : 400).end();
+      reply.writeHead(isGood ? service.status : 400).end();
     });
     await once(server.listen(0, "127.0.0.1").unref(), "listening");
     const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());

@@ -1,0 +1,121 @@
+//! Removing a member who signed up.
+//!
+//! They are shut out at once. Their account is erased when the server next starts, since no task then
+//! holds any of it. Their posts stay in their groups.
+
+use hearth_core::{Did, GroupId, PublicKey};
+use rusqlite::Connection;
+
+use super::{did, execute, groups, rows, slots, witnessed};
+use crate::Error;
+
+/// The tables with a row for an edit's `id`.
+const OF_EDITS: [&str; 4] = ["attested", "guesses", "late_proofs", "uploads"];
+/// The tables of a member's own, by the column that names them. Tombstones and retractions are also kept
+/// for people who never lived here, and so stay.
+const OF_MEMBERS: [(&str, &[&str]); 4] = [
+    ("author", &["edits", "offers", "returns", "unreported"]),
+    ("did", &["members"]),
+    (
+        "member",
+        &[
+            "app_tokens",
+            "blocks",
+            "devices",
+            "memberships",
+            "notified",
+            "passkeys",
+            "peers",
+            "read_marks",
+            "read_replies",
+            "sessions",
+        ],
+    ),
+    ("reporter", &["complaints"]),
+];
+
+/// Frees a member's place and ends their tokens, peers and sessions. Returns whether they had signed up.
+pub(crate) fn begin(db: &Connection, member: &Did) -> Result<bool, Error> {
+    let member = [member.as_str()];
+    if execute(
+        db,
+        "UPDATE sign_ups SET removed = 1 WHERE member = ?",
+        member,
+    )? == 0
+    {
+        return Ok(false);
+    }
+    for table in ["app_tokens", "peers", "sessions"] {
+        execute(db, &format!("DELETE FROM {table} WHERE member = ?"), member)?;
+    }
+    Ok(true)
+}
+
+/// The operator has taken someone in again, as an ordinary member.
+pub(super) fn undo(db: &Connection, member: &Did) -> Result<(), Error> {
+    let sql = "DELETE FROM sign_ups WHERE member = ? AND removed";
+    execute(db, sql, [member.as_str()]).map(drop)
+}
+
+/// Erases the accounts that are removed, and returns their device keys. One waits while a group of its
+/// own has yet to answer a withdrawal. A sign-up that a crash cut short gives back its place and its invite.
+pub(crate) fn finish(db: &Connection) -> Result<Vec<PublicKey>, Error> {
+    let sql = "DELETE FROM sign_ups WHERE NOT removed AND member NOT IN (SELECT did FROM members)";
+    execute(db, sql, [])?;
+    let sql = "SELECT did, device FROM sign_ups CROSS JOIN members ON did = member WHERE removed AND NOT EXISTS
+               (SELECT 1 FROM edits INDEXED BY pending_edits WHERE pending AND author = did AND withdraws
+                AND grp IN (SELECT grp FROM memberships WHERE member = did AND standing NOT NULL))";
+    let due = rows(db, sql, [], |row| {
+        Ok((did(row, "did")?, PublicKey(row.get("device")?)))
+    })?;
+    let erased = |(member, device)| erase(db, &member).map(|()| device);
+    due.into_iter().map(erased).collect()
+}
+
+fn erase(db: &Connection, member: &Did) -> Result<(), Error> {
+    let member = [member.as_str()];
+    let sql = "SELECT grp FROM memberships GROUP BY grp HAVING min(member = ?)";
+    let theirs_alone = rows(db, sql, member, |row| Ok(GroupId(row.get(0)?)))?;
+    slots::erase(
+        db,
+        "DELETE FROM records WHERE owner = ? RETURNING slot, size",
+        member,
+    )?;
+    for table in OF_EDITS {
+        let sql =
+            format!("DELETE FROM {table} WHERE id IN (SELECT id FROM edits WHERE author = ?)");
+        execute(db, &sql, member)?;
+    }
+    for (column, tables) in OF_MEMBERS {
+        for table in tables {
+            execute(
+                db,
+                &format!("DELETE FROM {table} WHERE {column} = ?"),
+                member,
+            )?;
+        }
+    }
+    theirs_alone.into_iter().try_for_each(|group| {
+        groups::erase_view(db, group)?;
+        witnessed::forget(db, group)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_table_of_a_member_is_left_out() {
+        let mut db = Connection::open_in_memory().unwrap();
+        crate::store::schema::upgrade(&mut db, 0).unwrap();
+        let sql = "SELECT t.name, c.name FROM sqlite_schema AS t, pragma_table_info(t.name) AS c
+                   WHERE t.type = 'table' AND t.name != 'sign_ups' AND c.name IN ('author', 'member')";
+        let found: Vec<(String, String)> = rows(&db, sql, [], |row| Ok(row.try_into()?)).unwrap();
+        assert!(!found.is_empty());
+        for (table, column) in found {
+            let lists = |(by, tables): &(&str, &[&str])| *by == column && tables.contains(&&*table);
+            assert!(OF_MEMBERS.iter().any(lists), "{table}");
+        }
+    }
+}
