@@ -79,6 +79,18 @@ class Residue:
 
 
 @dataclass
+class Payment:
+    """The host's word that ended an owner's debt for a text."""
+
+    edit: bytes
+    server: str
+    received: float
+    word: str
+    has_file: bool
+    """The host also confirmed the file that the text pins."""
+
+
+@dataclass
 class Observation:
     """What the run judged for itself, such as a process that died."""
 
@@ -109,6 +121,30 @@ class History:
     outages: list[Outage] = field(default_factory=list)
     residues: list[Residue] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)
+    away: list[str] = field(default_factory=list)
+    """The members who send their edits, but are never there to be asked for a text."""
+    crashes: list[float] = field(default_factory=list)
+    """When nodes had just been killed."""
+    payments: list[Payment] = field(default_factory=list)
+    replicas: dict[bytes, list[str]] = field(default_factory=dict)
+    """The nodes that hold each group at the end."""
+    cached: list[Residue] = field(default_factory=list)
+    """What the nodes had once the debts were paid, and before everything was read."""
+    has_evicted: bool = False
+    """Some node's cache had been full by then."""
+
+    def groups(self) -> list[bytes]:
+        return list(dict.fromkeys(edit.group for edit in self.edits))
+
+    def saved(self) -> dict[bytes, int]:
+        """The number that each edit was acknowledged with."""
+        said = ((one.edit, one.answer or {}) for one in self.answers)
+        return {edit: answer["saved"] for edit, answer in said if "saved" in answer}
+
+    def first_sent(self) -> dict[bytes, float]:
+        """When a sound copy of each edit first left."""
+        answers = sorted(self.answers, key=lambda answer: answer.sent, reverse=True)
+        return {answer.edit: answer.sent for answer in answers if not answer.damaged}
 
     def observe(self, promise: str, held: object, what: str) -> None:
         self.observations.append(Observation(promise, bool(held), what))
@@ -137,10 +173,15 @@ class History:
             self.outages.append(Outage(servers or sorted(asked), first, last))
 
     def add_disk(self, server: str, found: Mapping[str, Sequence[str]]) -> None:
+        self.residues += self.residues_in(server, found)
+
+    def residues_in(self, server: str, found: Mapping[str, Sequence[str]]) -> list[Residue]:
         """`found` has the digits of the texts in each of a node's files, of any run."""
-        for file, texts in found.items():
-            if edits := [self.texts[digits] for digits in texts if digits in self.texts]:
-                self.residues.append(Residue(server, file, edits))
+        return [
+            Residue(server, file, edits)
+            for file, texts in found.items()
+            if (edits := [self.texts[digits] for digits in texts if digits in self.texts])
+        ]
 
 
 RECORDS: dict[str, type] = {
@@ -151,4 +192,6 @@ RECORDS: dict[str, type] = {
     "outages": Outage,
     "residues": Residue,
     "observations": Observation,
+    "payments": Payment,
+    "cached": Residue,
 }

@@ -10,6 +10,7 @@ from hearthcheck.check.bodies import forbidden_texts
 from hearthcheck.check.facts import frames_of, header
 from hearthcheck.history import Answer, Call, Feed, History, Outage
 from hearthcheck.model.formats import Map, cid_of, decode, encode, post_uri
+from hearthcheck.model.rules import Edit
 
 Doctor = Callable[[History], None]
 DOCTORS: dict[str, tuple[Promise, Doctor]] = {}
@@ -324,6 +325,40 @@ def a_body_that_may_be_shown_is_said_to_be_withdrawn(history: History) -> None:
     body = output["bodies"].pop()
     ref = {"uri": body["uri"], "cid": cid_of(body["bytes"])}
     output["absent"] = [{"body": ref, "why": "withdrawn"}]
+
+
+def two_saved_edits(history: History) -> list[Edit]:
+    """The founder's first two channels in the public group, in the log's order."""
+    channels = [edit for edit in history.edits if "createChannel" in edit.action][:2]
+    return sorted(channels, key=lambda edit: history.saved()[edit.id])
+
+
+@breaks(Promise.ORDER)
+def an_edit_passes_one_that_it_is_behind(history: History) -> None:
+    earlier, later = two_saved_edits(history)
+    earlier.behind = [later.id]
+
+
+@breaks(Promise.ORDER)
+def an_edit_passes_the_start_of_its_chain_by_a_rejected_link(history: History) -> None:
+    earlier, later = two_saved_edits(history)
+    link = replace(earlier, id=bytes(28), after=later.id)
+    rejection = {"rejected": {"reason": "abandoned", "message": "It was abandoned."}}
+    history.edits.append(link)
+    history.answers.append(Answer(link.id, "node-1", 0, 0, rejection))
+    earlier.after = link.id
+
+
+@breaks(Promise.ORDER)
+def an_edit_and_its_copy_are_both_saved(history: History) -> None:
+    earlier, later = two_saved_edits(history)
+    later.first = earlier.id
+
+
+@breaks(Promise.ORDER)
+def two_copies_of_an_edit_are_saved(history: History) -> None:
+    for edit in two_saved_edits(history):
+        edit.first = bytes(28)
 
 
 @breaks(Promise.RECOVERY)

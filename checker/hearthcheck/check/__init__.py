@@ -1,7 +1,7 @@
 """Judges a history against each promise."""
 
 from ..history import History
-from . import logs, timing, verdicts
+from . import logs, order, texts, timing, verdicts
 from .access import Access
 from .bodies import Bodies, unerased
 from .decisions import Decisions
@@ -20,8 +20,9 @@ def check(history: History) -> Report:
         report.expect(Promise(observed.promise), observed.held, "{}", observed.what)
     if not report.expect(Promise.RECOVERY, history.servers, "the run did not reach its end"):
         return report
-    for group in dict.fromkeys(edit.group for edit in history.edits):
+    for group in history.groups():
         check_group(history, Facts(history, group, report))
+    texts.check(history, report)
     report.checked[Promise.ERASURE] += sum(len(residue.edits) for residue in history.residues)
     for what in unerased(history):
         report.expect(Promise.ERASURE, False, "{}", what)
@@ -30,6 +31,7 @@ def check(history: History) -> Report:
 
 def check_group(history: History, facts: Facts) -> None:
     verdicts.check(facts)
+    order.check(facts)
     logs.check(facts, history.servers)
     timing.check(facts, history.outages)
     Access(facts).check()

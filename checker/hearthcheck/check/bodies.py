@@ -162,7 +162,7 @@ def borrowed_texts(history: History) -> set[tuple[str, bytes]]:
 
 def forbidden_texts(history: History) -> dict[bytes, str]:
     """The edits whose text no node may keep once all is settled, each with the reason."""
-    saved = {a.edit: a.answer["saved"] for a in history.answers if a.answer and "saved" in a.answer}
+    saved = history.saved()
     reasons = {edit.id: "rejected" for edit in history.edits if edit.id not in saved}
     current: dict[bytes, bytes] = {}
     hidden: set[bytes] = set()

@@ -41,17 +41,15 @@ class Facts:
         self.replies = [(call, call.output) for call in self.calls if call.output]
         self.host: bytes = next(iter(self.edits.values())).action["found"]["host"]
 
-        self.first_sent: dict[bytes, float] = {}
+        self.first_sent = history.first_sent()
         self.verdicts: dict[bytes, Map] = {}
         self.decided: dict[bytes, float] = {}
         """When each edit's verdict was first received."""
         for answer in sorted(self.answers, key=lambda answer: answer.received):
-            if not answer.damaged:
-                sent = self.first_sent.get(answer.edit, answer.sent)
-                self.first_sent[answer.edit] = min(sent, answer.sent)
-                if answer.answer and answer.answer.keys() & {"saved", "rejected"}:
-                    self.verdicts.setdefault(answer.edit, answer.answer)
-                    self.decided.setdefault(answer.edit, answer.received)
+            said = answer.answer or {}
+            if not answer.damaged and said.keys() & {"saved", "rejected"}:
+                self.verdicts.setdefault(answer.edit, said)
+                self.decided.setdefault(answer.edit, answer.received)
 
         self.encoded = self._read_log()
         self.log = [Entry(*decode(entry)) for entry in self.encoded]

@@ -25,6 +25,7 @@ class Replay:
             if edit := self.facts.edits.get(entry.id):
                 self.group.note_tightening(entry, edit)
                 self.group.note_settings(entry, edit)
+                self.group.note_copy(entry, edit)
             self.group.apply(entry)
             self.tree.append(encoded)
             for look in self._due.pop(entry.seq, []):

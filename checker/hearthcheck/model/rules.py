@@ -5,7 +5,7 @@ Of the limits on a group, only that on the different reactions that a post shows
 """
 
 from collections.abc import Container
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from .formats import Map, choice, labelled, present, verifies
@@ -70,6 +70,9 @@ class Edit:
     key: bytes
     after: bytes | None
     action: Map
+    first: bytes | None = None
+    """If it is a copy, its first sending. It does not wait for that, so `after` is None."""
+    behind: list[bytes] = field(default_factory=list)
 
     @property
     def created(self) -> int:
@@ -78,7 +81,7 @@ class Edit:
     def names(self) -> list[bytes]:
         """The edits that its action names."""
         _, fields = choice(self.action)
-        named = [fields[field] for field in NAMING_FIELDS if field in fields]
+        named = [fields[name] for name in NAMING_FIELDS if name in fields]
         return named + ([fields["invitation"]["invite"]] if "invitation" in fields else [])
 
 
@@ -110,11 +113,17 @@ class Group:
         """By action, author and target: the entry that set the bar, if it was saved."""
         self.turns: dict[tuple[str, int], int] = {}
         """By author and channel: when they last posted under slow mode."""
+        self.copies: dict[tuple[str, bytes], int] = {}
+        """By author and first sending: the entry of the copy that was saved."""
         self.tightened = Tightened()
         self.settings: dict[tuple[object, ...], Setting] = {}
         """What has been set since the last loss."""
         self.resumed = 0
         """When an edit last took a step in a seal. One that was created before that may be lost."""
+
+    def note_copy(self, entry: Entry, edit: Edit) -> None:
+        if edit.first:
+            self.copies[edit.author, edit.first] = entry.seq
 
     def note_settings(self, entry: Entry, edit: Edit) -> None:
         """Call it before `entry`, which saves `edit`, is applied."""
@@ -214,6 +223,9 @@ class Decision:
         self.name, self.fields = choice(edit.action)
 
     def effect(self) -> Map:
+        if not all(map(self.decided, self.edit.behind)):
+            raise Waiting
+        self.refuse_a_second_sending()
         seal = self.core.get("seal")
         if not seal or self.name in (*NEVER_WAIT, "report", "endSeal"):
             return self.or_void()
@@ -227,6 +239,13 @@ class Decision:
             if not (may_lack and rejection.reason in MAY_BE_RETURNING):
                 raise
         raise Waiting
+
+    def refuse_a_second_sending(self) -> None:
+        edit = self.edit
+        if edit.first in self.group.saved:
+            raise Rejected("no_change", self.group.saved[edit.first].seq)
+        copy = self.group.copies.get((edit.author, edit.first or edit.id))
+        refuse_if(copy, "no_change" if edit.first else "abandoned", copy)
 
     def or_void(self) -> Map:
         """An edit that tightens, and may answer a lost one, is never found needless."""

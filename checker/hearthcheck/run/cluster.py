@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from itertools import count
 from pathlib import Path
 
-from ..model.formats import Map
+from ..model.formats import Map, base32
 from .connection import LOST, World
 from .links import Links
 
@@ -232,6 +232,17 @@ class Cluster:
         async with self.world.session.get(url, headers=headers, raise_for_status=True) as answer:
             shown: Map = await answer.json()
         return shown
+
+    async def replicas_of(self, group: bytes) -> list[Node]:
+        numbers: list[int] = []
+
+        async def are_named() -> bool:
+            with suppress(*LOST):
+                numbers[:] = (await self.look(self.nodes[0], f"groups/{base32(group)}"))["replicas"]
+            return len(numbers) == self.replicas
+
+        await until(are_named, "a node to name a group's replicas")
+        return [node for node in self.nodes if node.number in numbers]
 
     async def operate(self, *arguments: str) -> str:
         return await self.run("cluster", *arguments, f"--config={self.nodes[0].config}")

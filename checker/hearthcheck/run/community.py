@@ -67,6 +67,8 @@ class Community:
         roots = [founder, *(Device.root(random.randbytes(32)) for _ in range(size))]
         self.members = [Member(root, [root.granting(random.randbytes(32))]) for root in roots]
         self.by_did = {member.root.author: member for member in self.members}
+        self.connected = {root.author: root for root in roots[::2]}
+        """The members who can be asked for their texts."""
         self.group = NO_GROUP
         self.profile: Map = {}
         self.changes_access = False
@@ -102,7 +104,7 @@ class Community:
         invite = self.invite(owner, uses=100_000, lasts_s=86_400)
         joins = [self.join(member.devices[-1], invite.edit.id) for member in self.members[1:]]
         for join in joins[:MODERATORS]:
-            given = {"role": role.edit.id, "member": join.edit.author, "on": True}
+            given: Map = {"role": role.edit.id, "member": join.edit.author, "on": True}
             drafts.append(self.write(owner, "assignRole", after=join.edit.id, **given))
         return [*drafts, role, invite, *joins]
 
@@ -129,8 +131,14 @@ class Community:
         return self.write(self.owner.root, "setProfile", replaces=replaces, profile=profile)
 
     def write(
-        self, device: Device, action: str, after: bytes | None = None, **fields: object
+        self,
+        device: Device,
+        action: str,
+        after: bytes | None = None,
+        first: bytes | None = None,
+        **fields: object,
     ) -> Draft:
+        """With `first`, it is a copy of that edit."""
         random, digits = self.random, self.random.randbytes(16).hex()
         bodies: list[bytes] = []
         uncached = random.random() < self.uncached_share
@@ -140,11 +148,10 @@ class Community:
         skew_s = random.choice([-86_400, 86_400]) if random.random() < 0.03 else 0
         created = int((time.time() + skew_s) * 1e6)
         chosen = {action: present(**fields)}
-        encoded = encode(
-            present(created=created, nonce=random.randbytes(8), after=after, action=chosen)
-        )
+        nonce = first[-8:] if first else random.randbytes(8)
+        encoded = encode(present(created=created, nonce=nonce, after=first or after, action=chosen))
         id = edit_id(self.group, device.key, device.author, encoded)
-        edit = Edit(id, self.group, device.author, device.key, after, chosen)
+        edit = Edit(id, self.group, device.author, device.key, after, chosen, first)
         self.world.history.edits.append(edit)
         if not bodies:
             return Draft(edit, device, encoded, None)

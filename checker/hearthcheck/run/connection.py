@@ -160,15 +160,20 @@ class Connection:
         return answers
 
     async def call(self, caller: Caller, method: str, group: bytes, **fields: object) -> Call:
+        record = await self.call_unrecorded(caller, method, group, **fields)
+        self.world.history.calls.append(record)
+        return record
+
+    async def call_unrecorded(
+        self, caller: Caller, method: str, group: bytes, **fields: object
+    ) -> Call:
         given, sent = present(**fields), monotonic()
         call = {"call": {method: {"group": group, **given}}, **self._pass(caller)}
         reply = await self._ask("call", lambda token: {"token": token, **call})
         name, result = choice(reply["reply"])
         output, error = (None, result["error"]) if name == "problem" else (result, None)
         request = (self.server, self.number, group, *caller.identity(), sent)
-        record = Call(*request, method, given, monotonic(), output, error)
-        self.world.history.calls.append(record)
-        return record
+        return Call(*request, method, given, monotonic(), output, error)
 
     async def follow(
         self, caller: Caller, group: bytes, after: int, channels: list[int] | None = None

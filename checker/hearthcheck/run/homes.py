@@ -16,6 +16,7 @@ from random import Random
 from time import monotonic
 
 from ..check import Promise
+from ..check.texts import is_texts
 from ..model.formats import Map, present, unbase32
 from . import disks
 from .cluster import RECOVERY_S, Cluster, Process, Stuck, until
@@ -53,6 +54,11 @@ class Home:
     """What it last said of each edit that it accepted."""
     seq: int = 0
     """The highest number that its view has shown."""
+
+    def saved_text(self, post: Post) -> str | None:
+        """The digits of the last version that is saved."""
+        saved = [digits for id, digits in post.texts.items() if self.edits[id]["status"] == "saved"]
+        return saved[-1] if saved else None
 
     def command(self, *arguments: str) -> list[str]:
         return [self.hearth, f"--home={self.folder}", "--json", *arguments]
@@ -239,7 +245,8 @@ class Homes:
         """Brings them all online, and judges what they and the nodes are left with."""
         await self.start(online=True)
         findings: list[Finding] = []
-        for look, seconds in ((self._verdicts, RECOVERY_S), (self._texts, erasure_s)):
+        looks = (self._verdicts, RECOVERY_S), (self._cached, RECOVERY_S), (self._texts, erasure_s)
+        for look, seconds in looks:
             end, found = monotonic() + seconds, await look()
             while not all(held for _, held, _ in found) and monotonic() < end:
                 await asyncio.sleep(0.5)
@@ -281,6 +288,21 @@ class Homes:
                         verdicts[some[row["id"]]] = row["verdict"]
         return verdicts
 
+    async def _cached(self) -> list[Finding]:
+        """Every replica has each live text that may be cached, before the group is read again."""
+        live = [
+            digits
+            for home in self.homes
+            for post in home.posts
+            if not (post.retraction or post.uncached) and (digits := home.saved_text(post))
+        ]
+        findings: list[Finding] = []
+        for node in await self.cluster.replicas_of(unbase32(self.group)):
+            found = await asyncio.to_thread(disks.search, node.data, [])
+            held = {digits for file in filter(is_texts, found) for digits in found[file]}
+            findings += [(Promise.TEXTS, it in held, f"{node.name} lacks {it}") for it in live]
+        return findings
+
     async def _texts(self) -> list[Finding]:
         findings: list[Finding] = []
         for home in self.homes:
@@ -305,11 +327,10 @@ class Homes:
             for post in home.posts:
                 got = shown.get(post.uri, {})
                 what = f"{reader.process.name} shows {post.uri} as {got}"
-                saved = [id for id in post.texts if home.edits[id]["status"] == "saved"]
                 if post.retraction:
                     yield Promise.RETRACTION, got.get("status", "retracted") == "retracted", what
                 else:
-                    wanted = MARKER + post.texts[saved[-1]] if saved else None
+                    wanted = MARKER + digits if (digits := home.saved_text(post)) else None
                     yield Promise.VIEWS, got.get("text") == wanted, what
 
     def _search(self) -> list[Finding]:

@@ -35,29 +35,40 @@ class Load:
         self.readers = Readers(world, Random(random.random()), self.communities)
 
     async def run(
-        self, begin: Callable[[Writers], Awaitable[None]], meanwhile: Callable[[], Awaitable[None]]
+        self,
+        begin: Callable[[Writers], Awaitable[None]],
+        meanwhile: Callable[[], Awaitable[None]],
+        settled: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
+        """Calls `settled` once nothing is owed, and before any text is sent or asked for again."""
         async with asyncio.TaskGroup() as tasks:
             writers = Writers(self.world, Random(self.random.random()), self.communities, tasks)
             lines = tasks.create_task(writers.keep_connected())
             await until(writers.connected, "a server to connect to")
             await begin(writers)
+            for community in self.communities:
+                self.world.history.away += community.by_did.keys() - community.connected.keys()
+                writers.debts.recall(community)
 
             clients = [tasks.create_task(self.readers.visit()) for _ in range(VISITORS)]
             clients.append(tasks.create_task(writers.write(self.rate)))
+            clients.append(tasks.create_task(writers.debts.keep_paying()))
             await meanwhile()
             await stop(clients)
 
-            await self._drain(writers)
+            await self._drain(writers, settled)
             for server in self.world.urls:
                 await self._read_everything(server)
             self.world.history.servers = list(self.world.urls)
             await stop([lines])
 
-    async def _drain(self, writers: Writers) -> None:
+    async def _drain(self, writers: Writers, settled: Callable[[], Awaitable[None]] | None) -> None:
         log.info("draining")
         try:
             await writers.drain("a verdict on every edit")
+            await writers.debts.flush()
+            if settled:
+                await settled()
             writers.send_again(500)
             await writers.drain("the verdicts on edits that were sent again")
             for public in (True, False):

@@ -157,7 +157,7 @@ class Readers:
                 async with self.world.connect(server) as line, asyncio.timeout(PATIENCE_S):
                     feed = await line.follow(caller, community.group, 0)
                     feed.final = True
-                    await line.call(caller, "getLog", community.group, limit=10)
+                    await line.call(caller, "getLog", community.group, after=0, limit=10)
                     await line.call(caller, "getPosts", community.group, channel=0, limit=10)
                     while not feed.messages:
                         await asyncio.sleep(0.01)

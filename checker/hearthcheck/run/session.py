@@ -15,6 +15,7 @@ from ..check import unerased
 from ..history import History
 from ..model.formats import Device
 from . import disks, guards
+from .caches import look_at_caches
 from .cluster import Cluster, Stuck
 from .connection import World
 from .epochs import Disaster
@@ -113,7 +114,7 @@ class OwnRun:
             async with self.homes.in_use():
                 await strike()
 
-        await self.load.run(begin, meanwhile)
+        await self.load.run(begin, meanwhile, partial(look_at_caches, self.cluster))
         log.info("searching the disks")
         await look_at_disks(self.cluster)
         log.info("settling the personal servers")

@@ -6,10 +6,12 @@ from contextlib import suppress
 from random import Random
 from time import monotonic
 
-from ..model.formats import NO_GROUP, decode, encode
+from ..model.formats import NO_GROUP, Map, decode, encode
+from . import backlogs
 from .cluster import until
 from .community import Community, Draft
 from .connection import LOST, Connection, World
+from .debts import Debts
 
 TICK_S = 0.02
 UNANSWERED_RUNS = 1500
@@ -26,6 +28,7 @@ class Writers:
     ) -> None:
         self.world, self.random, self.communities, self.tasks = world, random, communities, tasks
         self.carrying: set[asyncio.Task[None]] = set()
+        self.debts = Debts(world, self.line)
         self._lines: dict[str, Connection] = {}
 
     async def keep_connected(self) -> None:
@@ -43,7 +46,7 @@ class Writers:
             with suppress(*LOST):
                 async with self.world.connect(server) as line:
                     host, challenge = line.hello["host"], line.hello["challenge"]
-                    holders = [m.root for c in self.communities for m in c.members[::2]]
+                    holders = [root for c in self.communities for root in c.connected.values()]
                     passes = [holder.pass_for(host, challenge) for holder in holders]
                     await line.send("hold", {"passes": passes})
                     self._lines[server] = line
@@ -68,6 +71,10 @@ class Writers:
             due, last = min(due + (now - last) * rate, rate), now
             while due > 0 and len(self.carrying) < UNANSWERED_RUNS:
                 community = random.choice(self.communities)
+                if random.random() < 0.03:
+                    for run in random.choice([backlogs.ordered, backlogs.resent])(community):
+                        due -= len(run)
+                        self.send(community, run, random.choice([0, 0, random.uniform(0, 1)]))
                 if random.random() < 0.96:
                     due -= 1
                     self.send(community, [community.next_edit()])
@@ -104,7 +111,10 @@ class Writers:
         await asyncio.sleep(away_s)
         while drafts:
             bodies = [{"edit": n, **draft.body} for n, draft in enumerate(drafts) if draft.body]
-            run = {"run": seal(drafts), "bodies": bodies, "backlog": away_s > 0}
+            run: Map = {"run": seal(drafts), "bodies": bodies, "backlog": away_s > 0}
+            behind = [{"edit": n, "id": id} for n, d in enumerate(drafts) for id in d.edit.behind]
+            if behind:
+                run["conditions"] = {"behind": behind}
             try:
                 answers = await (await self.line()).submit([d.edit.id for d in drafts], run)
             except LOST:
@@ -113,6 +123,7 @@ class Writers:
             for draft, answer in zip(drafts, answers, strict=True):
                 if "saved" in answer:
                     community.learn(draft.edit, answer["saved"])
+                    self.debts.learn(community, draft, answer["saved"])
             drafts = [d for d, answer in zip(drafts, answers, strict=True) if "retry" in answer]
             delays = [answer["retry"]["delayMs"] for answer in answers if "retry" in answer]
             await asyncio.sleep(min(delays, default=0) / 1000)

@@ -1,0 +1,97 @@
+"""Once all has settled, the replicas have each saved, live, cacheable text (docs/texts.md)."""
+
+from collections import defaultdict
+from math import inf
+
+from ..history import History
+from ..model.formats import choice
+from .bodies import forbidden_texts
+from .report import Promise, Report
+
+AT_RISK_S = 60.0
+"""A crash may cost a text for this long after its verdict, which is longer than any fault lasts."""
+
+
+def is_texts(file: str) -> bool:
+    """Whether a node serves texts from this file of its data folder."""
+    return file.startswith("bodies/") and not file.endswith(".spent") and not is_parts(file)
+
+
+def is_parts(file: str) -> bool:
+    return file.startswith("bodies/parts/") and not file.endswith(".spent")
+
+
+def check(history: History, report: Report) -> None:
+    if history.replicas:
+        check_disks(history, report)
+        check_needless(history, report)
+
+
+def live_texts(history: History) -> set[bytes]:
+    return set(history.texts.values()) - forbidden_texts(history).keys()
+
+
+def check_disks(history: History, report: Report) -> None:
+    """Replicas copy from each other, so nothing excuses one that lacks what another has."""
+    texts: dict[bytes, set[str]] = defaultdict(set)
+    files: dict[bytes, set[str]] = defaultdict(set)
+    for found in history.cached:
+        for kept, is_kind in ((texts, is_texts), (files, is_parts)):
+            for id in found.edits if is_kind(found.file) else []:
+                kept[id].add(found.server)
+    live, excused = live_texts(history), excuses(history)
+    warmed = {payment.edit: payment.has_file for payment in history.payments}
+    for edit in (edit for edit in history.edits if edit.id in live):
+        replicas, excuse = set(history.replicas[edit.group]), excused.get(edit.id)
+        wanted = {"text": texts, "file": files} if warmed.get(edit.id) else {"text": texts}
+        for kind, kept in wanted.items():
+            holders = kept[edit.id] & replicas
+            if excuse and holders != replicas and (history.has_evicted or not holders):
+                report.seen[f"{kind}s excused ({excuse})"] += 1
+                continue
+            what = "the {} of {} is on {}, of the replicas {}"
+            about = (kind, edit.id, sorted(holders), sorted(replicas))
+            if report.expect(Promise.TEXTS, holders == replicas, what, *about):
+                report.seen[f"{kind}s on every replica"] += 1
+
+
+def excuses(history: History) -> dict[bytes, str]:
+    """The texts that the host may have lost, each with the reason."""
+    sent, told = history.first_sent(), dict[bytes, float]()
+    for answer in history.answers:
+        if "saved" in (answer.answer or {}):
+            told[answer.edit] = min(answer.received, told.get(answer.edit, inf))
+    seqs, away, excused = history.saved(), set(history.away), {}
+    saved = sorted((edit for edit in history.edits if edit.id in seqs), key=lambda it: seqs[it.id])
+    hidings = {it.action["hide"]["post"]: seqs[it.id] for it in saved if "hide" in it.action}
+    for edit in saved:
+        seq, post = seqs[edit.id], choice(edit.action)[1].get("post", edit.id)
+        start, end = sent[edit.id], told[edit.id] + AT_RISK_S
+        losses = {
+            "the disaster": seq <= history.survived.get(edit.group, 0),
+            "a hiding": seq < hidings.get(post, 0),
+            "a crash": any(start < at < end for at in history.crashes),
+        }
+        if edit.author in away and (loss := next(filter(losses.get, losses), None)):
+            excused[edit.id] = f"owner away since {loss}"
+        elif history.has_evicted:
+            excused[edit.id] = "evicted"
+    return excused
+
+
+def check_needless(history: History, report: Report) -> None:
+    """A debt ends unpaid only once something has been sent that withdraws or replaces the text."""
+    seqs, sent = history.saved(), history.first_sent()
+    posts: dict[bytes, bytes] = {}
+    changes: dict[bytes, list[bytes]] = defaultdict(list)
+    for edit in (edit for edit in history.edits if edit.id in seqs):
+        name, fields = choice(edit.action)
+        posts[edit.id] = fields.get("post", edit.id)
+        if name in ("revise", "retract") or (name == "hide" and fields["on"]):
+            changes[fields["post"]].append(edit.id)
+    for paid in history.payments:
+        if paid.word == "needless" and not history.has_evicted:
+            later = (id for id in changes[posts[paid.edit]] if seqs[id] > seqs[paid.edit])
+            is_gone = any(sent[id] < paid.received for id in later)
+            what = "{} said that the live text of {} is needless"
+            report.expect(Promise.TEXTS, is_gone, what, paid.server, paid.edit)
