@@ -135,6 +135,7 @@ class Cluster:
         self._relay_credentials = folder / "relay.toml"
         self._network, self._claim = claim_network()
         self._numbers = count(1)
+        self._unused_numbers: list[int] = []
         self._relay_ports = free_ports(f"{self._network}.254", 2)
         folder.mkdir()
 
@@ -162,7 +163,8 @@ class Cluster:
 
     async def recover(self) -> str:
         """Begins a new epoch from the disks that are left, whatever they lack."""
-        answers = ("--without-groups", "--without-backup")
+        answers = ["--without-groups", "--without-backup"]
+        answers += [f"--without={number}" for number in self._unused_numbers]
         return await self.operate("recover", "--accept-loss", *answers)
 
     async def _write_and_start(self, *how: str) -> None:
@@ -203,6 +205,10 @@ class Cluster:
         self.nodes.append(node)
         self._start_node(node)
         return node
+
+    def note_unused_token(self) -> None:
+        """It has taken a node's number, which `recover` will ask about."""
+        self._unused_numbers.append(next(self._numbers))
 
     async def remove_node(self, node: Node) -> None:
         """Drains and removes a node, which then stops by itself."""

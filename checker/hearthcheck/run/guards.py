@@ -116,3 +116,4 @@ async def try_admin(cluster: Cluster, group: bytes) -> None:
                 outcome = str(failure)
             what = f"{command[0]} with {token.name}: {outcome}"
             observe(cluster.world, (outcome == "worked") != (token == wrong), what)
+    cluster.note_unused_token()
