@@ -59,6 +59,17 @@ Halts ride on the same answers, in place of a broadcast by every node four times
 - **One deadline for the lease and the commit.** With 2.2 s each way no post was acknowledged in 50 s. Each now has 5 s.
 - **Passing news on without holding the acknowledgment** leaves a race between the news and the thief.
 
+## What a review tried
+
+None of these broke the rule. The scripts are in `experiments/host-wide-facts`, and ran as debug builds on three shared cores.
+
+- **A flood** of 16,800 revocations in 25 s on five nodes, one of them 300 ms late, beside posts through every node. None of 49 freshly revoked devices posted or read. A run of posts took 12 ms at the median, and 9 ms without the flood (one run each).
+- **Five replicas,** of which two missed a revocation, one came back empty, and the two that knew were 0.1 to 5 s away. No node served the device. From 1.5 s on, the node that we asked served no member either, so those runs show less.
+  At 0.4 s it served the member after 25 s in one run of two; we did not find out why not in the other.
+- **A halt on eight nodes** reached them all within 0.1 s of our seeing it, also one that had no link to the catalog's voters.
+
+`device revoke` names no nodes. It sends the revocation to each of the member's groups and lists those in which it is pending, which is what a member can act on.
+
 ## What cannot be had
 
 Nodes that hear only each other cannot tell a split from the death of the rest, and a group whose majority is among them is promised to go on. So the command says so, and fails. We could have spared a purge its wait of up to 28 s
