@@ -93,3 +93,17 @@ with relays and without). A sixth, which overloaded its four cores, counted 21. 
 - The hand-over opened the run as its sender had signed it, but a run with grounds is wrapped by then. The failure counted as "no replica", so a returning post was told to retry for ever.
   Only the outside checker's random disasters found it.
 - A test waited for a revision to erase the file that it pinned again. That erasure was itself a loss whenever the owner left before uploading the file anew.
+
+## What a review found
+
+| What was wrong | The rule now | Test |
+|---|---|---|
+| Each cache had its own loop, but purges had one for both. With either disk hung, the first purge never ended, so the second erased nothing on the sound disk. | Each cache clears its own purges. | `erasure::a_hung_disk_*` |
+| `purge` did not ask about the disks, and a removed node ended without a word about a file that it could not overwrite. | Settling says whether it erased. `purge` names the nodes that have not. | `dropping::a_purge_names_*` |
+| A try at a file that cannot be overwritten brought the next round at once, and every sixteenth round queued all such files again. So sixteen of them were rewritten without a pause, for ever. | One is tried at a time, and that brings no further round. | `overwriting::tending_comes_to_rest_*` |
+| A revision that came before its text erased the files that it pinned again, on every replica. | They wait 10 s for the text. Waiting until it comes would keep a withdrawn file for as long as its owner is away. | `mending::a_revision_whose_text_*` |
+| A sweep read the cache under the lock that applying takes, so a disk that hung just then stopped the shard. This was found by reading. | It reads first, and checks under the lock that nothing has changed. | None hangs just that read. |
+| A new replica counted what its fellows had evicted as holes. | It takes over their word, once it has asked for everything else. | `evicting::a_move_after_evictions_*` |
+
+Two simpler ways to take over an eviction were ruled out on paper. Noting it as soon as a fellow says so would skip that owner's older texts, which the fellow may still hold, since
+borrowing goes newest first. Believing any one fellow would let one small disk make a majority say "evicted", and so end the owner's debt for a text that was only lost.

@@ -184,11 +184,28 @@ impl Bodies {
 
     /// Gives `None` if this state cannot tell whether what is cached is outdated, or newer than itself.
     fn erase_outdated(&self, ward: &Ward, group: GroupId, post: EditId) -> Option<()> {
-        let marks = ward.marks.lock();
-        let standing = self.standing(ward.shard, group, &[post])?.1.pop()??;
-        let Difference {
-            wrong, unpinned, ..
-        } = standing.difference(ward);
+        let look = || {
+            let standing = self.standing(ward.shard, group, &[post])?.1.pop()??;
+            let held = [
+                ward.records.inventory_of([post]),
+                ward.parts.inventory_of(parts::ids(&post)),
+            ];
+            Some(((standing.kept.map(|it| it.0), held), standing))
+        };
+        // Applying waits for the lock, so the cache's disks are not read under it.
+        let (
+            marks,
+            standing,
+            Difference {
+                wrong, unpinned, ..
+            },
+        ) = loop {
+            let (before, standing) = look()?;
+            let (difference, marks) = (standing.difference(ward), ward.marks.lock());
+            if look()?.0 == before {
+                break (marks, standing, difference);
+            }
+        };
         if !marks.is_level && standing.kept.is_some() {
             let reader = self.node.machine().group(ward.shard, group).ok()?;
             let revisions = reader.entries(standing.revisions()).ok()?;
@@ -198,7 +215,8 @@ impl Bodies {
             known.find(|(_, content): &(_, Content)| content.matches(record))?;
         }
         ward.records.erase_as(&post, wrong.map(|_| post));
-        ward.parts.erase_as(&post, unpinned);
+        let waits = standing.kept.is_some() && marks.reprieves.has(&post);
+        (ward.parts).erase_as(&post, unpinned.into_iter().filter(|_| !waits));
         Some(())
     }
 }

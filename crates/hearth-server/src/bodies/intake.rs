@@ -28,7 +28,17 @@ impl Bodies {
                     continue;
                 }
                 mark.advance(entry.seq, entry.id);
-                erase_outdated(ward, mark, entry, marks.is_level, &transit);
+                match revised_blind(ward, entry, &transit).filter(|_| marks.is_level) {
+                    Some(post) => {
+                        ward.records.erase(&post);
+                        ward.parts.erase_as(&post, None);
+                        marks.reprieves.grant(post, (*group, entry.seq));
+                    }
+                    None => {
+                        let post = erase_outdated(ward, mark, entry, marks.is_level, &transit);
+                        post.inspect(|post| _ = marks.reprieves.end(post));
+                    }
+                }
                 let Some((post, _)) = entry.content() else {
                     continue;
                 };
@@ -123,6 +133,10 @@ impl Bodies {
                 continue;
             }
             self.unwritten.note(body.len());
+            if shown.part.is_none() && marks.reprieves.end(&uri.post) {
+                marks.of(group).unswept.insert(seq);
+                ward.to_sweep.notify_one();
+            }
             marks.of(group).ask_again(seq);
             marks.gains.add(group, seq);
         }
@@ -130,15 +144,26 @@ impl Bodies {
     }
 }
 
+/// The post that `entry` revises, if it may have files here, and the new text has not come.
+fn revised_blind(ward: &Ward, entry: &Entry, transit: &Waiting) -> Option<EditId> {
+    let Effect::Revise(revised) = &entry.effect else {
+        return None;
+    };
+    let has_files =
+        || !ward.parts.is_indexed() || parts::ids(&revised.post).any(|id| ward.parts.has(&id));
+    (transit.kind_of(&entry.id).is_none() && has_files()).then_some(revised.post)
+}
+
 /// Erases what `entry` has outdated for certain, and leaves the rest to a sweep. Unless the state
 /// `is_level`, the cache may hold a later version, or a text that was offered after an unhiding.
+/// Gives the post that it has seen to, if any.
 fn erase_outdated(
     ward: &Ward,
     mark: &mut GroupMark,
     entry: &Entry,
     is_level: bool,
     transit: &Waiting,
-) {
+) -> Option<EditId> {
     let (post, erases_text, erases_parts) = match &entry.effect {
         Effect::Retract { post, at: Some(_) } => (*post, true, true),
         Effect::Hide { post, on: true, .. } => (*post, is_level, is_level),
@@ -153,7 +178,7 @@ fn erase_outdated(
             let has_parts = transit.kind_of(&entry.id) == Some(Kind::WithParts);
             (revised.post, is_level, is_level && !has_parts)
         }
-        _ => return,
+        _ => return None,
     };
     if erases_parts && !mark.holes.is_empty() && !ward.records.has(&post) {
         // The post's hole is closed when this entry is looked at.
@@ -166,4 +191,5 @@ fn erase_outdated(
         mark.unswept.insert(entry.seq);
         ward.to_sweep.notify_one();
     }
+    Some(post)
 }

@@ -15,7 +15,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use futures_util::future::join_all;
 use hearth_replica::NodeId;
 use hearth_replica::catalog::Duty;
-use hearth_store::bodies::BodyCache;
 use serde::{Deserialize, Serialize};
 
 use super::{Bodies, detour};
@@ -69,9 +68,7 @@ impl Bodies {
                 return false;
             }
             self.left_at.fetch_max(revision, SeqCst);
-            let is_clear = |cache: &&BodyCache| cache.usage().unerased_files == 0;
-            self.erase_all().map_err(|error| self.fail(error)).is_ok()
-                && [&self.cache, &self.parts].iter().all(is_clear)
+            self.erase_all().map_err(|error| self.fail(error)) == Ok(true)
         };
         tokio::task::spawn_blocking(erase).await.unwrap_or(false)
     }
@@ -91,11 +88,14 @@ impl Bodies {
     /// For a node that stops because it was removed.
     pub(crate) fn leave_for_good(&self) -> io::Result<()> {
         self.left_at.store(u64::MAX, SeqCst);
-        self.erase_all()
+        let refusal = "some files cannot be overwritten, so destroy its disk";
+        (self.erase_all()?.then_some(())).ok_or_else(|| io::Error::other(refusal))
     }
 
-    fn erase_all(&self) -> io::Result<()> {
+    /// Says whether every file could be overwritten.
+    fn erase_all(&self) -> io::Result<bool> {
         self.discard_all()?;
-        self.cache.settle().and(self.parts.settle())
+        let (texts, parts) = (self.cache.settle(), self.parts.settle());
+        Ok(texts? & parts?)
     }
 }

@@ -16,6 +16,8 @@ use std::collections::{BTreeMap, VecDeque};
 use hearth_core::{EditId, GroupId, Seq};
 use serde::{Deserialize, Serialize};
 
+use super::reprieves::Reprieves;
+
 /// A fellow that misses more gains than this asks about all its holes again.
 const REMEMBERED_GAINS: usize = 4096;
 
@@ -39,6 +41,7 @@ pub(super) struct Marks {
     /// The two shelves' counts of losses that these marks allow for.
     pub(super) losses: [u64; 2],
     pub(super) gains: Gains,
+    pub(super) reprieves: Reprieves,
 }
 
 /// One group's mark.

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures_util::future::join_all;
 use hearth_client::count;
 use hearth_core::backoff::Backoff;
@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::compare::STEP_ENTRIES;
 use super::fetch::genuine;
+use super::forgone::Forgone;
 use super::lending::{Borrow, WhatIsNew};
 use super::marks::{GainsRead, Seqs};
 use super::ward::Ward;
@@ -64,6 +65,7 @@ struct Mender {
     /// When the fellows are next asked for news.
     news_at: Instant,
     lacks_room: bool,
+    forgone: Forgone,
 }
 
 impl Bodies {
@@ -75,6 +77,7 @@ impl Bodies {
             absent: BTreeMap::new(),
             news_at: Instant::now(),
             lacks_room: false,
+            forgone: Forgone::default(),
         };
         let mut failures = 0;
         loop {
@@ -148,6 +151,9 @@ impl Mender {
             )
         };
         self.absent = fellows.into_iter().map(since).collect();
+        if self.absent.is_empty() {
+            self.forgone.take_over(&ward);
+        }
         // A fellow that has only just gone may be back at once. A long round is followed by as long a rest.
         let is_expected = self
             .absent
@@ -244,23 +250,28 @@ impl Mender {
         let lacking = bodies.read(Line::Upkeep, compare).await.ok()??.lacking;
         let mut lacking = lacking.into_iter().peekable();
         while lacking.peek().is_some() {
-            let (mut last, mut wanted, mut size_bytes) = (0, Vec::new(), 0);
+            let (mut batch, mut size_bytes) = (Vec::new(), 0);
             while let Some((seq, shown)) = lacking.next_if(|_| size_bytes < BATCH_BYTES) {
-                (last, size_bytes) = (last.max(seq), size_bytes + shown.size as usize);
-                wanted.push(shown);
+                size_bytes += shown.size as usize;
+                batch.push((seq, shown));
             }
             let _turn = bodies.borrowing.acquire().await.ok()?;
-            self.borrow(origin, last, wanted).await?;
+            self.borrow(round, origin, batch).await?;
         }
         Some(())
     }
 
-    /// Caches those of `wanted` that wait here in transit, or that any fellow has.
-    async fn borrow(&mut self, origin: Origin, seq: Seq, wanted: Vec<Shown>) -> Option<()> {
+    /// Caches those of `lacking` that wait here in transit, or that any fellow has.
+    async fn borrow(
+        &mut self,
+        round: u64,
+        origin: Origin,
+        mut lacking: Vec<(Seq, Shown)>,
+    ) -> Option<()> {
         let mut borrow = Borrow {
             origin,
-            seq,
-            wanted,
+            seq: lacking.iter().map(|(seq, _)| *seq).max()?,
+            wanted: lacking.iter().map(|(_, shown)| *shown).collect(),
         };
         let mut found = self.bodies.waiting(&mut borrow.wanted);
         for node in Vec::from_iter(self.present.keys().copied()) {
@@ -276,6 +287,12 @@ impl Mender {
             let came = (borrow.wanted).extract_if(.., |it| lent.contains_key(&it.reference));
             found.extend(came.map(|it| (it, lent[&it.reference].bytes.clone())));
         }
+        let left = HashSet::from_iter(borrow.wanted.iter().map(|it| it.reference));
+        lacking.retain(|(_, shown)| left.contains(&shown.reference));
+        let filled = self.present.iter().filter(|(_, (_, is_filled))| *is_filled);
+        let filled = Vec::from_iter(filled.map(|(node, _)| *node));
+        let evicted = (self.bodies).evicted_by(&filled, (&self.ward, origin), &lacking);
+        self.forgone.add(round, origin.group, evicted.await);
         if found.is_empty() {
             return Some(());
         }

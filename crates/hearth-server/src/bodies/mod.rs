@@ -23,6 +23,7 @@ mod copies;
 mod detour;
 mod epoch;
 mod fetch;
+mod forgone;
 mod handover;
 mod holders;
 mod intake;
@@ -36,6 +37,7 @@ mod owners;
 mod parts;
 mod purge;
 mod report;
+mod reprieves;
 mod reshown;
 mod room;
 mod share;
@@ -73,6 +75,7 @@ use self::epoch::CacheEpoch;
 use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
 pub(crate) use self::moves::Inheritance;
+pub(crate) use self::purge::IsPurged;
 pub(crate) use self::report::Erasing;
 pub(crate) use self::transit::Shipment;
 use self::transit::{Parcels, Transit};
@@ -112,8 +115,8 @@ pub(crate) struct Bodies {
     recalls: reshown::Recalls,
     unreached: share::Unreached,
     caught_up: CaughtUp,
-    /// How many of the operator's orders the disk has been brought in line with.
-    orders_done: AtomicU64,
+    /// How many purges the records have been cleared of, and the parts.
+    purges_done: watch::Sender<[usize; 2]>,
     /// The catalog's revision at which the node was last told to erase its bodies, or 0.
     left_at: AtomicU64,
     /// What it takes to start a new ward's tasks from any thread.
@@ -155,7 +158,7 @@ impl Bodies {
             recalls: Default::default(),
             unreached: Default::default(),
             caught_up: CaughtUp::default(),
-            orders_done: AtomicU64::new(0),
+            purges_done: Default::default(),
             tasks: (this.clone(), Handle::current()),
             holders: Arc::default(),
         });
@@ -196,6 +199,12 @@ impl Bodies {
             .on_request(move |_, ask| this.clone().has_post(ask));
         let this = bodies.clone();
         node.peers().on_request(move |_, vet| this.clone().vet(vet));
+        let this = bodies.clone();
+        node.peers()
+            .on_request(move |_, IsPurged| this.clone().is_purged());
+        let this = bodies.clone();
+        node.peers()
+            .on_request(move |_, ask| ready(this.list_evicted(ask)));
         detour::serve(node.peers());
         let this = bodies.clone();
         node.peers()

@@ -6,14 +6,27 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use hearth_core::{EditId, GroupId};
+use hearth_store::bodies::Shelf;
 use serde::{Deserialize, Serialize};
 
 use super::Bodies;
 use crate::node::Request;
 use crate::read::Line;
+
+/// A disk that takes longer to erase is reported. The erasure goes on.
+const ERASURE_WAIT: Duration = Duration::from_secs(2);
+
+/// Asks a node whether all that it knows to be purged is gone from its disks.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct IsPurged;
+
+impl Request for IsPurged {
+    const NAME: &'static str = "is purged";
+    type Reply = bool;
+}
 
 /// Asks a replica whether a group has a post.
 #[derive(Serialize, Deserialize)]
@@ -50,23 +63,30 @@ impl Bodies {
         self.read(Line::Relays, look).await.ok()?
     }
 
-    pub(super) fn erase_purged(&self) -> io::Result<()> {
-        let catalog = self.node.catalog();
-        let purged = &catalog.orders().purged;
-        let count = purged.len() as u64;
-        if self.orders_done.swap(count, Relaxed) == count {
+    /// Waits until both caches have been cleared of every purge that this node knows of.
+    pub(super) async fn is_purged(self: Arc<Self>) -> bool {
+        let count = self.node.catalog().orders().purged.len();
+        let mut done = self.purges_done.subscribe();
+        self.unwritten.wake();
+        let both = done.wait_for(|done| done.iter().all(|it| *it >= count));
+        tokio::time::timeout(ERASURE_WAIT, both).await.is_ok() && self.erasing().unerased_files == 0
+    }
+
+    /// Clears the cache of records, or else that of parts.
+    pub(super) fn erase_purged(&self, has_parts: bool) -> io::Result<()> {
+        let (catalog, number) = (self.node.catalog(), usize::from(has_parts));
+        let (purged, cache) = (&catalog.orders().purged, [&self.cache, &self.parts][number]);
+        if self.purges_done.borrow()[number] == purged.len() {
             return Ok(());
         }
         // A command that is being applied by an older catalog has now put its bodies.
         drop(self.transit.lock());
-        for records in self.cache.all()? {
-            purged.keys().for_each(|post| records.erase(post));
+        let erase = [Shelf::erase, super::parts::erase][number];
+        for shelf in cache.all()? {
+            purged.keys().for_each(|post| erase(&shelf, post));
         }
-        for parts in self.parts.all()? {
-            purged
-                .keys()
-                .for_each(|post| super::parts::erase(&parts, post));
-        }
-        self.cache.settle().and(self.parts.settle())
+        cache.settle()?;
+        (self.purges_done).send_modify(|done| done[number] = purged.len());
+        Ok(())
     }
 }

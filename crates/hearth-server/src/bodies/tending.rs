@@ -24,16 +24,24 @@ pub(super) struct Unwritten(AtomicUsize, watch::Sender<()>);
 impl Unwritten {
     pub(super) fn note(&self, size_bytes: usize) {
         if self.0.fetch_add(size_bytes, Relaxed) % WAKE_BYTES + size_bytes >= WAKE_BYTES {
-            self.1.send_replace(());
+            self.wake();
         }
+    }
+
+    pub(super) fn wake(&self) {
+        self.1.send_replace(());
     }
 }
 
 impl Bodies {
     pub(super) fn start_tending(self: &Arc<Self>) {
         self.repeat(|this| this.tend(&this.cache));
-        self.repeat(|this| this.tend(&this.parts));
-        self.repeat(|this| this.erase_purged().map(|()| false));
+        self.repeat(|this| {
+            this.end_reprieves();
+            this.tend(&this.parts)
+        });
+        self.repeat(|this| this.erase_purged(false).map(|()| false));
+        self.repeat(|this| this.erase_purged(true).map(|()| false));
         self.repeat(|this| {
             this.cache_latecomers();
             Ok(false)

@@ -126,11 +126,14 @@ impl Ward {
     fn store(&self) -> io::Result<bool> {
         let marks = self.marks.lock();
         let (round, losses, is_sifted) = (marks.round, marks.losses, marks.is_sifted);
-        let draft = Stored {
+        let mut draft = Stored {
             groups: marks.groups.clone(),
             is_filled: marks.is_filled,
             extents: self.shelves().map(|shelf| shelf.extent()),
         };
+        for (group, seq) in marks.reprieves.revisions() {
+            draft.groups.entry(group).or_default().unswept.insert(seq);
+        }
         drop(marks);
         for (shelf, losses) in self.shelves().into_iter().zip(losses) {
             shelf.secure()?;

@@ -16,6 +16,9 @@ pub(crate) struct Extent {
     pub(super) unreached: BTreeSet<NodeId>,
     /// The nodes that obey, but could not write the order down.
     pub(super) unstored: BTreeSet<NodeId>,
+    /// The nodes that obey a purge, but have not said that the body is gone from their disks.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) unerased: BTreeSet<NodeId>,
     /// The shards that the order concerns, and of which those nodes are a majority.
     pub(super) unbound: BTreeSet<ShardId>,
     /// For how much longer an unreached node may give out bodies that the order bars.
@@ -49,6 +52,10 @@ impl Extent {
         let kinds = [
             (&self.unreached, "cannot be reached"),
             (&self.unstored, "could not store it"),
+            (
+                &self.unerased,
+                "may still have the body on disk, and will go on trying to erase it",
+            ),
         ];
         let kinds = kinds.into_iter().filter(|(nodes, _)| !nodes.is_empty());
         let said = Vec::from_iter(kinds.map(|(it, what)| format!("{} {what}", named("node", it))));

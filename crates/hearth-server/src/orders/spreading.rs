@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::everyone;
 use super::extent::Extent;
-use crate::bodies::CONFIRMED_FOR_MS;
+use crate::bodies::{CONFIRMED_FOR_MS, IsPurged};
 use crate::node::{Node, Request, Revoked};
 
 /// How long a node is given to confirm. A slower node's lease is waited out instead.
@@ -90,6 +90,11 @@ pub(crate) async fn spread(node: &Node, order: Order, given: Vec<Given>) -> Exte
     unreached.retain(|it| !answers.contains_key(it));
     let failed = answers.iter().filter(|(_, it)| !it.is_stored);
     let unstored = BTreeSet::from_iter(failed.map(|(node, _)| *node));
+    let mut unerased = BTreeSet::new();
+    if let Order::Purge(..) = order {
+        let (replies, _) = ask_soon(node, answers.keys().copied(), &IsPurged).await;
+        unerased.extend(answers.keys().filter(|it| replies.get(it) != Some(&true)));
+    }
 
     // A shard that is moving has other voters than its placement names.
     let (catalog, unconfirmed) = (node.catalog(), &unreached | &unstored);
@@ -120,6 +125,7 @@ pub(crate) async fn spread(node: &Node, order: Order, given: Vec<Given>) -> Exte
         unbound: unbound.map(|(shard, _)| *shard).collect(),
         unreached,
         unstored,
+        unerased,
         wait_ms,
     }
 }

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetGroup, GetParts, GetPosts, Method};
 use hearth_core::wire::{AttachedBody, Beat, CatchUp, ClientMessage, Hold, Pass, Request};
 use hearth_core::wire::{PostStatus, ProblemCode, ServerMessage, Submission, Supply, Want};
-use hearth_core::{Action, Attachment, Blob, Cid, Content, PostUri, Record, Salt};
+use hearth_core::{Action, Attachment, Blob, Cid, Content, EditId, PostUri, Record, Salt};
 
 use crate::offers::while_supplying;
 use crate::reader::{Reader, after};
@@ -580,11 +580,14 @@ async fn an_offer_reaches_every_replica_though_a_reader_has_had_one_fetch_the_bo
         group: group.id,
         refs: vec![reference],
     };
-    eventually("every replica has it", async || {
-        client.call(offer.clone(), Some(&owner)).await.ok()?;
-        (copies(cluster.folder.path(), TEXT) == 3).then_some(())
+    eventually("the offer is taken", async || {
+        let reply = client.call(offer.clone(), Some(&owner)).await.ok()?;
+        (!reply.stale).then_some(())
     })
     .await;
+    // Mending would copy it too, but only later.
+    assert!(copies(cluster.folder.path(), TEXT) >= 2);
+    until_copies(&cluster, TEXT, 3).await;
 }
 
 #[tokio::test]
@@ -679,13 +682,13 @@ async fn a_wrapper_cannot_borrow_another_members_text() {
     no_want(&mut client).await;
 }
 
-/// Saves a post with [`FILE`] attached, and has every replica cache that.
+/// Saves a post with [`FILE`] attached, and has every replica cache that. Gives the post and its record.
 pub(crate) async fn post_with_file(
     cluster: &Cluster,
     client: &mut Client,
     owner: &Member,
     group: Group,
-) {
+) -> (EditId, Blob) {
     let (attachment, parts) = Attachment::cut("chart".into(), "text/plain".into(), FILE);
     let cids = attachment.parts.clone();
     let record = Blob::of(&Record {
@@ -715,6 +718,7 @@ pub(crate) async fn post_with_file(
         supply(client, want, &parts[0], false).await;
     });
     until_copies(cluster, FILE, 3).await;
+    (uri.post, record)
 }
 
 #[tokio::test]

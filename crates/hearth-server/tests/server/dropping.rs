@@ -312,3 +312,26 @@ async fn a_node_that_is_low_on_disk_does_not_keep_a_late_copy_of_a_retracted_tex
     eventually("the late copies are in", has_other).await;
     eventually("it is erased again", is_empty).await;
 }
+
+/// Leaves a file that cannot be overwritten among a node's bodies.
+fn leave_a_stuck_file(cluster: &Cluster, node: usize) {
+    let folder = cluster.configs[&node].data.join("bodies/77");
+    std::fs::create_dir_all(&folder).unwrap();
+    std::os::unix::fs::symlink("missing/file", folder.join("0.spent")).unwrap();
+}
+
+#[tokio::test]
+async fn a_purge_names_the_node_that_cannot_overwrite_a_file_and_no_other() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (post, _) = client.post(&owner, group, TEXT).await;
+    until_copies(&cluster, TEXT, 3).await;
+    leave_a_stuck_file(&cluster, 2);
+    let order = hearth_replica::catalog::Order::Purge(group.id, post);
+    // On a busy machine, the others may not have finished at first.
+    let names_it = async || {
+        let extent: serde_json::Value = cluster.admin_client(1).post("/orders", &order).unwrap();
+        (extent["unerased"] == json!([2]) && extent["unreached"] == json!([])).then_some(())
+    };
+    eventually("only that node is named", names_it).await;
+    assert_eq!([1, 3].map(|node| cluster.copies_on(node, TEXT)), [0, 0]);
+}

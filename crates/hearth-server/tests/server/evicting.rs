@@ -57,17 +57,52 @@ async fn a_flood_evicts_its_own_oldest_texts_and_no_pinned_one_and_no_neighbours
     until_kept(&cluster, &owner, quiet, &[minutes], &[Stored]).await;
     until_kept(&cluster, &guest, busy, &[question], &[Stored]).await;
 
-    let (address, mut page) = (cluster.configs[&1].admin_listen, String::new());
+    let evicted = metric(&cluster, 1, "texts_evicted_total").await;
+    assert!(evicted > 0 && evicted + metric(&cluster, 1, "texts_cached").await >= 34);
+}
+
+async fn metric(cluster: &Cluster, node: usize, name: &str) -> u64 {
+    let (address, mut page) = (cluster.configs[&node].admin_listen, String::new());
     let mut stream = TcpStream::connect(address).await.unwrap();
     let request = format!("GET /metrics HTTP/1.0\r\nHost: {address}\r\n\r\n");
     stream.write_all(request.as_bytes()).await.unwrap();
     stream.read_to_string(&mut page).await.unwrap();
-    let metric = |name| -> u64 {
-        let value = page.lines().find_map(|line| line.strip_prefix(name));
-        value.unwrap().parse().unwrap()
-    };
-    let evicted = metric("hearth_texts_evicted_total ");
-    assert!(evicted > 0 && evicted + metric("hearth_texts_cached ") >= 34);
+    let name = format!("hearth_{name} ");
+    let value = page.lines().find_map(|line| line.strip_prefix(&name));
+    value.unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn a_move_after_evictions_takes_all_that_is_left_and_counts_only_true_holes() {
+    let mut cluster = Cluster::write(1, |layout| layout.shards = 1);
+    cluster.configs.get_mut(&1).unwrap().body_cache_mib = Some(1);
+    cluster.start_node(1);
+    cluster.ready().await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    let (post, _) = client.post(&owner, group, TEXT).await;
+    let (list, below) = ("pinned".into(), None);
+    (client.act(&owner, group, Action::Pin { list, post, below })).await;
+    for _ in 0..21 {
+        save(&mut client, &owner, group, &[b'x'; 50_000], false).await;
+    }
+    save(&mut client, &owner, group, b"on no replica", true).await;
+    let left = eventually("some are evicted", async || {
+        let evicted = metric(&cluster, 1, "texts_evicted_total").await;
+        let left = metric(&cluster, 1, "texts_cached").await;
+        (evicted > 0 && evicted + left == 22).then_some(left)
+    });
+    let left = left.await;
+
+    let new = cluster.join(&cluster.token()).await.unwrap();
+    cluster.configs.get_mut(&new).unwrap().body_cache_mib = None;
+    cluster.start_node(new);
+    cluster.drain(1);
+    cluster.until_drained(1).await;
+    assert_eq!(cluster.copies_on(new, TEXT), 1);
+    assert_eq!(metric(&cluster, new, "texts_cached").await, left);
+    let has_one = async || (metric(&cluster, new, "body_holes").await == 1).then_some(());
+    eventually("only the text that never came is a hole", has_one).await;
 }
 
 #[tokio::test]

@@ -5,10 +5,11 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use hearth_core::Action;
+use hearth_core::wire::Submission;
+use hearth_core::{Action, Content, EditId};
 use tokio::time::sleep;
 
-use crate::bodies::{FILE, TEXT, body, offer, post, post_with_file, until_copies};
+use crate::bodies::{FILE, TEXT, attach, body, offer, post, post_with_file, until_copies};
 use crate::loss::copy_folder;
 use crate::offers::while_supplying;
 use crate::support::{Client, Cluster, Group, Member, eventually};
@@ -145,4 +146,43 @@ async fn a_text_that_is_offered_after_an_unhiding_outlasts_a_crash_and_a_start_w
     sleep(Duration::from_secs(4)).await;
     cluster.stop(node);
     assert_eq!(cluster.copies_on(node, TEXT), 1);
+}
+
+/// A post's first revision, without its text.
+fn revision(owner: &Member, group: Group, post: EditId, text: &[u8]) -> Submission {
+    let (replaces, content) = (post, Content::of(text));
+    let revise = Action::Revise {
+        post,
+        replaces,
+        content,
+    };
+    owner.edit(group.id, revise).1
+}
+
+#[tokio::test]
+async fn a_revision_whose_text_is_late_keeps_the_file_that_it_pins_again() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (post, record) = post_with_file(&cluster, &mut client, &owner, group).await;
+    let mut client = cluster.connect(1).await;
+    let bare = revision(&owner, group, post, &record);
+    let whole = attach(bare.clone(), &record, false);
+    client.save(&[bare]).await;
+    until_copies(&cluster, &record, 0).await;
+    client.save(&[whole]).await;
+    until_copies(&cluster, &record, 3).await;
+    until_copies(&cluster, FILE, 3).await;
+}
+
+#[tokio::test]
+async fn a_revision_whose_text_drops_the_file_or_never_comes_has_it_erased() {
+    for comes in [true, false] {
+        let (cluster, mut client, owner, group) = setting().await;
+        let (post, _) = post_with_file(&cluster, &mut client, &owner, group).await;
+        let bare = revision(&owner, group, post, TEXT);
+        let whole = attach(bare.clone(), TEXT, false);
+        for run in [bare].into_iter().chain(comes.then_some(whole)) {
+            cluster.connect(1).await.save(&[run]).await;
+        }
+        until_copies(&cluster, FILE, 0).await;
+    }
 }

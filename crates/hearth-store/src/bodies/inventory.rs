@@ -7,7 +7,7 @@ use super::segment::Place;
 use super::shelf::key;
 
 /// Some of a shelf's bodies. One that is stored again since is no longer the one that is listed.
-#[derive(Default)]
+#[derive(Default, PartialEq, Eq)]
 pub struct Inventory(pub(super) HashMap<u64, Place>);
 
 impl Inventory {
@@ -19,10 +19,5 @@ impl Inventory {
     /// Takes a body off the list.
     pub fn strike(&mut self, id: &EditId) {
         self.0.remove(&key(id));
-    }
-
-    /// Moves a body to another list, if it is on this one.
-    pub fn move_to(&mut self, other: &mut Self, id: &EditId) {
-        other.0.extend(self.0.remove_entry(&key(id)));
     }
 }

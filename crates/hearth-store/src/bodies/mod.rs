@@ -156,9 +156,9 @@ impl BodyCache {
         self.all()?.iter().try_for_each(|shelf| shelf.discard())
     }
 
-    /// [Settles](Shelf::settle) every shelf.
-    pub fn settle(&self) -> io::Result<()> {
-        self.all()?.iter().try_for_each(|shelf| shelf.settle())
+    /// [Settles](Shelf::settle) every shelf, and says whether all could be.
+    pub fn settle(&self) -> io::Result<bool> {
+        (self.all()?.iter()).try_fold(true, |is_clear, shelf| Ok(shelf.settle()? && is_clear))
     }
 
     /// Opens every shelf that is on the disk, and names all that are open.

@@ -1,6 +1,7 @@
 //! A retracted text leaves every disk.
 
-use crate::harness::{Dev, NODES, eventually};
+use crate::attachments::until_cached;
+use crate::harness::{Dev, Fields, NODES, eventually};
 use crate::keys::add_device;
 
 const VERSIONS: [&str; 2] = [
@@ -172,4 +173,58 @@ fn what_a_banned_member_retracted_on_another_device_is_not_listed_or_exported() 
         b.ok(&["export-records", export.to_str().unwrap()]);
         dev.files_holding("export.jsonl", VERSIONS[1]).is_empty()
     });
+}
+
+#[test]
+fn a_hung_disk_of_attachments_stops_no_erasure_of_texts() {
+    erases_beside_a_hung_disk("bodies/parts", "text");
+}
+
+#[test]
+fn a_hung_disk_of_texts_stops_no_erasure_of_attachments() {
+    erases_beside_a_hung_disk("bodies", "file");
+}
+
+/// While `folder` hangs on one node, that erases each withdrawn body of the other `kind`.
+fn erases_beside_a_hung_disk(folder: &str, kind: &str) {
+    let mut dev = Dev::start();
+    dev.kill("node-3");
+    dev.preload("node-3", include_str!("hung_disk.c"), "-DMARK=\"hung\"");
+    dev.restart("node-3");
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let ways = ["purge", "purge", "retract", "hide"];
+    let post = |number| {
+        let file = dev.dir().join("notes.txt");
+        std::fs::write(&file, format!("the file of regret {number}")).unwrap();
+        let (text, file) = (
+            format!("the text of regret {number}"),
+            file.to_str().unwrap(),
+        );
+        (a.ok(&["post", group, "general", &text, "--attach", file])).text("uri")
+    };
+    let posts = Vec::from_iter((0..ways.len()).map(post));
+    for number in 0..ways.len() {
+        until_cached(&dev, &format!("the text of regret {number}"));
+        until_cached(&dev, &format!("the file of regret {number}"));
+    }
+    let mark = dev
+        .process("node-3")
+        .dir
+        .join(format!("data/{folder}/hung"));
+    std::fs::write(&mark, "").unwrap();
+    for (number, (way, post)) in ways.into_iter().zip(&posts).enumerate() {
+        match way {
+            "purge" => drop(dev.order("node-1", &[way, group, post])),
+            _ => drop(a.ok(&[way, post])),
+        }
+        dev.until_erased("node-3", &format!("the {kind} of regret {number}"));
+    }
+    // The other two disks are enough for an upload.
+    let late = post(ways.len());
+    a.ok(&["flush"]);
+    a.ok(&["retract", &late]);
+    assert!(!dev.files_holding("node-3", "of regret").is_empty());
+    std::fs::remove_file(mark).unwrap();
+    dev.until_erased("node-3", "of regret");
 }

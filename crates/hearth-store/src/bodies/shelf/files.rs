@@ -70,7 +70,7 @@ impl Shelf {
         state.rounds += 1;
         let is_retry = state.rounds.is_multiple_of(RETRY_ROUNDS);
         if is_retry {
-            state.retry_stuck();
+            state.retry_stuck(1);
         }
         drop(state);
         for number in self.numbers_of(|it| it.has_tail && is_retry) {
@@ -88,17 +88,17 @@ impl Shelf {
         Ok(has_read)
     }
 
-    /// Destroys one of the files that were given up, and says whether there was one.
+    /// Destroys one of the files that were given up, and says whether another waits.
     pub(in crate::bodies) fn destroy_spent(&self) -> io::Result<bool> {
         let _turn = self.destroying.lock();
         let Some(number) = self.state.lock().spent.pop() else {
             return Ok(false);
         };
-        match spent::destroy(&*self.disk, &spent::name(number))? {
-            true => self.state.lock().stuck.remove(&number),
-            false => self.state.lock().stuck.insert(number),
-        };
-        Ok(true)
+        let is_destroyed = spent::destroy(&*self.disk, &spent::name(number))?;
+        let mut state = self.state.lock();
+        state.stuck.retain(|it| *it != number);
+        state.stuck.extend((!is_destroyed).then_some(number));
+        Ok(!state.spent.is_empty())
     }
 
     pub(in crate::bodies) fn open_files(&self) -> u64 {

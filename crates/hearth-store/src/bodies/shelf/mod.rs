@@ -3,7 +3,7 @@
 //! Safety: every body in a file is either in the index, or queued to be zeroed, or in a file that
 //! is still to be read, whose records are then checked against all erasures since the start and
 //! the [`debts`] of earlier starts. A file that was given up is [`spent`]. So once
-//! `settle` returns, no file holds a body that was erased
+//! `settle` gives `true`, no file holds a body that was erased
 //! before it was called. `store` and `erase` touch only memory. All disk writes happen under the
 //! `files` lock, in order, so a record is always written before it is zeroed.
 
@@ -208,6 +208,13 @@ impl Shelf {
         Inventory(rows)
     }
 
+    /// Lists those of `ids` that are here. This reads no disk.
+    pub fn inventory_of(&self, ids: impl IntoIterator<Item = EditId>) -> Inventory {
+        let state = self.state.lock();
+        let row = |id| Some((key(&id), state.index.place(key(&id))?));
+        Inventory(ids.into_iter().filter_map(row).collect())
+    }
+
     /// Erases the listed bodies, but for those that were stored again since.
     pub fn erase_listed(&self, listed: Inventory) {
         for (key, place) in listed.0 {
@@ -350,14 +357,14 @@ impl Shelf {
         Ok(self.losses() == losses)
     }
 
-    /// Takes every body that was erased so far out of the files, durably, but for those in
-    /// [files that cannot be overwritten](Usage::unerased_files).
-    pub fn settle(&self) -> io::Result<()> {
+    /// Takes every body that was erased so far out of the files, durably. Says whether it could, which
+    /// it cannot while any [file refuses to be overwritten](Usage::unerased_files).
+    pub fn settle(&self) -> io::Result<bool> {
         while self.read_newest_unread(&mut self.files.lock())? {}
         self.sync_erasures(&mut self.files.lock())?;
-        self.state.lock().retry_stuck();
+        self.state.lock().retry_stuck(usize::MAX);
         while self.destroy_spent()? {}
-        Ok(())
+        Ok(self.usage().unerased_files == 0)
     }
 
     /// Gives up every body, durably.

@@ -31,8 +31,8 @@ pub(super) struct State {
     pub(super) unread: Vec<u32>,
     /// Files that wait to be [destroyed](crate::bodies::spent).
     pub(super) spent: Vec<u32>,
-    /// Those of them that could not be overwritten so far.
-    pub(super) stuck: HashSet<u32>,
+    /// Those of them that could not be overwritten so far, in the order of their last tries.
+    pub(super) stuck: Vec<u32>,
     /// How often the shelf was tended.
     pub(super) rounds: u64,
     /// The copy of each record that is [moving](super::compact) to another file.
@@ -148,10 +148,11 @@ impl State {
         }
     }
 
-    /// Gives the files that could not be overwritten another turn.
-    pub(super) fn retry_stuck(&mut self) {
-        self.spent.retain(|number| !self.stuck.contains(number));
-        self.spent.splice(..0, self.stuck.iter().copied());
+    /// Gives up to `count` of the files that could not be overwritten another turn.
+    pub(super) fn retry_stuck(&mut self, count: usize) {
+        let due = &self.stuck[..count.min(self.stuck.len())];
+        self.spent.retain(|number| !due.contains(number));
+        self.spent.splice(..0, due.iter().copied());
     }
 
     /// Takes the records that are to be zeroed in their files.

@@ -133,7 +133,7 @@ fn a_file_that_cannot_be_overwritten_stays_and_is_counted_until_it_can() {
     cache.tend().unwrap();
     worn.unwritable.store(0, Relaxed);
     shelf.erase(&post(1));
-    shelf.settle().unwrap();
+    assert!(!cache.settle().unwrap());
     assert_eq!(disk.paths(), ["0/0.spent"]);
     assert_eq!(cache.usage().unerased_files, 1);
     assert!(!holds(&raw(&disk), b"on a good page"));
@@ -141,6 +141,26 @@ fn a_file_that_cannot_be_overwritten_stays_and_is_counted_until_it_can() {
     worn.unwritable.store(NO_PAGE, Relaxed);
     (0..20).for_each(|_| _ = cache.tend().unwrap());
     assert!(disk.paths().is_empty() && cache.usage().unerased_files == 0);
+}
+
+#[test]
+fn tending_comes_to_rest_however_many_files_cannot_be_overwritten() {
+    let disk = MemoryDisk::default();
+    let (worn, cache, _) = open_worn(&disk);
+    for number in 0..40 {
+        // Each shelf is opened in another round, and the first gets most of the files.
+        for shelf in [0, number].map(|it| cache.shelf(ShardId(it)).unwrap()) {
+            worn.unwritable.store(NO_PAGE, Relaxed);
+            shelf.store(label(), &post(1), b"a regret");
+            assert!(shelf.sync().unwrap());
+            worn.unwritable.store(0, Relaxed);
+            shelf.discard().unwrap();
+        }
+        assert!((0..100).any(|_| !cache.tend().unwrap()));
+    }
+    assert_eq!(cache.usage().unerased_files, 80);
+    worn.unwritable.store(NO_PAGE, Relaxed);
+    assert!(cache.settle().unwrap() && disk.paths().is_empty());
 }
 
 #[test]
