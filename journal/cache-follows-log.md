@@ -107,3 +107,5 @@ with relays and without). A sixth, which overloaded its four cores, counted 21. 
 
 Two simpler ways to take over an eviction were ruled out on paper. Noting it as soon as a fellow says so would skip that owner's older texts, which the fellow may still hold, since
 borrowing goes newest first. Believing any one fellow would let one small disk make a majority say "evicted", and so end the owner's debt for a text that was only lost.
+
+No withdrawn text was found to stay or come back. [One story](experiments/cache/withdrawals-in-churn.py) withdrew 3,576 long posts while 4 MiB caches compacted and nodes crashed, and 2,064 more with one cache on a disk of 5 MB.

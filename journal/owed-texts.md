@@ -40,3 +40,6 @@ rounds, since its list is on disk and must wait for seals and epochs.
 - The upload of a hidden post's files was tried for ever, which nobody noticed until `flush` waited for it. It now ends on `needless` too.
 - A replica that has evicted a text counts towards the majority. Otherwise owners would refill a full cache without end.
 - `cluster blank` counted one replica's cache: after a rolling restart it said that 40 of 120 texts were missing, while a newcomer read all 120. It now puts the same question to the others.
+- `flush` at first only hurried the server's one round, which takes every member and group in turn. Beside [a hundred busy members](experiments/cache/shared-flush.py) it took 9, 21 and 17 s in a debug build, where
+  it usually waits 5. It now makes rounds for its own member alone, and took 0.7, 0.3 and 0.1 s.
+- After an upgrade from 981eb36, a server with 6,000 short posts needed 13.5 s to check them, through a relay and with one node dead. Old records have no label, so they go 64 to a call.

@@ -37,10 +37,8 @@ pub(crate) struct Home {
     pub(crate) unsaved: Notify,
     /// Told whenever verdicts have reached the disk.
     pub(crate) settled: Notify,
-    /// Told when someone waits for the texts that are owed.
+    /// Told when someone has waited in vain for the texts that are owed.
     pub(crate) flushing: Notify,
-    /// Each who does holds a clone.
-    pub(crate) flushers: Arc<()>,
     pub(crate) peers: Peers,
     /// Where browsers reach this server.
     pub(crate) site: Site,
@@ -120,7 +118,6 @@ impl Home {
             unsaved: Notify::new(),
             settled: Notify::new(),
             flushing: Notify::new(),
-            flushers: Arc::default(),
             peers,
             site,
         }))

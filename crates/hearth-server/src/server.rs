@@ -215,10 +215,10 @@ impl Running {
             }
         });
         if node.is_removed(node.id()) {
-            let erased = self.host.bodies.leave_for_good();
-            erased.context("this node was removed, and cannot erase its cached bodies")?;
-            let erased = node.credentials.keyring.erase();
-            erased.context("this node was removed, and cannot erase its key and its token")?;
+            let bodies = self.host.bodies.leave_for_good();
+            let secrets = node.credentials.keyring.erase();
+            secrets.context("this node was removed, and cannot erase its key and its token")?;
+            bodies.context("this node was removed, and cannot erase its cached bodies")?;
         }
         served
     }

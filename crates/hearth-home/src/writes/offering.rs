@@ -8,8 +8,9 @@
 //! nothing is uploaded twice, and nothing leaves but by the usual answer to a `#want`.
 //!
 //! A round goes through the list in short steps, groups in turn and newest posts first. One is made on
-//! each connection, for `flush`, and a few seconds after the list has changed. What is left is tried in
-//! ever rarer rounds, or as soon as its group's seal lets it through.
+//! each connection, and a few seconds after the list has changed. What is left is tried in ever rarer
+//! rounds, or as soon as its group's seal lets it through. `flush` makes rounds of its own, for one
+//! member, so that it does not wait for the others on a shared server.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
@@ -35,7 +36,7 @@ const STEP_BYTES: usize = 1 << 20;
 /// Those that it offers to a host which sends them back.
 const ECHOED_BYTES: usize = 32 << 10;
 /// A step is followed by a pause this many times as long, so that a thin line or a busy host is left
-/// mostly to other work. There is none while `flush` waits.
+/// mostly to other work. The rounds of `flush` have none.
 const PAUSE_FACTOR: u32 = 3;
 const LEAST_PAUSE: Duration = Duration::from_millis(100);
 /// The first rest between rounds, which doubles up to the longest.
@@ -66,8 +67,11 @@ struct Version {
 }
 
 /// One pass through the list.
+#[derive(Default)]
 struct Round {
     epoch: u32,
+    /// The member who waits for it. It then offers only their posts.
+    flusher: Option<Did>,
     /// The oldest entry of each group that its seal withholds.
     withheld: HashMap<GroupId, Seq>,
     /// The [digest](offers::digest) of what it began with, less what it has struck off.
@@ -117,9 +121,7 @@ impl Home {
             };
             let mut round = Round {
                 epoch,
-                withheld: HashMap::new(),
-                left: None,
-                has_gained: false,
+                ..Round::default()
             };
             let is_new = (listed.replace(epoch) != Some(epoch))
                 | std::mem::take(&mut self.link.lock().has_new_offers);
@@ -150,14 +152,38 @@ impl Home {
     ) -> Result<OwedTexts, Error> {
         let (did, wait) = (member.did, Duration::from_millis(request.wait_ms.into()));
         let count = move |db: &_| Ok(offers::count(db, &did)? + uploads::count(db, &did)?);
-        let (began, _waiting) = (Instant::now(), self.flushers.clone());
-        self.flushing.notify_one();
-        loop {
-            let owed = self.db.read(count).await?;
-            if owed == 0 || began.elapsed() >= wait {
-                return Ok(OwedTexts { owed });
+        let began = Instant::now();
+        let watch = async {
+            loop {
+                let owed = self.db.read(count).await?;
+                if owed == 0 || began.elapsed() >= wait {
+                    return Ok::<_, Error>(owed);
+                }
+                sleep((began.elapsed() / 8).clamp(LOOK_PERIOD, REST)).await;
             }
-            sleep((began.elapsed() / 8).clamp(LOOK_PERIOD, REST)).await;
+        };
+        let owed = tokio::select! {
+            owed = watch => owed?,
+            never = self.keep_offering_for(did) => never,
+        };
+        if owed > 0 {
+            self.flushing.notify_one();
+        }
+        Ok(OwedTexts { owed })
+    }
+
+    async fn keep_offering_for(&self, member: Did) -> ! {
+        let began = Instant::now();
+        loop {
+            if let Some(epoch) = self.epoch_to_offer_in() {
+                let mut round = Round {
+                    epoch,
+                    flusher: Some(member),
+                    ..Round::default()
+                };
+                self.offer_all(&mut round).await.ok();
+            }
+            sleep((began.elapsed() / 8).max(REST)).await;
         }
     }
 
@@ -214,7 +240,8 @@ impl Home {
             offers::begin(db, epoch)?;
             Ok((offers::due(db)?, offers::digest(db)?))
         });
-        let (due, digest) = due.await?;
+        let (mut due, digest) = due.await?;
+        due.retain(|(_, owner)| round.flusher.is_none_or(|it| it == *owner));
         round.left = Some(digest);
         let mut turns = VecDeque::from_iter(due.into_iter().map(|pair| (pair, i64::MAX)));
         while let Some((pair, place)) = turns.pop_front()
@@ -302,7 +329,7 @@ impl Home {
                 .await?;
             round.left = round.left.map(|left| left - struck);
         }
-        if !asked.is_empty() && Arc::strong_count(&self.flushers) == 1 {
+        if !asked.is_empty() && round.flusher.is_none() {
             sleep((PAUSE_FACTOR * began.elapsed()).max(LEAST_PAUSE)).await;
         }
         Ok(next)

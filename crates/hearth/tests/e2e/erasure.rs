@@ -215,7 +215,7 @@ fn erases_beside_a_hung_disk(folder: &str, kind: &str) {
     std::fs::write(&mark, "").unwrap();
     for (number, (way, post)) in ways.into_iter().zip(&posts).enumerate() {
         match way {
-            "purge" => drop(dev.order("node-1", &[way, group, post])),
+            "purge" => dev.order("node-1", &[way, group, post]),
             _ => drop(a.ok(&[way, post])),
         }
         dev.until_erased("node-3", &format!("the {kind} of regret {number}"));

@@ -6,6 +6,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#ifndef MARK
+#define MARK "hung"
+#endif
+
 static void hang(int fd) {
     char link[32], file[PATH_MAX] = {0}, mark[PATH_MAX + 32];
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
