@@ -151,6 +151,7 @@ impl Home {
                 continue;
             }
             self.link.lock().try_refused_again();
+            self.ask_after_seals().await;
             self.changed.notify_waiters();
             if let Err(error) = self.ask_after_disowned().await {
                 tracing::debug!("no word of revoked devices' edits for now: {error}");

@@ -121,6 +121,17 @@ impl Link {
             .is_some_and(|it| it != Standing::Active)
     }
 
+    /// The members here who are out of a group that they cannot see, once the host has had a loss.
+    fn outsiders(&mut self) -> Vec<Pair> {
+        let groups = self.groups.iter().filter(|_| self.host.epoch > Some(1));
+        let pairs = groups.flat_map(|(group, it)| it.seats.keys().map(|did| (*group, *did)));
+        let mut pairs = Vec::from_iter(pairs);
+        pairs.retain(|&(group, did)| {
+            self.is_out(group, did) && self.view_for(group, &did).is_none()
+        });
+        pairs
+    }
+
     fn send_unkept(
         &mut self,
         (group, author): Pair,
@@ -187,6 +198,18 @@ impl Link {
 }
 
 impl Home {
+    /// A seal can begin again long after a member's return, when a role that they once held comes back.
+    /// One who is out cannot see that, so the host is asked whether it waits for them.
+    pub(super) async fn ask_after_seals(&self) {
+        let outsiders = self.link.lock().outsiders();
+        for (group, member) in outsiders {
+            if let Ok(((), Some(true))) = self.ask_about(group, member, Vec::new(), |_, _| ()).await
+            {
+                self.link.lock().returns.hurry((group, member));
+            }
+        }
+    }
+
     /// Shows the host the closings that it may have lost. Returns those that it is still to be shown.
     pub(super) async fn recall(
         &self,

@@ -552,3 +552,56 @@ fn a_closing_that_is_held_for_a_join_with_no_proof_does_not_keep_the_seal() {
     eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
     moderator.verdict(&ban);
 }
+
+#[test]
+fn a_banned_moderator_reports_to_a_seal_that_begins_again_after_their_return() {
+    let mut dev = Dev::start();
+    let (owner, admin) = dev.members();
+    let banned = dev.add_home("banned");
+    let group = &owner.found_private_with(&[&admin, &banned]);
+    let other = &banned.found_with(&[]);
+    owner.ok(&[
+        "role",
+        "create",
+        group,
+        "admin",
+        "--rank=9",
+        "--permissions=roles,ban",
+    ]);
+    owner.ok(&[
+        "role",
+        "create",
+        group,
+        "keeper",
+        "--rank=5",
+        "--permissions=ban",
+    ]);
+    owner.ok(&["role", "give", group, "admin", &admin.did()]);
+    dev.back_up_host();
+    let role = admin.ok(&["role", "give", group, "keeper", &banned.did()]);
+    owner.ok(&["ban", group, &banned.did()]);
+    eventually("they know of their ban", || is_refused(&banned, group));
+    let absent = [admin.did()];
+    dev.kill("home-b");
+    dev.kill("banned");
+    dev.lose_all_since_the_backup();
+    eventually("only the absent admin is awaited", || {
+        wanted(&owner, group) == absent
+    });
+    dev.waive_seal(group);
+
+    dev.restart("banned");
+    banned.verdict(&banned.queue(&["post", other, "general", "back"]));
+    assert_eq!(
+        banned.verdict(&banned.queue(&["join", group]))["reason"],
+        "banned"
+    );
+    dev.restart("home-b");
+    eventually("the role is back", || {
+        let now = admin.edit(&role);
+        now["status"] == "saved" && now["seq"] != role["seq"]
+    });
+    eventually("nothing is sealed", || {
+        dev.seals(group).contains("Nothing is sealed")
+    });
+}
