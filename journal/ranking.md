@@ -64,3 +64,11 @@ The rest that we read had two fields of which one was refused, a removal ahead o
 - **A reopened group stayed private,** since the seal listed a closing without its place, and could not tell a later change to public from an earlier one. The later one's proof now names it.
 - **Claiming a newcomer's role** let their join through a door that was shut after it, but [that patch](experiments/losses/claim-spares-join.patch) made the seal hang whenever the newcomer stayed away. A vouched `prove` does the same and holds no seal.
   It needs the old attestation of the role, so a server that never had one still needs a waiver.
+
+## Two seeds that failed
+
+Of the checker's seeds 71001 to 71200, two failed. In 71140 the log showed the cause. A banned moderator came back just after the seal had gone, so her report changed nothing. Two seconds later a revoked device brought back her role,
+and a new seal waited for her. She had no view in which to see that. Reporting unasked had covered only the case in which the seal was still there. Now a member who is out of a group that they cannot see asks the host, at most a minute apart, whether it waits for them.
+That costs one read for each such group, and only on a host that has had a loss. A test of this order failed 3 of 3 runs before, and passes 20 of 20.
+
+In 71164 a join by a lost invite came behind a lost post, and was still listed as waiting after 86 s. Our guess is that it waited 45 s for each of the two in turn. We have not proved that.
