@@ -1,6 +1,6 @@
 # Reports and notifications
 
-A community that joins from phones needs a way to tell moderators of a post, and a reason to come back. The options were weighed by argument, and nothing was timed.
+A community that joins from phones needs a way to tell moderators of a post, and a reason to come back. The options were weighed by argument.
 
 ## Where a report lives
 
@@ -21,6 +21,7 @@ A ban's reason needs that same place, since the banned member must be able to re
 
 A second matcher on the feed would have had to agree with badges about longer names, code, replies, revisions, hidden posts, blocks and read marks. So the lookout is a tab that draws nothing, and asks
 what a badge asks. It costs a pass over new posts for each subscribed member, which is too much for thousands of members in a very busy group. Its rest grows with its cost, so that slows notices and not pages.
+In one later run, with a debug build on a busy machine, 200 subscribers in a group of 30 posts a second took the server from 1.2 to 1.3 s of CPU in 8 s. One post that mentioned them all reached each once, within 5.6 s.
 
 Whether the member is looking needs no tracking either. A post is notified only if it is still unread after four seconds, by when an open page has stored its mark. What is owed follows from
 the read marks and one stored index for each channel. So a restart or a failed push needs no queue: the lookout ends, and the next one finds the same posts.

@@ -34,7 +34,8 @@ test("a search finds the newest post of a channel that the server has never open
   await dev.a.run("post", group, "room16", "a new shino cup");
   await dev.b.run("join", group);
   const birch = await signIn(dev.b);
-  await birch.go(`group=${group}&page=search&q=shino`);
+  await birch.go(`group=${group}&page=search`);
+  await birch.fill("Search for words", "shino");
   await birch.sees("a new shino cup");
 });
 
