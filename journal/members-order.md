@@ -40,8 +40,17 @@ To have an abandoned edit simply wait for its turn would leave it with no verdic
 
 The retry names the link, and not the edit that the note leads to. By reading its code, 981eb36 unchains an edit that waits for its own ended `after`. Told of a pending edit further back, it would wait for ever.
 
-The first run with notes hung at seed 131. A client that had never been told an epoch did not unchain. It does now. A personal server of 0.1.0 cannot, so it has to abandon each follower of a missing edit, where the first used to be enough.
-Heeding notes only for senders that ask would have spared it that, but old carriers would then go on letting edits pass.
+The first run with notes hung at seed 131. A client that had never been told an epoch did not unchain. It does now.
+
+A personal server of 0.1.0 cannot unchain. It frees a chain by abandoning the first follower of a missing edit, and notes made it abandon every one. So its abandonments leave no note. Telling them apart takes two signs:
+
+| Sign | Why it is not enough alone |
+|---|---|
+| The sender names no epoch | A carrier of 0.1.0 would let an upgraded author's edits pass each other. |
+| The abandonment lacks a signed mark | 981eb36 writes none either, and counts on the waits that upgraded carriers have dropped. |
+
+The mark is an `after` of zeros. The nonce is taken by writes that may be repeated, and a real id could make a carrier of 981eb36 follow it down the chain.
+If a newer carrier delivers the abandonment of a 0.1.0 first, that server has to abandon one more edit itself.
 
 Anyone can build a long way of notes, by having links rejected in reverse. One wait reads 16, and then shortens the way.
 
@@ -56,8 +65,14 @@ Moderation travels in runs of its own, so pins and bans that need each other by 
 
 ### Guards
 
-Naming the reader ("reject this if Eve can read") would need no state at the host, and would outlast a restore. But conditions are not signed, so any carrier could have any post rejected for good. Signing them takes a second device's key and grant, and a check for its revocation.
-So a guard is an id, and counts only if the host remembers it as that author's failure. A carrier that knows the id of an author's failed ban can still misuse it while that reader is in. The author can then send the post again.
+Naming the reader ("reject this if Eve can read") would need no state at the host, and would outlast a restore. But conditions were at first not signed, so any carrier could have had any post rejected for good.
+So a guard is an id, and counts only if the host remembers it as that author's failure.
+
+Review showed that this was not enough. A carrier that knew the id of one failed ban could have every later post rejected. Even `behind`, which seemed only to delay, could hold back the join in a run and have the post after it rejected.
+So conditions are signed, by any live device of the author's, since a paired device sends runs that it cannot seal. That costs a second signature for each run that has conditions, which the node checks outside its batches.
+Unsigned ones are not refused, because a device that has just been revoked would then list its sibling's edits as refused. They can only stop a run at some edit.
+
+The load tool's model first allowed the rejection of any text that was written after a failure. Clients now record each text's guards, and the model asks whether that reader was in.
 
 A guard that the host cannot judge gets a wait, never a pass, and the client then gives the text up as before. So it does past 32 failed guards. More would cost a look-up for each guard and text at the host, and as much again on the member's disk.
 
@@ -71,6 +86,9 @@ A guarded text goes to paired devices and exports with the old refusal beside it
 | A new field of the edit | Released carriers and paired devices refuse it. |
 | The nonce alone, as before | The host would have to index every edit's nonce, and could not find the original. |
 | **The nonce and `after` together** | Chosen. The copy has no `after` left for its order, which `behind` now gives. |
+
+A lost post that returns beside its copy is saved void. Rejecting it would strand its replies, and an audit sees no rejection, so it could not move them to the copy either.
+Its retraction at first left the copy on show, and now takes it. Its revisions, reactions and hidings are not moved. A void channel would take other members' saved posts with it, so both channels stay.
 
 Copies name the first sending, and not the copy before, since that one may never have reached the host. The search of the log stays, for copies by earlier releases.
 
@@ -91,7 +109,7 @@ A server's queue is spread over all its members and groups, and each pair needs 
 
 - `outbox/order` still works out what may pass what, and `link/waits` still parks and lists the edits that wait for a lost one. The host knows neither, so little of them could go.
 - A post that left its device before that had heard of the ban can be saved. Nothing tells it from one that was written knowing of the failure.
-- An edit that returns after a loss with its proof is saved even if a copy was saved meanwhile. To reject it would strand the replies that return with it.
+- A new channel or role that returns after a loss with its proof is made even if a copy was saved meanwhile.
 - A founding whose shard has died stays pending. It may have been saved there, so that is the true answer. It was only read, not played.
 - After a host of 0.1.0, no carrier is given what follows an invite. Chained, it would wait for that host's upgrade, and unchained it could pass the invite.
 - A copy that is retracted with no host in reach and no view of it cannot be tied to its rejected original. That is now done once the host is back, with no need of a sync.

@@ -23,6 +23,12 @@ pub enum Event {
     /// An edit is being sent freed from its `after`, which waits for something
     /// that this one does not need.
     Unchained { group: GroupId, edit: EditId },
+    /// A text is being sent with these [guards](hearth_core::Conditions::guards), on its author's word.
+    Guarded {
+        group: GroupId,
+        text: EditId,
+        guards: Vec<EditId>,
+    },
     /// The verdicts just given came with their proof; see [`set_epoch`](crate::Client::set_epoch).
     Attested { group: GroupId, proof: Box<Proof> },
     /// The server will never take the run that held these edits, or [cannot guard](crate::UNGUARDED)

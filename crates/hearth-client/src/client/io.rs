@@ -49,9 +49,7 @@ impl Client {
         let session = &mut self.session;
         if let Some(socket) = session.link.socket() {
             let message = (session.uplink).poll(session.now_ms, has_room, &mut session.outbox);
-            let unchained = session.outbox.unchained.drain(..);
-            (session.events)
-                .extend(unchained.map(|(group, edit)| Event::Unchained { group, edit }));
+            session.events.extend(session.outbox.sealings.drain(..));
             if let Some(message) = message {
                 return Some(Output::Send { socket, message });
             }
@@ -234,7 +232,8 @@ impl Client {
     pub(super) fn switch(&mut self, hello: Option<Hello>) {
         self.session.switch(hello);
         self.show_attestations();
-        let passes = self.held.values().filter_map(|it| self.session.pass(it));
+        let held = self.session.outbox.held.values();
+        let passes = held.filter_map(|it| self.session.pass(it));
         for passes in passes.collect::<Vec<_>>().chunks(limits::CALL_ITEMS) {
             let passes = passes.to_vec();
             (self.session).send(ClientMessage::Hold(Hold {

@@ -39,9 +39,7 @@ pub struct Client {
     expectant: usize,
     /// Whether any follower has been light, so that frames are worth skimming.
     skims: bool,
-    /// The members whose bodies are on offer.
-    held: BTreeMap<Did, Device>,
-    /// Whether some of those are in no cache.
+    /// Whether some of the bodies on offer are in no cache.
     watches: bool,
     debts: owing::Debts,
     /// Until when the caller counts as waiting for a connection.
@@ -65,7 +63,6 @@ impl Client {
             due: BTreeSet::new(),
             expectant: 0,
             skims: false,
-            held: BTreeMap::new(),
             debts: owing::Debts::default(),
             watches: false,
             awaited_until_ms: 0,
@@ -427,6 +424,7 @@ impl Client {
     }
 
     /// Offers a member's bodies to the server, which asks for them with [`Want`](crate::Event::Want).
+    /// This device also signs the conditions of the member's runs that are [carried](Client::carry) here.
     pub fn hold(&mut self, member: Device) {
         if let Some(pass) = self.session.pass(&member) {
             let passes = vec![pass];
@@ -435,7 +433,7 @@ impl Client {
                 ..Hold::default()
             }));
         }
-        self.held.insert(member.author, member);
+        self.session.outbox.held.insert(member.author, member);
     }
 
     /// Says that some of the bodies on offer may not be cached. Even an idle client then leaves a
@@ -446,7 +444,7 @@ impl Client {
 
     /// Ends the offer of a member's bodies.
     pub fn release(&mut self, member: Did) {
-        if self.held.remove(&member).is_some() {
+        if self.session.outbox.held.remove(&member).is_some() {
             let dropped = vec![member];
             (self.session).send(ClientMessage::Hold(Hold {
                 dropped,

@@ -87,6 +87,8 @@ impl Client {
             let texts = debt.texts.iter().take(debt.asked).copied().collect();
             let call = Call::KeepTexts(KeepTexts { group, texts });
             match self
+                .session
+                .outbox
                 .held
                 .get(&author)
                 .filter(|_| !self.is_too_old_for(&call))

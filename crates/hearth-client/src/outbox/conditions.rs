@@ -1,30 +1,38 @@
 //! Gathering the [`Conditions`] of a run as it is sealed.
 
-use hearth_core::{Condition, Conditions, limits};
+use hearth_core::{Condition, Conditions, Device, GroupId, limits};
 
 use super::edit::{Pending, Topic};
 use super::guards::Guards;
 use super::order::Order;
+use crate::Event;
 
 /// The conditions of a run so far.
 pub(super) struct Gathering<'a> {
     pub(super) order: Option<&'a Order>,
     guards: &'a Guards,
+    /// The author's device here, for a run that another one has sealed.
+    held: Option<&'a Device>,
     conditions: Conditions,
 }
 
 impl<'a> Gathering<'a> {
-    pub(super) fn new(order: Option<&'a Order>, guards: &'a Guards) -> Self {
+    pub(super) fn new(
+        order: Option<&'a Order>,
+        guards: &'a Guards,
+        held: Option<&'a Device>,
+    ) -> Self {
         Self {
             order,
             guards,
+            held,
             conditions: Conditions::default(),
         }
     }
 
     /// Adds those of the next edit, unless it has to begin a new run. A run's first edit always fits.
     pub(super) fn add(&mut self, place: u8, edit: &Pending) -> bool {
-        let (id, Conditions { behind, guards }) = (&edit.draft.id, &mut self.conditions);
+        let (id, Conditions { behind, guards, .. }) = (&edit.draft.id, &mut self.conditions);
         let at = |id| Condition { edit: place, id };
         let awaited = Vec::from_iter(self.order.iter().flat_map(|it| it.behind(id)).map(at));
         let mut own = Vec::new();
@@ -50,7 +58,37 @@ impl<'a> Gathering<'a> {
         self.conditions.size_bytes()
     }
 
-    pub(super) fn finish(self) -> Option<Box<Conditions>> {
-        (!self.conditions.is_empty()).then(|| Box::new(self.conditions))
+    /// Signs them for the run of these `edits`, which `sealer` has sealed if that was done here.
+    pub(super) fn finish<'e>(
+        mut self,
+        sealer: Option<&Device>,
+        edits: impl Iterator<Item = &'e Pending>,
+    ) -> Option<Box<Conditions>> {
+        if self.conditions.is_empty() {
+            return None;
+        }
+        if let Some(device) = sealer.or(self.held) {
+            self.conditions.sign(device, edits.map(|it| &it.draft.id));
+        }
+        Some(Box::new(self.conditions))
     }
+}
+
+/// Tells of each text among a run's `edits` that has signed guards.
+pub(super) fn guarded<'a>(
+    group: GroupId,
+    conditions: &Conditions,
+    edits: impl Iterator<Item = &'a Pending>,
+) -> impl Iterator<Item = Event> {
+    let is_bound =
+        |(_, it): &(_, &Pending)| conditions.by.is_some() && matches!(it.topic, Topic::Body(_));
+    let texts = edits.enumerate().filter(is_bound);
+    texts.filter_map(move |(place, edit)| {
+        let (text, guards) = (edit.draft.id, Vec::from_iter(conditions.guards(place)));
+        (!guards.is_empty()).then_some(Event::Guarded {
+            group,
+            text,
+            guards,
+        })
+    })
 }

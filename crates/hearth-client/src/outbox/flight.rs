@@ -8,7 +8,7 @@ use hearth_core::rules::ORDER_SINCE_RULES;
 use hearth_core::wire::{Answered, Hello, Outcome, Submission, Submit};
 use hearth_core::{Answer, EditId, Grounds, GroupId, Retry, Wait, limits};
 
-use super::conditions::Gathering;
+use super::conditions::{Gathering, guarded};
 use super::edit::{State, Topic};
 use super::lane::{Kind, LaneKey};
 use super::order::{Order, Sending};
@@ -267,7 +267,7 @@ impl Outbox {
                 }
                 self.serial += 1;
                 let key = lane.key;
-                let conditions = Gathering::new(order, &self.guards);
+                let conditions = Gathering::new(order, &self.guards, self.held.get(&key.author));
                 let most = (waiting.min(room), most_bytes);
                 let rules = if self.lacks_conditions {
                     1
@@ -282,7 +282,12 @@ impl Outbox {
                 if let Some(Grounds::Unchained(_)) = run.grounds.as_deref()
                     && let Some(edit) = lane.queue(kind).get_mut(ordinals.start)
                 {
-                    self.unchained.push((key.group, edit.draft.id));
+                    let (group, edit) = (key.group, edit.draft.id);
+                    self.sealings.push(Event::Unchained { group, edit });
+                }
+                if let Some(conditions) = &run.conditions {
+                    let edits = lane.queue(kind).range(ordinals.clone());
+                    self.sealings.extend(guarded(key.group, conditions, edits));
                 }
                 bytes += run_bytes(&run);
                 self.live_flights += usize::from(!run.backlog);

@@ -111,6 +111,11 @@ impl Queue {
         self.edits.get_mut(ordinal.checked_sub(self.base)?)
     }
 
+    /// The edits of a run that has just been sealed.
+    pub(super) fn range(&self, ordinals: Range<usize>) -> impl Iterator<Item = &Pending> {
+        (self.edits).range(ordinals.start - self.base..ordinals.end - self.base)
+    }
+
     /// Makes every edit in `state` ready.
     pub(super) fn release(&mut self, state: State) {
         for edit in self.edits.iter_mut().filter(|edit| edit.state == state) {
@@ -374,9 +379,13 @@ impl Lane {
                 uncached: edit.uncached,
             }));
         }
+        let sealer = match &self.sealer {
+            Sealer::Device(device) => Some(device),
+            Sealer::Carried(..) => None,
+        };
         let submission = Submission {
             grounds,
-            conditions: conditions.finish(),
+            conditions: conditions.finish(sealer, queue.edits.range(places.clone())),
             token,
             run,
             bodies,

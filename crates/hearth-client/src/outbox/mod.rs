@@ -38,7 +38,7 @@ use self::lane::{Kind, Lane, LaneKey, Sealer};
 use self::order::Order;
 use self::ordering::Pair;
 pub(crate) use self::supplies::supply_bytes;
-use crate::Config;
+use crate::{Config, Event};
 
 /// An edit that has waited this long is no longer live, nor a client without a connection online.
 const LIVE_MS: u64 = 3_000;
@@ -88,8 +88,10 @@ pub(crate) struct Outbox {
     erasing: BTreeMap<(GroupId, Did), BTreeSet<u64>>,
     /// Answers to the server in use, oldest first.
     supplies: VecDeque<Supply>,
-    /// The edits that were sealed as unchained, which the caller has yet to be told of.
-    pub(crate) unchained: Vec<(GroupId, EditId)>,
+    /// How edits were sealed, which the caller has yet to be told of.
+    pub(crate) sealings: Vec<Event>,
+    /// The members whose bodies are on offer. These devices sign the conditions of their others' runs.
+    pub(crate) held: BTreeMap<Did, Device>,
     /// Whether the server's last word was that it has no majority, or it let a run time out.
     cut_off: bool,
     /// Whether that has lasted, or the network seems full, and no verdict has come since.
@@ -162,6 +164,9 @@ impl Outbox {
         if let Some(first) = writing.resends {
             edit.nonce = Nonce::of_copies(first);
             edit.after = group.map(|_| first);
+        }
+        if matches!(edit.action, Action::Abandon { .. }) {
+            edit.after = Some(Edit::KEEPING_ORDER);
         }
         let draft = device.draft(group, &edit)?;
         let queued = Queued {

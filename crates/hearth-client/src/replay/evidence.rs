@@ -37,7 +37,8 @@ pub(super) fn signed_edits(
         let unsigned = || Failure::at(entry.seq, "no signed edit stands behind it");
         let &(run, edit, genuine) = by_id.get(&entry.id).ok_or_else(unsigned)?;
         (genuine.as_ref()).map_err(|invalid| Failure::at(entry.seq, invalid))?;
-        // `after` may name a rejected edit, of which the log has no trace. It changes no effect.
+        // `after` may name a rejected edit, of which the log has no trace. So nothing waits for it.
+        let unchained_from = edit.after;
         let edit = Edit {
             after: None,
             ..edit.clone()
@@ -55,7 +56,8 @@ pub(super) fn signed_edits(
             }),
             picked: None,
             is_revoked: false,
-            unchained_from: None,
+            is_epochless: false,
+            unchained_from,
             conditions: Default::default(),
         })
     };

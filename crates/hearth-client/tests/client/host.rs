@@ -144,6 +144,7 @@ impl Host {
             run = Run::open_admitted(&admitted.unwrap().unwrap()).unwrap();
         }
         if let Some(conditions) = &submission.conditions {
+            conditions.verify(&run).unwrap();
             conditions.validate(run.edits.len()).unwrap();
             run.conditions = (**conditions).clone();
         }

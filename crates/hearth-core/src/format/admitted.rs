@@ -20,6 +20,8 @@ const MARKED: u8 = 0x81;
 const PICKED: u8 = 0x83;
 /// The first byte of a run that is [on conditions](on_conditions). Those follow, and then the run.
 const CONDITIONAL: u8 = 0x01;
+/// The byte before a run that came [without an epoch](mark_epochless).
+const EPOCHLESS: u8 = 0x02;
 
 /// Why a run is not to be decided as usual. It holds one edit, unless it is witnessed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +48,7 @@ pub enum Grounds {
     },
 }
 
-/// A device's signature over an edit's attestations.
+/// A device's signature over something that goes beside a run of its member's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Voucher {
     /// The device's key.
@@ -56,6 +58,26 @@ pub struct Voucher {
     pub grant: Option<Signature>,
     /// The signature.
     pub sig: Signature,
+}
+
+impl Voucher {
+    pub(super) fn new(device: &Device, message: Hash) -> Box<Self> {
+        Box::new(Self {
+            key: device.key.public(),
+            grant: device.grant,
+            sig: device.key.sign(&message),
+        })
+    }
+
+    /// Checks that a device of the author of `run`, which is genuine, has signed `message`.
+    pub(super) fn verify(&self, run: &Run, message: Hash) -> Result<(), Invalid> {
+        let Self { key, grant, sig } = *self;
+        let grant = match key == run.key {
+            true => None,
+            false => grant_claim(&run.author, key, grant)?,
+        };
+        verify_device(grant, [Claim { key, message, sig }].into_iter())
+    }
 }
 
 /// Which attestations count.
@@ -79,11 +101,7 @@ impl Grounds {
 
     /// Shows attestations beside the edit `id`, on the word of a `device` of its author's.
     pub fn vouched(device: &Device, id: EditId, attestations: Vec<Signed<Attestation>>) -> Self {
-        let by = Box::new(Voucher {
-            key: device.key.public(),
-            grant: device.grant,
-            sig: device.key.sign(&vouch_message(id, &attestations)),
-        });
+        let by = Voucher::new(device, vouch_message(id, &attestations));
         Self::Vouched { attestations, by }
     }
 
@@ -191,15 +209,7 @@ impl Grounds {
             return Ok(Some(encoded.clone()));
         };
         all.iter().try_for_each(|it| it.check(trust.host))?;
-        let word = Claim {
-            key: by.key,
-            message: vouch_message(*own, all),
-            sig: by.sig,
-        };
-        verify_device(
-            grant_claim(&open.run.author, by.key, by.grant)?,
-            [word].into_iter(),
-        )?;
+        by.verify(&open.run, vouch_message(*own, all))?;
         claimed.voucher = Some(by.key);
         Ok(Some(wrap(encoded, Some(claimed))))
     }
@@ -289,6 +299,12 @@ impl Run {
     }
 
     fn open_wrapped(bytes: &[u8]) -> Result<OpenRun, Invalid> {
+        if let Some(run) = bytes.strip_prefix(&[EPOCHLESS]) {
+            return Ok(OpenRun {
+                is_epochless: true,
+                ..Self::open(run)?
+            });
+        }
         let Some((run, precedent, picked)) = unwrap(bytes)? else {
             return Self::open(bytes);
         };
@@ -307,6 +323,11 @@ impl Run {
 /// An encoded run, with the precedent of its edit. Without one, the edit is only unchained.
 pub fn wrap(run: &Blob, precedent: Option<Precedent>) -> Blob {
     Blob::of(&(run, precedent))
+}
+
+/// An encoded run, with a node's word that its sender named no epoch.
+pub fn mark_epochless(run: &Blob) -> Blob {
+    [&[EPOCHLESS], &run[..]].concat().into()
 }
 
 /// An encoded run, wrapped or not, with its sender's conditions.

@@ -2,11 +2,14 @@
 //!
 //! An edit has one `after`, which is fixed when it is signed. It may have to follow several edits, and
 //! some of those become known only later, from another device. So the sender states them beside the
-//! run, outside the signature. They can delay an edit or reject a text, and never change an entry.
+//! run. Anyone's can delay the run from some edit on. Only those that a device of its author's has
+//! signed can reject a text, or let later edits pass one that waits. They never change an entry.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EditId, Invalid, limits};
+use super::admitted::Voucher;
+use super::run::run_message;
+use crate::{Device, EditId, Hash, Invalid, OpenRun, limits};
 
 /// The conditions of one run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +21,9 @@ pub struct Conditions {
     /// that edit has [failed to shut out](crate::rules::Exclusion) a reader who is still in.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub guards: Vec<Condition>,
+    /// The author's device that states them, which need not be the one that sealed the run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by: Option<Box<Voucher>>,
 }
 
 /// An earlier edit that part of a run waits for.
@@ -37,12 +43,35 @@ impl Conditions {
 
     /// About how much memory they take.
     pub fn size_bytes(&self) -> usize {
-        size_of_val(&self.behind[..]) + size_of_val(&self.guards[..])
+        let by_bytes = self.by.as_deref().map_or(0, size_of_val);
+        size_of_val(&self.behind[..]) + size_of_val(&self.guards[..]) + by_bytes
+    }
+
+    /// Makes them the word of `device`, for the run of these edits.
+    pub fn sign<'a>(&mut self, device: &Device, edits: impl Iterator<Item = &'a EditId>) {
+        self.by = Some(Voucher::new(device, self.message(edits)));
+    }
+
+    /// Checks their signature, if they have one, beside a genuine run.
+    pub fn verify(&self, open: &OpenRun) -> Result<(), Invalid> {
+        let edits = open.edits.iter().map(|(id, _)| id);
+        (self.by.as_ref()).map_or(Ok(()), |by| by.verify(&open.run, self.message(edits)))
+    }
+
+    fn message<'a>(&self, edits: impl Iterator<Item = &'a EditId>) -> Hash {
+        let mut rows = Vec::new();
+        for (kind, list) in [(0, &self.behind), (1, &self.guards)] {
+            for it in list {
+                rows.extend([kind, it.edit]);
+                rows.extend(it.id.0);
+            }
+        }
+        Hash::of(&[b"hearth.conditions.1\0", &run_message(edits).0, &rows])
     }
 
     /// Checks them against the limits, for a run of so many edits.
     pub fn validate(&self, edits: usize) -> Result<(), Invalid> {
-        let Self { behind, guards } = self;
+        let Self { behind, guards, .. } = self;
         let what = "the edits that a run is behind";
         Invalid::within(what, behind.len(), limits::RUN_BEHIND)?;
         Invalid::within("a run's guards", guards.len(), limits::RUN_GUARDS)?;

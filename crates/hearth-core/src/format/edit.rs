@@ -448,6 +448,15 @@ impl Nonce {
 }
 
 impl Edit {
+    /// The `after` of an abandonment whose author can unchain edits. It is the id of none.
+    pub const KEEPING_ORDER: EditId = EditId([0; 28]);
+
+    /// Whether this is an abandonment as earlier releases write it. The first of them has no other way to
+    /// free the edits behind one that waits for good.
+    pub fn is_old_abandonment(&self) -> bool {
+        matches!(self.action, Action::Abandon { .. }) && self.after != Some(Self::KEEPING_ORDER)
+    }
+
     /// The edit that this one is sent in place of. A copy names that as its `after`, and has the end
     /// of that id as its nonce. So the tie is signed, and passes through a carrier of any release.
     pub fn first_sending(&self) -> Option<EditId> {

@@ -52,6 +52,8 @@ pub struct OpenRun {
     pub picked: Option<Vec<u8>>,
     /// Whether that node knew its key to be revoked, in whichever group.
     pub is_revoked: bool,
+    /// Whether it holds an [old abandonment](Edit::is_old_abandonment), and its sender named no epoch.
+    pub is_epochless: bool,
     /// The `after` that its one edit was signed with, if it has been freed from that.
     pub unchained_from: Option<EditId>,
     /// What its sender has asked the host to wait for.
@@ -94,6 +96,7 @@ impl Run {
             precedent: None,
             picked: None,
             is_revoked: false,
+            is_epochless: false,
             unchained_from: None,
             conditions: Default::default(),
         })

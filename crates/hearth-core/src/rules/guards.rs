@@ -3,8 +3,7 @@
 //! Their author meant them for fewer readers. So the sender names those edits as the texts'
 //! [guards](crate::Conditions::guards), and a text is rejected if such a reader is in when its turn comes.
 //!
-//! Guards are not signed, and a carrier could name any. That is why only the author's own failures
-//! count, by the host's own memo of them. Like a [note](super::turns), it can only count against an edit.
+//! The host goes by its own memo of the author's failures. Like a [note](super::turns), it can only count against an edit.
 
 use serde::{Deserialize, Serialize};
 

@@ -67,6 +67,8 @@ pub fn admit<L: Ledger>(
         has_resent: Cell::new(None),
     };
     let mut answers = Vec::with_capacity(run.edits.len());
+    // Someone else must not choose which edits of a run are decided, as a post without its author's join.
+    let stops_at_a_wait = turns::has_foreign_conditions(ledger, run)?;
     for place in 0..run.edits.len() {
         if (run.picked.as_ref()).is_some_and(|it| it.binary_search(&(place as u8)).is_err()) {
             answers.push(Answer::Retry(Retry {
@@ -76,7 +78,12 @@ pub fn admit<L: Ledger>(
             }));
             continue;
         }
-        answers.push(admit_edit(ledger, &mut signer, (run, place), terms)?);
+        let answer = admit_edit(ledger, &mut signer, (run, place), terms)?;
+        if stops_at_a_wait && answer.verdict().is_none() {
+            answers.resize(run.edits.len(), answer);
+            break;
+        }
+        answers.push(answer);
     }
     if signer.known != known {
         ledger.put_author(did, signer.known);
@@ -220,7 +227,7 @@ fn admit_edit<L: Ledger>(
         *before_us = edit.created_us.saturating_add(1).max(*before_us);
     }
     if rules >= ORDER_SINCE_RULES {
-        turns::note(ledger, signer, (run, place), decided)?;
+        turns::note(ledger, signer, (run, place), decided, bars)?;
     }
     match overruled {
         Some(_) => ledger.overrule(id, decided),

@@ -10,8 +10,8 @@
 use serde::Serialize;
 
 use super::decide::{Case, Halt, Ruling};
-use super::{Decided, Ledger, Memo, Signer, guards, resends};
-use crate::{Class, EditId, OpenRun};
+use super::{Barred, Decided, Ledger, Memo, Signer, guards, resends};
+use crate::{Class, Did, EditId, OpenRun};
 
 /// The first version of the rules that keeps notes, and heeds conditions and resends.
 pub const ORDER_SINCE_RULES: u16 = 5;
@@ -26,6 +26,29 @@ struct Ahead(EditId);
 impl Memo for Ahead {
     const KIND: &str = "ahead";
     type Value = EditId;
+}
+
+/// Names an edit that its author has abandoned in order to free the edits behind it, so that it leaves no
+/// note. A personal server of the first release cannot unchain them, and names no epoch.
+#[derive(Serialize)]
+struct Freeing(Did, EditId);
+
+impl Memo for Freeing {
+    const KIND: &str = "freeing";
+    type Value = bool;
+}
+
+/// Whether a run has conditions that no live device of its author's has signed. A revoked key may sign
+/// those of its own runs, which are rejected anyway.
+pub(super) fn has_foreign_conditions<L: Ledger>(
+    ledger: &mut L,
+    run: &OpenRun,
+) -> Result<bool, L::Error> {
+    match &run.conditions.by {
+        None => Ok(!run.conditions.is_empty()),
+        Some(by) if by.key == run.run.key => Ok(false),
+        Some(by) => Ok((ledger.tombstone(&run.run.author, &Barred::Key(by.key))?).is_some()),
+    }
 }
 
 /// Whether an edit has a verdict, and so have all those that it was rejected ahead of.
@@ -49,11 +72,18 @@ pub(super) fn note<L: Ledger>(
     signer: &mut Signer,
     (run, place): (&OpenRun, usize),
     decided: Decided,
+    bars: Option<Barred>,
 ) -> Result<(), L::Error> {
     let (id, edit) = &run.edits[place];
     let first = run.first_sending(place);
+    if let Some(Barred::Edit(link)) = bars
+        && run.is_epochless
+        && edit.is_old_abandonment()
+    {
+        Freeing(signer.did, link).put(ledger, &true);
+    }
     match decided {
-        Decided::Saved { seq, .. } => resends::note(ledger, signer, first, seq),
+        Decided::Saved { seq, made } => resends::note(ledger, signer, first, *id, seq, made),
         Decided::Rejected(why) => {
             guards::note(
                 ledger,
@@ -66,6 +96,7 @@ pub(super) fn note<L: Ledger>(
                 && first.is_none()
                 && edit.action.class() != Class::Withdrawal
                 && !has_had_its_turn(ledger, after)?
+                && Freeing(signer.did, *id).get(ledger)?.is_none()
             {
                 Ahead(*id).put(ledger, &after);
                 // An edit that follows the author's last one looks nothing up.
@@ -88,7 +119,12 @@ impl<L: Ledger> Case<'_, L> {
         }
         if run.edits[place].1.action.content().is_some() {
             for guard in run.conditions.guards(place) {
-                self.is_exposed |= self.has_failed(guard)?;
+                if self.has_failed(guard)? {
+                    if has_foreign_conditions(self.ledger, run).map_err(Halt::Storage)? {
+                        return Err(Halt::Waiting(Some(guard)));
+                    }
+                    self.is_exposed = true;
+                }
             }
         }
         self.not_sent_twice(run.first_sending(place))

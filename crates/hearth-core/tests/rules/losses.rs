@@ -285,7 +285,7 @@ impl Host {
             let now_ms = self.entry(ledger.head() + 1).time_ms;
             let terms = Terms { rules, now_ms };
             let mut run = Run::open_admitted(run).unwrap();
-            run.edits[0].1.after = None;
+            run.unchained_from = run.edits[0].1.after.take().or(run.unchained_from);
             let is_void = self.entry(ledger.head() + 1).is_void();
             run.precedent
                 .iter_mut()

@@ -1,8 +1,9 @@
 //! The host keeps an author's order, guards their texts, and saves one sending of each edit.
 
-use hearth_core::format::admitted::{mark_revoked, on_conditions, wrap};
+use hearth_core::format::admitted::{mark_epochless, mark_revoked, on_conditions, wrap};
 use hearth_core::*;
 
+use crate::losses::{Host, Kept};
 use crate::stage::*;
 use crate::waiting::waits_for;
 
@@ -11,10 +12,18 @@ fn ban(name: &str, on: bool) -> Action {
     Action::Ban { member, on }
 }
 
-fn with(written: &Written, behind: &[EditId], guards: &[EditId]) -> Written {
+/// An edit on conditions, which the device `by` has signed.
+fn with(written: &Written, behind: &[EditId], guards: &[EditId], by: Option<&str>) -> Written {
     let list = |ids: &[EditId]| ids.iter().map(|&id| Condition { edit: 0, id }).collect();
-    let (behind, guards) = (list(behind), list(guards));
-    let run = on_conditions(&written.run, &Conditions { behind, guards });
+    let mut conditions = Conditions {
+        behind: list(behind),
+        guards: list(guards),
+        by: None,
+    };
+    if let Some(name) = by {
+        conditions.sign(&device(name), [&written.id].into_iter());
+    }
+    let run = on_conditions(&written.run, &conditions);
     Written { run, ..*written }
 }
 
@@ -50,7 +59,7 @@ fn fail(s: &mut Stage, action: Action) -> EditId {
 
 fn post_behind(s: &mut Stage, name: &str, guard: EditId) -> Answer {
     let post = s.write(name, s.post());
-    s.send(&with(&post, &[], &[guard]))
+    s.send(&with(&post, &[], &[guard], Some(name)))
 }
 
 fn copy(s: &Stage, name: &str, first: &Written) -> Written {
@@ -113,7 +122,7 @@ fn an_unchained_edit_frees_what_follows_it() {
 fn an_edit_waits_for_all_that_it_is_behind_even_if_it_is_abandoned() {
     let mut s = Stage::new();
     let [first, second, last] = [(); 3].map(|()| s.write("ann", s.post()));
-    let last = with(&last, &[first.id, second.id], &[]);
+    let last = with(&last, &[first.id, second.id], &[], None);
     s.save("ann", Action::Abandon { edit: last.id });
     let cause = s.head();
     for earlier in [first, second] {
@@ -165,12 +174,76 @@ fn a_text_waits_for_its_guard_and_is_saved_behind_one_that_holds() {
 }
 
 #[test]
-fn a_carrier_cannot_get_a_text_rejected_for_someone_elses_failure() {
+fn someone_elses_failure_rejects_no_text() {
     let mut s = Stage::new();
     let private = set_public(&s, false);
-    let (guard, post) = (fail(&mut s, private), s.write("bob", s.post()));
-    assert_eq!(waits_for(s.send(&with(&post, &[], &[guard]))), Some(guard));
-    s.admit(&post);
+    let guard = fail(&mut s, private);
+    assert_eq!(waits_for(post_behind(&mut s, "bob", guard)), Some(guard));
+}
+
+#[test]
+fn only_a_live_device_of_the_authors_can_have_a_text_rejected() {
+    let mut s = Stage::new();
+    let (key, private) = (device("ann/stolen").key.public(), set_public(&s, false));
+    s.save("ann/root", Action::RevokeKey { key, sig: None });
+    let (guard, post) = (fail(&mut s, private), s.write("ann", s.post()));
+    for by in [None, Some("ann/stolen")] {
+        let answer = s.send(&with(&post, &[], &[guard], by));
+        assert_eq!(waits_for(answer), Some(guard));
+    }
+    s.clone().admit(&post);
+    let answer = s.send(&with(&post, &[], &[guard], Some("ann/phone")));
+    assert_eq!(answer, rejected(Reason::DependencyRejected, None));
+}
+
+#[test]
+fn a_carrier_cannot_hold_back_one_edit_of_a_run_to_have_the_next_rejected() {
+    let mut s = Stage::new();
+    let written = [JOIN, s.post()].map(|it| s.write("eve", it));
+    let drafts = written.each_ref().map(|it| Draft {
+        id: it.id,
+        bytes: Run::open(&it.run).unwrap().run.edits.remove(0),
+    });
+    let run = device("eve").seal(s.group, drafts.iter());
+    let both = Written { run, ..written[0] };
+    s.send(&with(&both, &[EditId([1; 28])], &[], None));
+    for edit in &written {
+        s.admit(edit);
+    }
+}
+
+#[test]
+fn a_signature_holds_only_for_its_conditions_its_run_and_its_author() {
+    let mut s = Stage::new();
+    let [post, other] = [(); 2].map(|()| s.write("ann", s.post()));
+    let signed = |by| {
+        let run = with(&post, &[other.id], &[], Some(by)).run;
+        Run::open_admitted(&run).unwrap().conditions
+    };
+    let holds = |it: Conditions, of: &Written| it.verify(&Run::open(&of.run).unwrap()).is_ok();
+    assert!(holds(signed("ann"), &post) && holds(signed("ann/phone"), &post));
+    assert!(!holds(signed("bob"), &post) && !holds(signed("ann"), &other));
+    let mut swapped = signed("ann");
+    std::mem::swap(&mut swapped.behind, &mut swapped.guards);
+    assert!(!holds(swapped, &post));
+}
+
+#[test]
+fn only_the_first_release_frees_a_chain_by_abandoning_a_link() {
+    let new = Some(Edit::KEEPING_ORDER);
+    for (after, is_epochless, frees) in
+        [(None, true, true), (None, false, false), (new, true, false)]
+    {
+        let mut s = Stage::new();
+        let chain = chain(&mut s, 3);
+        let mut abandon = s.write_at("ann", 9, after, Action::Abandon { edit: chain[1].id });
+        if is_epochless {
+            abandon.run = mark_epochless(&abandon.run);
+        }
+        s.admit(&abandon);
+        assert_eq!(s.send(&chain[1]), rejected(Reason::Abandoned, s.head()));
+        assert_eq!(matches!(s.send(&chain[2]), Answer::Saved(_)), frees);
+    }
 }
 
 #[test]
@@ -204,6 +277,34 @@ fn one_sending_of_an_edit_is_saved_whichever_comes_first() {
 }
 
 #[test]
+fn a_post_that_returns_beside_another_sending_is_void_and_that_takes_its_replies() {
+    for (lost, since) in [(0, 1), (1, 0), (1, 2)] {
+        let mut host = Host::new();
+        let post = host.post();
+        let first = host.write("ann", post);
+        let [second, third] = ["ann", "ann/phone"].map(|name| copy(&host, name, &first));
+        let mut all = [first, second, third].map(|written| Kept {
+            written,
+            attestations: Vec::new(),
+        });
+        assert!(host.take_back(&mut all[lost]));
+        let (post, twin) = (all[lost].written.id, all[since].written.id);
+        let reply = host.reply(Some(post));
+        let mut reply = host.keep("bob", reply);
+        host.restore();
+        assert!(host.take_back(&mut all[since]));
+        assert!(!host.take_back(&mut all[lost]));
+        assert!(host.take_back(&mut reply));
+        let effect = &host.entry(host.head()).effect;
+        assert!(matches!(effect, Effect::Post(it) if it.parent == Some(0) && it.at.index == 1));
+        let stolen = host.attempt("bob", Action::Retract { post });
+        assert_eq!(stolen, rejected(Reason::NotOwner, None));
+        host.keep("ann", Action::Retract { post });
+        assert_eq!(host.mark(twin).retracted, Some(host.head()));
+    }
+}
+
+#[test]
 fn nobody_can_stop_an_edit_by_claiming_to_send_it_again() {
     let mut s = Stage::new();
     let first = s.write("ann", s.post());
@@ -217,7 +318,15 @@ fn conditions_are_bounded_and_name_places_in_their_run() {
         edit,
         id: EditId([1; 28]),
     };
-    let fits = |behind, guards| Conditions { behind, guards }.validate(2).is_ok();
+    let fits = |behind, guards| {
+        Conditions {
+            behind,
+            guards,
+            by: None,
+        }
+        .validate(2)
+        .is_ok()
+    };
     assert!(fits(vec![at(1); 512], vec![at(0); 64]));
     assert!(!fits(vec![at(1); 513], Vec::new()));
     assert!(!fits(Vec::new(), vec![at(0); 65]));

@@ -218,7 +218,7 @@ impl Link {
                 tracing::warn!("a server sent something wrong of {group}: {invalid}");
             }
             Event::Reply { token, reply } => drop(self.calls.remove(&token)?.send(reply)),
-            Event::Unchained { .. } => {}
+            Event::Unchained { .. } | Event::Guarded { .. } => {}
         }
         None
     }

@@ -32,6 +32,7 @@ pub(super) enum Event {
     },
     Viewed(View),
     Unchained(EditId),
+    Guarded(EditId, Vec<EditId>),
 }
 
 /// An edit, as it was handed to an outbox.
@@ -75,6 +76,12 @@ impl Record {
     /// The author sent an edit freed from its `after`.
     pub fn unchained(group: GroupId, id: EditId) -> Self {
         let event = Event::Unchained(id);
+        Self { group, event }
+    }
+
+    /// The author sent a text with these guards.
+    pub fn guarded(group: GroupId, text: EditId, guards: &[EditId]) -> Self {
+        let event = Event::Guarded(text, guards.into());
         Self { group, event }
     }
 

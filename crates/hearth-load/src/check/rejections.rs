@@ -51,7 +51,8 @@ impl Rejections {
             // The edit that it depended on may have a rejection that had not arrived by the end.
             if unsettled
                 && rejection.reason == Reason::DependencyRejected
-                && (request.awaited()).any(|awaited| fates.verdict(&awaited).is_none())
+                && (request.awaited().chain(model.guards_of(&request.id)))
+                    .any(|awaited| fates.verdict(&awaited).is_none())
             {
                 continue;
             }

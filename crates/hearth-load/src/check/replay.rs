@@ -6,7 +6,7 @@ use hearth_core::{Entry, GroupId, Verdict};
 use super::fates::{Fates, NEVER};
 use super::history::Part;
 use super::log::Log;
-use super::model::{Model, Request};
+use super::model::{Exclusions, Model, Request};
 use super::races::Races;
 use super::readers::Readers;
 use super::record::{Event, Print};
@@ -20,6 +20,7 @@ use super::{Conditions, Outage};
 pub(super) struct Group {
     pub(super) id: GroupId,
     fates: Fates,
+    exclusions: Exclusions,
     readers: Readers,
 }
 
@@ -30,6 +31,7 @@ pub(super) fn gather(part: &Part, report: &mut Report) -> anyhow::Result<Vec<Gro
         let group = groups.entry(record.group).or_insert_with(|| Group {
             id: record.group,
             fates: Fates::default(),
+            exclusions: Exclusions::default(),
             readers: Readers::default(),
         });
         let findings = &mut report.about(record.group);
@@ -40,6 +42,7 @@ pub(super) fn gather(part: &Part, report: &mut Report) -> anyhow::Result<Vec<Gro
             }
             Event::Dropped(id) => group.fates.dropped(&id),
             Event::Unchained(id) => group.fates.unchained(&id),
+            Event::Guarded(text, guards) => group.exclusions.guarded(&text, &guards),
             Event::Followed { reader, steps } => group.readers.followed(reader, &steps, findings),
             Event::Viewed(view) => group.readers.viewed(view, findings),
         }
@@ -59,7 +62,7 @@ impl Group {
         let findings = &mut report.about(self.id);
         let outages = conditions.certain_outages(self.id);
         let timeline = Timeline::new(&self.fates, conditions.clock_error_us);
-        let mut model = Model::default();
+        let mut model = Model::new(std::mem::take(&mut self.exclusions));
         let races = Races::find(&self.fates, part)?;
         let mut rejections = Rejections::new(
             &self.fates,

@@ -1,7 +1,7 @@
 //! Admission's part in surviving a loss: the proof that goes out with verdicts, and the grounds on
 //! which an edit comes back.
 
-use hearth_core::format::admitted::{mark_revoked, on_conditions};
+use hearth_core::format::admitted::{mark_epochless, mark_revoked, on_conditions};
 use hearth_core::wire::Outcome;
 use hearth_core::wire::call::Proof;
 use hearth_core::{Action, Answer, Attested, Blob, EditId, Invalid, OpenRun, Verdict};
@@ -28,6 +28,7 @@ pub(super) fn prepare(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Resul
         return Err(busy());
     }
     check_hosts_words(node, open)?;
+    weigh_conditions(node, ticket, open)?;
     weigh_grounds(node, ticket, open)?;
     ticket.signer = Some((open.run.author, open.run.key));
     for (place, (_, edit)) in open.edits.iter().enumerate() {
@@ -51,8 +52,21 @@ pub(super) fn to_propose(node: &Node, ticket: &Ticket) -> Blob {
     }
 }
 
+/// Conditions that another device has signed count as anyone's once that device is revoked.
+fn weigh_conditions(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Result<(), Outcome> {
+    if let Some(conditions) = &mut ticket.submission.conditions {
+        (conditions.verify(open)).map_err(|invalid| Outcome::Refused(invalid.into()))?;
+        let (author, key) = (&open.run.author, open.run.key);
+        (conditions.by).take_if(|by| by.key != key && node.revocations.has(author, by.key));
+    }
+    Ok(())
+}
+
 fn weigh_grounds(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Result<(), Outcome> {
     let Some(grounds) = ticket.submission.grounds.take() else {
+        if ticket.epoch.is_none() && open.edits.iter().any(|(_, it)| it.is_old_abandonment()) {
+            ticket.submission.run = mark_epochless(&ticket.submission.run);
+        }
         let edits = open.edits.iter();
         let edits = edits.map(|(id, edit)| (*id, edit.action.content().is_some()));
         ticket.to_attest = ticket.epoch.map(|epoch| ToAttest {

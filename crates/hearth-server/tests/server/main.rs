@@ -9,6 +9,7 @@ mod calls;
 mod client;
 mod cluster;
 mod compact;
+mod conditions;
 mod damage;
 mod dropping;
 mod evicting;

@@ -67,7 +67,7 @@ impl Paths {
         .await;
     }
 
-    async fn until_refused(&self, address: std::net::SocketAddr, lost: &Member) {
+    pub(crate) async fn until_refused(&self, address: std::net::SocketAddr, lost: &Member) {
         let is_refused = async || {
             let mut client = connect(address).await;
             let pass = client.pass(&lost.device);

@@ -164,7 +164,14 @@ impl Context {
                 out.put_bytes(change.emoji.as_bytes());
                 REACT | flag(FIRST, change.on) | flag(SECOND, change.overflow)
             }
-            (Action::Retract { post }, Effect::Retract { at: Some(at), .. }) => {
+            // The retraction of a void post takes its twin.
+            (
+                Action::Retract { post },
+                Effect::Retract {
+                    at: Some(at),
+                    post: taken,
+                },
+            ) if post == taken => {
                 put_at(out, *at);
                 put_id(out, now_us, post);
                 RETRACT

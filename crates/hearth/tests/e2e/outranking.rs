@@ -6,7 +6,7 @@ use crate::harness::{Cli, Dev, Fields, eventually};
 use crate::host_keys::attested_serial;
 
 #[track_caller]
-fn until_proved(dev: &Dev, member: &Cli, edit: &Value) {
+pub(crate) fn until_proved(dev: &Dev, member: &Cli, edit: &Value) {
     eventually("its proof is on the disk", || {
         attested_serial(dev, member, edit).is_some()
     });
@@ -15,7 +15,7 @@ fn until_proved(dev: &Dev, member: &Cli, edit: &Value) {
 }
 
 #[track_caller]
-fn until_saved_again(dev: &Dev, home: &str, member: &Cli, edit: &Value) {
+pub(crate) fn until_saved_again(dev: &Dev, home: &str, member: &Cli, edit: &Value) {
     dev.until_noticed(home);
     eventually("it has a new number", || {
         let now = member.edit(edit);

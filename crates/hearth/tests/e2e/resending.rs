@@ -5,6 +5,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::harness::{Cli, Dev, Fields, REJECTED, Tab, eventually};
+use crate::outranking::{until_proved, until_saved_again};
 
 /// A post of `b`'s that is rejected, sent again and rejected, and sent again and saved.
 fn saved_at_last(a: &Cli, b: &Cli, group: &str, text: &str) -> [Value; 3] {
@@ -325,4 +326,33 @@ fn so_they_do_if_a_carrier_brings_the_first_copy() {
     eventually("it is delivered", || a.texts(group) == ["once"]);
     dev.go_online("home-b");
     assert_eq!(b.verdict(&second)["reason"], "no_change");
+}
+
+#[test]
+fn a_lost_copy_that_returns_beside_another_is_not_shown_and_its_retraction_takes_that_one() {
+    let (mut dev, text) = (Dev::start(), "shown only once");
+    let (a, b) = dev.members();
+    let (group, post, laptop) = &rejected_on_both(&mut dev, text);
+    let resend = ["resend", &post.text("id")];
+    a.ok(&["timeout", group, &b.did(), "0"]);
+    dev.kill("laptop");
+    dev.back_up_host();
+    let lost = b.ok(&resend);
+    until_proved(&dev, &b, &lost);
+    dev.kill("home-b");
+    dev.lose_all_since_the_backup();
+
+    dev.restart("laptop");
+    dev.until_noticed("laptop");
+    let twin = laptop.queue(&resend);
+    assert_eq!(laptop.verdict(&twin)["status"], "saved");
+    dev.restart("home-b");
+    until_saved_again(&dev, "home-b", &b, &lost);
+    assert_eq!(a.texts(group), [text]);
+    b.ok(&["retract", &lost.text("uri")]);
+    assert_eq!(a.texts(group), ["(retracted)"]);
+    assert_eq!(a.fresh(&["audit", group])["sound"], true);
+    for name in ["home-b", "laptop"] {
+        dev.until_erased(name, text);
+    }
 }

@@ -92,3 +92,17 @@ fn an_edit_with_more_needs_than_a_run_can_state_still_keeps_its_turn() {
     let turn = |id: &EditId| world.host.decided.iter().position(|it| it == id);
     assert!(retractions.iter().all(|it| turn(it) < turn(&join)));
 }
+
+#[test]
+fn an_abandonment_asks_the_host_to_keep_the_order_whoever_carries_it() {
+    let action = Action::Abandon {
+        edit: super::MISSING,
+    };
+    let queued = super::store(
+        &mut World::offline(),
+        &crate::host::device("ann"),
+        Writing::new(action, 1),
+    );
+    let edit: Edit = cbor::decode(&queued.draft.bytes).unwrap();
+    assert_eq!(edit.after, Some(Edit::KEEPING_ORDER));
+}

@@ -266,7 +266,7 @@ impl<L: Ledger> Case<'_, L> {
         self.pin(actor, list, post, below, is_pinned, names)
     }
 
-    /// A reply whose parent is void or abandoned stands alone.
+    /// A reply whose parent is abandoned, or void with no twin in its channel, stands alone.
     fn post_again(
         &mut self,
         channel: EditId,
@@ -274,8 +274,15 @@ impl<L: Ledger> Case<'_, L> {
         parent: Option<EditId>,
     ) -> Ruling<Effect, L> {
         let channel = self.needs_channel(channel)?;
-        let parent = parent.map(|id| self.awaits(id)).transpose()?.flatten();
-        let parent = as_post(parent).ok().map(|(at, _)| at.index);
+        let named = parent.map(|id| self.awaits(id)).transpose()?.flatten();
+        let parent = match (as_post(named), parent) {
+            (Ok((at, _)), _) => Some(at),
+            (_, Some(id)) => {
+                (self.twin_of(id)?.map(|(_, at)| at)).filter(|at| at.channel == channel)
+            }
+            _ => None,
+        };
+        let parent = parent.map(|at| at.index);
         let index = self.page(PageKey::Count(channel))?.count();
         let index = index.expect("a count's key holds a count");
         ensure(index < limits::POSTS, Reason::LimitReached)?;

@@ -20,7 +20,7 @@ pub(super) use self::met::{closing_behind, is_claim_met, is_met, is_replaced_by,
 use self::ranking::{Past, PastOf};
 use self::trail::{Rank, Since};
 use super::decide::{Case, Halt, Named, Ruling};
-use super::{Barred, Decided, Ledger, Memo, seal};
+use super::{Barred, Decided, Ledger, Memo, ORDER_SINCE_RULES, seal};
 use crate::{Action, Edit, EditId, Effect, Entry, OpenRun, Precedent, Reason, Verdict, Wait};
 
 impl Entry {
@@ -54,7 +54,9 @@ impl<L: Ledger> Case<'_, L> {
             (Some(it), &Action::Prove { edit: id }) if has_proofs && it.first_seq > 0 => {
                 self.prove(id, it)
             }
-            (Some(it @ Precedent { voucher: None, .. }), _) => self.take_back(edit, it),
+            (Some(it @ Precedent { voucher: None, .. }), _) => {
+                self.take_back(edit, run.first_sending(place), it)
+            }
             (
                 Some(
                     it @ &Precedent {
@@ -79,7 +81,12 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// Decides an edit that had a verdict in an earlier epoch.
-    fn take_back(&mut self, edit: &Edit, precedent: &Precedent) -> Ruling<Effect, L> {
+    fn take_back(
+        &mut self,
+        edit: &Edit,
+        first_sending: Option<EditId>,
+        precedent: &Precedent,
+    ) -> Ruling<Effect, L> {
         // Nothing can stand in a founding's way, and all else waits for it.
         if self.ledger.head() == 0 {
             return self.effect(edit);
@@ -94,7 +101,9 @@ impl<L: Ledger> Case<'_, L> {
             return Err(Reason::Abandoned.by(bar.cause).into());
         }
         if matches!(edit.action, Action::Post { .. })
-            && (precedent.is_barred || self.tombstone(Barred::Post(self.id))?.is_some())
+            && (self.rules >= ORDER_SINCE_RULES && self.yields_to_twin(first_sending)?
+                || precedent.is_barred
+                || self.tombstone(Barred::Post(self.id))?.is_some())
         {
             return Ok(void(self.id));
         }

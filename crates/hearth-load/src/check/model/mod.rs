@@ -4,6 +4,7 @@
 //! reasons: it lists every objection to an edit. A saved edit must have none, and a rejection must
 //! give one of them.
 
+mod exclusions;
 mod guards;
 mod judgment;
 mod people;
@@ -16,6 +17,7 @@ use std::ops::RangeInclusive;
 use foldhash::{HashMap, HashSet};
 use hearth_core::{Action, Edit, EditId, Effect, Entry, Reason, Seq, Verdict, cbor};
 
+pub(super) use self::exclusions::Exclusions;
 use self::guards::Guards;
 use self::judgment::Judgment;
 use self::people::People;
@@ -128,11 +130,17 @@ pub(super) struct Model {
     withdrawn: HashMap<(Print, Own), Seq>,
     /// What outsiders have taken back at any time, with no entry to show for it.
     withdrawn_by_outsiders: HashSet<(Print, Own)>,
-    /// When each author wrote the first of their bans, removals and changes to private that failed.
-    failed_to_shut_out: HashMap<Print, u64>,
+    exclusions: Exclusions,
 }
 
 impl Model {
+    pub(super) fn new(exclusions: Exclusions) -> Self {
+        Self {
+            exclusions,
+            ..Self::default()
+        }
+    }
+
     pub(super) fn post(&self, id: &EditId) -> Option<&Post> {
         self.posts.get(id)
     }
@@ -150,19 +158,7 @@ impl Model {
         {
             self.withdrawn_by_outsiders.insert((request.author, own));
         }
-        let shuts_out = match &request.edit.action {
-            Action::SetProfile { profile, .. } => !profile.public,
-            Action::Ban { on, .. } => *on,
-            action => matches!(action, Action::BanAndHide { .. } | Action::Remove { .. }),
-        };
-        let harmless = [Reason::Abandoned, Reason::NoChange, Reason::NoSuchMember];
-        if shuts_out && !harmless.contains(&reason) {
-            let first_us = self
-                .failed_to_shut_out
-                .entry(request.author)
-                .or_insert(u64::MAX);
-            *first_us = request.edit.created_us.min(*first_us);
-        }
+        self.exclusions.note_rejected(request, reason);
     }
 
     /// Every objection to `request`, if it is decided now, at some time in `times_ms`.
@@ -191,13 +187,7 @@ impl Model {
         self.judge_bar(request, Own::Edit(id), Reason::Abandoned, &mut judgment);
         self.people
             .judge_author(request, *times_ms.start(), &mut judgment);
-        // The record does not show a text's guards, but only such an edit can be one that fails.
-        let failed_us = self.failed_to_shut_out.get(&request.author);
-        if request.edit.action.content().is_some()
-            && failed_us.is_some_and(|it| *it <= request.edit.created_us)
-        {
-            judgment.tolerate(Reason::DependencyRejected);
-        }
+        self.judge_exclusions(request, &mut judgment);
         let mut targets_saved = true;
         for target in request.targets() {
             match fates.verdict(&target) {

@@ -53,7 +53,7 @@ impl People {
         self.standing(who) == Some(Standing::Active)
     }
 
-    fn standing(&self, who: Print) -> Option<Standing> {
+    pub(super) fn standing(&self, who: Print) -> Option<Standing> {
         Some(self.all.get(&who)?.standing)
     }
 

@@ -14,6 +14,7 @@ use super::{Judgment, Model, Print, Request, end_ms};
 pub(super) struct Settings {
     /// The founding edit, which is the profile's first version.
     founding: Option<EditId>,
+    pub(super) public: bool,
     open: bool,
     invites: HashMap<EditId, Invite>,
     pub(super) channels: HashMap<EditId, Channel>,
@@ -65,6 +66,7 @@ pub(super) struct Role {
 impl Settings {
     pub(super) fn found(&mut self, id: EditId, profile: &Profile) {
         (self.founding, self.open) = (Some(id), profile.open);
+        self.public = profile.public;
     }
 
     /// Objects unless the group lets in someone who shows this.
@@ -245,7 +247,7 @@ impl Model {
         Some(match request.edit.action.clone() {
             Action::SetProfile { profile, .. } => {
                 settings.versions.insert(settings.founding?, version);
-                settings.open = profile.open;
+                (settings.public, settings.open) = (profile.public, profile.open);
                 Effect::Profile { profile }
             }
             Action::CreateInvite {

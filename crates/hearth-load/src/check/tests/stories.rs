@@ -559,3 +559,54 @@ fn an_unsettled_run_may_lack_the_rejection_that_another_depends_on() {
     let report = story.world.check(&story.world.logs(), &unsettled);
     assert!(report.holds() && report.rejections == 0, "{report}");
 }
+
+#[test]
+fn a_text_may_be_rejected_only_for_a_guard_of_its_own_that_leaves_a_reader_in() {
+    let (alice, bob, eve) = (member(1), member(2), member(3));
+    // Only the first is true.
+    for (is_named, is_private, is_in) in [
+        (true, true, true),
+        (false, true, true),
+        (true, false, true),
+        (true, true, false),
+    ] {
+        let mut world = World::new(&alice);
+        let name = "general".into();
+        let channel = world.write(&alice, Action::CreateChannel { name });
+        for joiner in [&bob, &eve] {
+            world.write(joiner, Action::Join { invitation: None });
+        }
+        let ban = Action::Ban {
+            member: eve.author,
+            on: true,
+        };
+        let guard = world.write(&bob, ban.clone());
+        if is_private {
+            let (replaces, profile) = (
+                world.founding,
+                Profile {
+                    public: false,
+                    ..profile(true)
+                },
+            );
+            world.write(&alice, Action::SetProfile { replaces, profile });
+        }
+        if !is_in {
+            world.write(&alice, ban);
+        }
+        let (group, at_us) = (world.group, world.now_us + SECOND);
+        let text = world.draft(&bob, post(channel, b"about Eve"), None, at_us as u64);
+        let (reason, cause) = (Reason::DependencyRejected, None);
+        let verdict = Verdict::Rejected(Rejection { reason, cause });
+        world.records.extend([
+            Record::sent(group, &bob.author, &bob.key.public(), &text, at_us),
+            Record::answered(group, text.id, verdict, at_us + 1),
+        ]);
+        (world.records).extend(is_named.then(|| Record::guarded(group, text.id, &[guard])));
+        let report = world.check(&world.logs(), &Conditions::default());
+        match is_named && is_private && is_in {
+            true => assert!(report.holds(), "{report}"),
+            false => assert_only(&report, Property::TrueReasons),
+        }
+    }
+}

@@ -225,6 +225,11 @@ impl PersonalServer {
                 answers,
             } => self.on_answers(group, &author, answers),
             Event::Refused { edits, problem, .. } => self.on_refusal(edits, &problem),
+            Event::Guarded {
+                group,
+                text,
+                guards,
+            } => self.shared.record(Record::guarded(group, text, &guards)),
             Event::Unchained { group, edit } => self.shared.record(Record::unchained(group, edit)),
             Event::Attested { .. } => count!("attestations"),
             Event::Want(want) => self.supply(want),

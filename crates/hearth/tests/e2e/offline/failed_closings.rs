@@ -245,6 +245,9 @@ fn what_is_later_built_on_a_stopped_post_is_stopped_too_and_can_be_sent_again() 
     eventually("he reads them", || {
         bob.texts(group) == ["other", "second", "reply"]
     });
+    // An older host knows no copies, so only this leaves the first sending no way in.
+    let actions = mo.ok(&["outbox"]).column("edits", "action");
+    assert!(actions.contains(&"abandon".into()));
 }
 
 /// Exports a stopped post, retracts it, and imports it on another server, which only the host can tell.

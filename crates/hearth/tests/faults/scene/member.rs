@@ -241,6 +241,11 @@ impl State {
                 }
             }
             Event::Attested { proof, .. } => self.proof = Some(proof),
+            Event::Guarded {
+                group,
+                text,
+                guards,
+            } => book.add(Record::guarded(group, text, &guards)),
             Event::Unchained { group, edit } => book.add(Record::unchained(group, edit)),
             Event::Refused { problem, .. } => self.refusal = Some(problem.to_string()),
             _ => {}
