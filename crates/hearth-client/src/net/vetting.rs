@@ -18,6 +18,9 @@ pub struct Vetting {
     is_required: bool,
     /// The keys of the relays that the host has revoked.
     revoked: BTreeSet<PublicKey>,
+    /// The serial of the newest signing key that a greeting has shown. A removed node may keep an older one.
+    #[serde(default)]
+    serial: u32,
 }
 
 impl Vetting {
@@ -54,6 +57,10 @@ impl Vetting {
         let is_named = names(&address.to_string()) || self.revoked.is_empty() && names(ANY_PROXY);
         if (identity.relay).is_some_and(|(key, _)| self.revoked.contains(&key)) {
             return refuse("the host has revoked this relay");
+        } else if identity.relay.is_none()
+            && hello.warrant.is_some_and(|it| it.serial < self.serial)
+        {
+            return refuse("it is a trial restore, or signs with a key that the host has replaced");
         } else if approach.session != session && !is_named {
             return refuse(
                 "something that the host does not name ends TLS at this address; if that is the \
@@ -66,6 +73,10 @@ impl Vetting {
     /// Takes note of a greeting that has passed the check, and is from the right host.
     pub(super) fn learn(&mut self, hello: &Hello) {
         self.is_required |= hello.identity.is_some();
+        let newer = hello.warrant.filter(|it| it.serial > self.serial);
+        if let Some(warrant) = newer.filter(|it| it.verify(hello.host).is_ok()) {
+            self.serial = warrant.serial;
+        }
         let signed = hello.revocations.as_ref();
         let revoked = signed.and_then(|it| it.verify(hello.host).ok());
         (self.revoked).extend(revoked.into_iter().flat_map(|it| it.keys));

@@ -115,7 +115,7 @@ pub(crate) fn key_with_serial(cluster: &Cluster, serial: u32) -> SigningKey {
 }
 
 /// Gives node 1 the next signing key and no order, as a `replace-key` that is then killed would.
-async fn replace_key(cluster: &Cluster) -> SigningKey {
+pub(crate) async fn replace_key(cluster: &Cluster) -> SigningKey {
     let hello = cluster.connect(1).await.hello;
     let key = key_with_serial(cluster, hello.warrant.unwrap().serial + 1);
     let file = json!({"host": hello.host, "seed": Hash([1; 32]), "warrant": key.warrant()});

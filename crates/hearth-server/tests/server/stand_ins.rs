@@ -19,6 +19,7 @@ use tokio_rustls::server::TlsStream;
 use tokio_websockets::{Message, ServerBuilder};
 
 use crate::feeds::founded;
+use crate::loss::replace_key;
 use crate::reader::connect;
 use crate::support::{Cluster, eventually};
 
@@ -170,6 +171,20 @@ async fn a_proxy_needs_no_name_until_a_relay_is_revoked() {
     proxy.network.greeted(&cluster.connect(1).await.hello);
     let why = proxy.greet_with(from_before).await.unwrap_err();
     assert!(why.contains("--proxy-url"), "{why}");
+}
+
+#[tokio::test]
+async fn a_client_that_has_seen_a_new_signing_key_takes_no_holder_of_the_old_one_for_a_node() {
+    let (cluster, front) = (Cluster::start(1).await, Front::new().await);
+    let old = cluster.connect(1).await.hello;
+    assert_eq!(front.greet_with(old.clone()).await, Ok(()));
+
+    let warrant = Some(replace_key(&cluster).await.warrant());
+    let greets = async || Some(cluster.connect(1).await.hello).filter(|it| it.warrant == warrant);
+    let new = eventually("the node signs with the new key", greets).await;
+    assert_eq!(front.greet_with(new).await, Ok(()));
+    let why = front.greet_with(old).await.unwrap_err();
+    assert!(why.contains("replaced"), "{why}");
 }
 
 #[tokio::test]
