@@ -67,7 +67,7 @@ fn copy(s: &Stage, name: &str, first: &Written) -> Written {
         created_us: 1 << 20,
         nonce: Nonce::of_copies(first.id),
         after: Some(first.id),
-        action: s.post(),
+        action: Run::open(&first.run).unwrap().edits.remove(0).1.action,
     };
     let draft = device(name).draft(s.group, &edit).unwrap();
     let run = device(name).seal(s.group, [&draft].into_iter());
@@ -302,6 +302,21 @@ fn a_post_that_returns_beside_another_sending_is_void_and_that_takes_its_replies
         host.keep("ann", Action::Retract { post });
         assert_eq!(host.mark(twin).retracted, Some(host.head()));
     }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_channel_that_returns_beside_its_copy_is_made_once() {
+    let mut host = Host::new();
+    let name = "news".into();
+    let mut lost = host.keep("owner", Action::CreateChannel { name });
+    host.restore();
+    let (written, attestations) = (copy(&host, "owner", &lost.written), Vec::new());
+    assert!(host.take_back(&mut Kept {
+        written,
+        attestations
+    }));
+    assert!(!host.take_back(&mut lost), "known issue");
 }
 
 #[test]
