@@ -1,5 +1,7 @@
 //! Bad blocks are mended from any copy that has them, or carried over if none has.
 
+use hearth_core::rules::MemoryLedger;
+use hearth_core::wire::call::GetPages;
 use hearth_replica::consensus::{Report, Task};
 use hearth_replica::machine::{Command, Mending};
 
@@ -148,4 +150,38 @@ fn dead_ends_are_known_after_a_start_and_a_snapshot_and_end_with_their_block() {
         assert_eq!(mend(&node, &sound, false), 0);
         assert!(node.machine.dead_ends(SHARD).is_none() && node.files(".holes").is_empty());
     }
+}
+
+#[test]
+fn a_block_that_is_back_after_its_pages_were_given_up_hides_no_post() {
+    let (mut model, mut node, behind) = ahead_and_behind(1);
+    let (log, sound) = (file(&node, ".blocks"), ahead_and_behind(1).1);
+    flip(&*log, log.size_bytes().unwrap() - 1);
+    scrub(&node);
+    let digests = &sound.machine.digests()[&SHARD][..];
+    node.machine.compare(SHARD, &[digests, digests], 3);
+    assert_eq!(mend(&node, &behind, true), 1);
+    assert_ne!(node.ask(Task::Reopen).unwrap(), Report::Reopened(None));
+    model.grow(5);
+    node.catch_up(&model);
+
+    assert_eq!(mend(&node, &sound, false), 0);
+    model.check(&node.machine);
+    node.flush().unwrap();
+    let node = node.crash(0);
+    model.check(&node.machine);
+
+    // The root cannot prove such a page, but no copy is any better, so that is no flaw.
+    let is_proved = |(&group, ledger): (&_, &MemoryLedger)| {
+        let (keys, newest) = (ledger.pages.keys().copied().collect(), Vec::new());
+        let call = GetPages {
+            group,
+            keys,
+            newest,
+        };
+        let reader = node.machine.group(SHARD, group).unwrap();
+        reader.proven(&call, 1).is_ok()
+    };
+    assert!(!model.groups.iter().all(is_proved));
+    assert!(node.machine.begin_mends().is_empty());
 }

@@ -4,16 +4,17 @@
 //! But no verdict depends on a timeline page, and its row holds only its entries' numbers. So once every
 //! node has said that it lacks the block, the post is added to a *blank*: a page with the right numbers
 //! and nothing else. No reader is given a blank. The state's root has the hash of no bytes in its place,
-//! so every other page is proved as before, and reads of this one go on failing.
+//! so every other page is proved as before, and reads of this one go on failing. If the block comes back,
+//! the page is read again at once, and proved again from its next post on.
 
 use std::sync::Arc;
 
 use hearth_core::page::Wrapper;
 use hearth_core::{Cid, Did, EditId, Page, PageKey, PublicKey, Seq};
 
-use super::Shard;
 use super::keys::GroupNo;
 use super::space::Space;
+use super::{GroupReader, Shard};
 use crate::Error;
 
 /// The time of a blank's posts, which no entry has.
@@ -40,10 +41,27 @@ impl Space {
     /// A stored page, or its blank if it is lost.
     pub(super) fn page_to_change(&self, group: GroupNo, key: PageKey) -> Result<Arc<Page>, Error> {
         let stored = self.stored(group);
-        match (self.lost_pages.get()).is_some_and(|lost| lost.contains(&(group, key))) {
-            true => Ok(Arc::new(blank(stored.timeline_seqs(key)?))),
-            false => stored.page(key),
+        let is_lost = || (self.lost_pages.get()).is_some_and(|lost| lost.contains(&(group, key)));
+        match stored.page(key) {
+            Err(Error::Damaged(_)) if is_lost() => Ok(Arc::new(blank(stored.timeline_seqs(key)?))),
+            page => page,
         }
+    }
+}
+
+impl GroupReader {
+    /// Puts the real page in the place of a blank, which fails unless its blocks are back. The stored
+    /// page would not do, since it lacks the posts that are not flushed yet.
+    pub(super) fn fill_in(&self, key: PageKey, page: &mut Arc<Page>) -> Result<(), Error> {
+        if is_blank(page)
+            && let Page::Timeline(rows) = &**page
+        {
+            let entries = self.entries(&Vec::from_iter(rows.iter().map(|it| it.seq)))?;
+            let mut real = Page::empty(key);
+            entries.iter().for_each(|entry| real.apply(key, entry));
+            *page = Arc::new(real);
+        }
+        Ok(())
     }
 }
 

@@ -39,7 +39,7 @@ impl GroupReader {
     /// group could have are left out, and so are the last ones if a reply could not hold them.
     pub fn proven(&self, call: &GetPages, epoch: u32) -> Result<ProvenPages, Error> {
         let space = &self.shard.space;
-        space.read(|| {
+        let proven = space.read(|| {
             let rows = space.rows();
             let row = space.group(&rows, &self.id)?;
             let checkpoint = row.as_ref().map(|row| row.checkpoint(self.id, epoch));
@@ -60,22 +60,26 @@ impl GroupReader {
                     break;
                 }
                 let bytes = witness.stored.encoded_page(key)?;
-                if state::find(&mut witness, row.state_root, key)?
-                    != bytes.as_deref().map(state::page_hash)
-                {
+                let hash = state::find(&mut witness, row.state_root, key)?;
+                if hash != bytes.as_deref().map(state::page_hash) {
+                    // Every replica's root has the same blank, so this copy has no flaw.
+                    if hash == Some(state::page_hash(&[])) {
+                        return Ok(None);
+                    }
                     return Err(Error::Damaged("a page does not match the state's root"));
                 }
                 size_bytes += bytes.as_ref().map_or(0, Vec::len);
                 let bytes = bytes.map(Blob::from);
                 pages.push(EncodedPage { key, bytes });
             }
-            Ok(ProvenPages {
+            Ok(Some(ProvenPages {
                 checkpoint,
                 peaks: row.log.peaks().to_vec(),
                 pages,
                 proof: witness.nodes.into_values().map(Blob::from).collect(),
-            })
-        })
+            }))
+        })?;
+        proven.ok_or(Error::Damaged("a page that was once lost has no proof"))
     }
 }
 

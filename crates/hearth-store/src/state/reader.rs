@@ -16,7 +16,6 @@ use hearth_core::{
 };
 
 use super::group::{Group, Held};
-use super::lost_pages::is_blank;
 use super::proven::asked_for;
 use super::rows::GroupRow;
 use super::shard::Shard;
@@ -75,7 +74,9 @@ impl GroupReader {
 
     /// Pages as they are now, and the number that they are as of.
     pub fn pages(&self, keys: &[PageKey]) -> Result<(Seq, Vec<Arc<Page>>), Error> {
-        self.rows(keys, held_page, load_page)
+        let (seq, mut pages) = self.rows(keys, held_page, load_page)?;
+        (keys.iter().zip(&mut pages)).try_for_each(|(key, page)| self.fill_in(*key, page))?;
+        Ok((seq, pages))
     }
 
     /// The log's tree and these pages, with the newest of some channels, each once
@@ -101,7 +102,9 @@ impl GroupReader {
             let pages = pages.collect::<Result<_, Error>>()?;
             Ok(HeadPages { log, pages })
         })?;
-        Ok(found.unwrap_or_default())
+        let mut found = found.unwrap_or_default();
+        (found.pages.iter_mut()).try_for_each(|(key, page)| self.fill_in(*key, page))?;
+        Ok(found)
     }
 
     /// The verdicts on edits, and the number that they are as of.
@@ -379,8 +382,7 @@ impl GroupReader {
 }
 
 fn held_page(group: &Group, key: &PageKey) -> Option<Arc<Page>> {
-    let held = group.pages.peek(key).filter(|it| !is_blank(it.page()));
-    held.map(Held::share)
+    group.pages.peek(key).map(Held::share)
 }
 
 fn load_page(stored: Option<&Stored>, &key: &PageKey) -> Result<Arc<Page>, Error> {
