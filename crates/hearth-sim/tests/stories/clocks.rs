@@ -32,21 +32,24 @@ fn a_leaders_clock_that_jumps_either_way_never_reaches_its_stamp() {
 
 #[test]
 fn a_new_leader_knows_a_right_clock_from_its_first_moment() {
-    for seed in 0..10 {
+    for (seed, is_network_empty) in (0..10).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut cluster = Cluster::new(Settings::small(3), seed);
         cluster.jump_clock(C, DAY_MS);
         write(&mut cluster, A);
         cluster.kill(C);
         cluster.kill(A);
-        // A packet that is still on its way would tell C of a third clock.
-        cluster.wait(10);
+        if is_network_empty {
+            cluster.wait(10);
+        }
         cluster.start(C);
         cluster.wait_until("one of the two leads", |cluster| {
             [B, C]
                 .iter()
                 .any(|id| leader(cluster, *id, SHARD) == Some(*id))
         });
-        assert_eq!(days_off(&cluster, C), [0, 1]);
+        // A packet of A's that was still on its way tells C of a third clock, which outvotes its own.
+        let bounds = days_off(&cluster, C);
+        assert!(bounds == [0, 1] || bounds == [0, 0] && !is_network_empty);
         write(&mut cluster, B);
     }
 }

@@ -2,7 +2,7 @@
 
 use hearth_core::GroupId;
 use hearth_replica::catalog::{Change, Placement};
-use hearth_replica::consensus::Report;
+use hearth_replica::consensus::{Obstacle, Report};
 use hearth_store::disk::{Disk, MemoryDisk};
 
 use super::*;
@@ -122,7 +122,8 @@ fn a_contradicted_log_is_kept_and_halts_its_shard() {
     cluster.wait(1_000);
     assert_stopped(&mut cluster, &ids);
     assert!(status(&cluster, A).commit_index >= index);
-    assert!(cluster.recover(C, &[].into()).is_err());
+    let unasked = cluster.recover(C, &[].into());
+    assert!(matches!(unasked, Err(Obstacle::Forked(_))));
     cluster.recover(C, &[B, C].into()).unwrap();
     assert!(write(&mut cluster, C) > index);
     converge(&mut cluster);
@@ -175,8 +176,8 @@ fn a_shard_is_not_left_to_a_node_that_is_still_rebuilding() {
     converge(&mut cluster);
 }
 
-#[test]
-fn an_old_state_makes_room_for_its_snapshot_only_beside_a_sound_majority() {
+/// C starts with an old state and no room for a snapshot, while B's copy has a flaw.
+fn a_full_laggard_beside_a_flaw() -> Cluster {
     let mut cluster = cluster(3);
     write_past_compaction(&mut cluster, A);
     cluster.kill(C);
@@ -185,6 +186,22 @@ fn an_old_state_makes_room_for_its_snapshot_only_beside_a_sound_majority() {
     cluster.wait(500);
     cluster.set_free_bytes(C, Some(10_000));
     cluster.start(C);
+    cluster
+}
+
+#[test]
+fn an_old_state_is_kept_while_the_catalog_catches_up_and_so_frees_room() {
+    let mut cluster = a_full_laggard_beside_a_flaw();
+    for _ in 0..5_000 {
+        cluster.wait(1);
+        assert!(cluster.applied(C, SHARD) > 0);
+    }
+    assert_eq!(cluster.applied(C, SHARD), cluster.applied(A, SHARD));
+}
+
+#[test]
+fn an_old_state_makes_room_for_its_snapshot_only_beside_a_sound_majority() {
+    let mut cluster = a_full_laggard_beside_a_flaw();
     // What its write-ahead log frees meanwhile is taken from it.
     for _ in 0..5_000 {
         cluster.set_free_bytes(C, Some(10_000));
