@@ -3,7 +3,8 @@
 //! A real restore replaces the old host: members go over to it, and what it signs stops their groups
 //! there. A trial must do neither. Nothing that a client shows can tell the two apart unless the trial
 //! has a [key of its own kind](hearth_core::Warrant::TRIAL_SERIAL), so a restore never guesses. It is
-//! taken for real unasked only if its nodes are where the old ones were, since those cannot then be running.
+//! taken for real unasked only if it takes the places of most of the nodes that served, since the old cluster
+//! cannot then be running.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -11,7 +12,7 @@ use std::net::SocketAddr;
 use anyhow::{Result, bail};
 use clap::Args;
 use hearth_core::Warrant;
-use hearth_replica::catalog::NodeInfo;
+use hearth_replica::catalog::{Duty, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
@@ -30,11 +31,12 @@ pub(crate) struct Purpose {
 impl Purpose {
     /// Whether nodes at `new` are a trial. The backup is of nodes at `old`.
     pub(super) fn is_trial(&self, new: &Sites, old: &Sites) -> Result<bool> {
+        let taken = new.0.intersection(&old.0).count();
         match (self.trial, self.real) {
-            (false, false) if new.0.is_subset(&old.0) => Ok(false),
+            (false, false) if taken * 2 > old.0.len() => Ok(false),
             (false, false) => bail!(
-                "the backup does not show that the old cluster had these addresses. If this is a \
-                 rehearsal, add --trial. If it is to replace the old cluster, add --real"
+                "the backup does not show that these are the addresses of most of the old cluster. If \
+                 this is a rehearsal, add --trial. If it is to replace the old cluster, add --real"
             ),
             (is_trial, _) => Ok(is_trial),
         }
@@ -48,9 +50,12 @@ pub(super) struct Sites(BTreeSet<String>);
 impl Sites {
     /// What a backup of this node's cluster records. A trial's records none, so restoring it asks again.
     pub(super) fn of_cluster(node: &Node) -> Self {
+        let catalog = node.catalog();
+        let serving =
+            (catalog.nodes().iter()).filter(|it| catalog.duty(*it.0) == Some(Duty::Serving));
         match node.signing_key().warrant().serial {
             Warrant::TRIAL_SERIAL => Self::default(),
-            _ => Self::of(node.catalog().nodes().values()),
+            _ => Self::of(serving.map(|(_, info)| info)),
         }
     }
 

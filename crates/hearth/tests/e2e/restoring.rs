@@ -368,3 +368,19 @@ fn recover_restored(dev: &Dev, word: &str) -> Ran {
     args.extend(word.split_whitespace());
     Cli::new(dev.dir()).run(&args)
 }
+
+#[test]
+fn a_restore_in_the_place_of_one_node_of_three_is_not_taken_for_real() {
+    let dev = Dev::start();
+    back_up(&dev);
+    let peer = hearth_server::Config::load(&dev.config("node-3"))
+        .unwrap()
+        .peer_listen;
+    let mut command = Cli::new(dev.dir()).command(&["cluster", "restore", "backup", "--dir=trial"]);
+    command.arg("--host-key=authority/host.key");
+    command.arg(format!("--node=127.0.0.1:1,{peer},127.0.0.1:3"));
+    let refused = command.current_dir(dev.dir()).output().unwrap();
+    assert!(
+        !refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("--trial")
+    );
+}
