@@ -57,7 +57,7 @@ fn on_fork(fork: Fork) -> String {
 
 pub(super) fn on_groups(groups: &BTreeSet<GroupId>) -> String {
     format!(
-        "the best copies that are left have nothing of these groups: {}. If a node has run on \
+        "the best copies that are left show nothing of these groups: {}. If a node has run on \
          another data folder, put that back, or restore a backup. To go on without them until their \
          members bring them back, add --without-groups",
         name_groups(groups)

@@ -208,28 +208,29 @@ impl Histories {
         Ok(())
     }
 
-    /// The groups that some node knows of, and that `plan` goes on without. A log that has lost its
-    /// state cannot say which it has.
+    /// The groups that some node knows of, and that `plan` may go on without.
     pub(super) fn lost_by(
         &self,
         plan: &Recovery,
         stock: &BTreeMap<NodeId, Inventory>,
     ) -> BTreeSet<GroupId> {
         let sources = plan.sources().into_iter();
-        let sources = sources.filter(|(shard, node)| stock[node].has_state(*shard));
         sources
-            .flat_map(|(shard, node)| self.lacking(shard, node))
+            .flat_map(|(shard, node)| self.lacking(shard, node, !stock[&node].has_state(shard)))
             .collect()
     }
 
-    fn lacking(&self, shard: ShardId, source: NodeId) -> BTreeSet<GroupId> {
+    /// A `source` that `is_bare_log` goes on with another's state. It cannot say which groups it would
+    /// add to that, so none is counted on.
+    fn lacking(&self, shard: ShardId, source: NodeId, is_bare_log: bool) -> BTreeSet<GroupId> {
         let accounts = self.0.get(&shard).into_iter().flatten();
         let known = accounts
             .clone()
             .flat_map(|(_, it)| it.held().chain(it.listed.iter().copied()));
         let mut known = BTreeSet::from_iter(known);
-        for (_, own) in accounts.filter(|(node, _)| **node == source) {
-            for group in own.held().chain(own.pending.iter().copied()) {
+        for (node, account) in accounts.filter(|(node, _)| **node == source || is_bare_log) {
+            let pending = account.pending.iter().filter(|_| *node == source);
+            for group in account.held().chain(pending.copied()) {
                 known.remove(&group);
             }
         }
@@ -244,4 +245,23 @@ async fn ask<T, R: Request<Reply = Option<T>>>(
 ) -> Result<T, Problem> {
     let reply = node.peers().ask(peer, request).await;
     reply.ok().flatten().ok_or_else(|| super::silence(peer))
+}
+
+#[test]
+fn a_log_with_no_state_is_not_counted_on_for_a_group_that_no_state_has() {
+    let (shard, [old, new]) = (ShardId(0), [1, 2].map(|it| GroupId([it; 20])));
+    let tip = |&group: &GroupId| Tip {
+        group,
+        seq: 1,
+        root: Hash::of(&[]),
+        entry: None,
+    };
+    let account = |held: &[GroupId]| Account {
+        tips: Some(held.iter().map(tip).collect()),
+        pending: BTreeSet::new(),
+        listed: [old, new].into(),
+    };
+    let accounts = [(NodeId(1), account(&[])), (NodeId(2), account(&[old]))];
+    let histories = Histories([(shard, accounts.into())].into());
+    assert_eq!(histories.lacking(shard, NodeId(1), true), [new].into());
 }
