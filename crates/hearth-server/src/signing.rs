@@ -17,7 +17,7 @@ use hearth_replica::{NodeId, ShardId};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use crate::credentials::ADMIN_TOKEN;
+use crate::credentials::{ADMIN_TOKEN, new_admin_token};
 use crate::node::{Node, Request};
 use crate::{files, trust};
 
@@ -32,11 +32,28 @@ const OFFER_PERIOD: Duration = Duration::from_millis(200);
 pub(crate) struct KeyFile {
     pub(crate) host: PublicKey,
     seed: Hash,
-    /// The last admin token that came with a key. It travels with each later one, so it reaches a node
+    /// The newest admin token, if that has been replaced. It travels with the key, so it reaches a node
     /// that was away.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) admin_token: Option<String>,
+    admin_token: Option<DatedToken>,
     pub(crate) warrant: Warrant,
+}
+
+/// An admin token. Of two, the greater is the newer.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct DatedToken {
+    /// That of the key when it was drawn. So one that comes with a new key outranks any that a thief made.
+    serial: u32,
+    drawn_s: u32,
+    text: String,
+}
+
+type Version = (u32, Option<DatedToken>);
+
+/// A number above `last`. The time keeps it above those that a restored backup has not heard of.
+fn above(last: u32) -> u32 {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    last.saturating_add(1).max(now.as_secs() as u32)
 }
 
 impl Request for KeyFile {
@@ -48,11 +65,30 @@ impl Request for KeyFile {
 impl KeyFile {
     /// A new key, with a serial above `last`.
     pub(crate) fn issue(host: &SecretKey, last: u32) -> Self {
-        // The time keeps it above keys that a restored backup has not heard of.
-        let now_s = SystemTime::UNIX_EPOCH
-            .elapsed()
-            .map_or(0, |it| it.as_secs());
-        Self::with_serial(host, last.saturating_add(1).max(now_s as u32))
+        Self::with_serial(host, above(last))
+    }
+
+    /// The same key, with the newer of its own token and that of `other`.
+    pub(crate) fn with_token_of(mut self, other: &Self) -> Self {
+        self.admin_token = self.admin_token.max(other.admin_token.clone());
+        self
+    }
+
+    pub(crate) fn draw_admin_token(&mut self) {
+        self.admin_token = Some(DatedToken {
+            serial: self.warrant.serial,
+            drawn_s: above(self.admin_token.as_ref().map_or(0, |it| it.drawn_s)),
+            text: new_admin_token().trim().into(),
+        });
+    }
+
+    pub(crate) fn admin_token(&self) -> Option<&str> {
+        self.admin_token.as_ref().map(|it| &*it.text)
+    }
+
+    /// It grows with each new key and each new token.
+    fn version(&self) -> Version {
+        (self.warrant.serial, self.admin_token.clone())
     }
 
     pub(crate) fn with_serial(host: &SecretKey, serial: u32) -> Self {
@@ -82,6 +118,9 @@ impl KeyFile {
     }
 
     fn open(&self, host: PublicKey) -> Result<SigningKey, Invalid> {
+        if (self.admin_token.as_ref()).is_some_and(|it| it.serial > self.warrant.serial) {
+            return Err(Invalid::Shape("the admin token is newer than its key"));
+        }
         SigningKey::new(host, SecretKey::from_seed(&self.seed.0), self.warrant)
     }
 }
@@ -91,8 +130,8 @@ pub(crate) struct Keyring {
     pub(crate) host: PublicKey,
     folder: PathBuf,
     current: RwLock<(KeyFile, SigningKey)>,
-    /// The serial of the key on the disk. It is locked while that is written.
-    saved: Mutex<u32>,
+    /// What is on the disk. It is locked while that is written.
+    saved: Mutex<Version>,
     /// The admin token, if one has come with a key since the start.
     new_admin_token: Mutex<Option<String>>,
     /// For how long the node can be sure that it knows which keys are replaced.
@@ -106,7 +145,7 @@ impl Keyring {
         Ok(Self {
             host: file.host,
             folder: folder.into(),
-            saved: file.warrant.serial.into(),
+            saved: file.version().into(),
             current: (file, key).into(),
             new_admin_token: Mutex::default(),
             lease: trust::Lease::default(),
@@ -123,27 +162,28 @@ impl Keyring {
 
     /// Overwrites and removes the key and the admin token, and saves neither again.
     pub(crate) fn erase(&self) -> std::io::Result<()> {
-        *self.saved.lock() = u32::MAX;
+        *self.saved.lock() = (u32::MAX, None);
         [FILE, ADMIN_TOKEN]
             .iter()
             .try_for_each(|it| files::erase(&self.folder.join(it)))
     }
 
     /// A key that cannot be saved is used all the same, since readers will soon refuse the old one.
-    fn take(&self, mut file: KeyFile) -> Result<()> {
-        let (key, serial) = (file.open(self.host)?, file.warrant.serial);
+    fn take(&self, offered: KeyFile) -> Result<()> {
+        let (key, serial) = (offered.open(self.host)?, offered.warrant.serial);
         let mut saved = self.saved.lock();
-        if serial > self.key().warrant().serial {
-            let last_token = self.current.read().0.admin_token.clone();
-            file.admin_token = file.admin_token.or(last_token.clone());
-            if file.admin_token != last_token {
-                self.new_admin_token.lock().clone_from(&file.admin_token);
-            }
-            *self.current.write() = (file, key);
+        let (own, own_key) = self.current.read().clone();
+        let (file, key) = if serial > own.warrant.serial {
             tracing::info!(serial, "signing with a new key");
+            (offered.with_token_of(&own), key)
+        } else {
+            (own.clone().with_token_of(&offered), own_key)
+        };
+        if file.admin_token != own.admin_token {
+            *self.new_admin_token.lock() = file.admin_token().map(Into::into);
         }
-        let file = self.current.read().0.clone();
-        if file.warrant.serial > *saved {
+        *self.current.write() = (file.clone(), key);
+        if file.version() > *saved {
             // The token goes first, since a node that has the key is never given it again.
             let token = self.new_admin_token().map(|it| it + "\n");
             let save_token =
@@ -151,7 +191,7 @@ impl Keyring {
             (token.map_or(Ok(()), save_token).context(ADMIN_TOKEN))
                 .and_then(|()| file.save(&self.folder))
                 .inspect_err(|error| tracing::error!("{error:#}"))?;
-            *saved = file.warrant.serial;
+            *saved = file.version();
         }
         Ok(())
     }
@@ -180,12 +220,12 @@ async fn take(node: Arc<Node>, file: KeyFile) -> Result<()> {
 }
 
 async fn keep_offering(node: Arc<Node>) {
-    let (mut offered, mut since) = (BTreeSet::new(), (0, 0));
+    let (mut offered, mut since) = (BTreeSet::new(), Default::default());
     loop {
         let file = node.credentials.keyring.current.read().0.clone();
         // A link that has been opened anew may lead to a node that has restarted.
-        let now = (file.warrant.serial, node.peers().openings());
-        if std::mem::replace(&mut since, now) != now {
+        let now = (file.version(), node.peers().openings());
+        if std::mem::replace(&mut since, now.clone()) != now {
             offered.clear();
         }
         let mut peers = node.peers().linked();

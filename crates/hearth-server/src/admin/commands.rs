@@ -226,7 +226,10 @@ fn reissue(node: NodeId, authority: &Path, out: &Path) -> Result<()> {
     cluster::ensure_empty(out)?;
     let mut files = credentials::certify(authority, node)?;
     files.extend(credentials::read_shared(authority)?);
-    let host = KeyFile::load(authority)?.host;
+    let key = KeyFile::load(authority)?;
+    let token = key.admin_token().map(|it| format!("{it}\n"));
+    files.extend(token.map(|it| (credentials::ADMIN_TOKEN.into(), it)));
+    let host = key.host;
     let orders = book::load(&authority.join(book::FILE), host)?;
     credentials::write_all(out, files)?;
     book::add(&out.join(book::FILE), host, &orders)?;

@@ -10,7 +10,7 @@ use hearth_replica::catalog::Order;
 use serde_json::Value;
 
 use super::AdminClient;
-use crate::credentials::{HOST_KEY, HostKey, new_admin_token};
+use crate::credentials::{HOST_KEY, HostKey};
 use crate::node::clock::own_ms;
 use crate::orders::operator::OrderArgs;
 use crate::signing::{KeyFile, Spread};
@@ -27,16 +27,7 @@ pub(super) fn replace_key(record: &OrderArgs, with_token: bool) -> Result<()> {
 
 /// Replaces both, since `node` was removed while it could not be made to erase them.
 pub(crate) fn replace_after_removal(record: &OrderArgs, node: NodeId) -> Result<()> {
-    let client = record.node.client()?;
-    // A later epoch's number is at least the time of its beginning, in seconds.
-    let epoch = client.get::<Value>("/status")?["epoch"].as_u64();
-    if epoch.is_some_and(|began_s| own_ms() / 1000 < began_s + RETURNING.as_secs()) {
-        println!(
-            "The signing key is kept, since lost edits are still returning by its proofs. If node \
-             {node} may be in other hands, run `hearth cluster replace-key --with-token`."
-        );
-        return Ok(());
-    }
+    let mut client = record.node.client()?;
     let authority = record.authority_of(&client)?.with_context(|| {
         format!(
             "node {node} did not erase the signing key and the admin token, and both are still \
@@ -44,7 +35,44 @@ pub(crate) fn replace_after_removal(record: &OrderArgs, node: NodeId) -> Result<
              have erased its folder"
         )
     })?;
-    replace(record, client, &authority, true)
+    // A later epoch's number is at least the time of its beginning, in seconds.
+    let epoch = client.get::<Value>("/status")?["epoch"].as_u64();
+    if epoch.is_none_or(|began_s| own_ms() / 1000 >= began_s + RETURNING.as_secs()) {
+        return replace(record, client, &authority, true);
+    }
+    let mut file = KeyFile::load(&authority)?;
+    let spread = spread_with_new_token(record, &mut client, &mut file)?;
+    file.save(&authority)?;
+    println!(
+        "The signing key is kept, since lost edits are still returning by its proofs. If node \
+         {node} may be in other hands, run `hearth cluster replace-key`."
+    );
+    report(spread, &authority)
+}
+
+/// Gives the nodes `file` with a new admin token, which `client` shows from then on.
+fn spread_with_new_token(
+    record: &OrderArgs,
+    client: &mut AdminClient,
+    file: &mut KeyFile,
+) -> Result<Spread> {
+    file.draw_admin_token();
+    let spread = client.post("/signing-key", file)?;
+    let token = file.admin_token().expect("it was just drawn");
+    client.use_token(token);
+    (client.get::<Value>("/orders/book")).context(
+        "the node did not take the new admin token; run `hearth cluster replace-key --with-token`",
+    )?;
+    println!(
+        "The admin token is new. Give credentials/admin.token to `hearth cluster follow`, and the \
+         new view token to Prometheus."
+    );
+    if let Some(path) = &record.node.token_file
+        && let Err(error) = files::write_private(path, format!("{token}\n").as_bytes())
+    {
+        eprintln!("warning: cannot write it to {}: {error}", path.display());
+    }
+    Ok(spread)
 }
 
 fn replace(
@@ -66,32 +94,28 @@ fn replace(
         last != Warrant::TRIAL_SERIAL,
         "this cluster is a trial, and with a new key it would pass for the real host"
     );
-    let last = KeyFile::load(authority).map_or(last, |it| it.warrant.serial.max(last));
-    let mut file = KeyFile::issue(&host, last);
-    file.admin_token = with_token.then(|| new_admin_token().trim().into());
-    let Spread { away, failed } = client.post("/signing-key", &file)?;
-    if let Some(token) = file.admin_token.take() {
-        client.use_token(&token);
-        println!(
-            "The admin token is new. Give credentials/admin.token to `hearth cluster follow`, and \
-             the new view token to Prometheus."
-        );
-        if let Some(path) = &record.node.token_file
-            && let Err(error) = files::write_private(path, format!("{token}\n").as_bytes())
-        {
-            eprintln!("warning: cannot write it to {}: {error}", path.display());
-        }
-    }
+    let mut file = match KeyFile::load(authority) {
+        Ok(old) => KeyFile::issue(&host, old.warrant.serial.max(last)).with_token_of(&old),
+        Err(_) => KeyFile::issue(&host, last),
+    };
+    let spread = match with_token {
+        true => spread_with_new_token(record, &mut client, &mut file)?,
+        false => client.post("/signing-key", &file)?,
+    };
     let Warrant { serial, key, .. } = file.warrant;
     if record.has_authority(&client)? {
         file.save(authority)?;
     }
     let done = format!("The signing key is now {key}, serial {serial}.");
     record.give(&client, Order::ReplaceKey(serial), &done)?;
-    if !away.is_empty() {
+    if !spread.away.is_empty() {
         // By then a node that is cut off believes no attestation.
         std::thread::sleep(trust::LEASE);
     }
+    report(spread, authority)
+}
+
+fn report(Spread { away, failed }: Spread, authority: &Path) -> Result<()> {
     for node in away {
         println!("Node {node} cannot be reached. It takes the key when it is back.");
     }
@@ -102,7 +126,7 @@ fn replace(
     ensure!(
         failed.is_empty(),
         "a node signs with the key but could not keep it ({failed}); copy signing.key from {} into \
-         its credentials",
+         its credentials, and admin.token from another node",
         authority.display()
     );
     Ok(())

@@ -217,6 +217,12 @@ impl Removal {
         let (node, admin) = (NodeId(self.emptying.node), self.record.node.client()?);
         let listed = admin.get::<Overview>("/cluster")?.nodes;
         let is_listed = listed.iter().any(|it| it.node == node);
+        let is_away = (listed.iter()).any(|it| it.node == node && it.away_s.is_some());
+        ensure!(
+            !(is_away && self.emptying.no_wait) || self.keep_secrets,
+            "node {node} is away, and its secrets can be replaced only once it is removed. Leave out \
+             --no-wait, or add --keep-secrets"
+        );
         let ending = match is_listed {
             true => self.emptying.run(&self.record.node, Duty::Leaving, out)?,
             false => Ending::Unseen,

@@ -33,6 +33,11 @@ fn the_key_and_the_token_of_a_node_that_is_removed_while_away_are_void() {
     let serial = look(&dev, "node-1", "/status")["serial"].as_u64();
     dev.order("node-1", &["status", &stolen]);
 
+    let hasty = dev.operate("node-1", &["remove", "4", "--no-wait"]);
+    assert!(
+        hasty.code != 0 && hasty.err.contains("--keep-secrets"),
+        "{hasty:?}"
+    );
     let [authority, offline] = ["authority", "offline"].map(|it| dev.dir().join(it));
     fs::rename(&authority, &offline).unwrap();
     let unfinished = dev.operate("node-1", &["remove", "4"]);
@@ -58,12 +63,8 @@ fn the_key_and_the_token_of_a_node_that_is_removed_while_away_are_void() {
             dev.operate(node, &["status", &new]).code == 0
                 && look(&dev, node, "/status")["leastSerial"].as_u64() > serial
         });
-        let refused = dev.operate(node, &["status", &stolen]);
-        assert!(
-            refused.err.contains("not this node's admin token"),
-            "{refused:?}"
-        );
     }
+    assert_refused(&dev, &stolen);
 }
 
 #[test]
@@ -86,5 +87,61 @@ fn a_node_that_is_removed_while_it_runs_erases_them_and_nothing_is_replaced() {
             .iter()
             .all(|it| fs::read(credentials.join(it)).unwrap().is_empty())
     });
+    assert_eq!(look(&dev, "node-1", "/status")["serial"], serial);
+}
+
+/// A flag that shows the token which the first node has now.
+fn steal_token(dev: &Dev) -> String {
+    let copy = dev.dir().join("stolen.token");
+    fs::copy(dev.dir().join("node-1/credentials/admin.token"), &copy).unwrap();
+    format!("--token-file={}", copy.display())
+}
+
+fn assert_refused(dev: &Dev, stolen: &str) {
+    for node in NODES {
+        let refused = dev.operate(node, &["status", stolen]);
+        assert!(
+            refused.err.contains("not this node's admin token"),
+            "{refused:?}"
+        );
+    }
+}
+
+#[test]
+fn no_stolen_token_is_valid_after_a_recovery() {
+    let mut dev = Dev::start();
+    join(&mut dev);
+    dev.order("node-1", &["drain", "4", "--no-wait"]);
+    let (stolen, authority) = (
+        steal_token(&dev),
+        format!("--authority={}/authority", dev.dir().display()),
+    );
+    dev.kill("node-1");
+    eventually("the token is replaced", || {
+        (dev.operate("node-2", &["replace-key", "--with-token", &authority])).code == 0
+    });
+    // Only the node that missed it survives.
+    for (node, number) in [("node-2", "2"), ("node-3", "3")] {
+        dev.kill(node);
+        let [data, out] = ["data", "credentials"].map(|it| dev.process(node).dir.join(it));
+        fs::remove_dir_all(data).unwrap();
+        fs::remove_dir_all(&out).unwrap();
+        let out = format!("--out={}", out.display());
+        let ran = Cli::new(dev.dir()).run(&["cluster", "reissue", number, &authority, &out]);
+        assert_eq!(ran.code, 0, "{ran:?}");
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+    eventually("it is recovered", || {
+        (dev.operate("node-1", &["recover", "--accept-loss", "--without=4"])).code == 0
+    });
+    assert_refused(&dev, &stolen);
+
+    // The key is kept for the proofs that it has signed, but no proof rests on the token.
+    let (stolen, serial) = (
+        steal_token(&dev),
+        look(&dev, "node-1", "/status")["serial"].take(),
+    );
+    dev.order("node-1", &["remove", "4"]);
+    assert_refused(&dev, &stolen);
     assert_eq!(look(&dev, "node-1", "/status")["serial"], serial);
 }
