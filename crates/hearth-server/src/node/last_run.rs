@@ -17,7 +17,7 @@ use crate::credentials::Credentials;
 pub(super) fn folders(config: &Config, node: &Credentials) -> io::Result<Vec<Arc<dyn Disk>>> {
     // What is in the temporary folder is thrown away, and should leave nothing behind.
     let is_exposed = volume(&config.credentials) == volume(&config.data)
-        && !config.data.starts_with(std::env::temp_dir());
+        && !std::path::absolute(&config.data)?.starts_with(std::env::temp_dir());
     let second = is_exposed.then(|| apart_from(&config.data, node)).flatten();
     let open = |path: &PathBuf| Ok(Arc::new(RealDisk::new(path)?) as Arc<dyn Disk>);
     [&config.credentials]
@@ -33,7 +33,7 @@ fn apart_from(data: &Path, node: &Credentials) -> Option<PathBuf> {
     let name = format!("hearth/{}-{}", node.cluster(), node.id);
     let make = |path: &Path| DirBuilder::new().recursive(true).mode(0o700).create(path);
     let folder = (state.filter(|it| it.is_absolute()).or_else(usual)).map(|it| it.join(name));
-    let folder = folder.filter(|it| volume(it) != volume(data) && make(it).is_ok());
+    let folder = folder.filter(|it| volume(it) != volume(data) && is_own(it) && make(it).is_ok());
     match &folder {
         Some(path) => tracing::info!(folder = %path.display(), "keeping a second last-run"),
         None => tracing::warn!(
@@ -46,6 +46,15 @@ fn apart_from(data: &Path, node: &Credentials) -> Option<PathBuf> {
 
 /// The volume that `path` is on, or would be made on.
 fn volume(path: &Path) -> Option<u64> {
-    path.ancestors()
-        .find_map(|it| Some(fs::metadata(it).ok()?.dev()))
+    Some(nearest(path)?.dev())
+}
+
+/// Under `sudo` the home may be another user's, who must not be left with folders of this one.
+fn is_own(path: &Path) -> bool {
+    nearest(path).is_some_and(|it| it.uid() == rustix::process::geteuid().as_raw())
+}
+
+/// What is at `path`, or else the folder that it would be made in.
+fn nearest(path: &Path) -> Option<fs::Metadata> {
+    path.ancestors().find_map(|it| fs::metadata(it).ok())
 }

@@ -79,7 +79,8 @@ impl Tracer {
         self.try_write(trace).map_err(|error| {
             io::Error::other(format!(
                 "cannot write {TRACE_NAME}, without which a data folder could go back in time \
-                 unseen ({error}); make the credentials' folder writable"
+                 unseen ({error}); make the credentials' folder writable, and any second folder \
+                 that the log names"
             ))
         })
     }

@@ -57,3 +57,22 @@ fn put_back_in_place(image: &Path, folder: &Path) {
         .status();
     assert!(copied.unwrap().success());
 }
+
+#[test]
+fn no_second_one_is_left_in_the_folders_of_another_user() {
+    let home = tempfile::tempdir_in("/dev/shm").ok();
+    let give_away =
+        |it: &tempfile::TempDir| std::os::unix::fs::chown(it, Some(65_534), None).is_ok();
+    let Some(home) = home.filter(give_away) else {
+        return eprintln!("skipped: this user may not give a folder on another volume away");
+    };
+    let mut dev = Dev::start();
+    let mut command = vec!["env".to_owned()];
+    command
+        .extend(["XDG_STATE_HOME", "TMPDIR"].map(|it| format!("{it}={}", home.path().display())));
+    command.extend(dev.process("node-3").command.clone());
+    dev.kill("node-3");
+    dev.run("node-3", command);
+    dev.until_ready("node-3");
+    assert_eq!(fs::read_dir(&home).unwrap().count(), 0);
+}
