@@ -280,3 +280,36 @@ async fn a_post_that_needs_a_block_that_no_node_has_waits_and_stops_nothing_else
         [Verdict::Rejected(_)]
     ));
 }
+
+#[tokio::test]
+async fn rows_that_are_known_to_be_bad_on_every_node_stop_their_group_and_no_other() {
+    let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let damaged = client.found(&owner).await;
+    let mut layers = Vec::new();
+    for node in 1..=3 {
+        cluster.until_checkpoint(node, damaged, 2).await;
+        let files = fs::read_dir(state(&cluster, node))
+            .unwrap()
+            .map(|it| it.unwrap().path());
+        layers.extend(files.filter(|it| it.extension().is_some_and(|it| it == "layer")));
+    }
+    (1..=3).for_each(|node| cluster.kill(node));
+    for layer in layers {
+        let layer = fs::OpenOptions::new().write(true).open(layer).unwrap();
+        layer.write_all_at(&[0xff; 16], 20).unwrap();
+    }
+    (1..=3).for_each(|node| cluster.start_node(node));
+    let is_marked = |node| state(&cluster, node).join("0.holes").exists();
+    let have_all_noticed = async || (1..=3).all(is_marked).then_some(());
+    eventually("all have noticed", have_all_noticed).await;
+
+    let sound = cluster.connect(1).await.found(&owner).await;
+    (1..=3).for_each(|node| cluster.kill(node));
+    (1..=3).for_each(|node| cluster.start_node(node));
+    let (mut sender, mut other) = (cluster.connect(1).await, cluster.connect(1).await);
+    for seq in 3..6 {
+        assert_eq!(other.save(&owner.posts(sound, 1)).await, [seq]);
+        sender.submit(&owner.posts(damaged, 1)).await;
+    }
+}

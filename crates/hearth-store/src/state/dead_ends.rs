@@ -1,4 +1,5 @@
-//! Edits that a copy could not apply, because they need a bad block of the log.
+//! Edits that a copy could not apply, because they need a bad block of the log or of
+//! [a layer](super::bad_rows).
 //!
 //! A command is committed before it is applied, and no replica may then pass over it. If all have
 //! the same bad block, such an edit holds up the whole shard, and then ends in a
@@ -17,13 +18,16 @@ use hearth_core::page::PAGE_ROWS;
 use hearth_core::rules::{Barred, Decided};
 use hearth_core::{Action, Edit, EditId, GroupId, OpenRun, PageKey, Run};
 
+use super::bad_rows::BadRows;
 use super::stored::Stored;
 use super::{GroupReader, Shard, Store, folder};
 use crate::{Error, ShardId};
 
 /// What one copy cannot apply, in each group.
-#[derive(Debug)]
-pub struct DeadEnds(BTreeSet<(GroupId, DeadEnd)>);
+pub struct DeadEnds {
+    in_log: BTreeSet<(GroupId, DeadEnd)>,
+    rows: BadRows,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum DeadEnd {
@@ -37,11 +41,11 @@ pub(super) enum DeadEnd {
 pub(super) type AllDeadEnds = BTreeMap<ShardId, Arc<DeadEnds>>;
 
 impl DeadEnds {
-    /// Whether an encoded run has an edit that leads into one. Only for a post that would is the group
-    /// opened, and its rows read.
+    /// Whether an encoded run has an edit that leads into one. Only for one that might are the
+    /// group's rows read.
     pub fn stop(&self, run: &[u8], open: impl Fn(GroupId) -> Option<GroupReader>) -> bool {
         Run::open_admitted(run).is_ok_and(|run| {
-            let has = |end| self.0.contains(&(run.group, end));
+            let has = |end| self.in_log.contains(&(run.group, end));
             let is_stopped = |(id, edit): &(EditId, Edit)| match edit.action {
                 Action::Post { channel, .. }
                     if has(DeadEnd::PostsTo(channel))
@@ -51,8 +55,14 @@ impl DeadEnds {
                 }
                 _ => false,
             };
-            has(DeadEnd::EveryEdit) || run.edits.iter().any(is_stopped)
+            has(DeadEnd::EveryEdit)
+                || !self.rows.is_empty() && open(run.group).is_none_or(|it| self.rows.touch(&it))
+                || run.edits.iter().any(is_stopped)
         })
+    }
+
+    fn is_empty(&self) -> bool {
+        self.in_log.is_empty() && self.rows.is_empty()
     }
 }
 
@@ -76,8 +86,8 @@ impl Store {
 }
 
 impl Shard {
-    /// Looks for dead ends, if this copy has a flaw or its shard had some. That reads the last page of
-    /// every channel.
+    /// Looks for dead ends, if this copy has a flaw or its shard had some. That reads all its layers,
+    /// and the last page of every channel.
     pub fn review_dead_ends(&self) -> io::Result<()> {
         let (commons, id) = (&self.space.commons, self.space.shard);
         let (disk, mark) = (&*commons.disk, folder::dead_ends(id));
@@ -99,16 +109,19 @@ impl Shard {
         if self.damage().is_some() {
             return Ok(());
         }
-        let before = match found.0.is_empty() {
+        let before = match found.is_empty() {
             true => all.remove(&id),
             false => all.insert(id, found.clone()),
         };
         drop(all);
-        let is_new = |end: &&_| before.as_ref().is_none_or(|it| !it.0.contains(end));
-        for (group, what) in found.0.iter().filter(is_new) {
+        let is_new = |end: &&_| before.as_ref().is_none_or(|it| !it.in_log.contains(end));
+        for (group, what) in found.in_log.iter().filter(is_new) {
             tracing::error!(shard = %id, %group, ?what, "edits that need a bad block wait while this node leads; if no node has the block, close their channel");
         }
-        match (is_marked, found.0.is_empty()) {
+        if !found.rows.is_empty() && before.is_none_or(|it| it.rows.is_empty()) {
+            tracing::error!(shard = %id, "groups with rows in a bad block take no edits while this node leads; if no node has those rows, restore a backup");
+        }
+        match (is_marked, found.is_empty()) {
             (true, true) => folder::remove(disk, &mark),
             // With no room, the next pass of mending tries again.
             (false, false) if disk.create(&mark).is_ok() => disk.sync(),
@@ -118,16 +131,27 @@ impl Shard {
 
     /// It goes by the files alone, since what is in memory here may not be on a peer, or after a start.
     fn find_dead_ends(&self) -> Result<DeadEnds, Error> {
-        let mut found = BTreeSet::new();
-        for group in self.groups()? {
+        let (rows, mut found) = (BadRows::find(&self.space.rows())?, BTreeSet::new());
+        if !rows.is_empty() {
+            // Mending then looks again, and ends this if it can.
+            (self.space.flaw.lock()).get_or_insert("a block of rows is bad");
+        }
+        let groups = match self.groups() {
+            Err(Error::Damaged(_)) if !rows.is_empty() => Vec::new(),
+            groups => groups?,
+        };
+        for group in groups {
             match self.space.read(|| self.dead_ends_of(group)) {
                 Ok(ends) => found.extend(ends.into_iter().map(|it| (group, it))),
-                // Its rows are in a bad layer, of which other replicas have their own.
+                // Its rows are among the bad ones.
                 Err(Error::Damaged(_)) => self.space.check()?,
                 Err(error) => return Err(error),
             }
         }
-        Ok(DeadEnds(found))
+        Ok(DeadEnds {
+            in_log: found,
+            rows,
+        })
     }
 
     fn dead_ends_of(&self, group: GroupId) -> Result<Vec<DeadEnd>, Error> {

@@ -37,6 +37,11 @@ pub(super) fn group(id: &GroupId) -> Key {
     key(GroupNo::MAX, b'g', &id.0)
 }
 
+/// The group whose rows' keys begin with these 16 bytes.
+pub(super) fn group_of(lead: u128) -> GroupNo {
+    (lead >> (u128::BITS - GroupNo::BITS)) as GroupNo
+}
+
 /// Names one group in one copy, and makes the keys of its rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct GroupKeys {
