@@ -61,7 +61,7 @@ No rule that picks a side is free of loss: the old image may have served for a m
 given-up log from exactly the index at which the new one ended, and the oracle took that for the new history. No log of an earlier epoch may now extend it.
 Seeds 5961 and 6040 found a real hang. No running node was on its recorded folder, so an empty shard had no safe place to begin again, and never did. With more than one replica it now begins where it was.
 
-**Left.** A group whose founding was placed but never saved is named too, as is the number of a token that was never used. If the best copy is a log that has lost its state, its groups cannot be listed, and none is named.
+**Left.** A group whose founding was placed but never saved is named too, as is the number of a token that was never used. If the best copy is a log that has lost its state, its groups cannot be listed. At first none was named then. Now every group that no state has is, since a needless question costs less than a silent loss.
 
 ## Defaults that only warned
 
@@ -71,7 +71,15 @@ the newer one counts. A machine with one volume has no such place, which is [the
 
 **`remove`** left the signing key and the admin token valid. Replacing both at every removal was the simplest rule, but a new key makes every client reconnect, and a new token stops a remote backup until it is given that.
 So a node that runs erases both, as it does its bodies, and they are replaced only if it was away. The token travels with the key, so it reaches nodes that are down. The replacement is an order, so a restore keeps it.
-For 30 days after a disaster `remove` keeps both and says so: dead nodes are usually removed just then, and a new key would void the proofs of every member who has yet to return.
+For 30 days after a disaster `remove` replaces only the token: dead nodes are usually removed just then, and a new key would void the proofs of every member who has yet to return.
+
+**A wrong guess about the token.** It first had no version of its own, and the authority's copy of the key left it out. A review replaced both while node 1 was down, and recovered from node 1 alone. `recover` gave it the newest key,
+so it never asked for more, and took the stolen token for good. A token now has its own date and the newer one wins, whatever the key. The date begins with the key's serial, so a thief cannot post one that nothing outranks.
+`remove --no-wait` had also skipped the replacement without a word. Both are tested in `removing.rs`.
+
+**A wrong guess about trials.** A restore was real unasked if all its addresses were the old cluster's, "since that cannot then be running". It can: a rehearsal on the machine of one node of three was taken for real,
+and a member who visited it stopped their group on the other two. It must now take the places of most serving nodes. Always asking would be simpler and would also cover a cloned private network, but it breaks every script that restores in place.
+Personal servers of all three releases were taken to a `--trial` and back, and none stopped anything on the real host.
 
 ## Two cases that stay
 

@@ -27,5 +27,16 @@ The page's row holds only its entries' numbers, so it stays true.
 - **With one replica** any bad block is bad everywhere, so this is the likely case. The whole node used to stop, again at each start. Now only the shard waits, with no leader, so that it can be given up.
 - **Tests:** `damage::a_committed_post_that_needs_a_block_that_no_node_has_stops_no_shard`, and the one after it for a single node.
 - **Cost:** The shard waits for the next pass of mending, which comes every 5 s. Someone who holds the whole log from before the damage computes another root than the host does from then on.
-- **Left:** An edit that needs a *row* which is bad in every replica's layers still stops the shard, since its verdict depends on the row: `lost-row-stops-shard`. It loses nothing and answers nothing wrongly.
-  Stopping only that group would take an agreed index from which all replicas skip its runs, and a block of a layer can hold rows of several groups.
+- **A wrong guess:** that a lost block stays lost. Readers were sent past the blank to the stored page, which was sure to fail. Once the block was readable again, they got that page without its newest posts, as of the head.
+  A reader now makes the page from the blank's own numbers, which is either right or fails: `mending::a_block_that_is_back_after_its_pages_were_given_up_hides_no_post`.
+
+## Rows
+
+A verdict depends on rows, so nothing can stand in for one that is bad in every replica's layers. A copy that has noticed such a block works out from the layer's index which groups it may hold, and proposes none of their edits
+(`state/bad_rows.rs`). That stops a group which might have gone on for a long time, but its first unlucky edit would have stopped the shard for good. It costs one more reading of the layers at each pass of mending, and at the start of a marked shard.
+
+An edit that is committed before anyone has noticed still stops the shard: `lost-row-stops-shard`. That loses nothing and answers nothing wrongly. This design for it was thought through and not built:
+
+- The catalog records that the group is stopped from the newest checkpoint that any voter has. Only voters at that checkpoint reopen, and they skip the group's runs. Skipping from the stuck command would not do, since earlier ones were applied from memory.
+- The group has then gone back in time. Every read of it must fail, its members' proofs must not halt the host, and backups must carry the mark.
+- It drops saved edits from the log. If the block was only unreadable for a while, a hang has become a loss, so the operator would have to ask for it.
