@@ -34,6 +34,7 @@ The page's row holds only its entries' numbers, so it stays true.
 
 A verdict depends on rows, so nothing can stand in for one that is bad in every replica's layers. A copy that has noticed such a block works out from the layer's index which groups it may hold, and proposes none of their edits
 (`state/bad_rows.rs`). That stops a group which might have gone on for a long time, but its first unlucky edit would have stopped the shard for good. It costs one more reading of the layers at each pass of mending, and at the start of a marked shard.
+The first version spared groups whose heads were not in the layer. Its test hung, as such a group still met the block: a filter lets some absent keys through, and a scan asks no filter. Only groups that are younger than the layer are now spared, and they skip it.
 
 An edit that is committed before anyone has noticed still stops the shard: `lost-row-stops-shard`. That loses nothing and answers nothing wrongly. This design for it was thought through and not built:
 

@@ -294,6 +294,10 @@ async fn rows_that_are_known_to_be_bad_on_every_node_stop_their_group_and_no_oth
             .map(|it| it.unwrap().path());
         layers.extend(files.filter(|it| it.extension().is_some_and(|it| it == "layer")));
     }
+    let sound = client.found(&owner).await;
+    for node in 1..=3 {
+        cluster.until_checkpoint(node, sound, 2).await;
+    }
     (1..=3).for_each(|node| cluster.kill(node));
     for layer in layers {
         let layer = fs::OpenOptions::new().write(true).open(layer).unwrap();
@@ -304,7 +308,6 @@ async fn rows_that_are_known_to_be_bad_on_every_node_stop_their_group_and_no_oth
     let have_all_noticed = async || (1..=3).all(is_marked).then_some(());
     eventually("all have noticed", have_all_noticed).await;
 
-    let sound = cluster.connect(1).await.found(&owner).await;
     (1..=3).for_each(|node| cluster.kill(node));
     (1..=3).for_each(|node| cluster.start_node(node));
     let (mut sender, mut other) = (cluster.connect(1).await, cluster.connect(1).await);

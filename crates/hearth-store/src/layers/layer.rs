@@ -106,11 +106,6 @@ impl Layer {
         block.checked_sub(1).map_or(0, |before| self.ends[before])
     }
 
-    /// Whether it may have a row at `key`. This reads nothing.
-    pub(crate) fn may_hold(&self, key: &Key) -> bool {
-        self.filter.may_hold(Filter::hash(key))
-    }
-
     /// Reads every block of rows, and gives the bounds of the [`Key::lead`]s in each bad one.
     pub(crate) fn bad_leads(&self) -> Result<Vec<[u128; 2]>, Error> {
         let (mut bad, mut first) = (Vec::new(), 0);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use super::GroupReader;
 use super::keys::{self, GroupNo};
+use super::rows::Head;
 use crate::Error;
 use crate::layers::{Layer, Rows};
 
@@ -31,14 +32,26 @@ impl BadRows {
         self.0.is_empty()
     }
 
-    /// Whether some may be of `group`. A layer has the head of each group whose log grew in it, and
-    /// only for those is the disk read.
+    /// Whether a look-up for `group` may lead into one. This reads the group's head.
     pub(super) fn touch(&self, group: &GroupReader) -> bool {
-        let (space, head) = (&group.shard.space, keys::group(&group.id));
-        let mut suspects = self.0.iter().filter(|(layer, _)| layer.may_hold(&head));
-        suspects.any(|(_, among)| match space.group(&space.rows(), &group.id) {
-            Ok(row) => row.is_some_and(|row| among.iter().any(|it| it.contains(&row.number))),
+        let space = &group.shard.space;
+        let is_among = |number| {
+            let mut layers = self.0.iter().filter(|(layer, _)| !predates(layer, number));
+            layers.any(|(_, among)| among.iter().any(|it| it.contains(&number)))
+        };
+        match space.group(&space.rows(), &group.id) {
+            Ok(row) => row.is_some_and(|row| is_among(row.number)),
             Err(_) => true,
-        })
+        }
     }
+}
+
+/// The layers that can have rows of `group`. A bad block in an older one is nothing to it.
+pub(super) fn since_founding(rows: &Rows, group: GroupNo) -> Rows {
+    let first = rows.0.partition_point(|layer| predates(layer, group));
+    Rows(rows.0[first..].to_vec())
+}
+
+fn predates(layer: &Layer, group: GroupNo) -> bool {
+    Head::decode(&layer.note).is_ok_and(|head| head.progress.groups <= group)
 }

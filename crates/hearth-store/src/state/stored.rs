@@ -10,6 +10,7 @@ use hearth_core::proof::state::{Nodes, Place};
 use hearth_core::rules::{Barred, Decided, MemoKey, Tombstone};
 use hearth_core::{Blob, Did, EditId, Hash, Page, PageKey, Seq};
 
+use super::bad_rows::since_founding;
 use super::keys::{GroupKeys, GroupNo};
 use super::rows::AuthorRow;
 use super::space::Space;
@@ -68,7 +69,11 @@ impl<'a> Stored<'a> {
     }
 
     pub(super) fn get(&self, key: &Key) -> Result<Option<Bytes>, Error> {
-        self.rows.get(key, &mut self.recent.borrow_mut())
+        let recent = &mut self.recent.borrow_mut();
+        match self.rows.get(key, recent) {
+            Err(Error::Damaged(_)) => since_founding(&self.rows, self.keys.group).get(key, recent),
+            found => found,
+        }
     }
 
     pub(super) fn author(&self, did: &Did) -> Result<AuthorRow, Error> {
@@ -183,7 +188,7 @@ impl<'a> Stored<'a> {
     ) -> Result<(), Error> {
         let (from, to) = (self.keys.block(first), self.keys.block(Seq::MAX));
         let mut ended = Err(GAP);
-        self.rows.scan_appended(&from, &to, |key, row| {
+        since_founding(&self.rows, self.keys.group).scan_appended(&from, &to, |key, row| {
             if !is_enough(Seq::from_be_bytes(*key.last_chunk().ok_or(GAP)?), row)? {
                 return Ok(ControlFlow::Continue(()));
             }
