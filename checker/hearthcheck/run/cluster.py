@@ -10,7 +10,7 @@ import subprocess
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
-from itertools import count
+from itertools import count, product
 from pathlib import Path
 
 from ..model.formats import Map, base32
@@ -230,7 +230,13 @@ class Cluster:
 
     async def settle(self) -> None:
         """Waits until every node is ready and nothing moves."""
-        await until(self._at_rest, "every node to be ready, and the cluster at rest")
+        try:
+            await until(self._at_rest, "every node to be ready, and the cluster at rest")
+        except Stuck:
+            for node, page in product(self.nodes, ("status", "cluster")):
+                with suppress(*LOST):
+                    log.info("  %s of %s: %s", page, node.name, await self.look(node, page))
+            raise
 
     async def look(self, node: Node, page: str) -> Map:
         headers = {"Authorization": f"Bearer {node.token_file.read_text().strip()}"}
