@@ -135,6 +135,25 @@ Two sharper runs test the last two fixes. A seed does not fix the timing, so the
 The checker's own faults were [dropped runs](separate-machines.md#the-outside-checker-on-separate-machines), and proxies that shared a thread with the
 clients. On a busy machine their retries slowed the nodes' links to seconds, so that a cluster never recovered.
 
+## Texts and order, from outside
+
+The outside checker searched the disks only for texts that should be gone, so it passed a host that lost them. It now also looks for those that should be there.
+
+- **When to look.** The last reading asks every server for every body, and a node then asks the owner, which mends what the check is to find. So the search comes before that, and before runs are sent again.
+- **How many copies.** The promise to an owner is a majority, and the manual promises every replica. We check every replica, because a majority would have passed 981eb36: in two runs of about 30 s,
+  336 of 906 and 56 of 1,021 live texts were on two of its three replicas, and none that lacked an excuse was on fewer. This load has few long texts and no burst.
+- **What is excused.** Half of the members can never be asked. A crash excuses their text only if no replica has it, and only within a minute of its verdict. In a run with 21 faults, that excused 8 of 6,844 texts.
+  Hiding a post erases it too, so a post that is shown again while its owner is away is a second case (28 there), and a disaster is a third.
+- **The protocol's pages lacked a step.** They said that a hiding ends the debt, and not that the owner should call again once the post is shown. With the real personal server the text did come back.
+
+Against 981eb36, the check of `behind` and of copies failed 70 times in 690, so the load does race them.
+
+| What the first long runs met | Cause |
+|---|---|
+| With five nodes, a drain did not end within 90 s of the last fault (seed 81002, `move-flap`) | The product's: a shard's lender was not released. We first blamed the balancing, whose late moves were the last lines in the log. The checker now logs each node's status. |
+| `recover` refused for 90 s | The checker's. It had made a token that it never used, and the command now rightly asks about that node. |
+| In another load, after a restore, 417 reads lacked 51 texts whose owners counted as connected | That load's. Those owners had an edit that waited for a lost one, and dialled again several times a second. Once they stayed connected, a run with `recover` lacked none. |
+
 ## The aftermath of a disaster
 
 The outside checker's `--disaster` sends every lost edit again itself, in the order of writing, so it could not see what goes wrong when real
