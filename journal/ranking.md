@@ -46,6 +46,12 @@ The rest that we read had two fields of which one was refused, a removal ahead o
 - **An entry's effect need not be its edit's.** An unban's entry can say `removed`. Readers only apply effects, so released ones need no change.
 - **A vouched proof may be forged,** by a member who holds the stolen key. Taken at its word, it could name any edit and so admit it unchecked, or put a leaving after a ban. Worse, the host would attest the forgery, and a second restore
   would make it a true proof. So its names count only for edits that are in the log, and of the changes of standing only bans and unbans are ranked by it.
+- **That was not enough.** A review forged proofs in four ways that worked (`rules/vouching.rs`). The edit's permission was checked, but an entry's effect need not be its edit's.
+  - A forged name gave a rival an earlier place, so that an edit which the rival had replaced prevailed again. A member with only `roles` got back a `ban` that the owner had taken from their role, and a forged *ban* let its member back in under a seal.
+    Checking the outcome would not do, since the host attests the forged place and a second restore believes it. So a vouched proof now moves no other edit.
+  - With only that change, an honest unban that named a copy of the old ban also lifted a new ban behind that copy. So its names count for a thing only if it then follows all of that thing's edits. The price is that an unproved copy stays in force more often.
+  - A role that is given after a ban shows that the ban was lifted. A member gave themselves one with a late place, and their own ban came back void. It is now ranked by a vouched proof only if its author may ban that member.
+  - A moderator in a timeout could vouch a stranger through a shut door.
 - **A closing that a new edit has met replaces nothing,** since its id may be only claimed.
 - **Passing names on was wrong.** A new edit first also named what the returned edits' proofs had named, as in the model. In 2 of 2,000 seeds with two restores that put it after an edit which its log had never held, and the outcome was too loose. Without it, the other counts moved by 2 at most.
 - **Proofs of release 56c5a26 have no base in any epoch.** We first read every such proof as of epoch 1, which compared the numbers of two different logs. They now keep their own epoch.

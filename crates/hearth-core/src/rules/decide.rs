@@ -296,7 +296,7 @@ impl<L: Ledger> Case<'_, L> {
 
     /// The author's number, if they may act now. One who is timed out, or has only asked to
     /// join, may still leave.
-    fn actor(&mut self, action: &Action) -> Ruling<MemberNo, L> {
+    pub(super) fn actor(&mut self, action: &Action) -> Ruling<MemberNo, L> {
         let number = self.signer.known.member.ok_or(Reason::NotMember)?;
         let now_ms = self.now_ms;
         let member = self.member(number)?;

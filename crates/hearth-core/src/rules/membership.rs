@@ -61,7 +61,7 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// The ban that `did` is under, if any, provided that the actor may ban them.
-    fn ban_on(&mut self, actor: MemberNo, did: &Did) -> Ruling<Option<Seq>, L> {
+    pub(super) fn ban_on(&mut self, actor: MemberNo, did: &Did) -> Ruling<Option<Seq>, L> {
         let rank = self.permitted(actor, Permission::Ban)?;
         let Some(number) = self.number_of(did)? else {
             return Ok(None);

@@ -141,7 +141,7 @@ impl Host {
 
     /// Sends an edit as anyone could who has its run.
     pub(crate) fn replay(&mut self, kept: &Kept) -> Answer {
-        self.deliver(&kept.written)
+        self.check_and_deliver(&kept.written)
     }
 
     /// Sends an edit with its attestations, and keeps that of the new verdict.
@@ -167,7 +167,7 @@ impl Host {
         let Written { id, run } = &kept.written;
         let run = grounds.apply(run, &Run::open(run).unwrap(), self.trust());
         let (id, run) = (*id, run.unwrap().unwrap());
-        let answer = self.deliver(&Written { id, run });
+        let answer = self.check_and_deliver(&Written { id, run });
         if let Some(said) = self.attest(id, answer) {
             kept.attestations.truncate(1);
             kept.attestations.push(match self.serial {
@@ -221,6 +221,11 @@ impl Host {
             Answer::Saved(seq) => !self.entry(seq).is_void(),
             other => panic!("not saved: {other:?}"),
         }
+    }
+
+    fn check_and_deliver(&mut self, written: &Written) -> Answer {
+        Run::open_admitted(&written.run).unwrap().verify().unwrap();
+        self.deliver(written)
     }
 
     fn deliver(&mut self, written: &Written) -> Answer {

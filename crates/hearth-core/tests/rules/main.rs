@@ -17,4 +17,5 @@ mod revoking;
 mod sealing;
 mod stage;
 mod turns;
+mod vouching;
 mod waiting;

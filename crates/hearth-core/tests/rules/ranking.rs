@@ -3,8 +3,8 @@
 use hearth_core::*;
 
 use crate::losses::{Host, Kept};
-use crate::sealing::{ban, is_rejected, is_sealed};
-use crate::stage::{JOIN, device, did, key, profile};
+use crate::sealing::{ban, is_rejected};
+use crate::stage::{JOIN, did, key, profile};
 
 impl Host {
     pub(crate) fn slow(&self, seconds: u16) -> Action {
@@ -21,30 +21,6 @@ impl Host {
 
     fn slows<const N: usize>(&mut self, seconds: [u16; N]) -> [Kept; N] {
         seconds.map(|it| self.keep("mod", self.slow(it)))
-    }
-
-    /// An edit with a proof by the host's own key, which says what its author likes.
-    fn forge(&mut self, name: &str, action: Action, after: &[&Kept]) -> Kept {
-        let mut kept = self.draft(name, action);
-        let (epoch, seq) = (1, 1_000_000);
-        let named = after.iter().map(|it| it.written.id);
-        let origin = Origin {
-            place: Place { epoch, seq },
-            after: Some(named.map(|id| Earlier { id, epoch, seq: 1 }).collect()),
-        };
-        let row = Attested {
-            id: kept.written.id,
-            verdict: Verdict::Saved(seq),
-            time_ms: 0,
-        };
-        let said = Attestation::all_of(self.group.unwrap(), (epoch, None), &[(row, Some(origin))]);
-        kept.attestations.push(Signed::new(&said[0], &key("host")));
-        kept
-    }
-
-    fn revoke(&mut self, name: &str, lost: &str) {
-        let (key, sig) = (device(lost).key.public(), None);
-        self.keep(&format!("{name}/root"), Action::RevokeKey { key, sig });
     }
 }
 
@@ -211,74 +187,6 @@ fn what_version_4_left_in_force_is_ranked_with_what_returns_later() {
 }
 
 #[test]
-fn a_live_device_brings_back_a_revoked_ones_edits_in_their_order() {
-    for count in [2, 3] {
-        let mut host = Host::new();
-        let each = (0..count).map(|it| host.keep("mod/phone", ban("bob", it != 1)));
-        let mut lost = Vec::from_iter(each);
-        let mut join = (count == 2).then(|| host.keep("bob", JOIN));
-        host.restore_sealed();
-        host.replace_key();
-        host.revoke("mod", "mod/phone");
-        for (at, edit) in lost.iter_mut().enumerate().rev() {
-            assert_eq!(is_sealed(host.vouch("mod", edit)), at == 1);
-        }
-        host.report_moderators();
-        if let Some(join) = &mut join {
-            assert!(host.vouch("bob", join).verdict().is_none());
-        }
-        assert!(is_rejected(
-            host.vouch("mod/phone", &mut lost[1].clone()),
-            Reason::KeyRevoked
-        ));
-        assert!(matches!(host.vouch("mod", &mut lost[1]), Answer::Saved(_)));
-        let joined = join.map(|mut it| host.vouch("bob", &mut it));
-        let expected = joined.map_or(Standing::Banned, |_| Standing::Active);
-        assert_eq!(host.standing("bob"), Some(expected));
-    }
-}
-
-#[test]
-fn a_proof_that_is_forged_with_a_replaced_key_gives_its_member_nothing() {
-    let mut host = Host::new();
-    let mut banning = host.keep("mod", ban("bob", true));
-    host.restore();
-    host.replace_key();
-    let (role, member, on) = (host.moderators, did("bob"), true);
-    let promotion = host.forge("bob", Action::AssignRole { role, member, on }, &[]);
-    let name = Action::SetName { name: "Bob".into() };
-    let mut naming = host.forge("bob", name, &[&promotion, &banning]);
-    assert!(is_rejected(
-        host.prove("bob", &naming),
-        Reason::NotPermitted
-    ));
-    assert!(matches!(host.vouch("bob", &mut naming), Answer::Saved(_)));
-    assert!(is_rejected(
-        host.vouch("bob", &mut promotion.clone()),
-        Reason::NotPermitted
-    ));
-    let mut leaving = host.forge("bob", Action::Leave {}, &[&banning]);
-    assert!(matches!(host.vouch("bob", &mut leaving), Answer::Saved(_)));
-    host.vouch("mod", &mut banning);
-    assert_eq!(host.standing("bob"), Some(Standing::Banned));
-    // Nor does the true proof that he now holds of the change of name.
-    host.audit();
-    host.restore();
-    host.take_back(&mut naming);
-    assert!(is_rejected(
-        host.vouch("bob", &mut promotion.clone()),
-        Reason::NotPermitted
-    ));
-    let stranger = Grounds::vouched(&device("ann"), promotion.written.id, promotion.attestations);
-    let run = &promotion.written.run;
-    assert!(
-        stranger
-            .apply(run, &Run::open(run).unwrap(), host.trust())
-            .is_err()
-    );
-}
-
-#[test]
 fn a_copy_that_nothing_proves_does_not_loosen_what_was_written_since() {
     let mut host = Host::new();
     let [low] = host.slows([5]);
@@ -362,4 +270,15 @@ fn a_group_that_was_founded_after_a_loss_keeps_its_order_across_an_upgrade() {
         host.take_back(&mut edit);
         assert_eq!(host.slowness(), seconds);
     }
+}
+
+#[test]
+#[should_panic = "no system can fix"]
+fn a_lifting_that_nobody_has_a_proof_of_prevails_if_it_is_back_first() {
+    let mut host = Host::new();
+    let [mut high, low] = host.slows([600, 5]);
+    host.restore();
+    host.replay(&low);
+    host.take_back(&mut high);
+    assert_eq!(host.slowness(), 5, "no system can fix this");
 }

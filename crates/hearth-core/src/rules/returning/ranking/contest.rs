@@ -74,6 +74,11 @@ impl Contest {
         self.in_the_log().any(|it| it.stamp.follows(edit))
     }
 
+    /// Whether another edit came after every one of these.
+    pub(super) fn all_precede(&self, edit: &Stamp) -> bool {
+        self.in_the_log().all(|it| edit.follows(&it.stamp))
+    }
+
     fn unreplaced(&self) -> Vec<&Setter> {
         Vec::from_iter(self.setters.iter().filter(|it| !self.replaces(&it.stamp)))
     }

@@ -5,6 +5,7 @@
 
 use serde::Serialize;
 
+use super::Stamp;
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::returning::trail::Subject;
 use crate::rules::returning::void;
@@ -29,9 +30,9 @@ impl<L: Ledger> Case<'_, L> {
         id: EditId,
         precedent: &Precedent,
     ) -> Ruling<Effect, L> {
-        let actor = self.signer.known.member.ok_or(Reason::NotMember)?;
+        ensure(self.signer.known.member.is_some(), Reason::NotMember)?;
         if precedent.voucher.is_some() {
-            return self.welcome(actor, id, precedent);
+            return self.welcome(id, precedent);
         }
         let mut ranking = self.ranking()?;
         let is_news = ranking.learn_from(self.ledger, id, precedent);
@@ -56,7 +57,7 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// Lets the joins pass the door that a waiting edit's proof names, such as that of a role's holder.
-    fn welcome(&mut self, actor: u32, id: EditId, precedent: &Precedent) -> Ruling<Effect, L> {
+    fn welcome(&mut self, id: EditId, precedent: &Precedent) -> Ruling<Effect, L> {
         let (did, key) = (self.signer.did, self.signer.key);
         let past = self
             .ranking()?
@@ -64,6 +65,7 @@ impl<L: Ledger> Case<'_, L> {
             .map_err(Halt::Storage)?;
         ensure(past.seq == 0, Reason::NoChange)?;
         ensure(self.is_live(key)?, Reason::KeyRevoked)?;
+        let actor = self.actor(&Action::Prove { edit: id })?;
         self.permitted(actor, Permission::Invite)?;
         let mut is_news = false;
         for Earlier { id, .. } in precedent.first_origin().after.into_iter().flatten() {
@@ -137,6 +139,7 @@ impl<L: Ledger> Case<'_, L> {
             [Subject::Standing(_)] => {
                 matches!(action, Action::Ban { .. } | Action::BanAndHide { .. })
             }
+            [Subject::Holding(_, did)] => self.may_ban(&did)?,
             _ => true,
         };
         if !is_ranked {
@@ -147,24 +150,7 @@ impl<L: Ledger> Case<'_, L> {
             Err(Halt::Rejected(it)) if it.reason == Reason::NoChange => Ok(void(case.id)),
             other => other,
         })?;
-        // Its word moves only the edits that are back and set the same things, and makes no other count as saved.
-        let (ranking, Origin { place, after }) = (self.ranking()?, precedent.first_origin());
-        let mut believed = Vec::new();
-        for named in after.into_iter().flatten() {
-            let known = ranking
-                .stamp(self.ledger, named.id)
-                .map_err(Halt::Storage)?;
-            let is_rival = known.past.sets.iter().any(|it| sets.contains(it));
-            let place = if is_rival { named.place() } else { known.place };
-            believed.extend((known.past.seq > 0).then_some(Earlier::at(named.id, place)));
-        }
-        let after = Some(believed);
-        let precedent = Precedent {
-            origin: Some(Origin { place, after }),
-            time: precedent.time.min(self.now_ms),
-            first_time: precedent.first_time.min(self.now_ms),
-            ..*precedent
-        };
+        let precedent = self.credible_part(precedent, &sets)?;
         let tightens = self.tightens(action)?;
         self.returned_ms = Some(self.now_ms);
         let effect = self.rank_again(action, &precedent);
@@ -173,6 +159,47 @@ impl<L: Ledger> Case<'_, L> {
             self.keep_tight(subject, edit, false)?;
         }
         Ok(effect)
+    }
+
+    fn may_ban(&mut self, did: &Did) -> Ruling<bool, L> {
+        match self.signer.known.member.map(|it| self.ban_on(it, did)) {
+            None | Some(Err(Halt::Rejected(_))) => Ok(false),
+            Some(other) => other.map(|_| true),
+        }
+    }
+
+    /// What is believed of a vouched proof. It gives no other edit a place, and makes none count as saved.
+    /// Its names replace a thing's edits only if it then follows all of them, or its author could
+    /// choose another member's edit to prevail.
+    fn credible_part(&mut self, claimed: &Precedent, sets: &[Subject]) -> Ruling<Precedent, L> {
+        let (Origin { place, after }, now_ms) = (claimed.first_origin(), self.now_ms);
+        let naming = |named: &[Stamp]| {
+            let after = Some(
+                named
+                    .iter()
+                    .map(|it| Earlier::at(it.id, it.place))
+                    .collect(),
+            );
+            Precedent {
+                origin: Some(Origin { place, after }),
+                time: claimed.time.min(now_ms),
+                first_time: claimed.first_time.min(now_ms),
+                ..*claimed
+            }
+        };
+        let (mut trial, mut named) = (self.ranking()?, Vec::new());
+        for Earlier { id, .. } in after.into_iter().flatten() {
+            let known = trial.stamp(self.ledger, id).map_err(Halt::Storage)?;
+            named.extend((known.past.seq > 0).then_some(known));
+        }
+        (trial.learn_from(self.ledger, self.id, &naming(&named))).map_err(Halt::Storage)?;
+        let own = trial.stamp(self.ledger, self.id).map_err(Halt::Storage)?;
+        for subject in sets {
+            if !self.contest(&trial, subject.clone())?.all_precede(&own) {
+                named.retain(|it| !it.past.sets.contains(subject));
+            }
+        }
+        Ok(naming(&named))
     }
 }
 

@@ -1,0 +1,232 @@
+//! Proofs whose key was replaced, which its thief can forge.
+
+use hearth_core::*;
+
+use crate::losses::{Host, Kept};
+use crate::sealing::{ban, is_rejected, is_sealed};
+use crate::stage::{JOIN, device, did, key, role};
+
+impl Host {
+    /// An edit with a proof by the host's own key, which says what its author likes.
+    fn forge(&mut self, name: &str, action: Action, after: &[&Kept]) -> Kept {
+        self.forge_at(1_000_000, name, action, after)
+    }
+
+    fn forge_at(&mut self, seq: Seq, name: &str, action: Action, after: &[&Kept]) -> Kept {
+        let (mut kept, epoch) = (self.draft(name, action), 1);
+        let named = after.iter().map(|it| it.written.id);
+        let origin = Origin {
+            place: Place { epoch, seq },
+            after: Some(named.map(|id| Earlier { id, epoch, seq: 1 }).collect()),
+        };
+        let row = Attested {
+            id: kept.written.id,
+            verdict: Verdict::Saved(seq),
+            time_ms: 0,
+        };
+        let said = Attestation::all_of(self.group.unwrap(), (epoch, None), &[(row, Some(origin))]);
+        kept.attestations.push(Signed::new(&said[0], &key("host")));
+        kept
+    }
+
+    fn revoke(&mut self, name: &str, lost: &str) {
+        let (key, sig) = (device(lost).key.public(), None);
+        self.keep(&format!("{name}/root"), Action::RevokeKey { key, sig });
+    }
+
+    /// Makes a role, and gives it to Bob.
+    fn promote_bob(&mut self, spec: RoleSpec) -> EditId {
+        let role = self.keep("owner", Action::CreateRole { spec }).written.id;
+        self.keep("owner", give_bob(role));
+        role
+    }
+}
+
+fn give_bob(role: EditId) -> Action {
+    let (member, on) = (did("bob"), true);
+    Action::AssignRole { role, member, on }
+}
+
+#[test]
+fn a_live_device_brings_back_a_revoked_ones_edits_in_their_order() {
+    for count in [2, 3] {
+        let mut host = Host::new();
+        let each = (0..count).map(|it| host.keep("mod/phone", ban("bob", it != 1)));
+        let mut lost = Vec::from_iter(each);
+        let mut join = (count == 2).then(|| host.keep("bob", JOIN));
+        host.restore_sealed();
+        host.replace_key();
+        host.revoke("mod", "mod/phone");
+        for (at, edit) in lost.iter_mut().enumerate().rev() {
+            assert_eq!(is_sealed(host.vouch("mod", edit)), at == 1);
+        }
+        host.report_moderators();
+        if let Some(join) = &mut join {
+            assert!(host.vouch("bob", join).verdict().is_none());
+        }
+        assert!(is_rejected(
+            host.vouch("mod/phone", &mut lost[1].clone()),
+            Reason::KeyRevoked
+        ));
+        assert!(matches!(host.vouch("mod", &mut lost[1]), Answer::Saved(_)));
+        let joined = join.map(|mut it| host.vouch("bob", &mut it));
+        let expected = joined.map_or(Standing::Banned, |_| Standing::Active);
+        assert_eq!(host.standing("bob"), Some(expected));
+    }
+}
+
+#[test]
+fn a_proof_that_is_forged_with_a_replaced_key_gives_its_member_nothing() {
+    let mut host = Host::new();
+    let mut banning = host.keep("mod", ban("bob", true));
+    host.restore();
+    host.replace_key();
+    let (role, member, on) = (host.moderators, did("bob"), true);
+    let promotion = host.forge("bob", Action::AssignRole { role, member, on }, &[]);
+    let name = Action::SetName { name: "Bob".into() };
+    let mut naming = host.forge("bob", name, &[&promotion, &banning]);
+    assert!(is_rejected(
+        host.prove("bob", &naming),
+        Reason::NotPermitted
+    ));
+    assert!(matches!(host.vouch("bob", &mut naming), Answer::Saved(_)));
+    assert!(is_rejected(
+        host.vouch("bob", &mut promotion.clone()),
+        Reason::NotPermitted
+    ));
+    let mut leaving = host.forge("bob", Action::Leave {}, &[&banning]);
+    assert!(matches!(host.vouch("bob", &mut leaving), Answer::Saved(_)));
+    host.vouch("mod", &mut banning);
+    assert_eq!(host.standing("bob"), Some(Standing::Banned));
+    // Nor does the true proof that he now holds of the change of name.
+    host.audit();
+    host.restore();
+    host.take_back(&mut naming);
+    assert!(is_rejected(
+        host.vouch("bob", &mut promotion.clone()),
+        Reason::NotPermitted
+    ));
+    let stranger = Grounds::vouched(&device("ann"), promotion.written.id, promotion.attestations);
+    let run = &promotion.written.run;
+    assert!(
+        stranger
+            .apply(run, &Run::open(run).unwrap(), host.trust())
+            .is_err()
+    );
+}
+
+#[test]
+fn a_forged_proof_brings_back_no_permission_that_the_owner_took() {
+    for (is_lost, is_restored_again) in [(false, false), (false, true), (true, false)] {
+        let mut host = Host::new();
+        host.promote_bob(role("clerks", 5, &[Permission::Roles]));
+        let helpers = host.promote_bob(role("helpers", 1, &[Permission::Roles]));
+        let change = |replaces, permissions| Action::ChangeRole {
+            role: helpers,
+            replaces,
+            spec: role("helpers", 1, permissions),
+        };
+        host.back_up();
+        let mut wide = host.keep("owner", change(helpers, &[Permission::Ban]));
+        is_lost.then(|| host.restore());
+        let version = if is_lost { helpers } else { wide.written.id };
+        let narrow = host.keep("owner", change(version, &[]));
+        if is_lost {
+            host.take_back(&mut wide);
+        } else {
+            host.back_up();
+            host.restore();
+        }
+        host.replace_key();
+        let mut forged = host.forge_at(2, "bob", change(narrow.written.id, &[]), &[&narrow]);
+        assert!(matches!(host.vouch("bob", &mut forged), Answer::Saved(_)));
+        if is_restored_again {
+            host.audit();
+            host.restore();
+            host.take_back(&mut forged);
+        }
+        let answer = host.attempt("bob", ban("ann", true));
+        assert!(is_rejected(answer, Reason::NotPermitted), "{answer:?}");
+    }
+}
+
+#[test]
+fn a_forged_ban_lets_nobody_back_in_under_a_seal() {
+    let mut host = Host::new();
+    let banning = host.keep("owner", ban("bob", true));
+    host.back_up();
+    host.restore_sealed();
+    host.replace_key();
+    let mut forged = host.forge_at(2, "mod", ban("bob", true), &[&banning]);
+    host.vouch("mod", &mut forged);
+    assert_eq!(host.standing("bob"), Some(Standing::Banned));
+}
+
+#[test]
+fn a_member_cannot_forge_a_role_that_outlasts_their_own_lost_ban() {
+    let mut host = Host::new();
+    host.promote_bob(role("clerks", 5, &[Permission::Roles]));
+    let helpers = host.promote_bob(role("helpers", 1, &[]));
+    host.back_up();
+    let mut banning = host.keep("mod", ban("bob", true));
+    host.restore();
+    host.replace_key();
+    let mut forged = host.forge("bob", give_bob(helpers), &[]);
+    host.vouch("bob", &mut forged);
+    host.vouch("mod", &mut banning);
+    assert_eq!(host.standing("bob"), Some(Standing::Banned));
+}
+
+#[test]
+fn a_moderator_who_is_timed_out_cannot_vouch_anyone_through_the_door() {
+    let mut host = Host::new();
+    let shut = Action::SetDoor {
+        approval: Some(true),
+        joins_per_minute: None,
+    };
+    let timeout = Action::Timeout {
+        member: did("mod"),
+        until: 1_000_000,
+        lasts: None,
+    };
+    host.keep("owner", shut);
+    host.keep("owner", timeout);
+    host.back_up();
+    host.restore();
+    host.replace_key();
+    let join = host.draft("eve", JOIN);
+    let forged = host.forge("mod", give_bob(host.moderators), &[&join]);
+    host.prove("mod", &forged);
+    assert!(is_rejected(host.replay(&join), Reason::ApprovalRequired));
+}
+
+#[test]
+fn a_vouched_unban_does_not_lift_a_new_ban_that_a_copy_of_the_old_one_followed() {
+    for is_banned_anew in [false, true] {
+        let mut host = Host::new();
+        let [banning, mut unban] = [true, false].map(|on| host.keep("mod", ban("bob", on)));
+        host.restore_sealed();
+        host.replace_key();
+        is_banned_anew.then(|| host.keep("owner", ban("bob", true)));
+        assert!(matches!(host.replay(&banning), Answer::Saved(_)));
+        host.report_moderators();
+        assert!(matches!(host.vouch("mod", &mut unban), Answer::Saved(_)));
+        let is_banned = host.standing("bob") == Some(Standing::Banned);
+        assert_eq!(is_banned, is_banned_anew);
+    }
+}
+
+/// A true unban that had followed the ban would bring the same bytes.
+#[test]
+#[should_panic = "no system can fix"]
+fn a_forged_unban_does_not_outrank_a_ban_that_is_still_away() {
+    let mut host = Host::new();
+    let mut banning = host.keep("owner", ban("bob", true));
+    host.restore();
+    host.replace_key();
+    let mut forged = host.forge("mod", ban("bob", false), &[]);
+    host.vouch("mod", &mut forged);
+    host.vouch("owner", &mut banning);
+    let is_banned = host.standing("bob") == Some(Standing::Banned);
+    assert!(is_banned, "no system can fix this");
+}
