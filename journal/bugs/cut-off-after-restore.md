@@ -8,4 +8,6 @@
   A server with several members would need the host's word on who may read a new view of a private group, so it keeps the old one too.
 - **Wrong guess:** We had thought that a new epoch would stop her edits from travelling at all. It holds only what she sends herself.
 - **Left:** A carrier brings no proof, so a lost edit of hers waits for the host, and her new texts wait with it.
-- **Tests:** the two in `e2e/cut_off.rs`.
+- **What it opened:** An added peer with a stolen signing key, whose replacement she has not heard of, can sign a view of any epoch. She then names that epoch to the real host, which answers `busy` for good.
+  Demanding a newer key with the epoch would shut out a recovery that keeps its key. The fix is to hold a peer's epoch as provisional, with its key's serial, and to drop it when a newer key signs a lower one.
+- **Tests:** those in `e2e/cut_off.rs`.

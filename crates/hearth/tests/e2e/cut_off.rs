@@ -1,6 +1,56 @@
 //! A personal server that reaches only a peer, after its host has been restored.
 
-use crate::harness::{Dev, eventually};
+use hearth_client::peer::{Batch, Index};
+use hearth_core::wire::call::View;
+use hearth_core::{Blob, SecretKey, Signed, SigningKey, Warrant};
+
+use crate::harness::{Cli, Dev, MockPeer, Question, eventually};
+use crate::host_keys::{key_of, replace_key};
+
+/// Has `peer` show `member` its view as one of epoch 9, under `key`. Returns whether that was taken.
+fn tell_of_an_epoch(member: &Cli, peer: &Cli, name: &str, key: &SigningKey) -> bool {
+    let (group, mut is_asked) = (name.parse().unwrap(), false);
+    let mut honest = MockPeer::dial(peer, &member.root(), &[group]).unwrap();
+    let mut view: View = honest.ask(Question::View { group });
+    let mut header = view.header.unverified().unwrap();
+    header.epoch = 9;
+    view.header = Signed::new(&header, key);
+    let liar = MockPeer::dial(member, &peer.device(), &[group]).unwrap();
+    liar.serve(|liar, question| match question {
+        Question::Ranges { ranges, .. } => {
+            liar.send(&Blob::from(Index::default().answer(&ranges).unwrap()))
+        }
+        Question::Items { .. } => liar.send(&Batch {
+            epoch: Some(header.epoch),
+            ..Batch::default()
+        }),
+        Question::View { .. } => {
+            is_asked = true;
+            liar.send(&view)
+        }
+        _ => liar.send(&Vec::<Blob>::new()),
+    });
+    assert!(is_asked);
+    let mut asker = MockPeer::dial(member, &peer.device(), &[group]).unwrap();
+    let batch: Batch = asker.ask(Question::Items {
+        group,
+        ids: Vec::new(),
+        bare: true,
+        public: false,
+    });
+    batch.epoch == Some(header.epoch)
+}
+
+/// A member who is cut off, and a peer whom they added, with their group.
+fn behind_a_peer(dev: &mut Dev) -> (Cli, Cli, String) {
+    let (member, peer) = dev.members();
+    let group = member.found_with(&[&peer]);
+    member.post(&group, "seen");
+    member.texts(&group);
+    member.add_peer(&peer);
+    dev.go_offline("home-a");
+    (member, peer, group)
+}
 
 #[test]
 fn a_peer_brings_the_new_epoch_with_its_verdicts_and_news_and_takes_texts_again() {
@@ -57,4 +107,33 @@ fn a_peer_gets_no_text_while_a_closing_that_its_author_knows_of_is_lost() {
     });
     assert_eq!(carrier.texts(group), ["news", "(unavailable)"]);
     assert!(dev.files_holding("carrier", "between us").is_empty());
+}
+
+#[test]
+fn a_peer_brings_no_epoch_by_a_trials_key_or_one_that_is_known_to_be_replaced() {
+    let mut dev = Dev::start();
+    let old = key_of(&dev, "node-1");
+    replace_key(&dev);
+    let (member, peer, group) = behind_a_peer(&mut dev);
+    let seed = std::fs::read_to_string(dev.dir().join("authority/host.key")).unwrap();
+    let byte = |at: usize| u8::from_str_radix(&seed[2 * at..][..2], 16).unwrap();
+    let host = SecretKey::from_seed(&std::array::from_fn(byte));
+    let trial = SigningKey::issue(&host, Warrant::TRIAL_SERIAL, SecretKey::from_seed(&[1; 32]));
+    let keys = [old, trial, key_of(&dev, "node-1")];
+    let taken = keys.map(|key| tell_of_an_epoch(&member, &peer, &group, &key));
+    assert_eq!(taken, [false, false, true]);
+}
+
+#[test]
+#[should_panic = "the false epoch has stayed"]
+fn a_false_epoch_by_a_stolen_key_goes_once_the_server_meets_its_host() {
+    let mut dev = Dev::start();
+    let stolen = key_of(&dev, "node-1");
+    let (member, peer, group) = behind_a_peer(&mut dev);
+    assert!(tell_of_an_epoch(&member, &peer, &group, &stolen));
+    dev.kill("home-b");
+    replace_key(&dev);
+    dev.go_online("home-a");
+    let posted = member.run(&["--wait=5", "post", &group, "general", "back"]);
+    assert_eq!(posted.code, 0, "the false epoch has stayed: {posted:?}");
 }

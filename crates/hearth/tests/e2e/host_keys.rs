@@ -15,7 +15,7 @@ use crate::false_peers::Lies;
 use crate::harness::{Cli, Dev, Fields, HEARTH, MockPeer, NODES, Question, agent, eventually};
 
 /// The key in a node's credentials.
-fn key_of(dev: &Dev, node: &str) -> SigningKey {
+pub(crate) fn key_of(dev: &Dev, node: &str) -> SigningKey {
     #[derive(Deserialize)]
     struct File {
         host: PublicKey,

@@ -29,6 +29,9 @@ pub(crate) enum Question {
         group: GroupId,
         after: Seq,
     },
+    View {
+        group: GroupId,
+    },
     Bodies {
         group: GroupId,
         posts: Vec<PostAt>,
