@@ -94,6 +94,18 @@ with relays and without). A sixth, which overloaded its four cores, counted 21. 
   Only the outside checker's random disasters found it.
 - A test waited for a revision to erase the file that it pinned again. That erasure was itself a loss whenever the owner left before uploading the file anew.
 
+## A drain that waited for a replica that was back
+
+The outside checker (`long --seed 81002 --spares 2 --shards 8`, in the fault `move-flap`) gave up on a drain after 90 s. Nodes had restarted during the move, but all links were whole again.
+
+The stored marks ruled out a cache that was never filled. In a second run, the nodes' status ruled out Raft's members and a lender that leads: the shard was settled, under a leader that stayed.
+
+The cause was one timer with two jobs. A whole round that missed a fellow is made again when news is next due, four seconds later. But every round set that time anew, also the short ones for new holes,
+which report nothing to moves. So a shard that got a hole every few seconds never made its whole round again, and the move waited the full 120 s for a fellow that was answering. 981eb36 asked absent replicas in a loop that no hole delayed.
+
+Now a round for new holes can only bring that time forward. Making each such round a whole one would also have worked, but at a confirmation and a sync for every hole while a node is down.
+`mending::a_drain_ends_once_an_absent_replica_*` failed 5 times of 5 before, and passed 20 of 20 after. A timer that any activity restarts needs a test in which the activity never stops.
+
 ## What a review found
 
 | What was wrong | The rule now | Test |

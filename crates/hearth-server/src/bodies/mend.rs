@@ -62,7 +62,7 @@ struct Mender {
     /// have been read, and whether its own cache was filled.
     present: BTreeMap<NodeId, (GainsRead, bool)>,
     absent: BTreeMap<NodeId, Instant>,
-    /// When the fellows are next asked for news.
+    /// When the fellows are next asked for news, and a whole round that fell short is made again.
     news_at: Instant,
     lacks_room: bool,
     forgone: Forgone,
@@ -164,7 +164,12 @@ impl Mender {
         } else {
             NEWS_PERIOD
         };
-        self.news_at = Instant::now() + period.max(began.elapsed());
+        let news_at = Instant::now() + period.max(began.elapsed());
+        // A round that was only for new holes reports nothing, so it must not put off the one that does.
+        self.news_at = match is_awaited || began >= self.news_at {
+            true => news_at,
+            false => news_at.min(self.news_at),
+        };
         match awaited.filter(|_| is_awaited) {
             Some(lent_at) => self.report(round, lent_at).await,
             None => Some(()),

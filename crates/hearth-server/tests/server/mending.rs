@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hearth_core::wire::Submission;
 use hearth_core::{Action, Content, EditId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::bodies::{FILE, TEXT, attach, body, offer, post, post_with_file, until_copies};
 use crate::loss::copy_folder;
@@ -146,6 +146,33 @@ async fn a_text_that_is_offered_after_an_unhiding_outlasts_a_crash_and_a_start_w
     sleep(Duration::from_secs(4)).await;
     cluster.stop(node);
     assert_eq!(cluster.copies_on(node, TEXT), 1);
+}
+
+#[tokio::test]
+async fn a_drain_ends_once_an_absent_replica_is_back_though_new_holes_keep_coming() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    client.post(&owner, group, TEXT).await;
+    until_copies(&cluster, TEXT, 3).await;
+    let new = cluster.join(&cluster.token()).await.unwrap();
+    let holes = tokio::spawn(async move {
+        loop {
+            client.submit(&[post(&owner, group).1]).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    cluster.kill(3);
+    cluster.start_node(new);
+    cluster.drain(2);
+    let has_copied = async || (cluster.copies_on(new, TEXT) == 1).then_some(());
+    eventually("the new node has copied", has_copied).await;
+    // A fellow is expected back at once for four seconds, and moves wait for it for ten.
+    sleep(Duration::from_secs(6)).await;
+    cluster.start_node(3);
+    // Moves give up on a fellow that is linked after twice as long.
+    let drained = timeout(Duration::from_secs(60), cluster.until_drained(2)).await;
+    drained.expect("the drain waits for a replica that is back");
+    assert!(!holes.is_finished());
+    holes.abort();
 }
 
 /// A post's first revision, without its text.
