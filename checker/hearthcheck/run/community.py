@@ -28,6 +28,9 @@ from .connection import World
 MARKER = "checker-text-"
 """Every text begins with this and 32 hexadecimal digits, by which it is found on a disk."""
 
+KEEPS_CHAIN = bytes(28)
+"""An `abandon` without this as its `after` frees the rest of a chain (docs/protocol/order.md)."""
+
 MODERATORS = 3
 UNSTEADY = 8
 """How many members leave, are thrown out and lose their devices."""
@@ -149,7 +152,8 @@ class Community:
         created = int((time.time() + skew_s) * 1e6)
         chosen = {action: present(**fields)}
         nonce = first[-8:] if first else random.randbytes(8)
-        encoded = encode(present(created=created, nonce=nonce, after=first or after, action=chosen))
+        named = KEEPS_CHAIN if action == "abandon" else first or after
+        encoded = encode(present(created=created, nonce=nonce, after=named, action=chosen))
         id = edit_id(self.group, device.key, device.author, encoded)
         edit = Edit(id, self.group, device.author, device.key, after, chosen, first)
         self.world.history.edits.append(edit)
