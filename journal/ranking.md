@@ -77,4 +77,6 @@ Of the checker's seeds 71001 to 71200, two failed. In 71140 the log showed the c
 and a new seal waited for her. She had no view in which to see that. Reporting unasked had covered only the case in which the seal was still there. Now a member who is out of a group that they cannot see asks the host, at most a minute apart, whether it waits for them.
 That costs one read for each such group, and only on a host that has had a loss. A test of this order failed 3 of 3 runs before, and passes 20 of 20.
 
-In 71164 a join by a lost invite came behind a lost post, and was still listed as waiting after 86 s. Our guess is that it waited 45 s for each of the two in turn. We have not proved that.
+In 71164 a join by a lost invite came behind a lost post, and was still listed as waiting after 86 s. Our first guess was that it waited 45 s for each of the two in turn.
+Then 8 of the next 144 seeds, from 92001, ended with an edit that was overdue. In seven of them the checker said that it had waited for longer than the whole seed had run: 85 s of a run of 60 s, for example. It timed that wait by the wall's clock,
+which jumped ahead on that virtual machine, while the servers wait by a steady one. The checker now uses a steady clock too, with the same limits. We have not shown that this was also the cause in 71164.

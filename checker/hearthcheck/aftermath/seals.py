@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Iterator
 from contextlib import suppress
-from time import time
+from time import monotonic, time
 
 from ..model.formats import base32
 from ..run.cluster import Stuck, until
@@ -44,8 +44,8 @@ class Warden:
 
     async def end_seals(self, patience_s: float) -> bool:
         """Waits until only absent members keep any seal, and ends those. Says if there were any."""
-        began = time()
-        while (seals := await self._look()) and time() - began < patience_s:
+        began = monotonic()
+        while (seals := await self._look()) and monotonic() - began < patience_s:
             if not any(any(needless_waits(Facts(self.record), it)) for it in seals):
                 break
             await asyncio.sleep(0.5)

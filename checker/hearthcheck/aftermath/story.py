@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from random import Random
-from time import time
+from time import monotonic, time
 
 from ..run.cluster import Cluster, Stuck, until
 from ..run.connection import LOST, World
@@ -356,17 +356,19 @@ class Story:
     async def _end(self) -> None:
         """Nobody acts. Looks until all is as it should be, or has had all the time it may take."""
         calm, returned = time(), [home for home in self.people if home.online]
+        # The servers wait by a steady clock. The wall's may jump, as when a machine is resumed.
+        began = since = monotonic()
         await asyncio.sleep(LINGER_S)
-        warden, began = Warden(self.host, self.homes), calm
+        warden = Warden(self.host, self.homes)
         while True:
             if await warden.end_seals(PROMPT_S):
-                if time() - began > LOST_WAIT_S + 2 * PROMPT_S:
+                if monotonic() - began > LOST_WAIT_S + 2 * PROMPT_S:
                     raise Stuck("the seals will not end")
-                calm = time()
+                calm, since = time(), monotonic()
                 await asyncio.sleep(LINGER_S)
-            elif await self._is_over(calm, returned):
+            elif await self._is_over(Ending(calm, monotonic() - since), returned):
                 break
-            if time() - calm > LOST_WAIT_S + 2 * PROMPT_S:
+            if monotonic() - since > LOST_WAIT_S + 2 * PROMPT_S:
                 raise Stuck("the logs still grow, though nobody acts")
             await asyncio.sleep(1)
         for home, group in self._outsiders():
@@ -375,9 +377,9 @@ class Story:
         for process in (*self.cluster.processes(), *(home.process for home in self.homes)):
             process.check_alive()
 
-    async def _is_over(self, calm: float, homes: list[Home]) -> bool:
+    async def _is_over(self, ending: Ending, homes: list[Home]) -> bool:
         """Takes the ending. Views come last, since a read could wake a server that is stuck."""
-        ending = self.record.ending = Ending(calm, time() - calm)
+        self.record.ending = ending
         overdue, lengths = ending.waited_s > PROMPT_S, await self._lengths()
         for home in homes:
             ending.outboxes[home.name] = await home.outbox()
