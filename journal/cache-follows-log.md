@@ -67,6 +67,26 @@ with relays and without). A sixth, which overloaded its four cores, counted 21. 
 
 `server/seeking.rs` shows the first two. The search now outlives its reader, and keeps what it finds for 20 s. Whether these caused the 120 is not proved. A miss still asks every node.
 
+## What it costs
+
+All of the day's fixes up to 44124f0 were timed together against 981eb36: this rule, the owner's debt, the order of edits, returning edits, revocations and the rest. So no figure here is this rule's alone,
+and the fixes that came after 44124f0 are not timed. [The manual](../docs/performance.md#the-fixes-since-981eb36) has the method and more figures. These are all the runs.
+
+| Figure | 981eb36 | 44124f0 | Change of the median |
+|---|---|---|---|
+| `hot-group`: saved, p99, ms | 28.1, 23.6, 24.6 | 26.3, 25.2, 25.2 | Within the earlier range |
+| Visible, p99, ms | 41.8, 36.4, 37.7 | 40.1, 38.7, 38.9 | Within the earlier range |
+| The slowest edit, ms | 44.5, 68.8, 70.9 | 91.1, 65.2, 59.5 | Within the earlier range |
+| The nodes' CPU time, s | 110, 99, 103 | 121, 115, 118 | **15% more** |
+| `storm`: all have drained, s | 45.4, 35.3, 37.1 | 62.7, 48.1, 49.2 | **33% more** |
+| The median server has drained, s | 39.5, 28.9, 30.5 | 31.8, 23.1, 25.5 | 16% less |
+| The nodes' CPU time, s | 307, 256, 264 | 427, 345, 351 | **33% more** |
+| Memory of a node, MiB | 1,064, 1,106, 1,084 | 1,417, 1,542, 1,458 | **35% more** |
+| `far-moderator`: drained, s | 9.13, 9.11, 9.12 | 1.14, 1.14, 1.14 | An eighth |
+
+The storm costs 88 s more CPU time. Spread over the nodes' six cores that is 15 s, and the drain grew by 12 s, so added work is enough to explain it. No profile was taken, and which fix adds the work is not known.
+The median server now ends sooner and the last one later, which is also unexplained. Neither commit lost a text in these runs, which have no faults, so they show the price of the fixes and not what this rule gains.
+
 ## Lessons of the special cases that this replaced
 
 | What went wrong | What must stay true | Test in `hearth-server/tests/server` |
