@@ -19,6 +19,8 @@ where the server and the personal server each take over a minute, and from tests
 - **Process ids wrap within seconds,** since threads use them too. One test that starts no process was killed. The harness signalled every process that `hearth dev` had listed, even one that had ended long before.
   We infer that this was the cause; the kernel had killed nothing for lack of memory. The harness now checks the process group first.
 - **The lints removed the browser tests' packages.** `npm ci` empties its folder, and the browser tests now begin while the lints still run. Both install in place, under one lock.
+- **A browser test lost its button.** It posted, pointed at an older post, and waited for that post's buttons, which never showed. We infer that the new post appeared only then, and moved the older one from under the pointer.
+  The test now waits for the new post, and the harness points again if the buttons have gone.
 - **The load tool's readers left too early.** `small/silence` twice reported a post that never became visible, on starved cores. Every body that was asked for had come, and the rest had not been asked for yet.
   A reader stayed for 5 s after it first lacked a body, though that time could be all outage. It now stays for 5 s after the last verdict, and the rule on late bodies is as it was.
   A lead for the client remains: it asks for a missing body only after a probe's answer or 3 s without one, and each new connection starts that wait again.

@@ -25,6 +25,7 @@ test("with no majority, every edit is marked pending until it is saved", async (
     tab.page.locator(selector, { hasText }).locator(".state.pending").first().waitFor();
   try {
     await birch.say("anyone?");
+    await birch.until("anyone?", "pending");
     await birch.use("meet at six", "Revise");
     await birch.fill("Text", "meet at seven");
     await birch.finish("Save");

@@ -56,8 +56,18 @@ export class Tab {
    * @param {"React" | "Reply" | "Revise" | "More"} tool
    */
   async use(text, tool) {
-    await this.post(text).hover();
-    await this.post(text).locator(".tools").getByLabel(tool).click();
+    // The buttons show only under the pointer, and a new post or banner can move this one away.
+    const button = this.post(text).locator(".tools").getByLabel(tool);
+    await eventually(`"${tool}" is pressed`, async () => {
+      await this.post(text).hover();
+      try {
+        await button.click({ timeout: 10_000 });
+        return true;
+      } catch (error) {
+        if (await button.isVisible()) throw error;
+        return false;
+      }
+    });
   }
 
   /**
