@@ -9,8 +9,8 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use crate::Error;
+use crate::connection::Link;
 use crate::keys::KeyFiles;
-use crate::link::Link;
 use crate::members::Members;
 use crate::peers::Peers;
 use crate::store::settings::Host;

@@ -3,21 +3,24 @@
 //! network, and catches up by itself.
 //!
 //! A request comes in through the local [`api`]. A write is turned into an edit (`writes`), synced
-//! to disk (`store`), and only then handed to the connection (`link`), which brings back verdicts
-//! and entries. A read (`views`) asks the host to confirm the view before it answers. Other personal
+//! to disk (`store`), and only then handed (`outbox`) to the `connection`, which brings back verdicts
+//! and entries (`following`). After the host has lost data, edits are sent again (`returning`).
+//! A read (`views`) asks the host to confirm the view before it answers. Other personal
 //! servers are met in `peers`, and browsers in `web`.
 
 pub mod api;
+mod connection;
 mod error;
 mod fence;
-mod files;
 mod folder;
+mod following;
 mod home;
 mod keys;
-mod link;
 mod members;
+mod outbox;
 mod owning;
 mod peers;
+mod returning;
 mod serve;
 mod store;
 mod views;

@@ -15,8 +15,8 @@ use crate::api::{
     Archive, Export, Import, Imported, Item, KnownDevice, ListRecords, OwnRecord, PAGE_ITEMS,
     Records,
 };
+use crate::connection::{Link, Note};
 use crate::home::Home;
-use crate::link::{Link, Note};
 use crate::members::Member;
 use crate::peers::whole_item;
 use crate::store::edits::{self, DISOWNED, Fate, Stored};

@@ -12,8 +12,8 @@ use hearth_core::{Did, EditId, GroupId, PostUri, Seq, limits};
 use tokio::time::Instant;
 
 use crate::Error;
+use crate::connection::{Link, Note};
 use crate::home::Home;
-use crate::link::{Link, Note};
 use crate::store::{offers, sweeps};
 use crate::views::CONFIRM_PATIENCE;
 

@@ -13,8 +13,8 @@ use hearth_core::{Cid, Device, GroupId, PostUri, Record, Standing};
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
+use crate::connection::Note;
 use crate::home::Home;
-use crate::link::Note;
 use crate::store::retractions::{self, Signer};
 use crate::store::{edits, members, records};
 

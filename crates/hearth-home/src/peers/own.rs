@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::site::Resident;
 use crate::Error;
 use crate::api::KnownDevice;
-use crate::link::Note;
+use crate::connection::Note;
 use crate::store::edits::{self, DISOWNED, Fate, Stored};
 use crate::store::{forgotten, groups, members, rooms, settings};
 use crate::views::CONFIRM_PATIENCE;

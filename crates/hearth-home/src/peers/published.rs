@@ -8,7 +8,7 @@ use hearth_client::peer::{Card, warm_members};
 use hearth_core::page::{Channel, Core};
 use hearth_core::{ChannelNo, Did, GroupId, Record, cbor};
 
-use crate::link::Link;
+use crate::connection::Link;
 
 /// The channel for addresses, if a group has one.
 const CHANNEL: &str = "peers";

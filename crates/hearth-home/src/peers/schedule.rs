@@ -19,8 +19,8 @@ use super::contacts::Contact;
 use super::published::cards;
 use crate::Error;
 use crate::api::{Meeting, PeerInfo, PeerKind};
+use crate::connection::Link;
 use crate::home::Home;
-use crate::link::Link;
 use crate::store::edits;
 
 /// The shortest pause, and the longest: with the host in reach, and without.

@@ -14,10 +14,11 @@ use rusqlite::Connection;
 use tokio::time::timeout;
 
 use crate::Error;
+use crate::connection::Note;
 use crate::home::Home;
-use crate::link::{Note, ReadersKnown};
 use crate::members::Member;
 use crate::owning::Checked;
+use crate::returning::ReadersKnown;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::retractions::{self, Known};
 use crate::store::{attestations, closings, members, records, returning, settings, stamps};

@@ -11,8 +11,9 @@ use hearth_core::{Attachment, Blob, Cid, GroupId, PageKey, PostAt, PostUri, Reco
 use super::{CONFIRM_PATIENCE, Visit};
 use crate::Error;
 use crate::api::{AsOf, Fetched, File, GetAttachment};
+use crate::connection::Link;
+use crate::following::{Download, Parts};
 use crate::home::Home;
-use crate::link::{Download, Link, Parts};
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
 use crate::store::records;

@@ -15,8 +15,8 @@ use crate::api::{
     AsOf, ChannelInfo, GroupInfo, GroupSummary, Groups, InviteInfo, ListMembers, MemberInfo,
     Members, PAGE_ITEMS, RoleInfo, SealInfo, ServerStatus,
 };
+use crate::connection::Link;
 use crate::home::Home;
-use crate::link::Link;
 use crate::members::Member;
 use crate::store::edits;
 

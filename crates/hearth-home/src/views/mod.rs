@@ -33,8 +33,8 @@ pub(crate) use self::locate::place_in;
 pub(crate) use self::posts::text_of;
 use crate::Error;
 use crate::api::AsOf;
+use crate::connection::Link;
 use crate::home::Home;
-use crate::link::Link;
 use crate::members::Member;
 use crate::store::rooms;
 

@@ -10,8 +10,8 @@ use super::deeds::{Whole, deed, subject, subject_number};
 use super::{CONFIRM_PATIENCE, Visit};
 use crate::Error;
 use crate::api::{Audit, AuditEntry, ListAudit, ListRequests, Requests};
+use crate::connection::Link;
 use crate::home::Home;
-use crate::link::Link;
 use crate::members::Member;
 
 /// Acts in one reply. Each may be on a page of its own, and a view must hold them all at once.

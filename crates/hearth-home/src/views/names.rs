@@ -6,8 +6,8 @@ use hearth_client::View;
 use hearth_core::{Did, GroupId, PageKey};
 
 use super::Visit;
+use crate::connection::Link;
 use crate::home::Home;
-use crate::link::Link;
 
 /// Pages of names that are loaded at once. They must leave a view room for its posts.
 const NAME_PAGES: usize = 256;

@@ -13,8 +13,8 @@ use hearth_core::{Did, GroupId, Standing};
 use super::CONFIRM_PATIENCE;
 use crate::Error;
 use crate::api::GroupSummary;
+use crate::connection::Note;
 use crate::home::Home;
-use crate::link::Note;
 use crate::members::Member;
 
 /// The standings of someone who may have posts in a group.

@@ -15,8 +15,9 @@ use crate::Error;
 use crate::api::{
     AsOf, FileInfo, ListPins, PAGE_ITEMS, PendingPost, PinnedList, Pins, Post, Read, Timeline,
 };
+use crate::connection::Note;
+use crate::following::VIEW_BODY_BYTES;
 use crate::home::Home;
-use crate::link::{Note, VIEW_BODY_BYTES};
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
 use crate::store::records;

@@ -22,8 +22,8 @@ use super::names::{Names, name_in};
 use super::tallies::Tallies;
 use crate::Error;
 use crate::api::AsOf;
+use crate::connection::Link;
 use crate::home::Home;
-use crate::link::Link;
 
 /// The pages of one read. A view that has to let go of some keeps this many.
 const PAGES: usize = Room::HOME.pages * 3 / 4;

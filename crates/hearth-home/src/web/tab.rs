@@ -11,8 +11,8 @@ use tokio::sync::Notify;
 
 use super::gather::{Found, Reading, Sweep};
 use crate::Error;
+use crate::connection::Link;
 use crate::home::Home;
-use crate::link::Link;
 
 /// How soon a fetch is repeated if its subject has changed, and if it has not.
 const REFETCH: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));

@@ -4,6 +4,7 @@
 //! a full disk can lose only an edit that nobody was told of, and that no server has seen.
 
 mod changes;
+mod files;
 mod guesses;
 mod invite;
 mod invite_link;

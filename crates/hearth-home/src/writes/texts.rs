@@ -15,8 +15,8 @@ use super::outlook::channel_in;
 use super::writing;
 use crate::Error;
 use crate::api::File;
+use crate::connection::Link;
 use crate::home::Home;
-use crate::link::Link;
 use crate::members::Member;
 use crate::store::edits::Stored;
 use crate::store::groups;
@@ -102,7 +102,7 @@ pub(super) type Composed = (Writing, Vec<Blob>);
 
 impl Matter {
     pub(super) fn new(text: String, files: Vec<File>, uncached: bool) -> Result<Self, Error> {
-        let attached = files.into_iter().map(crate::files::attach);
+        let attached = files.into_iter().map(super::files::attach);
         let (attachments, parts): (Vec<_>, Vec<_>) = attached.collect::<Result<_, _>>()?;
         Attachment::validate(&attachments)?;
         Ok(Self {

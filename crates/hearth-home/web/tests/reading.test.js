@@ -56,7 +56,7 @@ test("a search with too many matches keeps the newest, whatever their channel", 
 test("what is cleaned off a photo does not count towards the limit", async () => {
   const { ash, birch } = await together();
   const buffer = Buffer.concat([
-    readFileSync("../tests/photos/porch.jpg"),
+    readFileSync("../../hearth-media/tests/photos/porch.jpg"),
     Buffer.alloc(5_500_000),
   ]);
   const photo = { name: "motion.jpg", mimeType: "image/jpeg", buffer };
@@ -67,7 +67,7 @@ test("what is cleaned off a photo does not count towards the limit", async () =>
 
 test("an image that cannot be cleaned goes only once its metadata is to be kept", async () => {
   const { ash, birch } = await together();
-  await ash.page.locator("#main [type=file]").setInputFiles("../tests/photos/porch.tiff");
+  await ash.page.locator("#main [type=file]").setInputFiles("../../hearth-media/tests/photos/porch.tiff");
   await ash.say("my porch");
   await ash.sees(/porch.tiff may hold the position/);
   await ash.page.getByLabel("Keep metadata").check();

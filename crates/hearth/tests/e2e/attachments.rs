@@ -168,7 +168,7 @@ fn a_photo_loses_its_position_whatever_its_name_unless_its_owner_keeps_it() {
     let (dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
     let (a, b) = dev.members();
     let group = &a.found_with(&[&b]);
-    let photos = concat!(env!("CARGO_MANIFEST_DIR"), "/../hearth-home/tests/photos");
+    let photos = concat!(env!("CARGO_MANIFEST_DIR"), "/../hearth-media/tests/photos");
     let named = folder.path().join(format!("{}.txt", "Смета".repeat(24)));
     fs::copy(format!("{photos}/porch.jpg"), &named).unwrap();
     let motion = folder.path().join("motion.jpg");

@@ -27,8 +27,9 @@ use crate::Error;
 use crate::api::{
     AsOf, FileInfo, Follow, Line, ListWithdrawals, NewEntry, STALE_LAG, Update, Withdrawals, now_ms,
 };
+use crate::connection::Link;
+use crate::following::News;
 use crate::home::Home;
-use crate::link::{Link, News};
 use crate::members::Member;
 use crate::writes::channel_in;
 

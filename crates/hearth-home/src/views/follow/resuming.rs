@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::{Listener, MOST_HELD_UP};
 use crate::Error;
 use crate::api::{AsOf, Follow, Update};
-use crate::link::News;
+use crate::following::News;
 
 /// The entries that are fetched at a time.
 const PAGE_ENTRIES: Seq = 1024;

@@ -11,7 +11,7 @@ use hearth_core::{Action, ChannelNo, EditId, PageKey, PostAt, text};
 use super::Group;
 use crate::Error;
 use crate::api::Post;
-use crate::link::VIEW_BODY_BYTES;
+use crate::following::VIEW_BODY_BYTES;
 use crate::store::{records, web};
 use crate::web::place::Page;
 

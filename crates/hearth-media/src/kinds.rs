@@ -2,7 +2,8 @@
 
 use super::{bmp, boxes, gif, jpeg, matroska, png, svg, webp};
 
-pub(super) type Cleaner = fn(&[u8]) -> Option<Vec<u8>>;
+/// Gives the clean copy of a file, or `None` if the file must be refused.
+pub type Cleaner = fn(&[u8]) -> Option<Vec<u8>>;
 
 /// How the pictures without a cleaner begin, so that they are known under any name: TIFF and the raw
 /// formats that are built on it, other raw formats, JPEG XR, XL and 2000, editors' own formats,
@@ -49,7 +50,7 @@ const OGG_SOUNDS: [&[u8]; 5] = [
 ];
 
 /// `kind` is the media type that the file was given, which mostly comes from its name.
-pub(super) fn cleaner(bytes: &[u8], kind: &str) -> Option<Cleaner> {
+pub fn cleaner(bytes: &[u8], kind: &str) -> Option<Cleaner> {
     let kind = kind.to_ascii_lowercase();
     if let Some(text) = str::from_utf8(bytes).ok().filter(|it| !it.contains('\0')) {
         let is_drawing =

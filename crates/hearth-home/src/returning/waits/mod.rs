@@ -14,7 +14,7 @@ use std::time::Duration;
 use hearth_core::{Did, EditId, Effect, Entry, GroupId, Retry, Wait};
 use tokio::time::Instant;
 
-use super::returning::Pair;
+use super::Pair;
 
 /// For how long a thing must be missing before the edits that wait for it are stranded.
 const PATIENCE: Duration = Duration::from_secs(45);
@@ -29,7 +29,7 @@ const LINGER: Duration = Duration::from_secs(5);
 
 /// What a queue waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Awaited {
+pub(crate) enum Awaited {
     Founding,
     Edit(EditId),
     /// This member's joining.
@@ -42,7 +42,7 @@ type Key = (GroupId, Awaited);
 
 /// What this server's disk has of an edit that another depends on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Local {
+pub(crate) enum Local {
     Pending,
     /// It was given up on, so is on its way only if it has been woken.
     Refused,
@@ -52,20 +52,20 @@ pub(super) enum Local {
 
 /// What a review needs to know of an edit.
 #[derive(Clone, Debug)]
-pub(super) struct Facts {
-    pub(super) id: EditId,
+pub(crate) struct Facts {
+    pub(crate) id: EditId,
     /// Its `after`, and whether that changes its author's standing.
-    pub(super) after: Option<(EditId, Local, bool)>,
-    pub(super) names: Vec<(EditId, Local)>,
+    pub(crate) after: Option<(EditId, Local, bool)>,
+    pub(crate) names: Vec<(EditId, Local)>,
     /// What it waits for if the host names no edit.
-    pub(super) unnamed: Awaited,
+    pub(crate) unnamed: Awaited,
     /// Whether it changes its author's standing.
-    pub(super) moves: bool,
-    pub(super) joins: bool,
-    pub(super) can_unchain: bool,
+    pub(crate) moves: bool,
+    pub(crate) joins: bool,
+    pub(crate) can_unchain: bool,
     /// Whether it returns, and so is sent in a run of its own.
-    pub(super) returns: bool,
-    pub(super) is_stranded: bool,
+    pub(crate) returns: bool,
+    pub(crate) is_stranded: bool,
 }
 
 #[derive(Debug)]
@@ -113,7 +113,7 @@ struct Queue {
 
 /// The edits that have been told to wait, in one epoch.
 #[derive(Debug, Default)]
-pub(super) struct Waits {
+pub(crate) struct Waits {
     waiters: HashMap<EditId, Waiter>,
     queues: BTreeMap<Key, Queue>,
     polls: BTreeSet<(Instant, Key)>,
@@ -157,29 +157,29 @@ impl Waiter {
 
 impl Waits {
     /// Whether an edit has been told to wait, so that sending it again is no one else's job.
-    pub(super) fn has(&self, id: &EditId) -> bool {
+    pub(crate) fn has(&self, id: &EditId) -> bool {
         self.waiters.get(id).is_some_and(|it| it.told.is_some())
     }
 
     /// Whose edit this is, and to which group, if it waits.
-    pub(super) fn pair_of(&self, id: &EditId) -> Option<Pair> {
+    pub(crate) fn pair_of(&self, id: &EditId) -> Option<Pair> {
         self.waiters.get(id).map(|it| it.pair)
     }
 
     /// Whether an edit is listed as lost.
-    pub(super) fn is_stranded(&self, id: &EditId) -> bool {
+    pub(crate) fn is_stranded(&self, id: &EditId) -> bool {
         self.waiters.get(id).is_some_and(|it| it.is_stranded)
     }
 
     /// Notes that a waiting edit makes its group private, or `restates` that it is.
-    pub(super) fn restrict(&mut self, id: EditId, restates: bool) {
+    pub(crate) fn restrict(&mut self, id: EditId, restates: bool) {
         if self.has(&id) {
             self.restrictions.entry(id).or_default().restates = restates;
         }
     }
 
     /// The texts that are listed as lost behind such an edit.
-    pub(super) fn texts_behind(&self, id: &EditId) -> Vec<EditId> {
+    pub(crate) fn texts_behind(&self, id: &EditId) -> Vec<EditId> {
         let texts = self
             .restrictions
             .get(id)
@@ -189,12 +189,12 @@ impl Waits {
     }
 
     /// Whether a member has such an edit.
-    pub(super) fn restricts(&self, pair: Pair) -> bool {
+    pub(crate) fn restricts(&self, pair: Pair) -> bool {
         (self.restrictions.keys()).any(|id| self.waiters[id].pair == pair)
     }
 
     /// Those of them that are listed as lost.
-    pub(super) fn lost_restrictions(&self) -> Vec<(Pair, EditId, bool)> {
+    pub(crate) fn lost_restrictions(&self) -> Vec<(Pair, EditId, bool)> {
         let each = self
             .restrictions
             .iter()
@@ -204,13 +204,13 @@ impl Waits {
     }
 
     /// One of those holds nothing back any more.
-    pub(super) fn lift(&mut self, now: Instant, group: GroupId, id: EditId) {
+    pub(crate) fn lift(&mut self, now: Instant, group: GroupId, id: EditId) {
         self.restrictions.remove(&id);
         self.wake(now, (group, Awaited::Edit(id)));
     }
 
     /// Parks an edit that the client holds for one which is listed as lost, and lists it too.
-    pub(super) fn hold(&mut self, now: Instant, pair: Pair, id: EditId, lost: EditId) {
+    pub(crate) fn hold(&mut self, now: Instant, pair: Pair, id: EditId, lost: EditId) {
         let waiter = self.waiters.entry(id).or_insert_with(|| Waiter::new(pair));
         (waiter.told, waiter.is_answered) = (Some((Wait::Waiting, Some(lost))), true);
         self.unreviewed.remove(&id);
@@ -220,12 +220,12 @@ impl Waits {
     }
 
     /// Whether anything is known to be missing in a group.
-    pub(super) fn misses_any(&self, group: GroupId) -> bool {
+    pub(crate) fn misses_any(&self, group: GroupId) -> bool {
         self.keys_of(group).next().is_some()
     }
 
     /// Takes the host's word that an edit has no verdict for now.
-    pub(super) fn hear(&mut self, now: Instant, pair: Pair, id: EditId, retry: Retry) {
+    pub(crate) fn hear(&mut self, now: Instant, pair: Pair, id: EditId, retry: Retry) {
         let waits = matches!(retry.why, Wait::Waiting | Wait::UnknownGroup);
         let says_nothing = matches!(retry.why, Wait::Busy | Wait::NoMajority);
         if says_nothing || !(waits || self.has(&id)) {
@@ -248,7 +248,7 @@ impl Waits {
     }
 
     /// An edit has a verdict, or is given up on.
-    pub(super) fn end(&mut self, now: Instant, group: GroupId, id: EditId) {
+    pub(crate) fn end(&mut self, now: Instant, group: GroupId, id: EditId) {
         self.unpark(id);
         self.followers.remove(&id);
         self.restrictions.remove(&id);
@@ -265,14 +265,14 @@ impl Waits {
     }
 
     /// A withdrawal of `target` is being sent, after which that may get a verdict at once.
-    pub(super) fn withdraw(&mut self, withdrawal: EditId, target: EditId) {
+    pub(crate) fn withdraw(&mut self, withdrawal: EditId, target: EditId) {
         if self.has(&target) {
             self.withdrawals.insert(withdrawal, target);
         }
     }
 
     /// Takes a new entry of a group's log.
-    pub(super) fn see(&mut self, now: Instant, group: GroupId, entry: &Entry) {
+    pub(crate) fn see(&mut self, now: Instant, group: GroupId, entry: &Entry) {
         let given = match entry.effect {
             Effect::Found { .. } => Some(Awaited::Founding),
             Effect::Standing { did, .. } => Some(Awaited::Member(did)),
@@ -289,7 +289,7 @@ impl Waits {
     }
 
     /// A view has skipped entries, so any of its group's waits may be over.
-    pub(super) fn jumped(&mut self, now: Instant, group: GroupId) {
+    pub(crate) fn jumped(&mut self, now: Instant, group: GroupId) {
         for key in Vec::from_iter(self.keys_of(group)) {
             self.plan(key, now);
         }
@@ -297,7 +297,7 @@ impl Waits {
 
     /// The host is back. While it was away nobody else could return either, so patience begins anew.
     /// It does so only a few times, or on a link that often breaks nothing would be lost.
-    pub(super) fn reconnected(&mut self, now: Instant) {
+    pub(crate) fn reconnected(&mut self, now: Instant) {
         for queue in self.queues.values_mut() {
             if !queue.is_lost && queue.renewals < RENEWALS {
                 (queue.since, queue.renewals) = (now, queue.renewals + 1);
@@ -306,38 +306,38 @@ impl Waits {
     }
 
     /// When there is next something to review or to poll.
-    pub(super) fn next_due(&self) -> Option<Instant> {
+    pub(crate) fn next_due(&self) -> Option<Instant> {
         let poll = self.polls.first().map(|(due, _)| *due);
         poll.into_iter().chain(self.review_due).min()
     }
 
     /// The edits to take out of the client.
-    pub(super) fn take_stopped(&mut self) -> Vec<(Pair, EditId)> {
+    pub(crate) fn take_stopped(&mut self) -> Vec<(Pair, EditId)> {
         std::mem::take(&mut self.stopped)
     }
 
     /// The edits that were found to need a missing one. The client need not have heard that from the host.
-    pub(super) fn take_lacking(&mut self) -> Vec<(Pair, EditId)> {
+    pub(crate) fn take_lacking(&mut self) -> Vec<(Pair, EditId)> {
         std::mem::take(&mut self.lacking)
     }
 
     /// The edits to list as lost.
-    pub(super) fn take_stranded(&mut self) -> Vec<EditId> {
+    pub(crate) fn take_stranded(&mut self) -> Vec<EditId> {
         std::mem::take(&mut self.stranded)
     }
 
     /// Whether there are edits to send again or to take out of the client.
-    pub(super) fn has_news(&self) -> bool {
+    pub(crate) fn has_news(&self) -> bool {
         !(self.woken.is_empty() && self.stopped.is_empty() && self.stranded.is_empty())
     }
 
     /// The edits to send again, each with whether to unchain it.
-    pub(super) fn take_woken(&mut self) -> BTreeMap<EditId, bool> {
+    pub(crate) fn take_woken(&mut self) -> BTreeMap<EditId, bool> {
         std::mem::take(&mut self.woken)
     }
 
     /// The edits to [review](Self::review) now, oldest first.
-    pub(super) fn take_unreviewed(&mut self, now: Instant) -> BTreeSet<EditId> {
+    pub(crate) fn take_unreviewed(&mut self, now: Instant) -> BTreeSet<EditId> {
         match self.review_due.take_if(|due| *due <= now) {
             Some(_) => std::mem::take(&mut self.unreviewed),
             None => BTreeSet::new(),
@@ -345,7 +345,7 @@ impl Waits {
     }
 
     /// An edit could not be reviewed, so the host's next answer calls for that again.
-    pub(super) fn put_off(&mut self, id: EditId) {
+    pub(crate) fn put_off(&mut self, id: EditId) {
         (self.waiters.entry(id)).and_modify(|it| it.is_answered = false);
     }
 
@@ -357,7 +357,7 @@ impl Waits {
 
     /// Parks an edit, unchains it, or leaves it to the client. The host is known to have no verdict
     /// on the edits that are `missing`.
-    pub(super) fn review(&mut self, now: Instant, facts: &Facts, missing: &BTreeSet<EditId>) {
+    pub(crate) fn review(&mut self, now: Instant, facts: &Facts, missing: &BTreeSet<EditId>) {
         let id = facts.id;
         let Some(waiter) = self.waiters.get_mut(&id).filter(|it| it.is_answered) else {
             return;
@@ -415,7 +415,7 @@ impl Waits {
 
     /// Polls the queues that are due. Returns the edits whose verdicts are to be looked up, by a
     /// member who waits for them. For what has no id, one edit of the queue is sent to try.
-    pub(super) fn poll(&mut self, now: Instant) -> BTreeMap<Pair, BTreeSet<EditId>> {
+    pub(crate) fn poll(&mut self, now: Instant) -> BTreeMap<Pair, BTreeSet<EditId>> {
         let mut asked = BTreeMap::<_, BTreeSet<_>>::new();
         while let Some(&(due, key)) = self.polls.first()
             && due <= now
@@ -444,7 +444,7 @@ impl Waits {
     }
 
     /// Sends the first edit of a queue, to see whether the wait is over.
-    pub(super) fn scout(&mut self, now: Instant, key: Key) -> Option<()> {
+    pub(crate) fn scout(&mut self, now: Instant, key: Key) -> Option<()> {
         let queue = self.queues.get_mut(&key)?;
         let first = *queue.edits.first()?;
         (queue.woken, queue.scout) = (Some(now), Some(first));
@@ -454,7 +454,7 @@ impl Waits {
     }
 
     /// Takes the host's answer to a poll: whether the edit is saved, if it has a verdict.
-    pub(super) fn polled(&mut self, now: Instant, group: GroupId, id: EditId, saved: Option<bool>) {
+    pub(crate) fn polled(&mut self, now: Instant, group: GroupId, id: EditId, saved: Option<bool>) {
         let key = (group, Awaited::Edit(id));
         let Some(queue) = self.queues.get_mut(&key) else {
             return;

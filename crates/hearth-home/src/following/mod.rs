@@ -1,7 +1,12 @@
 //! Each group's [`Subscription`], with what the disk and the listeners must hear of it.
 //!
 //! When no member's pass is taken any more the view is erased, with every body in it. Since the view
-//! is shared, the [door](super::door) decides who is shown it.
+//! is shared, the [door](self::door) decides who is shown it.
+
+mod door;
+mod erasing;
+mod files;
+mod news;
 
 use std::ops::{Deref, DerefMut};
 
@@ -11,9 +16,12 @@ use hearth_core::wire::Problem;
 use hearth_core::{Did, GroupId, Place, Seq, Standing};
 use tokio::sync::broadcast;
 
-use super::news::Audience;
-use super::{Link, News, Note};
+pub(crate) use self::erasing::Sweeps;
+pub(crate) use self::files::{Download, Files, Parts};
+use self::news::Audience;
+pub(crate) use self::news::News;
 use crate::api::Withdrawals;
+use crate::connection::{Link, Note};
 use crate::store::groups::Membership;
 use crate::store::rooms;
 
@@ -29,11 +37,11 @@ pub(crate) struct Followed {
     /// Whether a post has waited in vain for the view since it was fresh, or the host was reached.
     pub(crate) was_awaited: bool,
     /// Whether the view differs from the one on disk.
-    pub(super) unsaved: bool,
+    pub(crate) unsaved: bool,
     /// Whether it differs in its channels or roles, which edits made offline will need to name.
-    pub(super) reshaped: bool,
+    pub(crate) reshaped: bool,
     /// Whether it has dropped a body that must leave the disk.
-    pub(super) withdrawn: bool,
+    pub(crate) withdrawn: bool,
     audience: Option<Audience>,
 }
 
@@ -64,12 +72,12 @@ impl Followed {
         Some(self.audience.as_ref()?.withdrawn_after(place))
     }
 
-    pub(super) fn tell(&mut self, news: News) {
+    pub(crate) fn tell(&mut self, news: News) {
         self.audience.take_if(|audience| !audience.tell(news));
     }
 
     /// The view began anew at the entry `seq`.
-    pub(super) fn reset(&mut self, seq: Seq) {
+    pub(crate) fn reset(&mut self, seq: Seq) {
         self.audience.iter_mut().for_each(|it| it.jumped(seq));
         (self.unsaved, self.reshaped, self.withdrawn) = (true, true, true);
         self.began_anew();
@@ -91,7 +99,7 @@ impl Link {
     }
 
     /// The members who have to do with a group.
-    pub(super) fn seated(&self, group: GroupId) -> Vec<Did> {
+    pub(crate) fn seated(&self, group: GroupId) -> Vec<Did> {
         let seats = self.groups.get(&group).map(|it| it.seats.keys().copied());
         seats.into_iter().flatten().collect()
     }
@@ -285,7 +293,7 @@ impl Link {
     }
 
     /// A member has a new device, whose pass may be taken where the old one's was not.
-    pub(super) fn renew_passes(&mut self, member: &Did) {
+    pub(crate) fn renew_passes(&mut self, member: &Did) {
         for Membership { group, .. } in self.memberships(member) {
             let seat = self.keep_seat(group, *member);
             seat.refused = false;
@@ -294,7 +302,7 @@ impl Link {
     }
 
     /// The host does not send a group.
-    pub(super) fn ended(&mut self, group: GroupId, problem: Problem) {
+    pub(crate) fn ended(&mut self, group: GroupId, problem: Problem) {
         let Some(refused) = self.groups.get(&group).map(|it| it.refused_by(&problem)) else {
             return;
         };
@@ -318,7 +326,7 @@ impl Link {
     }
 
     /// A member's pass is of no use.
-    pub(super) fn refuse(&mut self, group: GroupId, member: Did) {
+    pub(crate) fn refuse(&mut self, group: GroupId, member: Did) {
         self.note_last_channels(group, member);
         self.shut_out(group, member);
         if let Some(seat) = self.seat(group, &member) {
@@ -337,7 +345,7 @@ impl Link {
     }
 
     /// Goes on fetching the newest posts of a view that has just begun.
-    pub(super) fn warm(&mut self, group: GroupId) {
+    pub(crate) fn warm(&mut self, group: GroupId) {
         if let Some(followed) = self.groups.get_mut(&group) {
             followed.warm(self.connection.client(), group);
         }

@@ -30,7 +30,7 @@ pub(crate) enum News {
 }
 
 /// A group's listeners. It lasts only while there are any.
-pub(super) struct Audience {
+pub(crate) struct Audience {
     sender: broadcast::Sender<News>,
     /// Each with its entry's number, and whether that made it or lifted it, oldest first.
     withdrawals: VecDeque<(Seq, (Withdrawal, bool))>,
@@ -42,7 +42,7 @@ pub(super) struct Audience {
 
 impl Audience {
     /// Begins with the view at `seq`.
-    pub(super) fn new(seq: Seq) -> Self {
+    pub(crate) fn new(seq: Seq) -> Self {
         Self {
             sender: broadcast::Sender::new(FRAMES),
             withdrawals: VecDeque::new(),
@@ -51,12 +51,12 @@ impl Audience {
         }
     }
 
-    pub(super) fn listen(&self) -> broadcast::Receiver<News> {
+    pub(crate) fn listen(&self) -> broadcast::Receiver<News> {
         self.sender.subscribe()
     }
 
     /// Returns whether anyone still listens.
-    pub(super) fn tell(&mut self, news: News) -> bool {
+    pub(crate) fn tell(&mut self, news: News) -> bool {
         match news {
             News::Entries(ref entries, ..) => {
                 let listed = entries
@@ -77,14 +77,14 @@ impl Audience {
     }
 
     /// The view began anew at `seq`, and nothing is known of the entries on the way there.
-    pub(super) fn jumped(&mut self, seq: Seq) {
+    pub(crate) fn jumped(&mut self, seq: Seq) {
         self.withdrawals.clear();
         self.erased.clear();
         self.listed_after = seq;
     }
 
     /// What was withdrawn after the entry at `place` and still is, by a view of that place's epoch.
-    pub(super) fn withdrawn_after(&self, Place { epoch, seq }: Place) -> Withdrawals {
+    pub(crate) fn withdrawn_after(&self, Place { epoch, seq }: Place) -> Withdrawals {
         let mut withdrawn = HashSet::from_iter(after(&self.erased, seq).map(Withdrawal::Retracted));
         for (withdrawal, is_made) in after(&self.withdrawals, seq) {
             match is_made {

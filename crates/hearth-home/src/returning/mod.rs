@@ -1,10 +1,18 @@
 //! Bringing one member's edits back to a group, after the host may have lost them.
 //!
-//! The closings that this server knows of are [recalled](super::reporting) first, and it reports last.
+//! The closings that this server knows of are [recalled](self::reporting) first, and it reports last.
 //! The edits' verdicts are looked up, so those that survived cost little. The rest are sent with
 //! their attestations. Meanwhile the member's other edits to that group are held, since a new post
 //! must not overtake the join that it rests on. What cannot be finished yet rests, and the whole is
 //! tried again when what it waits for shows in the log, and ever more rarely otherwise.
+
+mod attesting;
+mod epoch;
+mod proving;
+mod reporting;
+mod stranded;
+mod waits;
+mod witnessing;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -17,29 +25,32 @@ use rusqlite::Connection;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::{Link, Note};
+pub(crate) use self::reporting::ReadersKnown;
+pub(crate) use self::waits::Waits;
+pub(crate) use self::witnessing::Unfetched;
 use crate::Error;
+use crate::connection::{Link, Note};
 use crate::home::Home;
 use crate::store::attestations;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::returning::{self, Returning};
 
 /// A member in a group.
-pub(super) type Pair = (GroupId, Did);
+pub(crate) type Pair = (GroupId, Did);
 
 /// How many pairs are at work at once.
 const AT_ONCE: usize = 32;
 /// How long the next edits wait for the answers to those before them.
-pub(super) const PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 /// The first rest, which doubles up to the longest.
 const REST: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(600);
 
 /// The pairs that have edits to bring back, or a report to make.
 #[derive(Default)]
-pub(super) struct Returns {
+pub(crate) struct Returns {
     /// Whether a new epoch is known that the disk has yet to hear of. Nothing is sent or supplied.
-    pub(super) reopening: bool,
+    pub(crate) reopening: bool,
     pairs: HashMap<Pair, Return>,
 }
 
@@ -60,12 +71,12 @@ struct Return {
 }
 
 /// An edit that is about to be sent again.
-pub(super) struct Parcel {
-    pub(super) stored: Stored,
-    pub(super) record: Option<Body>,
-    pub(super) grounds: Option<Grounds>,
+pub(crate) struct Parcel {
+    pub(crate) stored: Stored,
+    pub(crate) record: Option<Body>,
+    pub(crate) grounds: Option<Grounds>,
     /// Whether it is a lost text that is known to come before its author's undecided closings.
-    pub(super) precedes_closings: bool,
+    pub(crate) precedes_closings: bool,
 }
 
 /// The edits of a wave that may lack their answers, and the joins among them that have no verdict.
@@ -88,49 +99,49 @@ impl Sent {
 
 impl Returns {
     /// A new epoch has just been heard of.
-    pub(super) fn reopening() -> Self {
+    pub(crate) fn reopening() -> Self {
         Self {
             reopening: true,
             ..Self::default()
         }
     }
 
-    pub(super) fn has(&self, pair: Pair) -> bool {
+    pub(crate) fn has(&self, pair: Pair) -> bool {
         self.reopening || self.pairs.contains_key(&pair)
     }
 
     /// Tells of a group whether some pair of it is in a round, or has yet to end its first.
-    pub(super) fn busy_groups(&self) -> impl Fn(GroupId) -> bool {
+    pub(crate) fn busy_groups(&self) -> impl Fn(GroupId) -> bool {
         let busy = (self.pairs.iter()).filter(|(_, of)| of.is_at_work || of.held.is_some());
         let groups: HashSet<_> = busy.map(|(pair, _)| pair.0).collect();
         move |group| self.reopening || groups.contains(&group)
     }
 
     /// Starts on a pair, and holds its other edits until the first round is over.
-    pub(super) fn begin(&mut self, pair: Pair) {
+    pub(crate) fn begin(&mut self, pair: Pair) {
         let of = self.pairs.entry(pair).or_default();
         of.held.get_or_insert_default();
         of.due = Some(Instant::now());
     }
 
     /// Whether a pair's first round is still to end.
-    pub(super) fn holds(&self, pair: Pair) -> bool {
+    pub(crate) fn holds(&self, pair: Pair) -> bool {
         self.reopening || self.pairs.get(&pair).is_some_and(|of| of.held.is_some())
     }
 
     /// Whether an edit is held for a join that waits for the seal, and so cannot be sent before that goes.
-    pub(super) fn holds_for_seal(&self, pair: Pair, id: &EditId) -> bool {
+    pub(crate) fn holds_for_seal(&self, pair: Pair, id: &EditId) -> bool {
         let of = self.pairs.get(&pair).filter(|of| of.is_behind_join);
         (of.and_then(|of| of.held.as_ref())).is_some_and(|held| held.contains(id))
     }
 
     /// Plans a round for now.
-    pub(super) fn hurry(&mut self, pair: Pair) {
+    pub(crate) fn hurry(&mut self, pair: Pair) {
         self.pairs.entry(pair).or_default().due = Some(Instant::now());
     }
 
     /// One of a pair's own edits has a verdict, which a view need not show.
-    pub(super) fn decided(&mut self, pair: Pair, id: EditId) {
+    pub(crate) fn decided(&mut self, pair: Pair, id: EditId) {
         if self
             .pairs
             .get(&pair)
@@ -141,7 +152,7 @@ impl Returns {
     }
 
     /// Holds an edit, if its pair's are held.
-    pub(super) fn hold(&mut self, pair: Pair, id: EditId) -> bool {
+    pub(crate) fn hold(&mut self, pair: Pair, id: EditId) -> bool {
         if self.reopening {
             self.begin(pair);
         }
@@ -150,7 +161,7 @@ impl Returns {
     }
 
     /// Plans another round, for something that waits: for these edits, or with none for an unknown one.
-    pub(super) fn rest(&mut self, pair: Pair, awaited: &[EditId]) {
+    pub(crate) fn rest(&mut self, pair: Pair, awaited: &[EditId]) {
         let of = self.pairs.entry(pair).or_default();
         of.awaits_unknown |= awaited.is_empty();
         of.awaited.extend(awaited);
@@ -161,7 +172,7 @@ impl Returns {
     }
 
     /// Hurries the pairs that may have waited for one of `entries`, or without those for any.
-    pub(super) fn stir(&mut self, group: GroupId, entries: Option<&[Applied]>) {
+    pub(crate) fn stir(&mut self, group: GroupId, entries: Option<&[Applied]>) {
         let soon = Instant::now() + REST / 4;
         for (_, of) in self.pairs.iter_mut().filter(|(pair, _)| pair.0 == group) {
             let helps = |Applied { entry, .. }: &Applied| {
@@ -229,7 +240,7 @@ impl Parcel {
         }
     }
 
-    pub(super) fn load(
+    pub(crate) fn load(
         db: &Connection,
         id: EditId,
         epoch: Option<u32>,
@@ -263,7 +274,7 @@ impl Link {
     }
 
     /// Whether the host has said all that it will for now of an edit that was sent.
-    pub(super) fn has_answered(&self, id: &EditId) -> bool {
+    pub(crate) fn has_answered(&self, id: &EditId) -> bool {
         !self.errands.unanswered.contains(id) || self.waits.has(id)
     }
 }
@@ -365,7 +376,7 @@ impl Home {
     }
 
     /// The link, unless yet another epoch has begun.
-    pub(super) fn link_in(
+    pub(crate) fn link_in(
         &self,
         epoch: Option<u32>,
     ) -> Result<parking_lot::MutexGuard<'_, Link>, Error> {

@@ -9,7 +9,8 @@ use std::collections::HashSet;
 
 use hearth_core::{Did, GroupId, PostUri, Seq};
 
-use super::{Link, News, Note};
+use super::News;
+use crate::connection::{Link, Note};
 use crate::store::retractions::Known;
 use crate::store::sweeps::Swept;
 
@@ -20,7 +21,7 @@ pub(crate) struct Sweeps {
     /// Whether some are under way.
     pub(crate) running: bool,
     /// The retractions that are yet to be written. A full disk leaves them here.
-    pub(super) heard: Vec<Known>,
+    pub(crate) heard: Vec<Known>,
 }
 
 impl Link {

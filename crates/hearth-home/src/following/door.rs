@@ -24,7 +24,8 @@ use hearth_client::{Client, View};
 use hearth_core::wire::call::MemberView;
 use hearth_core::{Device, Did, GroupId, Place};
 
-use super::{Link, News, Note, Seat};
+use super::News;
+use crate::connection::{Link, Note, Seat};
 
 impl Link {
     /// The group's view, if there is one and `member` may see it.
@@ -49,7 +50,7 @@ impl Link {
 
     /// Notes that one member of a group, or else all, may await admission. Returns whether someone
     /// must now begin on [`Self::next_inquiries`].
-    pub(super) fn call_for_inquiry(&mut self, group: GroupId, only: Option<Did>) -> bool {
+    pub(crate) fn call_for_inquiry(&mut self, group: GroupId, only: Option<Did>) -> bool {
         if only.is_some_and(|member| !self.awaits_admission(group, &member)) {
             return false;
         }
@@ -135,7 +136,7 @@ impl Link {
     }
 
     /// The entry at `place` took a member out of a group, or revoked this server's device.
-    pub(super) fn shut_out_at(&mut self, group: GroupId, member: Did, place: Place) {
+    pub(crate) fn shut_out_at(&mut self, group: GroupId, member: Did, place: Place) {
         let Some(Seat { admission, .. }) = self.seat(group, &member) else {
             return;
         };
@@ -147,7 +148,7 @@ impl Link {
     }
 
     /// Ends a member's admission.
-    pub(super) fn shut_out(&mut self, group: GroupId, member: Did) {
+    pub(crate) fn shut_out(&mut self, group: GroupId, member: Did) {
         self.set_admission(group, member, None);
     }
 

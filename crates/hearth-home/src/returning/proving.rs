@@ -11,16 +11,16 @@ use hearth_core::{Action, Attestation, EditId, Grounds, GroupId, Origin, Precede
 use rusqlite::Connection;
 use tokio::time::sleep;
 
-use super::Link;
+use super::Pair;
 use super::attesting::PAUSE;
-use super::returning::Pair;
 use crate::Error;
+use crate::connection::Link;
 use crate::home::Home;
 use crate::store::edits::{self, Stored};
 use crate::store::{attestations, returning};
 
 /// An action, and the attestations that go beside it.
-pub(super) type Telling = (Action, Vec<Signed<Attestation>>);
+pub(crate) type Telling = (Action, Vec<Signed<Attestation>>);
 
 fn origin(group: GroupId, id: EditId, proofs: &[Signed<Attestation>]) -> Option<Origin> {
     let said = Vec::from_iter(proofs.iter().flat_map(Signed::unverified));
@@ -45,7 +45,7 @@ fn news_of(
 
 /// The proofs of the lost edits that give someone a role or the group, and are not back. Each names that
 /// member's joining, which may have no valid proof of its own, and may meet a door that was shut after it.
-pub(super) fn of_promotions(
+pub(crate) fn of_promotions(
     db: &Connection,
     (group, author): Pair,
     epoch: Option<u32>,
@@ -67,12 +67,12 @@ pub(super) fn of_promotions(
 
 impl Link {
     /// Whether the host knows `prove`, and can read a device's word on a proof.
-    pub(super) fn host_ranks(&self) -> bool {
+    pub(crate) fn host_ranks(&self) -> bool {
         self.connection.peek().host_rules() >= Some(RANKING_SINCE_RULES)
     }
 
     /// Adds this device's word to an edit's proof. Only the host knows whether the proof's key is replaced.
-    pub(super) fn vouch_for(&self, stored: &Stored, grounds: Grounds) -> Grounds {
+    pub(crate) fn vouch_for(&self, stored: &Stored, grounds: Grounds) -> Grounds {
         let may_count = stored.edit.action.is_ranked() && self.host_ranks();
         match (grounds, self.devices.get(&stored.author)) {
             (Grounds::Attested(proofs), Some(device)) if may_count => {

@@ -1,7 +1,7 @@
 //! This server's part in a group's seal: recalling closings to the host, claiming those that have no
 //! proof, and reporting.
 //!
-//! None of these is kept in the outbox. Each is made anew in every round of a [return](super::returning)
+//! None of these is kept in the outbox. Each is made anew in every round of a [return](crate::returning)
 //! that finds it necessary, and sending one twice does no harm.
 
 use std::collections::HashSet;
@@ -16,9 +16,9 @@ use rusqlite::Connection;
 use tokio::time::{Instant, timeout};
 
 use super::proving::{self, Telling};
-use super::returning::{PATIENCE, Pair, Parcel};
-use super::{Link, Note};
+use super::{PATIENCE, Pair, Parcel};
 use crate::Error;
+use crate::connection::{Link, Note};
 use crate::home::{Home, now_us};
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::{closings, members, returning};
@@ -51,7 +51,7 @@ impl Link {
     }
 
     /// Whether only peers can tell what a loss has left, and the disk lists what is in doubt.
-    pub(super) fn returns_by_peers(&self) -> bool {
+    pub(crate) fn returns_by_peers(&self) -> bool {
         self.trouble().is_some() && !self.returns.reopening
     }
 
@@ -68,7 +68,7 @@ impl Link {
 
     /// Has the members here report whom a group's seal waits for. They may have finished their
     /// return before the role that makes them matter was back.
-    pub(super) fn heed_seal(&mut self, group: GroupId) -> Option<()> {
+    pub(crate) fn heed_seal(&mut self, group: GroupId) -> Option<()> {
         let seal = self.connection.peek().view(group)?.core()?.seal.as_ref()?;
         for awaited in &seal.awaited {
             if let Some(device) = self.devices.get(&awaited.did)
@@ -81,7 +81,7 @@ impl Link {
     }
 
     /// A member who is put out of a sealed group will not see it if the seal comes to wait for them.
-    pub(super) fn report_on_parting(&mut self, group: GroupId, member: Did) {
+    pub(crate) fn report_on_parting(&mut self, group: GroupId, member: Did) {
         if self.host.epoch > Some(1) && self.readers_known(group, member) != ReadersKnown::Yes {
             self.returns.hurry((group, member));
         }
@@ -89,7 +89,7 @@ impl Link {
 
     /// A seal that lists the loss of a member's ban or the like has the host refuse them. They see neither
     /// that end, nor the seal come to wait for them, so both are asked about.
-    pub(super) fn try_refused_again(&mut self) {
+    pub(crate) fn try_refused_again(&mut self) {
         if self.host.epoch <= Some(1) {
             return;
         }
@@ -105,7 +105,7 @@ impl Link {
     }
 
     /// Ends the admission of the members here whom an entry lists as put out or revoked.
-    pub(super) fn heed_missing(&mut self, group: GroupId, entry: &Entry, epoch: u32) {
+    pub(crate) fn heed_missing(&mut self, group: GroupId, entry: &Entry, epoch: u32) {
         for (did, key) in entry.lists_as_out() {
             let device = self.devices.get(&did);
             if device.is_some_and(|it| key.is_none_or(|key| key == it.key.public())) {
@@ -200,7 +200,7 @@ impl Link {
 impl Home {
     /// A seal can begin again long after a member's return, when a role that they once held comes back.
     /// One who is out cannot see that, so the host is asked whether it waits for them.
-    pub(super) async fn ask_after_seals(&self) {
+    pub(crate) async fn ask_after_seals(&self) {
         let outsiders = self.link.lock().outsiders();
         for (group, member) in outsiders {
             if let Ok(((), Some(true))) = self.ask_about(group, member, Vec::new(), |_, _| ()).await
@@ -211,7 +211,7 @@ impl Home {
     }
 
     /// Shows the host the closings that it may have lost. Returns those that it is still to be shown.
-    pub(super) async fn recall(
+    pub(crate) async fn recall(
         &self,
         pair: Pair,
         epoch: Option<u32>,
@@ -254,7 +254,7 @@ impl Home {
     }
 
     /// Reports, if the host waits for that. Returns what stands in the way, if anything does.
-    pub(super) async fn report(
+    pub(crate) async fn report(
         &self,
         pair: Pair,
         epoch: Option<u32>,
@@ -304,7 +304,7 @@ impl Home {
 
     /// Claims the closings among `parcels` that a revoked device signed. If their proofs no longer count, the
     /// host takes them on nothing else, and the revocation may end the seal before the report is due.
-    pub(super) async fn vouch(
+    pub(crate) async fn vouch(
         &self,
         pair: Pair,
         epoch: Option<u32>,
@@ -371,7 +371,7 @@ impl Home {
     }
 
     /// The same, for edits that may have attestations beside them.
-    pub(super) async fn tell_host(
+    pub(crate) async fn tell_host(
         &self,
         pair: Pair,
         epoch: Option<u32>,

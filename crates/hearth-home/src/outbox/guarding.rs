@@ -10,14 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use hearth_core::rules::Exclusion;
 use hearth_core::{Answer, Did, EditId, GroupId, Verdict, Wait};
 
-use super::returning::Pair;
-use super::{Link, Note};
+use crate::connection::{Link, Note};
+use crate::returning::Pair;
 use crate::store::edits::{Fate, NOT_SENT_WITH_POST, Stored};
 
 #[derive(Default)]
-pub(super) struct Guarding {
+pub(crate) struct Guarding {
     /// The edits that are stopped. The disk may not say so yet.
-    pub(super) stopped: BTreeSet<EditId>,
+    pub(crate) stopped: BTreeSet<EditId>,
     /// The pending edits that would shut someone out, each with whether it is a resend.
     pending: BTreeMap<EditId, bool>,
     /// Those that have failed to.
@@ -47,7 +47,7 @@ impl Link {
     }
 
     /// Takes note of a verdict.
-    pub(super) fn note_verdict(&mut self, (group, author): Pair, id: EditId, verdict: Verdict) {
+    pub(crate) fn note_verdict(&mut self, (group, author): Pair, id: EditId, verdict: Verdict) {
         self.guarding.stopped.remove(&id);
         match (verdict, self.guarding.pending.remove(&id)) {
             (Verdict::Rejected(why), Some(is_resend)) if Exclusion::fails_by(why, is_resend) => {
@@ -91,7 +91,7 @@ impl Link {
 
     /// Gives up on what names a stopped edit, if the host answers that it waits for that. Only the host
     /// knows that no carrier has delivered it.
-    pub(super) fn stop_built_on(&mut self, group: GroupId, author: Did, answer: Answer) {
+    pub(crate) fn stop_built_on(&mut self, group: GroupId, author: Did, answer: Answer) {
         if let Answer::Retry(retry) = answer
             && retry.why == Wait::Waiting
             && let Some(awaited) = retry.edit.filter(|it| self.guarding.stopped.contains(it))
@@ -102,7 +102,7 @@ impl Link {
     }
 
     /// Stops sending edits that will get no verdict from here, and lists them as refused.
-    pub(super) fn give_up(&mut self, (group, author): Pair, edits: Vec<EditId>, why: &str) {
+    pub(crate) fn give_up(&mut self, (group, author): Pair, edits: Vec<EditId>, why: &str) {
         let (edits, fate) = (BTreeSet::from_iter(edits), Fate::Refused(why.into()));
         self.client().cancel_each(group, &author, &edits);
         for id in edits {

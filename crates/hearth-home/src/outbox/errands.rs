@@ -12,8 +12,8 @@ use hearth_core::wire::call::GetVerdicts;
 use hearth_core::{Class, Did, EditId, GroupId, limits};
 use tokio::time::Instant;
 
-use super::Link;
 use crate::Error;
+use crate::connection::Link;
 use crate::home::Home;
 use crate::store::edits::{self, Stored};
 
@@ -24,20 +24,20 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 /// The edits that wait for their look-up.
 #[derive(Default)]
-pub(super) struct Errands {
+pub(crate) struct Errands {
     /// Withdrawals, and then the others, in their order.
     queues: [VecDeque<(GroupId, Did, EditId)>; 2],
     /// Those that were sent, and have had no answer.
-    pub(super) unanswered: HashSet<EditId>,
+    pub(crate) unanswered: HashSet<EditId>,
 }
 
 impl Errands {
-    pub(super) fn add(&mut self, stored: &Stored) {
+    pub(crate) fn add(&mut self, stored: &Stored) {
         let kind = usize::from(stored.edit.action.class() != Class::Withdrawal);
         self.queues[kind].push_back((stored.group, stored.author, stored.id()));
     }
 
-    pub(super) fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.queues.iter().map(VecDeque::len).sum()
     }
 }

@@ -3,12 +3,12 @@
 //! A new epoch is the operator's word that saved edits may be gone, and their numbers given again.
 //! Whole groups and memberships may be among them, so no view can tell what is missing. Instead,
 //! all sending stops, every verdict is in doubt, and each member's edits are
-//! [brought back](super::returning).
+//! [brought back](crate::returning).
 
 use hearth_core::{Did, EditId, GroupId, Verdict};
 
-use super::returning::Returns;
-use super::{Link, Note};
+use super::Returns;
+use crate::connection::{Link, Note};
 
 impl Link {
     /// Verdicts of this epoch are about to be believed. A server that has never met its host must
@@ -41,7 +41,7 @@ impl Link {
 
     /// Takes in the epoch that a reply `said`, and gives the one that its question was `asked` in. A
     /// relay that has just started greets with none, and a question that was asked then is of the reply's.
-    pub(super) fn learn_from_reply(
+    pub(crate) fn learn_from_reply(
         &mut self,
         asked: Option<u32>,
         said: Option<u32>,
@@ -51,7 +51,7 @@ impl Link {
     }
 
     /// The host is in this epoch, as a server's greeting or a view shows.
-    pub(super) fn learn_epoch(&mut self, epoch: Option<u32>) {
+    pub(crate) fn learn_epoch(&mut self, epoch: Option<u32>) {
         if epoch <= self.host.epoch {
             return;
         }

@@ -5,50 +5,27 @@
 //! the link for a moment, and wait on [`Home::until`] for what they asked of it.
 
 mod addresses;
-mod attesting;
-mod door;
-mod epoch;
-mod erasing;
-mod errands;
 mod events;
-mod files;
-mod following;
-mod guarding;
-mod news;
-mod proving;
-mod reporting;
-mod returning;
 mod saving;
-mod stranded;
-mod waits;
-mod witnessing;
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 pub(crate) use hearth_client::home::Seat;
 use hearth_client::peer::{Cargo, Quota};
-use hearth_client::{Client, Config, Connection, Network, Queued};
-use hearth_core::wire::call::{Body, Method};
-use hearth_core::wire::{AttachedBody, Problem, ProblemCode, Reply, Submission};
-use hearth_core::{
-    Action, Answer, Class, Device, Did, EditId, Grounds, GroupId, PublicKey, Retry, Standing,
-};
+use hearth_client::{Client, Config, Connection, Network};
+use hearth_core::wire::call::Method;
+use hearth_core::wire::{Problem, ProblemCode, Reply};
+use hearth_core::{Device, Did, EditId, GroupId, PublicKey, Retry, Standing};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use self::erasing::Sweeps;
-use self::errands::Errands;
-pub(crate) use self::files::{Download, Parts};
-pub(crate) use self::following::{Followed, VIEW_BODY_BYTES};
-pub(crate) use self::news::News;
-pub(crate) use self::reporting::ReadersKnown;
-use self::returning::Returns;
 pub(crate) use self::saving::Note;
-use self::waits::Waits;
 use crate::Error;
+use crate::following::{Files, Followed, Sweeps};
 use crate::home::{Home, now_us};
-use crate::store::edits::{Fate, Stored};
+use crate::outbox::{Errands, Guarding};
+use crate::returning::{Returns, Unfetched, Waits};
 use crate::store::settings::Host;
 
 /// How long a call waits on a silent line.
@@ -62,39 +39,39 @@ const ROUND_OF_DIALS: Duration = Duration::from_millis(500);
 const CONNECTING: &str = "connecting";
 
 pub(crate) struct Link {
-    connection: Connection,
-    host: Host,
+    pub(crate) connection: Connection,
+    pub(crate) host: Host,
     pub(crate) addresses: addresses::Addresses,
     /// The host's time less the client's steady clock, as of the last greeting.
     greeting_offset_ms: Option<u64>,
     /// Since when there has been no connection, and the last reason why.
-    offline: Option<(Instant, String)>,
+    pub(crate) offline: Option<(Instant, String)>,
     /// When a request last hurried the connection.
     hurried: Instant,
     /// What signs for each member here.
-    devices: HashMap<Did, Device>,
-    groups: HashMap<GroupId, Followed>,
+    pub(crate) devices: HashMap<Did, Device>,
+    pub(crate) groups: HashMap<GroupId, Followed>,
     /// The latest retry of each pending edit that has had one.
-    retries: HashMap<EditId, Retry>,
+    pub(crate) retries: HashMap<EditId, Retry>,
     /// The pending edits that change their author's standing, and to what.
-    moves: HashMap<EditId, Option<Standing>>,
+    pub(crate) moves: HashMap<EditId, Option<Standing>>,
     /// Those who wait for replies, by token.
     calls: HashMap<u64, oneshot::Sender<Reply>>,
     /// What is yet to be written to disk, in order.
-    notes: Vec<Note>,
+    pub(crate) notes: Vec<Note>,
     /// The members' edits that peers' frames have shown since the host last attested any.
-    shown: Vec<EditId>,
-    errands: Errands,
-    guarding: guarding::Guarding,
-    returns: Returns,
-    waits: Waits,
+    pub(crate) shown: Vec<EditId>,
+    pub(crate) errands: Errands,
+    pub(crate) guarding: Guarding,
+    pub(crate) returns: Returns,
+    pub(crate) waits: Waits,
     /// The groups whose members' standings are being asked for, and who is to be next. `None` is all.
-    inquiries: HashMap<GroupId, HashSet<Option<Did>>>,
+    pub(crate) inquiries: HashMap<GroupId, HashSet<Option<Did>>>,
     pub(crate) sweeps: Sweeps,
-    unfetched: witnessing::Unfetched,
+    pub(crate) unfetched: Unfetched,
     /// What is carried for other members.
     pub(crate) cargo: Cargo,
-    pub(crate) files: files::Files,
+    pub(crate) files: Files,
     /// Whether posts have been listed to be offered again since the last round began.
     pub(crate) has_new_offers: bool,
     /// The members who have had a new edit or verdict since peers last looked.
@@ -244,160 +221,6 @@ impl Link {
         if self.devices.insert(did, device).is_some() {
             self.renew_passes(&did);
         }
-    }
-
-    /// Sends an edit that is on disk, until it has a verdict.
-    pub(crate) fn send(
-        &mut self,
-        stored: &Stored,
-        record: Option<Body>,
-        backlog: bool,
-    ) -> Result<(), Error> {
-        self.note_withdrawal(stored);
-        // A retraction that a member is waiting on must not be held behind edits that return.
-        let is_urgent = !backlog && stored.edit.action.class() == Class::Withdrawal;
-        if !is_urgent
-            && self
-                .returns
-                .hold((stored.group, stored.author), stored.id())
-        {
-            self.expect(stored);
-            self.keep_seat(stored.group, stored.author);
-            return Ok(());
-        }
-        self.send_now(stored, record, backlog)
-    }
-
-    fn send_now(
-        &mut self,
-        stored: &Stored,
-        record: Option<Body>,
-        backlog: bool,
-    ) -> Result<(), Error> {
-        let record = record.filter(|_| !stored.withheld);
-        self.stirred.insert(stored.author);
-        self.cargo.discard(stored.group, stored.id());
-        if let Some(uri) = stored.retracts() {
-            self.cargo.erase(stored.group, uri);
-        }
-        if record.as_ref().is_some_and(|record| record.uncached) {
-            self.client().hold_uncached();
-        }
-        let device = self.devices.get(&stored.author);
-        match device.filter(|device| device.key.public() == stored.key) {
-            Some(device) => {
-                let queued = Queued {
-                    group: stored.group,
-                    draft: stored.draft.clone(),
-                    uncached: record.as_ref().is_some_and(|record| record.uncached),
-                    body: record.map(|record| record.bytes),
-                    backlog,
-                };
-                self.connection.client().push(device, queued)?;
-                self.note_stored(stored);
-            }
-            // A revocation must not wait behind what the revoked key signed.
-            None if matches!(stored.edit.action, Action::RevokeKey { .. }) => {
-                self.expect(stored);
-                self.carry(stored, record, backlog, None)?
-            }
-            None => {
-                self.expect(stored);
-                self.errands.add(stored);
-            }
-        }
-        // It is sent only for the host to repeat its verdict. Later texts were written knowing that.
-        if let Fate::Decided(verdict) = stored.fate {
-            let verdict = Some(verdict).filter(|it| !stored.fails_by(*it));
-            (self.client()).settle(stored.group, stored.author, stored.id(), verdict);
-        }
-        self.note_move(stored, false);
-        self.keep_seat(stored.group, stored.author);
-        Ok(())
-    }
-
-    /// Keeps a member's later edits behind one that is not pushed to the client now.
-    fn expect(&mut self, stored: &Stored) {
-        if stored.fate == Fate::Pending {
-            let Stored { group, author, .. } = *stored;
-            (self.client()).expect(group, author, stored.key, stored.id(), &stored.edit);
-            self.note_stored(stored);
-        }
-    }
-
-    /// An edit whose verdict another device has given holds up no other, though it is still sent.
-    pub(crate) fn heed_hearsay(&mut self, stored: &Stored) {
-        if let Fate::Decided(verdict) = stored.fate {
-            self.keep_order(stored.group, stored.author, stored.id(), verdict.into());
-            self.note_stored(stored);
-        }
-    }
-
-    /// Tells the client's order what it cannot see itself: a verdict that came by another way, and
-    /// that a join which waits is by someone who is in the group already.
-    fn keep_order(&mut self, group: GroupId, author: Did, id: EditId, answer: Answer) {
-        let is_in = |it: &mut Seat| it.standing == Some(Standing::Active);
-        if let Some(verdict) = answer.verdict() {
-            self.note_verdict((group, author), id, verdict);
-            self.client().settle(group, author, id, Some(verdict));
-        } else if self.moves.contains_key(&id) && self.seat(group, &author).is_some_and(is_in) {
-            self.client().waive(group, author, id);
-        }
-    }
-
-    /// A leaving that `is_returning` is saved even if a later join makes it void, so its verdict
-    /// shows nothing. The log or the host's refusal then says where its author stands.
-    fn note_move(&mut self, stored: &Stored, is_returning: bool) {
-        let shown = |to| Some(to).filter(|to| !is_returning || *to != Standing::Left);
-        (self.moves).extend(stored.moves_to().map(|to| (stored.id(), shown(to))));
-    }
-
-    /// Sends an edit in the run that is stored: one that another key signed, or that has `grounds`.
-    fn carry(
-        &mut self,
-        stored: &Stored,
-        record: Option<Body>,
-        backlog: bool,
-        grounds: Option<Grounds>,
-    ) -> Result<(), Error> {
-        let record = record.filter(|_| !stored.withheld);
-        self.note_stored(stored);
-        let attach = |Body {
-                          bytes, uncached, ..
-                      }| AttachedBody {
-            edit: 0,
-            bytes,
-            uncached,
-        };
-        let grounds = grounds.map(|it| self.vouch_for(stored, it));
-        let (run, bodies) = (stored.run.clone(), Vec::from_iter(record.map(attach)));
-        self.client().carry(Submission {
-            token: 0,
-            run,
-            bodies,
-            backlog,
-            grounds: grounds.map(Box::new),
-            conditions: None,
-        })?;
-        Ok(())
-    }
-
-    /// How many edits the host has yet to answer.
-    pub(crate) fn pending(&mut self) -> usize {
-        self.client().pending() + self.errands.len()
-    }
-
-    /// Stops sending an edit.
-    pub(crate) fn cancel(&mut self, group: GroupId, author: &Did, id: EditId) {
-        self.client().cancel(group, author, id);
-        self.forget_sending(group, id);
-    }
-
-    fn forget_sending(&mut self, group: GroupId, id: EditId) {
-        self.errands.unanswered.remove(&id);
-        self.retries.remove(&id);
-        self.waits.end(Instant::now(), group, id);
-        self.moves.remove(&id);
     }
 }
 

@@ -13,10 +13,10 @@ use hearth_core::{Action, EditId, Grounds, Verdict, limits};
 use rusqlite::Connection;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::returning::{Pair, Parcel};
 use super::waits::{Awaited, Facts, Local};
-use super::{Link, Note};
+use super::{Pair, Parcel};
 use crate::Error;
+use crate::connection::{Link, Note};
 use crate::home::Home;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::{closings, returning};
@@ -26,7 +26,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 
 impl Link {
     /// Tells the waits of a withdrawal that is being sent.
-    pub(super) fn note_withdrawal(&mut self, stored: &Stored) {
+    pub(crate) fn note_withdrawal(&mut self, stored: &Stored) {
         if let Action::Retract { post: edit } | Action::Abandon { edit } = stored.edit.action {
             self.waits.withdraw(stored.id(), edit);
         }

@@ -106,26 +106,6 @@ fn nothing_hides_after_an_image_or_between_its_scans() {
     assert_eq!(clean(&between), clean(&jpeg));
 }
 
-#[test]
-fn what_cannot_be_cleaned_is_refused_by_name_unless_it_is_to_be_kept() {
-    let file = |bytes: &[u8], keep_metadata| File {
-        name: "notes.txt".into(),
-        kind: "text/plain".into(),
-        bytes: bytes.to_vec().into(),
-        keep_metadata,
-    };
-    let cut_short = |kind| sample(kind)[..100].to_vec();
-    for bytes in [sample("tiff"), cut_short("jpg"), cut_short("heic")] {
-        let refusal = attach(file(&bytes, false)).unwrap_err().to_string();
-        assert!(refusal.starts_with("notes.txt may hold the position"));
-        let (attachment, parts) = attach(file(&bytes, true)).unwrap();
-        assert_eq!(attachment.join(&parts).unwrap(), bytes);
-    }
-    for other in ["", "MM", "The moov is on", "%PDF-1.7 Tidewell"] {
-        assert_eq!(clean(other.as_bytes()).unwrap(), other);
-    }
-}
-
 fn boxed(kind: &[u8], content: &[u8]) -> Vec<u8> {
     [&(8 + content.len() as u32).to_be_bytes(), kind, content].concat()
 }
@@ -314,23 +294,6 @@ fn damage_causes_no_panic_and_no_growth() {
 }
 
 #[test]
-fn any_name_is_made_to_fit() {
-    let long = fitted(&format!("{}.txt", "Смета ".repeat(30)));
-    assert!(long.starts_with("Смета") && long.ends_with("….txt"));
-    assert_eq!(fitted(" a\nb.txt "), "a b.txt");
-    for name in [
-        &*long,
-        "",
-        "\t",
-        &"😀".repeat(99),
-        &format!("a.{}", "b".repeat(300)),
-    ] {
-        let (attachment, _) = Attachment::cut(fitted(name), "text/plain".into(), b"");
-        assert_eq!(Attachment::validate(&[attachment]), Ok(()), "{name}");
-    }
-}
-
-#[test]
 fn a_text_that_begins_with_a_drawing_stays_whole() {
     let logo = "<svg><!-- Tidewell --><g/></svg>\n";
     for rest in ["The minutes", "<p>Hi</p>", "&", "</div>"] {
@@ -350,5 +313,12 @@ fn an_ogg_file_is_refused_under_any_name_unless_it_is_sound_alone() {
     for video in [&b"\x80theora"[..], b"OVP80"] {
         let film = [sound.clone(), stream(video)].concat();
         assert_eq!(clean_as(&film, "audio/ogg"), None);
+    }
+}
+
+#[test]
+fn what_is_no_picture_stays_as_it_is() {
+    for other in ["", "MM", "The moov is on", "%PDF-1.7 Tidewell"] {
+        assert_eq!(clean(other.as_bytes()).unwrap(), other);
     }
 }

@@ -20,8 +20,8 @@ use hearth_core::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::Link;
 use crate::Error;
+use crate::connection::Link;
 use crate::home::Home;
 use crate::store::witnessed::{self, Testimony};
 
@@ -37,11 +37,11 @@ const PERIOD: Duration = Duration::from_millis(500);
 const PAUSE: Backoff = Backoff::new(500, 30_000);
 
 /// For each group, the entries whose runs are to be fetched.
-pub(super) type Unfetched = BTreeMap<GroupId, BTreeSet<Seq>>;
+pub(crate) type Unfetched = BTreeMap<GroupId, BTreeSet<Seq>>;
 
 impl Link {
     /// Notes the retractions among `entries`, if this server is to witness them.
-    pub(super) fn witness(&mut self, group: GroupId, entries: &[Applied]) -> Option<()> {
+    pub(crate) fn witness(&mut self, group: GroupId, entries: &[Applied]) -> Option<()> {
         let others = entries.iter().map(|it| &it.entry).filter(|it| {
             matches!(it.effect, Effect::Retract { .. }) && !self.is_home_of(&it.author)
         });

@@ -72,7 +72,7 @@ impl Files {
     }
 
     /// Drops what may not be shown after `entry`.
-    pub(super) fn observe(&mut self, group: GroupId, entry: &Entry) {
+    pub(crate) fn observe(&mut self, group: GroupId, entry: &Entry) {
         let post = match entry.effect {
             Effect::Retract { post, .. } | Effect::Hide { post, .. } => Some(post),
             Effect::Revise(revised) => Some(revised.post),
@@ -87,7 +87,7 @@ impl Files {
     }
 
     /// Drops all of a group's: its view is gone, or has skipped entries.
-    pub(super) fn forget(&mut self, group: GroupId) {
+    pub(crate) fn forget(&mut self, group: GroupId) {
         self.0.retain(|it| it.group != group);
     }
 }

@@ -13,7 +13,8 @@ use hearth_core::{
 };
 use tokio::time::Instant;
 
-use super::{Link, News, Note};
+use super::{Link, Note};
+use crate::following::News;
 use crate::home::{Home, now_us};
 use crate::store::edits::Fate;
 use crate::store::records;

@@ -1,24 +1,6 @@
 //! Making a member's file fit to be attached.
 //!
-//! A photo or video says where it was taken, in any of many places. So each cleaner begins with
-//! nothing, and copies what it knows to be needed to show the picture. One that meets something which
-//! may be needed, and which it does not know, gives `None`, and the file is refused. The pixels are
-//! never coded again. Only new attachments come this way: a stored record is pinned by its hash.
-
-mod bmp;
-mod boxes;
-mod frames;
-mod gif;
-mod jpeg;
-mod kinds;
-mod matroska;
-mod png;
-mod stencil;
-mod svg;
-mod tags;
-#[cfg(test)]
-mod tests;
-mod webp;
+//! Only new attachments are [cleaned](hearth_media): a stored record is pinned by its hash.
 
 use hearth_core::{Attachment, Blob, limits};
 
@@ -32,7 +14,8 @@ impl File {
     /// The file as it will be published. Doing this twice changes nothing more.
     pub fn cleaned(self) -> Result<Self, Error> {
         let name = fitted(&self.name);
-        let cleaner = kinds::cleaner(&self.bytes, &self.kind).filter(|_| !self.keep_metadata);
+        let cleaner =
+            hearth_media::cleaner(&self.bytes, &self.kind).filter(|_| !self.keep_metadata);
         let Some(clean) = cleaner else {
             return Ok(Self { name, ..self });
         };
@@ -71,4 +54,48 @@ fn fitted(name: &str) -> String {
     let extension = extension.filter(|it| it.len() <= EXTENSION_BYTES);
     let end = format!("…{}", extension.unwrap_or_default());
     name[..name.floor_char_boundary(limits::NAME_BYTES - end.len())].to_owned() + &end
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sample(kind: &str) -> Vec<u8> {
+        let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../hearth-media/tests/photos");
+        std::fs::read(format!("{folder}/porch.{kind}")).unwrap()
+    }
+
+    #[test]
+    fn what_cannot_be_cleaned_is_refused_by_name_unless_it_is_to_be_kept() {
+        let file = |bytes: &[u8], keep_metadata| File {
+            name: "notes.txt".into(),
+            kind: "text/plain".into(),
+            bytes: bytes.to_vec().into(),
+            keep_metadata,
+        };
+        let cut_short = |kind| sample(kind)[..100].to_vec();
+        for bytes in [sample("tiff"), cut_short("jpg"), cut_short("heic")] {
+            let refusal = attach(file(&bytes, false)).unwrap_err().to_string();
+            assert!(refusal.starts_with("notes.txt may hold the position"));
+            let (attachment, parts) = attach(file(&bytes, true)).unwrap();
+            assert_eq!(attachment.join(&parts).unwrap(), bytes);
+        }
+    }
+
+    #[test]
+    fn any_name_is_made_to_fit() {
+        let long = fitted(&format!("{}.txt", "Смета ".repeat(30)));
+        assert!(long.starts_with("Смета") && long.ends_with("….txt"));
+        assert_eq!(fitted(" a\nb.txt "), "a b.txt");
+        for name in [
+            &*long,
+            "",
+            "\t",
+            &"😀".repeat(99),
+            &format!("a.{}", "b".repeat(300)),
+        ] {
+            let (attachment, _) = Attachment::cut(fitted(name), "text/plain".into(), b"");
+            assert_eq!(Attachment::validate(&[attachment]), Ok(()), "{name}");
+        }
+    }
 }

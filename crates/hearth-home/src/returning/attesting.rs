@@ -18,14 +18,14 @@ use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{Device, Did, EditId, GroupId, Receipt, Verdict, limits};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Link, Note};
 use crate::Error;
+use crate::connection::{Link, Note};
 use crate::home::{Home, now_us};
 use crate::store::edits::Fate;
 use crate::store::{attestations, closings};
 
 /// How long to leave a group whose call failed, and how often to look for one.
-pub(super) const PAUSE: Duration = Duration::from_secs(2);
+pub(crate) const PAUSE: Duration = Duration::from_secs(2);
 
 /// The longest pause between two looks for revoked devices' edits. A new connection begins with [`PAUSE`].
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
@@ -47,7 +47,7 @@ impl Link {
     }
 
     /// Whether the host is of 0.1.0, which gives verdicts and no proof of them.
-    pub(super) fn lacks_attestations(&self, group: GroupId) -> bool {
+    pub(crate) fn lacks_attestations(&self, group: GroupId) -> bool {
         let question = GetAttestations {
             group,
             ids: Vec::new(),
@@ -57,7 +57,7 @@ impl Link {
     }
 
     /// Takes the proof that came with some verdicts.
-    pub(super) fn proved(&mut self, group: GroupId, proof: Proof) {
+    pub(crate) fn proved(&mut self, group: GroupId, proof: Proof) {
         let epoch = proof
             .attestations
             .first()
@@ -75,7 +75,7 @@ impl Link {
 
     /// Notes that a private group's view shows a closing. With no `entries` it has begun anew, and
     /// may have skipped some.
-    pub(super) fn note_closings(
+    pub(crate) fn note_closings(
         &mut self,
         group: GroupId,
         entries: Option<&[Applied]>,
@@ -216,7 +216,7 @@ impl Home {
 
     /// Asks the host for the verdicts on up to a call's worth of edits, gives them to `take`, and
     /// then keeps their attestations. It fails unless the answer is confirmed, and of this epoch.
-    pub(super) async fn look_up<T>(
+    pub(crate) async fn look_up<T>(
         &self,
         group: GroupId,
         author: Did,
@@ -227,7 +227,7 @@ impl Home {
     }
 
     /// The same, and also whether the host wants this device's report, if it says.
-    pub(super) async fn ask_about<T>(
+    pub(crate) async fn ask_about<T>(
         &self,
         group: GroupId,
         author: Did,
@@ -280,7 +280,7 @@ impl Home {
 
     /// As much of the answer as a host without attestations can give. It ends its connections in a
     /// new epoch, so the answer is of `epoch` unless another is heard of first.
-    pub(super) async fn bare_verdicts(
+    pub(crate) async fn bare_verdicts(
         &self,
         device: &Device,
         GetAttestations { group, ids, .. }: GetAttestations,
