@@ -10,6 +10,7 @@ use hearth_core::Did;
 use ip_network::IpNetwork;
 use serde::{Deserialize, Serialize};
 
+use crate::Tls;
 use crate::api::Limits;
 use crate::files::{folder_of, read_text};
 
@@ -56,16 +57,6 @@ pub struct Config {
     pub tls: Option<Tls>,
     /// Each node's number, and the `host:port` that it is dialled at.
     pub peers: BTreeMap<u16, String>,
-}
-
-/// What a listener shows to clients.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Tls {
-    /// A PEM file with the certificate chain.
-    pub certificate: PathBuf,
-    /// A PEM file with its private key.
-    pub key: PathBuf,
 }
 
 impl Default for Config {

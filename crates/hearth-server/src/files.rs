@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use hearth_core::Hash;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// How the name of a draft begins. One is left behind if the process is killed.
 pub(crate) const DRAFT: &str = "unfinished-";
@@ -132,6 +133,16 @@ pub(crate) fn folder_of(file: &Path) -> io::Result<std::path::PathBuf> {
     let mut folder = std::path::absolute(file)?;
     folder.pop();
     Ok(folder)
+}
+
+/// Every connection takes a descriptor, and the usual soft limit is about a thousand.
+pub(crate) fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // macOS reports no maximum, but refuses more than this.
+    let current = maximum.or(Some(10_240));
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files; raise it with `ulimit -n`");
+    }
 }
 
 #[cfg(test)]

@@ -3,13 +3,9 @@
 //! An edit comes in through [`api`], is checked and queued by [`admission`], and is replicated and
 //! applied by [`node`]. [`Server`] joins the parts.
 
-pub mod admin;
 pub mod admission;
 pub mod api;
-mod backup;
 mod bodies;
-pub mod cli;
-pub mod cluster;
 mod config;
 mod credentials;
 mod door;
@@ -17,23 +13,20 @@ mod epoch;
 mod feed;
 mod files;
 mod format;
-mod leap;
 mod lookout;
 mod metrics;
-mod moved;
 pub mod node;
-mod orders;
-mod overrides;
+pub mod ops;
+mod pass;
 mod priority;
 mod read;
-mod recovery;
-mod rekeying;
 pub mod relay;
 mod server;
-mod signing;
+mod session;
 mod spare;
-mod trust;
+mod turns;
 mod upstream;
 
-pub use config::{Config, Tls};
+pub use api::Tls;
+pub use config::Config;
 pub use server::Server;

@@ -3,21 +3,17 @@
 //! Each is touched once for a batch or a live run, never once for an edit.
 
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::http::header;
 use axum::response::IntoResponse;
-use hearth_core::Answer;
-use hearth_replica::ShardId;
-use hearth_replica::machine::Applied;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
-
-use crate::node::Observer;
 
 pub(crate) static SAVED: LazyLock<Counter> = LazyLock::new(Counter::default);
 pub(crate) static REJECTED: LazyLock<Counter> = LazyLock::new(Counter::default);
@@ -103,19 +99,6 @@ impl Waits {
             *count > 0 && left <= 0.0
         })?;
         Some(1000.0 * SHORTEST_S * (bucket as f64 / 4.0).exp2())
-    }
-}
-
-/// Counts what this node's replicas decide.
-pub(crate) struct Tally;
-
-impl Observer for Tally {
-    fn applied(&self, _: ShardId, applied: &Applied) {
-        let saved = applied.groups.iter().map(|(_, it)| it.entries().len());
-        SAVED.inc_by(saved.sum::<usize>() as u64);
-        let answers = applied.answers.iter().flatten();
-        let rejected = answers.filter(|it| matches!(it, Answer::Rejected(_)));
-        REJECTED.inc_by(rejected.count() as u64);
     }
 }
 

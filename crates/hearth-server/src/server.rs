@@ -12,21 +12,19 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
-use crate::admin::{Admin, AdminListener, page, seals, serving};
 use crate::admission::Admission;
 use crate::api::{Listener, Part, Service};
 use crate::bodies::Bodies;
-use crate::cluster::{Guide, Steward};
-use crate::feed::SendThreads;
-use crate::leap::LeapWatch;
+use crate::feed::{Feeds, SendThreads};
 use crate::lookout::Lookout;
-use crate::metrics::Tally;
 use crate::node::{Dialer, Node, Observer, Opened, Pressure, Threads};
+use crate::ops::admin::{Admin, AdminListener, Tally, page, seals, serving};
+use crate::ops::cluster::{Guide, Steward};
+use crate::pass::Passes;
 use crate::priority::Priority;
-use crate::read::{
-    self, Caller, ForNodes, Origin, Passes, Reads, Replicas, Session, Source, Turns, UnservedWatch,
-};
-use crate::rekeying::KeyWatch;
+use crate::read::{Caller, Origin, Reads, Replicas, Source};
+use crate::session::{ForNodes, KeyWatch, LeapWatch, Session, UnservedWatch, xrpc};
+use crate::turns::Turns;
 
 /// How long a stopping node waits for others to take its shards.
 const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
@@ -51,6 +49,7 @@ struct Host {
     admission: Arc<Admission>,
     bodies: Arc<Bodies>,
     reads: Arc<Reads>,
+    feeds: Arc<Feeds>,
     lookout: Arc<Lookout>,
 }
 
@@ -78,7 +77,7 @@ impl Service for Host {
             Box::new(Guide::new(self.node.clone())),
             Box::new(UnservedWatch::new(self.reads.clone())),
             Box::new(submitter),
-            Box::new(Session::new(caller.clone())),
+            Box::new(Session::new(caller.clone(), self.feeds.clone())),
             self.lookout.part(doubts),
             Box::new(LeapWatch::new(self.node.clone())),
             Box::new(holders.supplier(move |pass| caller.verify(pass).is_ok())),
@@ -86,7 +85,7 @@ impl Service for Host {
     }
 
     fn routes(&self) -> Router {
-        let reads = read::xrpc::routes(self.reads.clone());
+        let reads = xrpc::routes(self.reads.clone());
         self.admission.routes().merge(reads)
     }
 }
@@ -112,7 +111,7 @@ impl Running {
 
         let opened = Opened::open(config, pressure)?;
         let node = opened.node.clone();
-        crate::backup::refuse_older_data(&node)?;
+        crate::ops::backup::refuse_older_data(&node)?;
         let mut listener = Listener::bind(
             config.listen,
             config.tls.as_ref(),
@@ -126,21 +125,22 @@ impl Running {
         let turns = Turns::new(send_threads.handle().clone());
         let bodies = Bodies::start(&node, config, turns.clone())?;
         let lookout = Lookout::start(&node);
-        crate::moved::listen(&node);
-        crate::admin::set_aside::listen(&node);
-        crate::signing::start(&node);
-        crate::orders::start(&node);
-        crate::recovery::serve(&node, config);
-        let backup_lag = crate::backup::serve(&node);
+        crate::ops::moved::listen(&node);
+        crate::ops::admin::set_aside::listen(&node);
+        crate::node::signing::start(&node);
+        crate::node::orders::start(&node);
+        crate::ops::recovery::serve(&node, config);
+        let backup_lag = crate::ops::backup::serve(&node);
         let dialer = Dialer::new(node.clone(), config);
         let replicas = Replicas::new(node.clone(), bodies.clone(), dialer, turns);
         let reads = Reads::new(
             Passes::of_node(&node),
             Source::Node(replicas),
-            &send_threads,
+            send_threads.handle().clone(),
         );
+        let feeds = Arc::new(Feeds::default());
         reads.epoch().follow(&node);
-        let admission = Admission::new(&node, bodies.clone(), reads.feeds.clone(), config);
+        let admission = Admission::new(&node, bodies.clone(), feeds.clone(), config);
         let (steward, newcomers) = Steward::start(&node, bodies.clone(), config);
         let admin = Admin {
             node: node.clone(),
@@ -148,7 +148,7 @@ impl Running {
             bodies: bodies.clone(),
             steward,
             backup_lag,
-            feeds: reads.feeds.clone(),
+            feeds: feeds.clone(),
             places: listener.places.clone(),
             pulse: page::Pulse::start(&node),
         };
@@ -158,7 +158,7 @@ impl Running {
         // Bodies come first, so that a feed which is woken finds them.
         let observers: Vec<Arc<dyn Observer>> = vec![
             bodies.clone(),
-            reads.feeds.clone(),
+            feeds.clone(),
             admin.steward.observer(),
             admin.pulse.clone(),
             Arc::new(Tally),
@@ -167,7 +167,7 @@ impl Running {
         let mut threads = opened.start(
             config,
             observers,
-            Arc::new(ForNodes(reads.clone())),
+            Arc::new(ForNodes(reads.clone(), feeds.clone())),
             newcomers,
         )?;
         admission
@@ -178,6 +178,7 @@ impl Running {
             admission,
             bodies,
             reads,
+            feeds,
             lookout,
         });
         runtime.spawn(admin_listener.serve(admin));

@@ -10,7 +10,8 @@
 //! be applied, and by live edits on their way through the replicas. `journal/one-budget.md` has the
 //! designs that lost.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 

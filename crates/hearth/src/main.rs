@@ -42,11 +42,11 @@ enum Command {
     /// Run a personal server in the --home folder
     Home(hearth_home::HomeArgs),
     /// Run one node of a group server
-    Server(hearth_server::cli::ServerArgs),
+    Server(hearth_server::ops::commands::ServerArgs),
     /// Set up a cluster of nodes
-    Cluster(hearth_server::cli::ClusterArgs),
+    Cluster(hearth_server::ops::commands::ClusterArgs),
     /// Run a relay, which takes readers off the nodes
-    Relay(hearth_server::relay::RelayArgs),
+    Relay(hearth_server::ops::commands::RelayArgs),
     /// Print the script that completes commands in a shell
     Completions { shell: clap_complete::Shell },
     #[command(flatten)]

@@ -11,8 +11,7 @@ use hearth_core::wire::call::Proof;
 use tokio::task::JoinHandle;
 
 use super::ticket::{Courier, Ticket};
-use crate::node::{Node, Revoked};
-use crate::orders;
+use crate::node::{Node, Revoked, orders};
 
 /// A run with what its sender is to be told.
 pub(super) type Decided = (Ticket, Outcome, Option<Box<Proof>>);

@@ -7,10 +7,8 @@ use hearth_core::wire::call::Proof;
 use hearth_core::{Action, Answer, Attested, Blob, EditId, Invalid, OpenRun, Verdict};
 
 use super::ticket::{Ticket, busy};
-use crate::node::Node;
 use crate::node::proposal::Addition;
-use crate::read::attest;
-use crate::trust;
+use crate::node::{Node, attest, trust};
 
 /// A run whose sender wants proof of its verdicts.
 pub(super) struct ToAttest {

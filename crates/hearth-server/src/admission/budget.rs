@@ -7,7 +7,8 @@
 //! unanswered is let in even then. That takes less memory than its connection does.
 //! Credit keeps well-behaved senders from ever being refused.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use serde::Serialize;
 

@@ -12,8 +12,6 @@ use hearth_core::{GroupId, OpenRun, Run, Wait};
 use hearth_replica::ShardId;
 use hearth_replica::catalog::Catalog;
 
-use super::Admission;
-use super::attest;
 use super::check::Checker;
 use super::forward::Forwarder;
 use super::founding::Foundings;
@@ -22,6 +20,7 @@ use super::lobby::Lobby;
 use super::queue::Queue;
 use super::shipping::{Shipped, Shipper};
 use super::ticket::{Courier, Size, Tempo, Ticket, busy, retry};
+use super::{Admission, attest};
 use crate::bodies::Shipment;
 use crate::spare::Chore;
 

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use hearth_core::wire::Outcome;
 use hearth_core::{Answer, Run, Seq, Wait};
 use hearth_replica::{NodeId, ShardId};
-use tokio::sync::oneshot::{self, error::TryRecvError};
+use tokio::sync::oneshot::error::TryRecvError;
+use tokio::sync::oneshot::{self};
 
 use super::Admission;
 use super::announcing::Decided;

@@ -9,8 +9,10 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use hearth_core::wire::{Answered, Answers, AttachedBody, Beat, ClientMessage, Outcome};
-use hearth_core::wire::{ServerMessage, Submission, Submit};
+use hearth_core::wire::{
+    Answered, Answers, AttachedBody, Beat, ClientMessage, Outcome, ServerMessage, Submission,
+    Submit,
+};
 use hearth_core::{Conditions, Edit, GroupId, Invalid, Run, cbor, limits};
 use serde::Deserialize;
 

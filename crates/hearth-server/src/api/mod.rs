@@ -19,6 +19,7 @@ pub mod xrpc;
 use std::task::{Context, Poll};
 
 use axum::Router;
+pub use certificate::Tls;
 pub(crate) use certificate::sound_certificate;
 use hearth_core::wire::{Approach, ClientMessage, Hello, Problem};
 pub use listener::Listener;

@@ -1,6 +1,7 @@
 //! The bytes that pass a client's socket, which show life in the middle of a long message.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hearth_client::silence::is_flow;

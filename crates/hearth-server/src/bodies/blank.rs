@@ -16,7 +16,7 @@ use super::copies::{Custody, FindCopies};
 use super::{Bodies, timeline};
 use crate::door::Refusal;
 use crate::node::Request;
-use crate::read::Line;
+use crate::turns::Line;
 
 /// About the most pages of one group that are looked at.
 const PAGES: u64 = 32;

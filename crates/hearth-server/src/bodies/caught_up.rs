@@ -15,10 +15,8 @@ use parking_lot::RwLock;
 use tokio::time::{sleep, timeout};
 
 use super::{Bodies, TEND_PERIOD};
+use crate::node::orders::CONFIRMED_FOR_MS;
 
-/// How long a confirmation counts, from when it was asked for. It leaves a reply some of the 30
-/// seconds in which a retraction must hold.
-pub(crate) const CONFIRMED_FOR_MS: u64 = 25_000;
 /// When another is asked for, if no reader has caused one.
 pub(crate) const RENEWED_AFTER_MS: u64 = 8_000;
 /// How long one shard may hold up the renewal of the others.

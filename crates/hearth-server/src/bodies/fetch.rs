@@ -29,7 +29,7 @@ use super::detour::{AskOnward, Seeker};
 use super::{Bodies, Origin, Shown};
 use crate::door::Fetched;
 use crate::node::Request;
-use crate::read::Line;
+use crate::turns::Line;
 
 /// How long a node waits for an owner who is connected but silent.
 const OWNER_WAIT: Duration = Duration::from_millis(1500);

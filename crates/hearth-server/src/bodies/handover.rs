@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::share::{Share, Taken};
 use super::{Bodies, Origin, Shown};
 use crate::node::{Lane, Request};
-use crate::read::Line;
+use crate::turns::Line;
 
 /// The longest that an answer waits for a majority.
 const MAJORITY_WAIT: Duration = Duration::from_secs(20);

@@ -24,7 +24,7 @@ use tokio::time::{Instant, timeout_at};
 use super::Shown;
 use super::wants::Wants;
 use crate::api::{Outgoing, Part};
-use crate::read::Passes;
+use crate::pass::Passes;
 
 /// Members, and single bodies, that one connection may hold. Further offers are ignored.
 const CONNECTION_MEMBERS: usize = limits::HELD_MEMBERS;

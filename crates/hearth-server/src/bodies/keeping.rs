@@ -15,7 +15,7 @@ use hearth_core::{Did, Seq};
 use super::copies::{Custody, FindCopies};
 use super::{Bodies, Origin, Shown};
 use crate::door::Fetched;
-use crate::read::Line;
+use crate::turns::Line;
 
 /// One call takes in texts until it has this many, or this many bytes, which a thin line brings in time.
 const TAKEN_TEXTS: usize = 64;

@@ -18,7 +18,7 @@ use super::marks::GainsRead;
 use super::{Bodies, Origin, Shown, parts};
 use crate::door::REQUEST_BYTES;
 use crate::node::Request;
-use crate::read::Line;
+use crate::turns::Line;
 
 /// A fellow is silent once it has been found quiet so many times in a row, this far apart.
 const SILENT_LOOKS: u32 = 10;

@@ -26,7 +26,7 @@ use super::lending::{Borrow, WhatIsNew};
 use super::marks::{GainsRead, Seqs};
 use super::ward::Ward;
 use super::{Bodies, Origin, Shown, TEND_PERIOD};
-use crate::read::Line;
+use crate::turns::Line;
 
 /// How often the fellows are asked what they have gained, while there are holes.
 const NEWS_PERIOD: Duration = Duration::from_secs(4);

@@ -70,21 +70,21 @@ use tokio::sync::{Semaphore, watch};
 
 pub(crate) use self::blank::Blanks;
 use self::caught_up::CaughtUp;
-pub(crate) use self::caught_up::{CONFIRMED_FOR_MS, RENEWED_AFTER_MS};
+pub(crate) use self::caught_up::RENEWED_AFTER_MS;
 use self::epoch::CacheEpoch;
 use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
 pub(crate) use self::moves::Inheritance;
-pub(crate) use self::purge::IsPurged;
 pub(crate) use self::report::Erasing;
 pub(crate) use self::transit::Shipment;
 use self::transit::{Parcels, Transit};
 use self::ward::Ward;
 use crate::Config;
 use crate::door::Shown;
+use crate::node::orders::IsPurged;
 use crate::node::proposal::Intake;
 use crate::node::{Node, Observer};
-use crate::read::{Line, Turns};
+use crate::turns::{Line, Turns};
 
 /// How often the cache's disk work is done, and late bodies are seen to. A body that is erased
 /// sooner never reaches the disk.

@@ -18,7 +18,7 @@ use super::detour::Seeker;
 use super::holders::Offer;
 use super::{Bodies, Shown};
 use crate::node::Request;
-use crate::read::Line;
+use crate::turns::Line;
 
 /// Asks which of these devices a group has not seen revoked.
 #[derive(Serialize, Deserialize)]

@@ -14,19 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Bodies;
 use crate::node::Request;
-use crate::read::Line;
+use crate::turns::Line;
 
 /// A disk that takes longer to erase is reported. The erasure goes on.
 const ERASURE_WAIT: Duration = Duration::from_secs(2);
-
-/// Asks a node whether all that it knows to be purged is gone from its disks.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct IsPurged;
-
-impl Request for IsPurged {
-    const NAME: &'static str = "is purged";
-    type Reply = bool;
-}
 
 /// Asks a replica whether a group has a post.
 #[derive(Serialize, Deserialize)]

@@ -16,7 +16,8 @@ use parking_lot::Mutex;
 
 use super::{Bodies, Origin, Shown};
 use crate::door::access;
-use crate::read::{Asker, Line};
+use crate::pass::Asker;
+use crate::turns::Line;
 
 /// How many of the newest pages with acts of moderation are searched.
 const AUDIT_PAGES: usize = 256;

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::fetch::NODE_WAIT;
 use super::{Bodies, Origin, Shown};
 use crate::node::Request;
-use crate::read::Line;
+use crate::turns::Line;
 
 /// How long a replica that is behind holds a share, and how often it looks whether it has caught up.
 const BEHIND_WAIT: Duration = Duration::from_secs(8);

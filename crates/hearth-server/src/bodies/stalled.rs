@@ -22,7 +22,7 @@ use super::compare::touched;
 use super::marks::GainsRead;
 use super::{Bodies, Shown, parts};
 use crate::node::Request;
-use crate::read::Line;
+use crate::turns::Line;
 
 /// A replica stands still if it applies nothing for so long, and its confirmation is overdue.
 const PERIOD: Duration = Duration::from_secs(2);

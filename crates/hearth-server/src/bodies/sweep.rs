@@ -20,7 +20,7 @@ use super::compare::STEP_ENTRIES;
 use super::marks::Seqs;
 use super::ward::Ward;
 use super::{Bodies, TEND_PERIOD, parts};
-use crate::read::Line;
+use crate::turns::Line;
 
 /// A state that is not level is gone by once it has stood still for this long, as with no majority.
 const STANDSTILL: Duration = Duration::from_secs(2);

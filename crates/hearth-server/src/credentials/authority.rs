@@ -12,8 +12,8 @@ use super::{
     ADMIN_TOKEN, AUTHORITY, Files, HOST_KEY, SECRET, Secret, name_of, new_admin_token, seed_in,
     write_all,
 };
+use crate::credentials::signing::{self, KeyFile};
 use crate::files;
-use crate::signing::{self, KeyFile};
 
 /// The seed of the key that groups' founding edits name.
 pub(crate) struct HostKey([u8; 32]);

@@ -17,6 +17,7 @@
 //! relays, is only in the authority's folder.
 
 mod authority;
+pub(crate) mod signing;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -35,8 +36,8 @@ use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub(crate) use self::authority::{Authority, HostKey, certify};
+use self::signing::Keyring;
 use crate::files;
-use crate::signing::{self, Keyring};
 
 /// Names the cluster whose authority has this certificate.
 pub(crate) fn cluster_with(authority: &str) -> Hash {
@@ -129,6 +130,11 @@ impl Credentials {
 pub(crate) struct Secret([u8; 32]);
 
 impl Secret {
+    /// The secret under a host's challenges.
+    pub(crate) fn of_challenges(&self) -> Hash {
+        self.of("challenges")
+    }
+
     /// A secret for the purpose that `label` names.
     pub(crate) fn of(&self, label: &str) -> Hash {
         Hash::of(&[b"hearth.secret.1\0", label.as_bytes(), b"\0", &self.0])

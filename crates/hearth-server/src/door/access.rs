@@ -10,7 +10,7 @@ use hearth_core::wire::{Call, Outsider, Pass, Problem, ProblemCode};
 use hearth_core::{Did, PageKey, Seq, Standing, Verdict};
 use hearth_replica::machine::GroupReader;
 
-use crate::read::Asker;
+use crate::pass::Asker;
 
 /// Refuses a group that does not exist, as far as a replica that may be `stale` can tell.
 pub(crate) fn check_exists(group: &GroupReader, stale: bool) -> Result<(), Problem> {

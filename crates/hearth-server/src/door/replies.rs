@@ -8,7 +8,7 @@ use hearth_core::wire::{Call, Problem, Reply};
 use hearth_core::{Blob, Cid, PostAt, limits};
 
 use super::{Cleared, Door, Fetched, REQUEST_BYTES, Refusal, Shown, Version, access, within};
-use crate::read::Asker;
+use crate::pass::Asker;
 
 /// Bytes of bodies in a view, whose pages need room too.
 const VIEW_BYTES: usize = limits::SERVER_MESSAGE_BYTES / 4;

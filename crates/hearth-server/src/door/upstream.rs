@@ -5,7 +5,7 @@ use hearth_core::Frame;
 use hearth_core::wire::{Call, CatchUp, Problem, Reply, ServerMessage};
 
 use super::Cleared;
-use crate::read::Asker;
+use crate::pass::Asker;
 use crate::upstream::{Lane, Subscription, Upstream};
 
 /// The reply to a call, for which `upstream` has judged `asker`.

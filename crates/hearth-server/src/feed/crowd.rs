@@ -9,7 +9,8 @@
 //! in parts, round and round: each reader takes all that has come since its last turn, in one send.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::AcqRel, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::time::Duration;
 
 use tokio::runtime::Handle;

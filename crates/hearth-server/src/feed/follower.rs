@@ -21,7 +21,9 @@ use super::shared::{Filter, SharedFrame, size_bytes_of};
 use super::{Clearance, Feed, Seat, State, retry};
 use crate::api::Outgoing;
 use crate::door::{Admitted, Doubt, Exclusion};
-use crate::read::{Caller, Line, Passes};
+use crate::pass::Passes;
+use crate::read::Caller;
+use crate::turns::Line;
 
 /// A feed's readers past this many are its crowd.
 pub(super) const FEW_READERS: usize = 8;
@@ -71,11 +73,8 @@ enum Step {
 
 impl Follower {
     /// Joins the group's feed.
-    pub(crate) fn new(order: Follow, caller: Arc<Caller>) -> Self {
-        let seat = caller
-            .reads
-            .feeds
-            .join(order.group, &caller.reads, caller.is_vouched());
+    pub(crate) fn new(order: Follow, caller: Arc<Caller>, feeds: &Arc<super::Feeds>) -> Self {
+        let seat = feeds.join(order.group, &caller.reads, caller.is_vouched());
         // A relay is never part of the crowd, since a crowd of its own waits for it.
         let in_crowd = seat.0.readers.load(Relaxed) > FEW_READERS && !caller.is_vouched();
         Self {

@@ -20,7 +20,9 @@ use tokio::time::{sleep, timeout};
 use super::follower::FEW_READERS;
 use super::{Clearance, Feed};
 use crate::door::{Cleared, REQUEST_BYTES};
-use crate::read::{Asker, Line, Reads};
+use crate::pass::Asker;
+use crate::read::Reads;
+use crate::turns::Line;
 
 /// How long a call waits for others to join it.
 const GATHER: Duration = Duration::from_millis(10);
@@ -53,7 +55,7 @@ impl Feed {
         // The feed has reached all that was saved when the bodies were read, so it knows who may have them.
         timeout(REACH_WAIT, clearance.holds(self)).await.ok()??;
         // A revocation in another group is not in the feed.
-        if (clearance.device).is_some_and(|(did, key)| reads.is_revoked_device(&did, key)) {
+        if (clearance.device).is_some_and(|(did, key)| reads.passes.is_revoked_device(&did, key)) {
             return None;
         }
         let reply = Option::as_ref(&joined)?.as_ref().map_err(Problem::clone);

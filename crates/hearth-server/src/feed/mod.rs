@@ -20,7 +20,8 @@ mod threads;
 mod vouch;
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -46,7 +47,8 @@ use self::pump::Supplier;
 pub(crate) use self::threads::SendThreads;
 use crate::epoch::Lease;
 use crate::node::Observer;
-use crate::read::{Confirmed, Reads, Rounds};
+use crate::read::{Reads, Rounds};
+use crate::upstream::Confirmed;
 
 /// The pause after a feed's own probe has failed.
 const PROBE_PAUSE: Backoff = Backoff::new(50, 2_000);
@@ -90,7 +92,7 @@ impl Feeds {
     }
 
     /// Counts one more reader of `group`, and starts its feed if it has none.
-    fn join(&self, group: GroupId, reads: &Arc<Reads>, is_server: bool) -> Seat {
+    fn join(self: &Arc<Self>, group: GroupId, reads: &Arc<Reads>, is_server: bool) -> Seat {
         let mut open = self.open.write();
         if open.get(&group).is_some_and(|feed| feed.lease.is_over()) {
             open.remove(&group);
@@ -98,7 +100,9 @@ impl Feeds {
         let feed = open.entry(group).or_insert_with(|| {
             let lease = reads.epoch().lease();
             let feed = Arc::new(Feed::new(group, lease, reads.runtime.clone()));
-            reads.runtime.spawn(pump::run(feed.clone(), reads.clone()));
+            reads
+                .runtime
+                .spawn(pump::run(feed.clone(), self.clone(), reads.clone()));
             feed
         });
         feed.readers.fetch_add(1, Relaxed);

@@ -17,10 +17,12 @@ use hearth_core::{Checkpoint, Effect, Frame, FrameHeader, GroupId, Seq, Signed};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::buffer::{self, Buffer};
-use super::{Contents, Feed, State, pace, retry};
+use super::{Contents, Feed, Feeds, State, pace, retry};
 use crate::door::{self, Cleared};
-use crate::read::{Asker, Confirmed, Line, Place, Reads, Replica};
-use crate::upstream::{Lane, Link, Upstream};
+use crate::pass::Asker;
+use crate::read::{Place, Reads, Replica};
+use crate::turns::Line;
+use crate::upstream::{Confirmed, Lane, Link, Upstream};
 
 /// Bytes of frames that one feed keeps.
 const FEED_BYTES: usize = 64 << 20;
@@ -62,10 +64,10 @@ impl Supplier {
 }
 
 /// Runs `feed` until it has no reader, or cannot go on.
-pub(super) async fn run(feed: Arc<Feed>, reads: Arc<Reads>) {
-    let feeds = &*reads.feeds;
+pub(super) async fn run(feed: Arc<Feed>, feeds: Arc<Feeds>, reads: Arc<Reads>) {
     let mut pump = Pump {
         reads: &reads,
+        feeds: &feeds,
         feed: &feed,
         head: 0,
         epoch: None,
@@ -108,6 +110,7 @@ fn bodies_barred() -> Problem {
 
 struct Pump<'a> {
     reads: &'a Reads,
+    feeds: &'a Feeds,
     feed: &'a Arc<Feed>,
     /// The buffer's head.
     head: Seq,
@@ -311,7 +314,11 @@ impl Pump<'_> {
     /// Whether this server knows which devices may not have `frames`. It names those to other servers before
     /// it sends them the frames. A public group's are for all, and so go on without a majority.
     async fn may_send(&self, frames: &[Cleared<Frame>]) -> Result<bool, Halt> {
-        let learn = |wait| self.reads.learn_revoked_devices(self.feed.group, wait);
+        let learn = |wait| {
+            self.reads
+                .passes
+                .learn_revoked_devices(self.feed.group, wait)
+        };
         if frames.is_empty() || learn(Duration::ZERO).await {
             return Ok(true);
         }
@@ -345,7 +352,7 @@ impl Pump<'_> {
     /// The least time between frames. All busy feeds share the threads that send, so each is paced
     /// as if it had at least half their readers.
     fn interval(&self) -> Duration {
-        let all = self.reads.feeds.busy_audience.load(Relaxed);
+        let all = self.feeds.busy_audience.load(Relaxed);
         let interval = pace::interval_for(self.feed.weight().max(all / 2));
         pace::round_for(self.feed.audience().readers as usize).map_or(interval, |_| pace::IN_ROUNDS)
     }
@@ -355,14 +362,14 @@ impl Pump<'_> {
         let is_busy = self.advanced.is_some_and(|at| now - at < TICK);
         let audience = if is_busy { self.feed.weight() } else { 0 };
         let counted = std::mem::replace(&mut self.counted_audience, audience);
-        let all = &self.reads.feeds.busy_audience;
+        let all = &self.feeds.busy_audience;
         all.fetch_add(audience.wrapping_sub(counted), Relaxed);
     }
 
     /// What the buffer may hold. A reader who falls out of it costs a read of the log, so when memory
     /// is short it goes to the busy feeds with the most readers.
     fn allowance_bytes(&self) -> usize {
-        let feeds = &self.reads.feeds;
+        let feeds = self.feeds;
         if feeds.buffered_bytes.load(Relaxed) <= ALL_FEEDS_BYTES {
             return FEED_BYTES;
         }
@@ -413,7 +420,7 @@ impl Pump<'_> {
             .try_for_each(|(frame, entries, header)| buffer.push(frame, header, entries, now));
         buffer.trim(most_bytes, now);
         let counted = std::mem::replace(&mut self.counted_bytes, buffer.size_bytes());
-        let all_bytes = &self.reads.feeds.buffered_bytes;
+        let all_bytes = &self.feeds.buffered_bytes;
         all_bytes.fetch_add(self.counted_bytes.wrapping_sub(counted), Relaxed);
         let advanced = std::mem::replace(&mut self.head, buffer.head()) < buffer.head();
         if self.checkpoint_serial < serial && contents.checkpoint.take().is_some() {

@@ -4,12 +4,14 @@
 //! bodies only for a while after it asked for a head that a majority confirmed, and that it has
 //! reached.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hearth_client::now_ms;
 
-use crate::bodies::{CONFIRMED_FOR_MS, RENEWED_AFTER_MS};
+use crate::bodies::RENEWED_AFTER_MS;
+use crate::node::orders::CONFIRMED_FOR_MS;
 
 /// The time until which bodies may be sent, on a clock that counts sleep.
 #[derive(Default)]

@@ -16,7 +16,7 @@ use super::herald::Herald;
 use super::pressure::Gauge;
 use super::proposal::{Addition, Fate, Replies};
 use super::strangers::Strangers;
-use crate::read::attest;
+use crate::node::attest;
 use crate::spare::Stage;
 
 /// While there is more to apply, answers to backlog are gathered for this long.

@@ -1,6 +1,7 @@
 //! The time by the cluster's clocks, for all that a wrong clock here must not spoil.
 
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use tokio::sync::SetOnce;

@@ -69,7 +69,7 @@ impl Folder {
 
     pub(super) fn remove_plan(&self) -> io::Result<()> {
         self.disk.remove(PLAN)?;
-        crate::backup::Restored::forget(&self.path);
+        crate::node::Restored::forget(&self.path);
         self.disk.sync()
     }
 }

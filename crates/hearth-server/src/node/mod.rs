@@ -16,6 +16,7 @@
 
 mod agenda;
 mod apply;
+pub(crate) mod attest;
 mod audit;
 pub(crate) mod clock;
 mod directory;
@@ -26,12 +27,16 @@ mod last_run;
 mod link;
 mod mend;
 mod mesh;
+pub(crate) mod orders;
 mod peers;
 mod pressure;
 pub(crate) mod proposal;
+pub(crate) mod restored;
 mod revocations;
+pub(crate) mod signing;
 mod strangers;
 mod threads;
+pub(crate) mod trust;
 pub(crate) mod upgrade;
 
 use std::collections::BTreeMap;
@@ -49,15 +54,16 @@ use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::Disk;
 pub use link::Lane;
 pub(crate) use mesh::{Dialer, Newcomers, join_opening};
+use orders::Orders;
 pub use peers::{Message, Peers, Request, Unreachable};
 pub(crate) use pressure::Pressure;
+pub(crate) use restored::{Restored, epoch_after};
 pub(crate) use revocations::{Revoked, RevokedList};
 use rustix::process::{Resource, getrlimit};
 pub(crate) use threads::{Opened, Threads};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::credentials::Credentials;
-use crate::orders::Orders;
 use crate::spare::Spare;
 
 /// Each shard's route. One that is missing has the default.

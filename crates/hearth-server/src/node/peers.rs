@@ -13,7 +13,8 @@ use foldhash::HashMap;
 use hearth_core::cbor;
 use hearth_replica::NodeId;
 use parking_lot::{Mutex, RwLock};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 

@@ -10,7 +10,8 @@
 //! on a node of one or two cores, where rounds cost the same and leave less.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};

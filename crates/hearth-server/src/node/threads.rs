@@ -21,9 +21,9 @@ use super::mesh::{Dialer, Mesh, Newcomers};
 use super::revocations::{self, Revocations};
 use super::strangers::Strangers;
 use super::{Folder, Node, Observer, Peers, Pressure, audit, directory};
-use crate::backup::Restored;
 use crate::credentials::Credentials;
-use crate::orders::Orders;
+use crate::node::Restored;
+use crate::node::orders::Orders;
 use crate::priority::Priority;
 use crate::spare::Spare;
 use crate::{Config, api};
@@ -87,7 +87,7 @@ impl Opened {
 
         let (host, catalog) = (credentials.keyring.host, consensus.catalog().clone());
         let orders = Orders::open(&config.credentials, host, credentials.cluster(), catalog);
-        let secret = crate::read::Passes::secret_of(&credentials.secret);
+        let secret = credentials.secret.of_challenges();
         let revocations = Revocations::open(&folder.path, secret).with_context(|| {
             format!(
                 "cannot read the revoked devices in {}",

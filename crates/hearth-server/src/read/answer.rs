@@ -21,8 +21,9 @@ use hearth_replica::machine::GroupReader;
 
 use super::access::unreadable;
 use super::limits::{DEFAULT_ROWS, LOG_ENTRIES, PAYLOAD_BYTES, SEARCHED_ENTRIES};
-use super::{Asker, access, attest};
+use super::{access, attest};
 use crate::door::{Draft, Version};
+use crate::pass::Asker;
 
 /// One group on this node, about to be asked.
 pub(super) struct Answerer<'a> {

@@ -1,6 +1,7 @@
 //! One connection or request, and what it has shown about who is asking.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
@@ -13,10 +14,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::fresh::Asked;
-use super::turns::Share;
-use super::{Asker, Line, Reads, limits};
+use super::{Reads, limits};
 use crate::api::Account;
 use crate::door::Cleared;
+use crate::pass::Asker;
+use crate::turns::{Line, Share};
 
 /// Passes, and admissions to groups, that one connection is remembered for. Forgetting one costs
 /// only another check.
@@ -80,7 +82,7 @@ impl Caller {
         self.vouched.load(Relaxed)
     }
 
-    pub(super) fn charge_to(&self, account: &Account) {
+    pub(crate) fn charge_to(&self, account: &Account) {
         self.account.get_or_init(|| account.clone());
     }
 
@@ -110,7 +112,7 @@ impl Caller {
 
     /// From now on takes the caller's word for passes, if `pass` is the operator's. Says whether
     /// that is new.
-    pub(super) fn vouch(&self, pass: Pass) -> Result<bool, Problem> {
+    pub(crate) fn vouch(&self, pass: Pass) -> Result<bool, Problem> {
         let Asker::Operator = self.identify(Some(pass))? else {
             return Err(ProblemCode::Forbidden
                 .because("only a relay with the operator's credentials may vouch"));
@@ -150,11 +152,11 @@ impl Caller {
 
     /// Whether the pass is of a revoked device, which may read only what anyone may.
     pub(crate) fn is_revoked(&self, pass: &Pass) -> bool {
-        self.reads.is_revoked_device(&pass.author, pass.key)
+        self.reads.passes.is_revoked_device(&pass.author, pass.key)
     }
 
     /// Notes that the connection relies on a pass, even one that is yet to be checked.
-    pub(super) fn note_pass(&self) {
+    pub(crate) fn note_pass(&self) {
         self.has_pass.store(self.origin == Origin::Client, Relaxed);
     }
 
@@ -250,7 +252,7 @@ impl Caller {
     }
 
     /// Reads the log for a reader whom a relay or another node has let in.
-    pub(super) async fn catch_up(&self, ask: CatchUp) -> Result<Option<Cleared<Frame>>, Problem> {
+    pub(crate) async fn catch_up(&self, ask: CatchUp) -> Result<Option<Cleared<Frame>>, Problem> {
         if !self.is_vouched() {
             return Err(ProblemCode::Forbidden
                 .because("only a relay may send #catchUp; follow the group, or call getLog"));

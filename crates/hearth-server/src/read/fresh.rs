@@ -6,11 +6,11 @@
 //! was frozen and deposed, whether before its confirmation or after, says "stale".
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hearth_client::now_ms;
-use hearth_core::Seq;
 use hearth_core::limits::FRESH_MS;
 use hearth_store::ShardId;
 use tokio::runtime::Handle;
@@ -26,13 +26,6 @@ const WAIT_AGAIN: Duration = Duration::from_millis(200);
 /// How many more of those it waits while the shard has a leader. That shard is busy, and a stale answer
 /// would only be asked for again.
 const BUSY_WAITS: u32 = 20;
-
-/// A group's head, at or past what a majority had when it was asked for.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Confirmed {
-    pub(crate) epoch: u32,
-    pub(crate) seq: Seq,
-}
 
 /// When a request came.
 #[derive(Clone, Copy)]

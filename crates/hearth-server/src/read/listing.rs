@@ -13,8 +13,10 @@ use hearth_core::wire::call::{GetGroup, Group, Groups, ListGroups, ListedGroup, 
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{GroupId, text};
 
+use super::Replicas;
 use super::limits::DEFAULT_ROWS;
-use super::{Asker, Line, Replicas};
+use crate::pass::Asker;
+use crate::turns::Line;
 
 /// Groups that one call looks at.
 const EXAMINED: usize = 500;

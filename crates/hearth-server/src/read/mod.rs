@@ -1,52 +1,40 @@
 //! Answers reads: who is asking, how fresh an answer is, and where it comes from.
 //!
-//! A request comes through a WebSocket's [`Session`] or through [`xrpc`]. Its [`Caller`] checks the
+//! A request comes through a [session](crate::session). Its [`Caller`] checks the
 //! limits and the pass. The [`Source`] finds who holds the group: a [`Replica`] on this node, which
 //! confirms that it is current, builds the [`answer`] and takes it through the [`door`](crate::door);
 //! or a server upstream, which runs this same code. A relay is all of this with no replicas.
 
 mod answer;
-pub(crate) mod attest;
+mod attest;
 mod caller;
 mod fresh;
 mod limits;
 mod listing;
-mod pass;
 mod replica;
 mod rounds;
-mod session;
 mod source;
 mod stranded;
-mod turns;
-mod unserved;
-pub(crate) mod xrpc;
 
 use std::sync::Arc;
 
-use axum::Router;
 use hearth_core::FORMAT_VERSION;
-use hearth_core::wire::{Hello, Problem, ProblemCode};
+use hearth_core::wire::{Hello, Problem};
 use tokio::runtime::Handle;
 
 pub(crate) use self::caller::{Caller, Origin};
-pub(crate) use self::fresh::Confirmed;
-pub(crate) use self::pass::{Asker, Passes};
 pub(crate) use self::replica::{Replica, Replicas};
 pub(crate) use self::rounds::Rounds;
-pub(crate) use self::session::Session;
 pub(crate) use self::source::{Place, Source};
-pub(crate) use self::turns::{Line, Turns, patiently};
-pub(crate) use self::unserved::UnservedWatch;
-use crate::api::{Part, Service};
 use crate::door::access;
 use crate::epoch::Epoch;
-use crate::feed::{Feeds, SendThreads};
+use crate::pass::Passes;
+use crate::turns::stopping;
 
 /// All that a process needs to serve readers.
 pub(crate) struct Reads {
     pub(crate) passes: Passes,
     pub(crate) source: Source,
-    pub(crate) feeds: Arc<Feeds>,
     /// Where feeds are filled, and relays are served.
     pub(crate) runtime: Handle,
     pub(crate) send_threads: Handle,
@@ -58,13 +46,12 @@ impl Reads {
     }
 
     /// It must be called inside the runtime that is to serve.
-    pub(crate) fn new(passes: Passes, source: Source, threads: &SendThreads) -> Arc<Self> {
+    pub(crate) fn new(passes: Passes, source: Source, send_threads: Handle) -> Arc<Self> {
         Arc::new(Self {
             passes,
             source,
-            feeds: Arc::default(),
             runtime: Handle::current(),
-            send_threads: threads.handle().clone(),
+            send_threads,
         })
     }
 
@@ -98,26 +85,4 @@ impl Reads {
     ) -> Result<T, Problem> {
         self.runtime.spawn(work).await.map_err(stopping)?
     }
-}
-
-/// What another node is served by, when it asks about a shard that it cannot answer for.
-pub(crate) struct ForNodes(pub(crate) Arc<Reads>);
-
-impl Service for ForNodes {
-    fn hello(&self) -> Hello {
-        self.0.hello(0)
-    }
-
-    fn parts(&self) -> Vec<Box<dyn Part>> {
-        let caller = Caller::new(self.0.clone(), Origin::Node);
-        vec![Box::new(Session::new(caller.into()))]
-    }
-
-    fn routes(&self) -> Router {
-        Router::new()
-    }
-}
-
-fn stopping(_: impl std::error::Error) -> Problem {
-    ProblemCode::Unavailable.because("this server is stopping; try another")
 }

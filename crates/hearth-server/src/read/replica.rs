@@ -17,15 +17,17 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use super::answer::Answerer;
-use super::fresh::{Confirmations, Confirmed};
+use super::fresh::Confirmations;
 use super::stranded::Stranded;
-use super::{Asker, Line, Passes, Place, Turns, access};
+use super::{Place, access};
 use crate::bodies::Bodies;
 use crate::door::access::unreadable;
 use crate::door::{Answer, Cleared, Fetched, Unsealed};
 use crate::node::{Dialer, Node};
+use crate::pass::{Asker, Passes};
 use crate::spare::Spare;
-use crate::upstream::Upstream;
+use crate::turns::{Line, Turns};
+use crate::upstream::{Confirmed, Upstream};
 
 /// How long a replica is given to reach an entry that another has sent on, and how often it is looked at.
 const REACH_WAIT: Duration = Duration::from_secs(1);

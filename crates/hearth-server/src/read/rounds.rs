@@ -72,7 +72,8 @@ impl<T: Clone + Send + Sync + 'static> Rounds<T> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+    use std::sync::atomic::AtomicU32;
+    use std::sync::atomic::Ordering::SeqCst;
 
     use tokio::sync::Semaphore;
     use tokio::task::yield_now;

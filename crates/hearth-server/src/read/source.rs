@@ -7,9 +7,10 @@ use hearth_core::wire::{Call, CatchUp, Problem, ProblemCode, Reply};
 use hearth_core::{Frame, GroupId};
 
 use super::replica::{Replica, Replicas};
-use super::{Asker, Line};
 use crate::door::{self, Cleared};
+use crate::pass::Asker;
 use crate::spare::Spare;
+use crate::turns::Line;
 use crate::upstream::{Routes, Upstream};
 
 /// Where this process gets what it serves.
@@ -71,7 +72,7 @@ impl Source {
     }
 
     /// Whether [`Source::is_unserved`] holds for any group. It may err towards yes, and is quick.
-    pub(super) fn may_have_unserved(&self) -> bool {
+    pub(crate) fn may_have_unserved(&self) -> bool {
         match self {
             Self::Node(replicas) => replicas.stranded.has_any(),
             Self::Relay(routes) => routes.has_excuses(),
@@ -79,7 +80,7 @@ impl Source {
     }
 
     /// Whether this process cannot serve `group`, though another may.
-    pub(super) fn is_unserved(&self, group: &GroupId) -> bool {
+    pub(crate) fn is_unserved(&self, group: &GroupId) -> bool {
         match self {
             Self::Node(replicas) => replicas.stranded.has(group),
             Self::Relay(routes) => routes.is_unserved(group),
@@ -112,7 +113,7 @@ impl Source {
     }
 
     /// The numbers of the nodes that hold `group`, best first, if this is a node and knows.
-    pub(super) fn holders_of(&self, group: &GroupId) -> Vec<u16> {
+    pub(crate) fn holders_of(&self, group: &GroupId) -> Vec<u16> {
         match self {
             Self::Node(replicas) => replicas.holders_of(group).iter().map(|it| it.0).collect(),
             Self::Relay(_) => Vec::new(),

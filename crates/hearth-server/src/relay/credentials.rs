@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::credentials::{HOST_KEY, HostKey};
 use crate::files;
-use crate::read::Passes;
+use crate::pass::Passes;
 
 /// A key that the host's key has granted, as a member's root key grants a device. It can read
 /// every group of the host, private ones too, but cannot sign a frame or join the cluster.
@@ -34,7 +34,7 @@ impl RelayCredentials {
         let seed = rand::random();
         Ok(Self {
             host: host.public(),
-            challenges: Passes::secret_of(&file.secret()),
+            challenges: file.secret().of_challenges(),
             seed: Hash(seed),
             grant: Device::grant(&host, SecretKey::from_seed(&seed).public()),
         })

@@ -4,7 +4,6 @@
 //! probes. It holds no signing key, so readers check the host's frames just as they would without
 //! it. Calls and submissions are passed on.
 
-mod cli;
 mod credentials;
 mod forward;
 mod lookout;
@@ -18,15 +17,14 @@ use hearth_client::{Address, Network};
 use hearth_core::wire::{Approach, Hello};
 use tokio::runtime::Runtime;
 
-pub use self::cli::RelayArgs;
 pub use self::credentials::RelayCredentials;
 use self::forward::Forwarder;
 use self::lookout::Lookout;
 use crate::Tls;
 use crate::api::{Limits, Listener, Part, Service};
-use crate::feed::SendThreads;
-use crate::read::{self, Caller, Origin, Reads, Session, Source, UnservedWatch};
-use crate::rekeying::KeyWatch;
+use crate::feed::{Feeds, SendThreads};
+use crate::read::{Caller, Origin, Reads, Source};
+use crate::session::{KeyWatch, Session, UnservedWatch, xrpc};
 use crate::spare::Spare;
 use crate::upstream::{Routes, Upstream};
 
@@ -84,7 +82,11 @@ impl Relay {
         let runtime = relay.runtime.insert(runtime).handle().clone();
         let _entered = runtime.enter();
         let lookout = Lookout::start(passes.host(), routes.clone());
-        let reads = Reads::new(passes, Source::Relay(routes.clone()), &relay.send_threads);
+        let reads = Reads::new(
+            passes,
+            Source::Relay(routes.clone()),
+            relay.send_threads.handle().clone(),
+        );
         // Nearly every client of a relay is in a crowd, so its socket is watched where it is written.
         let clients = relay.send_threads.handle().clone();
         let _entered = clients.enter();
@@ -99,6 +101,7 @@ impl Relay {
         relay.address = listener.address()?;
         clients.spawn(listener.serve(Arc::new(Front {
             reads,
+            feeds: Arc::default(),
             routes,
             lookout,
         })));
@@ -122,6 +125,7 @@ impl Drop for Relay {
 /// What a relay's clients are served by.
 struct Front {
     reads: Arc<Reads>,
+    feeds: Arc<Feeds>,
     routes: Arc<Routes>,
     lookout: Arc<Lookout>,
 }
@@ -147,12 +151,12 @@ impl Service for Front {
             Box::new(forwarder),
             // It is shown no submission: the word on those comes through the forwarder.
             Box::new(UnservedWatch::new(self.reads.clone())),
-            Box::new(Session::new(caller)),
+            Box::new(Session::new(caller, self.feeds.clone())),
             Box::new(self.lookout.clone()),
         ]
     }
 
     fn routes(&self) -> Router {
-        read::xrpc::routes(self.reads.clone()).merge(forward::routes(self.routes.clone()))
+        xrpc::routes(self.reads.clone()).merge(forward::routes(self.routes.clone()))
     }
 }

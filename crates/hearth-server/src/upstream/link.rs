@@ -2,7 +2,8 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -22,7 +23,8 @@ use tokio_websockets::Message;
 
 use super::vigil::{BEAT, Vigil};
 use crate::node::RevokedList;
-use crate::read::{Asker, Confirmed};
+use crate::pass::Asker;
+use crate::upstream::Confirmed;
 
 /// Messages that wait to be written.
 const QUEUED_MESSAGES: usize = 32 << 10;

@@ -26,7 +26,15 @@ use tokio::time::{Instant, timeout};
 pub(crate) use self::link::{Link, Subscription};
 pub(crate) use self::routes::Routes;
 use self::vigil::Vigil;
-use crate::read::{Asker, Passes, patiently};
+use crate::pass::{Asker, Passes};
+use crate::turns::patiently;
+
+/// A group's head, at or past what a majority had when it was asked for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Confirmed {
+    pub(crate) epoch: u32,
+    pub(crate) seq: hearth_core::Seq,
+}
 
 /// How long connecting and the greeting may take.
 const DIAL_WAIT: Duration = Duration::from_secs(2);

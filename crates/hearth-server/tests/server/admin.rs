@@ -4,7 +4,7 @@ use std::fs;
 
 use hearth_core::Hash;
 use hearth_server::Tls;
-use hearth_server::admin::AdminArgs;
+use hearth_server::ops::admin::AdminArgs;
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetGroup, GetParts, GetPosts, Method};
-use hearth_core::wire::{AttachedBody, Beat, CatchUp, ClientMessage, Hold, Pass, Request};
-use hearth_core::wire::{PostStatus, ProblemCode, ServerMessage, Submission, Supply, Want};
+use hearth_core::wire::{
+    AttachedBody, Beat, CatchUp, ClientMessage, Hold, Pass, PostStatus, ProblemCode, Request,
+    ServerMessage, Submission, Supply, Want,
+};
 use hearth_core::{Action, Attachment, Blob, Cid, Content, EditId, PostUri, Record, Salt};
 
 use crate::offers::while_supplying;

@@ -4,7 +4,7 @@ use std::fs;
 
 use hearth_core::wire::{Outcome, ProblemCode};
 use hearth_core::{Action, Wait};
-use hearth_server::cluster::{Addresses, Layout};
+use hearth_server::ops::cluster::{Addresses, Layout};
 
 use crate::support::*;
 

@@ -8,7 +8,7 @@ use hearth_core::wire::{PostStatus, Submission};
 use hearth_core::{Action, Content, EditId, Seq};
 use hearth_replica::catalog::Order;
 use hearth_server::Config;
-use hearth_server::admin::AdminArgs;
+use hearth_server::ops::admin::AdminArgs;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hearth_server::Config;
-use hearth_server::cluster::{Addresses, Token, join, make_token};
+use hearth_server::ops::cluster::{Addresses, Token, join, make_token};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 

@@ -138,7 +138,7 @@ async fn an_order_is_not_confirmed_for_a_group_whose_majority_is_across_a_split(
 
 #[tokio::test]
 async fn a_slow_zone_stops_no_group_that_has_a_majority_without_it() {
-    let zone = |layout: &mut hearth_server::cluster::Layout| {
+    let zone = |layout: &mut hearth_server::ops::cluster::Layout| {
         let nodes = layout.nodes.iter_mut().zip(["a", "b", "c", "c"]);
         nodes.for_each(|(node, zone)| node.zone = zone.into());
     };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hearth_core::GroupId;
 use hearth_replica::catalog::Order;
-use hearth_server::cluster::Layout;
+use hearth_server::ops::cluster::Layout;
 use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hearth_core::wire::call::Pages;
 use hearth_replica::NodeId;
 use hearth_replica::catalog::Order;
-use hearth_server::cluster::make_token;
+use hearth_server::ops::cluster::make_token;
 use hearth_store::disk::RealDisk;
 use hearth_store::wal::{Change, Job, Wal};
 use serde_json::Value;

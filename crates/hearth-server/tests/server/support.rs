@@ -5,12 +5,15 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
-use hearth_core::wire::{CONNECT_PATH, ClientMessage, Hello, Outcome};
-use hearth_core::wire::{ServerMessage, Submission, Submit};
-use hearth_core::{Action, Answer, Content, Device, Edit, EditId, GroupId, Nonce, Profile};
-use hearth_core::{PublicKey, SecretKey, Seq, Verdict};
-use hearth_server::admin::{AdminArgs, AdminClient};
-use hearth_server::cluster::{Addresses, Layout};
+use hearth_core::wire::{
+    CONNECT_PATH, ClientMessage, Hello, Outcome, ServerMessage, Submission, Submit,
+};
+use hearth_core::{
+    Action, Answer, Content, Device, Edit, EditId, GroupId, Nonce, Profile, PublicKey, SecretKey,
+    Seq, Verdict,
+};
+use hearth_server::ops::admin::{AdminArgs, AdminClient};
+use hearth_server::ops::cluster::{Addresses, Layout};
 use hearth_server::{Config, Server};
 use serde_json::Value;
 use tempfile::TempDir;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hearth_server::Config;
-use hearth_server::cluster::{Addresses, Layout};
+use hearth_server::ops::cluster::{Addresses, Layout};
 use serde::{Deserialize, Serialize};
 
 const NODES: usize = 3;

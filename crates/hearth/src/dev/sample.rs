@@ -8,7 +8,7 @@ use hearth_home::api::{
     Change, Client, EditState, GetStatus, ListOutbox, MakeWebLink, SetSignUps, Settle, Status,
     Write,
 };
-use hearth_server::admin::AdminArgs;
+use hearth_server::ops::admin::AdminArgs;
 use serde::de::IgnoredAny;
 
 use super::plan::Plan;

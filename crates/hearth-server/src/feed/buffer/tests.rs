@@ -5,7 +5,8 @@ use hearth_core::log::entry::Posted;
 use hearth_core::log::frame::Outgoing;
 use hearth_core::wire::{Outsider, ProblemCode, ServerMessage};
 use hearth_core::{Cid, Effect, Entry, GroupId, PostAt, PublicKey, SecretKey, Standing, cbor};
-use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::door::{Admitted, Doubt};

@@ -3,7 +3,7 @@
 //! A node that hears the others late notices nothing, yet misses news. So it serves a request only on
 //! the *word* of a majority of the shard's voters: their answers to questions that it asked at most a
 //! [`LEASE_MS`] before the request came. What some node has not confirmed is
-//! [acknowledged](crate::orders::spread) only that long after the others had it. By then each word from
+//! [acknowledged](crate::node::orders::spread) only that long after the others had it. By then each word from
 //! before has run out, and any majority has a node that knows.
 //!
 //! The shard can do nothing without that majority anyway, so no other node's slowness stops it. A replica

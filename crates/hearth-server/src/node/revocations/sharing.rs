@@ -1,8 +1,8 @@
 //! Keeping the nodes' lists alike, and knowing when this one may be behind.
 //!
-//! Whoever acknowledges an order or a revocation first [tells every node](crate::orders::spread). That is only the
+//! Whoever acknowledges an order or a revocation first [tells every node](crate::node::orders::spread). That is only the
 //! fast path. A node also keeps asking its *fellows*, the voters of the shards that it holds, for whatever it lacks, and
-//! one other node in turn. An answer has the rest of the list, the digest of the [orders](crate::orders), and any halts.
+//! one other node in turn. An answer has the rest of the list, the digest of the [orders](crate::node::orders), and any halts.
 //! It counts once all of that is obeyed, and renews the [lease](super::lease) under which a shard's leader takes
 //! edits and its replicas vouch for readers.
 //!
@@ -12,7 +12,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -27,8 +28,8 @@ use tokio::time::{sleep, timeout};
 
 use super::lease::{LEASE_MS, Remainders, Words};
 use super::{PART_DEVICES, Place, Revoked};
+use crate::node::orders::Halts;
 use crate::node::{Lane, Message, Node};
-use crate::orders::Halts;
 
 /// How often a node looks for a peer to ask, and how soon it repeats a question.
 const TICK_MS: u64 = 100;
@@ -310,7 +311,7 @@ impl Node {
     }
 
     async fn fetch_orders(self: Arc<Self>, from: NodeId, asked: Moment, left: Remainders) {
-        let is_learnt = crate::orders::learn_from(&self, from).await.is_ok();
+        let is_learnt = crate::node::orders::learn_from(&self, from).await.is_ok();
         let mut peers = self.revocations.hearing.peers.lock();
         let heard = peers.entry(from).or_default();
         heard.is_recalled = false;

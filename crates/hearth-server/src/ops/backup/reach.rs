@@ -1,0 +1,51 @@
+//! How far a backup reaches, so that a recovery can tell that it would go on from less.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use hearth_replica::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+use crate::ops::admin::AdminClient;
+use crate::ops::orders::OrderArgs;
+
+/// The extension of the operator's note of the last backup that they took.
+const NOTE: &str = "backed-up";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Reach {
+    pub(crate) epoch: u64,
+    /// The checkpoint of each shard that has any state.
+    pub(crate) indexes: Vec<(ShardId, u64)>,
+}
+
+impl Reach {
+    /// Of two backups, the greater has the later edits.
+    pub(super) fn rank(&self) -> (u64, u64) {
+        let indexes = self.indexes.iter().map(|(_, index)| *index);
+        (self.epoch, indexes.fold(0, u64::saturating_add))
+    }
+
+    /// Writes it down beside the operator's orders, and fails if it can nowhere.
+    pub(crate) fn note(&self, record: &OrderArgs, client: &AdminClient) -> Result<()> {
+        let bytes = serde_json::to_vec(self)?;
+        let write = |path: &Path| files::write_private(path, &bytes);
+        let paths = record.beside_orders(client, NOTE)?.into_iter();
+        let written = paths.map(|it| write(&it).context(format!("cannot write {}", it.display())));
+        (written.reduce(Result::or)).context("there is no folder for the note")?
+    }
+
+    /// The furthest that is written down there.
+    pub(crate) fn noted(record: &OrderArgs, client: &AdminClient) -> Result<Option<Self>> {
+        let load = |path: &Path| -> Result<Self> {
+            serde_json::from_slice(&fs::read(path)?).context("it is damaged; move it away")
+        };
+        let paths = record.beside_orders(client, NOTE)?.into_iter();
+        let notes = (paths.filter(|it| it.exists()))
+            .map(|it| load(&it).context(format!("cannot use {}", it.display())));
+        let notes = notes.collect::<Result<Vec<Self>>>()?;
+        Ok(notes.into_iter().max_by_key(Self::rank))
+    }
+}

@@ -1,0 +1,156 @@
+//! The small files of a backup's folder: its index, catalogs, orders and sites.
+//!
+//! The follower has them in memory too, and writes one again if it is removed or damaged.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use hearth_core::PublicKey;
+use hearth_replica::catalog::{Heritage, OrderBook};
+
+use super::folder::{Folder, Index, Whole};
+use super::purpose::Sites;
+use super::stamps::Stamps;
+use crate::node::orders::book;
+
+pub(super) struct Records {
+    folder: Folder,
+    index: Option<Index>,
+    /// That of the index, and any newer, by epoch.
+    catalogs: BTreeMap<u64, Heritage>,
+    orders: OrderBook,
+    /// Where the nodes are, as this process last wrote it.
+    sites: Sites,
+    stamps: Stamps,
+}
+
+impl Records {
+    /// A catalog that cannot be read comes again with the next look.
+    pub(super) fn open(folder: Folder) -> Result<Self> {
+        let mut stamps = Stamps::default();
+        stamps.note(folder.index_path());
+        stamps.note(folder.orders());
+        let index = folder.index()?;
+        let load = |index: &Index| book::take_over(&folder.orders(), index.host);
+        let orders = index.as_ref().map(load).transpose()?.unwrap_or_default();
+        let whole = index.as_ref().and_then(|it| it.whole.as_ref());
+        let catalog = whole.and_then(|whole| {
+            stamps.note(folder.catalog_path(whole.epoch));
+            Some((whole.epoch, folder.catalog(whole.epoch).ok()?))
+        });
+        Ok(Self {
+            folder,
+            index,
+            catalogs: catalog.into_iter().collect(),
+            orders,
+            sites: Sites::default(),
+            stamps,
+        })
+    }
+
+    pub(super) fn host(&self) -> Option<PublicKey> {
+        Some(self.index.as_ref()?.host)
+    }
+
+    pub(super) fn whole(&self) -> Option<&Whole> {
+        self.index.as_ref()?.whole.as_ref()
+    }
+
+    pub(super) fn catalog(&self, epoch: u64) -> Option<&Heritage> {
+        self.catalogs.get(&epoch)
+    }
+
+    pub(super) fn orders(&self) -> &OrderBook {
+        &self.orders
+    }
+
+    /// A folder belongs to the first cluster that it is used for.
+    pub(super) fn claim(&mut self, host: PublicKey) -> Result<()> {
+        let Some(own) = self.host() else {
+            return self.put_index(Index { host, whole: None });
+        };
+        ensure!(own == host, "it is the backup of another cluster");
+        Ok(())
+    }
+
+    /// Makes `whole` the backup, and removes the catalogs before its own.
+    pub(super) fn put_whole(&mut self, whole: Whole) -> Result<()> {
+        let (host, epoch) = (self.host().context("it has no index")?, whole.epoch);
+        let is_new_epoch = self.whole().is_none_or(|old| old.epoch != epoch);
+        let whole = Some(whole);
+        self.put_index(Index { host, whole })?;
+        if is_new_epoch {
+            self.catalogs.retain(|its, _| *its >= epoch);
+            self.folder.prune_catalogs(epoch)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn put_catalog(&mut self, heritage: Heritage) -> Result<()> {
+        self.folder.write_catalog(heritage.clone())?;
+        self.stamps.note(self.folder.catalog_path(heritage.epoch));
+        self.catalogs.insert(heritage.epoch, heritage);
+        Ok(())
+    }
+
+    pub(super) fn put_orders(&mut self, orders: OrderBook) -> Result<()> {
+        let host = self.host().context("it has no index")?;
+        book::save(&self.folder.orders(), host, orders.clone())?;
+        self.stamps.note(self.folder.orders());
+        self.orders = orders;
+        Ok(())
+    }
+
+    pub(super) fn put_sites(&mut self, sites: Sites) -> Result<()> {
+        if sites != self.sites {
+            self.folder.write_sites(sites.clone())?;
+            self.stamps.note(self.folder.sites_path());
+            self.sites = sites;
+        }
+        Ok(())
+    }
+
+    fn put_index(&mut self, index: Index) -> Result<()> {
+        self.folder.write_index(&index)?;
+        self.stamps.note(self.folder.index_path());
+        self.index = Some(index);
+        Ok(())
+    }
+
+    /// Has the next [`Records::mend`] read them all.
+    pub(super) fn doubt(&mut self) {
+        self.stamps = Stamps::default();
+    }
+
+    /// Writes again whatever has changed on the disk. It fails on the index of another backup, which
+    /// must not be written over.
+    pub(super) fn mend(&mut self) -> Result<()> {
+        let Some(index) = &self.index else {
+            return Ok(());
+        };
+        let host = index.host;
+        if !self.stamps.is_unchanged(&self.folder.index_path()) {
+            let found = self.folder.index().ok().flatten();
+            ensure!(
+                found.is_none_or(|found| found == *index),
+                "its index has been replaced by another; start again to go on with that one"
+            );
+            self.put_index(index.clone())?;
+        }
+        let is_changed =
+            |it: &&Heritage| !(self.stamps).is_unchanged(&self.folder.catalog_path(it.epoch));
+        for heritage in Vec::from_iter(self.catalogs.values().filter(is_changed).cloned()) {
+            self.put_catalog(heritage)?;
+        }
+        if !self.stamps.is_unchanged(&self.folder.sites_path()) {
+            let sites = std::mem::take(&mut self.sites);
+            self.put_sites(sites)?;
+        }
+        if !self.stamps.is_unchanged(&self.folder.orders()) {
+            let mut orders = book::load(&self.folder.orders(), host).unwrap_or_default();
+            orders.merge(self.orders.iter());
+            self.put_orders(orders)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,221 @@
+//! Writing a new cluster whose first node holds a backup.
+//!
+//! The cluster has the old host key, a new signing key and a new authority, so no node of the old
+//! one can link to it. Its first node founds it, as it would an empty one, and the others
+//! catch up by snapshot.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use hearth_core::Warrant;
+use hearth_replica::ShardId;
+use hearth_replica::catalog::{Catalog, Given, OrderBook};
+use hearth_store::disk::{Disk, RealDisk};
+use hearth_store::state::{Import, Store};
+
+use super::file::{DAMAGED, Reader, Record};
+use super::purpose::{Purpose, Sites};
+use crate::credentials::signing::KeyFile;
+use crate::credentials::{FIRST_EPOCH, HostKey, write_all};
+use crate::node::clock::own_ms;
+use crate::node::orders::book;
+use crate::node::restored::{NOTE, Restored};
+use crate::node::{Folder, Node, epoch_after};
+use crate::ops::cluster::{Layout, ensure_empty};
+use crate::ops::orders::reached::Reached;
+use crate::ops::orders::trials::EarlierRestores;
+use crate::{Config, files};
+
+/// Stops a node of a restored cluster whose data folder is still that of the cluster before it.
+/// It must be called inside the server's runtime.
+pub(crate) fn refuse_older_data(node: &Arc<Node>) -> Result<()> {
+    let (node, first_epoch) = (node.clone(), node.credentials.first_epoch);
+    let is_older = move |catalog: &Arc<Catalog>| (1..first_epoch).contains(&catalog.epoch());
+    let why = format!(
+        "{} holds data from before this cluster was restored; move it away, and put the data \
+         folder that the restore wrote in its place",
+        node.data_path().display()
+    );
+    ensure!(!is_older(&node.catalog()), why);
+    // A catalog that was never flushed shows its epoch only once its log is replayed.
+    tokio::spawn(async move {
+        if node.watch_catalog().wait_for(is_older).await.is_ok() {
+            node.fail(why);
+        }
+    });
+    Ok(())
+}
+
+/// Writes the cluster into `folder`, which stays empty if that fails. Returns each
+/// node's configuration file.
+pub(crate) fn restore(
+    backup: &Path,
+    host_key: &Path,
+    purpose: &Purpose,
+    earlier: &EarlierRestores,
+    mut layout: Layout,
+    folder: &Path,
+) -> Result<Vec<PathBuf>> {
+    let (mut next, recency): (Box<dyn FnMut() -> Result<Record>>, _) = if backup.is_dir() {
+        crate::files::raise_descriptor_limit();
+        let (next, recency) = super::folder::Folder(backup.into()).records()?;
+        (Box::new(next), Some(recency))
+    } else {
+        let mut reader = Reader::new(BufReader::new(File::open(backup)?))?;
+        (Box::new(move || reader.next()), None)
+    };
+    let Record::Start {
+        host,
+        serial: backed_up,
+        shards,
+    } = next()?
+    else {
+        bail!(DAMAGED);
+    };
+    let key = HostKey::load(host_key)?;
+    ensure!(
+        key.key().public() == host,
+        "{} is another cluster's key; give the host.key of the one that was backed up, whose \
+         public key is {host}",
+        host_key.display()
+    );
+    // A backup of an earlier release does not say where its nodes were.
+    let (old_sites, mut ahead) = match next()? {
+        Record::Sites(sites) => (sites, None),
+        other => (Sites::default(), Some(other)),
+    };
+    let next = move || ahead.take().map_or_else(&mut next, Ok);
+    let sites = Sites::of(layout.plan()?.nodes.values());
+    let is_trial = purpose.is_trial(&sites, &old_sites)?;
+    // Of two restores at once, the second reads what the first has noted.
+    let turn = File::open(host_key)?;
+    turn.lock()?;
+    let old_authority = files::folder_of(host_key)?;
+    let record = &earlier.record;
+    let mut orders = record.read(host, 0, Some(&old_authority))?;
+    ensure_empty(folder)?;
+    RealDisk::new(folder)?;
+    let draft = tempfile::TempDir::with_prefix_in(files::DRAFT, folder)?;
+    layout.shards = shards;
+    let paths = layout.write(draft.path())?;
+    let configs = paths.iter().map(|path| Config::load(path));
+    let configs = configs.collect::<Result<Vec<_>>>()?;
+    let holders = configs.iter().map(|config| config.credentials.clone());
+    // The old authority's folder knows of keys that were issued after the backup.
+    let last = KeyFile::load(&old_authority);
+    let serial = last.map_or(backed_up, |last| last.warrant.serial.max(backed_up));
+    let reached = record.reached(host, Some(&old_authority))?;
+
+    let data = Folder::lock(&configs[0].data)?;
+    let (store, _) = Store::open(data.disk.folder("state")?)?;
+    let mut restored = import(next, &store, &mut orders)?;
+    if restored.heritage.epoch == 1 {
+        // Only a restore makes a key that replaces none, and 0.1.0 gave no order with a new key.
+        orders.merge([Given::replacing_keys(backed_up)]);
+    }
+    earlier.add_orders(host, &old_authority, restored.heritage.epoch, &mut orders)?;
+    let serial = serial.max(orders.last_serial()).max(reached.serial);
+    let signing_key = match is_trial {
+        true => KeyFile::with_serial(&key.key(), Warrant::TRIAL_SERIAL),
+        false => KeyFile::issue(&key.key(), serial),
+    };
+    let (authority, mut shared) = (draft.path().join("authority"), key.for_nodes(&signing_key));
+    write_all(&authority, [key.file()].into())?;
+    // The epoch is chosen here and not at the founding, so that the note below is exact.
+    let last = restored.heritage.epoch.max(orders.last_epoch());
+    let epoch = epoch_after(last.max(reached.epoch) as u32, own_ms()).into();
+    (restored.heritage.epoch, restored.has_new_epoch) = (epoch, true);
+    shared.insert(FIRST_EPOCH.into(), format!("{epoch}\n"));
+    for holder in holders.chain([authority.clone()]) {
+        write_all(&holder, shared.clone())?;
+        book::add(&holder.join(book::FILE), host, &orders)?;
+    }
+    let serial = signing_key.warrant.serial;
+    // The old authority may be read-only. The new one takes its place, and has just been written.
+    (record.note(host, Some(&old_authority), Reached { serial, epoch })).ok();
+    record.note(host, Some(&authority), Reached { serial, epoch })?;
+    // A later restore that has none of those notes goes by its clock, and must not be in this second.
+    std::thread::sleep(Duration::from_millis(1000 - own_ms() % 1000));
+    files::write_private(&data.path.join(NOTE), &serde_json::to_vec(&restored)?)?;
+
+    // Nothing is founded without the first node, so its folder goes last.
+    let mut paths = paths
+        .into_iter()
+        .map(|path| Ok(path.strip_prefix(draft.path())?.to_owned()))
+        .collect::<Result<Vec<_>>>()?;
+    let homes = paths.iter().rev().filter_map(|path| path.parent());
+    for name in [Path::new("authority")].into_iter().chain(homes) {
+        fs::rename(draft.path().join(name), folder.join(name))?;
+        File::open(folder)?.sync_all()?;
+    }
+    paths
+        .iter_mut()
+        .for_each(|path| *path = folder.join(&*path));
+    if let Some(super::folder::Recency { as_of, given_up }) = recency {
+        let as_of = humantime::format_rfc3339_seconds(as_of);
+        match &Vec::from_iter(given_up.iter().map(u16::to_string)).join(", ")[..] {
+            "" => println!("The backup holds every edit that was saved before {as_of}."),
+            shards => println!(
+                "These shards were given up, so the backup has only an older copy of them, or none, \
+                 and their disks may hold more: {shards}. Of the others, it holds every edit that \
+                 was saved before {as_of}."
+            ),
+        }
+    }
+    if is_trial {
+        println!(
+            "This is a trial. Only personal servers that never met the real host will use it."
+        );
+    }
+    Ok(paths)
+}
+
+fn import(
+    mut next: impl FnMut() -> Result<Record>,
+    store: &Store,
+    orders: &mut OrderBook,
+) -> Result<Restored> {
+    let (mut indexes, mut current) = (BTreeMap::new(), None::<(ShardId, u64, Import)>);
+    let mut groups = BTreeMap::new();
+    loop {
+        match (next()?, current.take()) {
+            (Record::Shard(shard, index), unfinished) => {
+                unfinished.map_or(Ok(()), |(.., import)| import.abandon())?;
+                current = Some((shard, index, Import::new(store, shard)));
+            }
+            (Record::Chunk { bytes, last: false }, Some((shard, index, mut import))) => {
+                import.take(index, &bytes)?;
+                current = Some((shard, index, import));
+            }
+            (Record::Chunk { bytes, last: true }, Some((shard, index, mut import))) => {
+                import.end(index, &bytes)?;
+                let state = import.finish(store, index, &store.empty_shard(shard))?;
+                state.review_dead_ends()?;
+                // With blocks that no node could read, the catalog's word has to do.
+                groups.insert(shard, state.groups().unwrap_or_default());
+                indexes.insert(shard, index);
+            }
+            (Record::Unreadable(shard), None) => {
+                tracing::warn!(%shard, "the backup has blocks of this shard that cannot be read");
+            }
+            (Record::Orders(book), None) => drop(orders.merge(book.iter())),
+            (Record::End(mut heritage), None) => {
+                // The copy of a shard that was given up is older than a catalog that was recovered without it.
+                for (shard, groups) in groups {
+                    heritage.list_groups(shard, groups);
+                }
+                return Ok(Restored {
+                    heritage,
+                    indexes,
+                    has_new_epoch: false,
+                });
+            }
+            _ => bail!(DAMAGED),
+        }
+    }
+}

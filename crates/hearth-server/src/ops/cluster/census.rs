@@ -1,0 +1,262 @@
+//! Asking every node how it stands.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use hearth_replica::catalog::{Catalog, FolderName, Health, Outlook, Progress};
+use hearth_replica::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::Steward;
+use crate::bodies::{Erasing, Inheritance};
+use crate::node::Request;
+
+const ANSWER_WAIT: Duration = Duration::from_secs(2);
+/// A node with less free space is given no more shards.
+const ROOM_BYTES: u64 = 512 << 20;
+/// How long moves wait for a node to hear of any of them.
+const HEARING_WAIT: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Question;
+
+impl Request for Question {
+    const NAME: &str = "census";
+    type Reply = Answer;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Answer {
+    has_room: bool,
+    erasing: Erasing,
+    led: Vec<Led>,
+    /// The shards whose bodies it is still copying.
+    unfilled: BTreeSet<ShardId>,
+    /// Those whose caches it has filled.
+    filled: Vec<ShardId>,
+    /// How many moves it had heard of before it looked for those.
+    moves: u64,
+    inheritances: Vec<Inheritance>,
+    loads: Vec<(ShardId, u64)>,
+    surge: bool,
+    last_invited: NodeId,
+    /// The shards with no leader of which it has bodies.
+    stranded: Vec<ShardId>,
+    /// The data folder that it runs on, unless it is stopping.
+    pub(super) folder: Option<FolderName>,
+}
+
+/// A shard that the node leads.
+#[derive(Serialize, Deserialize)]
+struct Led {
+    shard: ShardId,
+    term: u64,
+    voters: Vec<NodeId>,
+    /// The version of the placement, if the shard has reached it.
+    settled_at: Option<u64>,
+}
+
+/// What all the answers come to.
+pub(super) struct Census {
+    pub(super) catalog: Arc<Catalog>,
+    pub(super) outlook: Outlook,
+    pub(super) erasing: BTreeMap<NodeId, Erasing>,
+    /// Each shard's term and leader.
+    pub(super) leaders: BTreeMap<ShardId, (u64, NodeId)>,
+    /// The highest number that a node has had, or that a token is good for.
+    pub(super) last_node: NodeId,
+    /// The bodies that each node has of shards with no leader.
+    pub(super) stranded: BTreeSet<(NodeId, ShardId)>,
+}
+
+/// The nodes that have yet to hear of some move: how many they have heard of, and since when.
+#[derive(Default)]
+pub(super) struct Laggards(BTreeMap<NodeId, (u64, Instant)>);
+
+impl Laggards {
+    /// Notes that `node` has heard of `heard` moves out of `all`. Says whether its catalog stands still,
+    /// as on a disk that is full or hangs.
+    fn is_stuck(&mut self, node: NodeId, heard: u64, all: u64, now: Instant) -> bool {
+        let known = self.0.remove(&node).filter(|it| it.0 == heard);
+        let since = known.map_or(now, |it| it.1);
+        self.0
+            .extend((heard < all).then_some((node, (heard, since))));
+        heard < all && now - since >= HEARING_WAIT
+    }
+}
+
+impl Steward {
+    pub(super) async fn answer(self: Arc<Self>) -> Answer {
+        let node = &self.node;
+        let replicas = node.status().await.replicas.into_iter();
+        let led = replicas.filter(|(shard, _)| node.route(*shard).leader == Some(node.id()));
+        let led = led.map(|(shard, status)| Led {
+            shard,
+            term: status.term,
+            voters: status.voters,
+            settled_at: status.settled.then_some(status.placement_version),
+        });
+        let (loads, surge) = self.meter.read();
+        let catalog = node.catalog();
+        let mut stranded = Vec::from_iter(catalog.placements().keys().copied());
+        stranded.retain(|it| node.route(*it).leader.is_none() && self.bodies.has_any(*it));
+        let folder = node.with_consensus(|it| it.folder()).await;
+        Answer {
+            has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
+            erasing: self.bodies.erasing(),
+            led: led.collect(),
+            moves: moves_in(&catalog),
+            unfilled: self.bodies.unfilled(),
+            filled: self.bodies.filled(),
+            inheritances: self.bodies.inheritances(),
+            loads,
+            surge,
+            last_invited: self.door.last_invited(),
+            stranded,
+            folder,
+        }
+    }
+
+    pub(super) async fn census(&self) -> Census {
+        let catalog = self.node.catalog();
+        let ask = async |node: &NodeId| {
+            let answer = timeout(ANSWER_WAIT, self.node.peers().ask(*node, &Question)).await;
+            (*node, answer.ok().and_then(Result::ok))
+        };
+        let mut answers = join_all(catalog.nodes().keys().map(ask)).await;
+        // The caches of a node that is stuck count for no more than those of one that is away.
+        let (mut stuck, moves) = (Vec::new(), moves_in(&catalog));
+        for (node, answer) in &mut answers {
+            if let Some(answer) = answer
+                && (self.laggards.lock()).is_stuck(*node, answer.moves, moves, Instant::now())
+            {
+                (answer.unfilled, answer.filled, answer.inheritances) = Default::default();
+                stuck.push(*node);
+            }
+        }
+        let answered = answers.iter().filter_map(|(_, answer)| answer.as_ref());
+        let mut unfilled: Vec<_> = answered.flat_map(|it| it.unfilled.clone()).collect();
+        // A node that has yet to hear of a move does not know what it is to copy.
+        let is_behind = |(node, answer): &(NodeId, Option<Answer>)| {
+            (answer.as_ref()?.moves < moves).then_some(*node)
+        };
+        let behind = Vec::from_iter(answers.iter().filter_map(is_behind));
+        for (shard, placement) in catalog.placements() {
+            let is_awaited = |node| behind.contains(node) && !stuck.contains(node);
+            let is_unsure = placement.nodes.iter().any(is_awaited);
+            unfilled.extend((is_unsure && !catalog.lenders(*shard).is_empty()).then_some(*shard));
+        }
+        // Nor may it know of every shard that it has bodies of.
+        let given_up =
+            |node: &NodeId| Vec::from_iter(catalog.given_up().iter().map(|it| (*node, *it)));
+        let stranded = behind.iter().flat_map(given_up).collect();
+        let mut census = Census {
+            outlook: Outlook::default(),
+            erasing: BTreeMap::new(),
+            leaders: BTreeMap::new(),
+            stranded,
+            last_node: catalog.last_node(),
+            catalog,
+        };
+        let (mut inheritances, mut filled) = (Vec::new(), Vec::new());
+        for (node, answer) in answers {
+            let health = match answer {
+                Some(mut answer) => {
+                    self.note_back(node);
+                    inheritances.append(&mut answer.inheritances);
+                    filled.extend(answer.filled.iter().map(|shard| (*shard, node)));
+                    census.add(node, answer)
+                }
+                None => Health::Away(self.away_s(node)),
+            };
+            census.outlook.nodes.insert(node, health);
+        }
+        for inheritance in inheritances {
+            census.credit(&inheritance);
+        }
+        for (shard, node) in filled {
+            (census.outlook.shards.entry(shard)).and_modify(|progress| progress.filled.push(node));
+        }
+        for shard in unfilled {
+            (census.outlook.shards.entry(shard)).and_modify(|progress| progress.settled = false);
+        }
+        census
+    }
+}
+
+fn moves_in(catalog: &Catalog) -> u64 {
+    catalog.placements().values().map(|it| it.version).sum()
+}
+
+impl Census {
+    fn add(&mut self, node: NodeId, answer: Answer) -> Health {
+        self.erasing.insert(node, answer.erasing);
+        for led in answer.led {
+            let is_newest = (self.leaders.get(&led.shard)).is_none_or(|it| it.0 < led.term);
+            if is_newest && let Some(placement) = self.catalog.placements().get(&led.shard) {
+                let progress = Progress {
+                    voters: led.voters,
+                    settled: led.settled_at == Some(placement.version),
+                    filled: Vec::new(),
+                    uncopied: self.catalog.lenders(led.shard).to_vec(),
+                };
+                self.outlook.shards.insert(led.shard, progress);
+                self.leaders.insert(led.shard, (led.term, node));
+            }
+        }
+        // A replica that is new or has restarted has seen only part of the load.
+        for (shard, load) in answer.loads {
+            let known = self.outlook.loads.entry(shard).or_default();
+            *known = load.max(*known);
+        }
+        (self.stranded).extend(answer.stranded.iter().map(|shard| (node, *shard)));
+        if answer.folder.is_none() || answer.folder != self.catalog.folder(node) {
+            self.outlook.stand_ins.push(node);
+        }
+        self.outlook.surge |= answer.surge;
+        self.last_node = self.last_node.max(answer.last_invited);
+        match answer.has_room {
+            true => Health::Up,
+            false => Health::Full,
+        }
+    }
+
+    fn credit(&mut self, inheritance: &Inheritance) {
+        if let Some(progress) = self.outlook.shards.get_mut(&inheritance.shard)
+            && self.catalog.placements()[&inheritance.shard].version == inheritance.version
+        {
+            progress
+                .uncopied
+                .retain(|it| !inheritance.copied.contains(it));
+        }
+    }
+
+    /// How many shards there are, but for those that are given up and have no leader.
+    pub(super) fn living(&self) -> usize {
+        self.outlook.living(&self.catalog).count()
+    }
+
+    /// How many shards have a leader, and just the voters that the catalog names.
+    pub(super) fn settled(&self) -> usize {
+        self.outlook.shards.values().filter(|it| it.settled).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_stuck_only_while_it_is_behind_and_hears_of_no_move() {
+        let (mut laggards, start) = (Laggards::default(), Instant::now());
+        let mut is_stuck = |waits: u32, heard, all| {
+            laggards.is_stuck(NodeId(1), heard, all, start + waits * HEARING_WAIT)
+        };
+        assert!(!is_stuck(0, 5, 5) && !is_stuck(1, 5, 6));
+        assert!(is_stuck(2, 5, 7));
+        assert!(!is_stuck(3, 6, 7) && !is_stuck(4, 7, 7) && !is_stuck(5, 7, 8));
+    }
+}

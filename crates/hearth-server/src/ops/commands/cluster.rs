@@ -1,0 +1,396 @@
+//! The commands that change a running cluster.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use hearth_replica::NodeId;
+use hearth_replica::catalog::{Duty, Order};
+use serde_json::Value;
+
+use crate::Config;
+use crate::ops::admin::{AdminArgs, secrets};
+use crate::ops::cluster::admin::{Member, NodeChange, Overview, PolicyChange};
+use crate::ops::cluster::{Addresses, Token};
+use crate::ops::commands::TlsArgs;
+use crate::ops::orders::OrderArgs;
+
+const POLL: Duration = Duration::from_millis(300);
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum Command {
+    /// Shows the nodes, and how the shards stand.
+    Status {
+        #[command(flatten)]
+        admin: AdminArgs,
+    },
+    /// Prints a token with which one new node can join.
+    Token {
+        /// The authority/ folder that `hearth cluster init` wrote.
+        #[arg(long, value_name = "FOLDER")]
+        authority: PathBuf,
+        /// How long it is good for, up to a day.
+        #[arg(long, value_name = "TIME", default_value = "15m", value_parser = seconds)]
+        valid: u32,
+        #[command(flatten)]
+        admin: AdminArgs,
+    },
+    /// Joins a cluster, and writes the new node's configuration and credentials.
+    Join {
+        /// What `hearth cluster token` printed.
+        #[arg(long, env = "HEARTH_JOIN_TOKEN", hide_env_values = true)]
+        token: Token,
+        /// The folder to write the node into.
+        #[arg(long, value_name = "FOLDER")]
+        dir: PathBuf,
+        /// Its addresses, as for `hearth cluster init`.
+        #[arg(long, value_name = "CLIENT,PEER,ADMIN")]
+        node: Addresses,
+        #[command(flatten)]
+        tls: TlsArgs,
+    },
+    /// Moves a node's shards to others, and keeps it empty.
+    Drain {
+        #[command(flatten)]
+        emptying: Emptying,
+        #[command(flatten)]
+        admin: AdminArgs,
+    },
+    /// Lets a node take shards again, after a drain or an unfinished removal.
+    Undrain {
+        /// The node's number.
+        node: u16,
+        #[command(flatten)]
+        admin: AdminArgs,
+    },
+    /// Makes the data folder that a node runs on its own, when its former disk will not return.
+    Adopt {
+        /// The node's number.
+        node: u16,
+        #[command(flatten)]
+        admin: AdminArgs,
+    },
+    /// Moves a node's shards to others, and shuts it out for good. It may be dead already.
+    Remove(Removal),
+    /// Changes a node's zone, or the address that clients are told.
+    Label {
+        /// The node's number.
+        node: u16,
+        /// Nodes that may fail together share a zone.
+        #[arg(long, required_unless_present = "url")]
+        zone: Option<String>,
+        /// Such as wss://one.example.org:7700. An empty one takes it away.
+        #[arg(long)]
+        url: Option<String>,
+        #[command(flatten)]
+        admin: AdminArgs,
+    },
+    /// Changes how shards are kept.
+    Policy {
+        /// How many nodes hold each group, once there are as many: 1, 3 or 5.
+        #[arg(long, required_unless_present = "replace_after")]
+        replicas: Option<usize>,
+        /// How long a node may be away before others take its shards, such as 10m.
+        #[arg(long, value_name = "TIME", value_parser = seconds)]
+        replace_after: Option<u32>,
+        #[command(flatten)]
+        admin: AdminArgs,
+    },
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Emptying {
+    /// The node's number.
+    node: u16,
+    /// Returns at once. The cluster goes on by itself either way.
+    #[arg(long)]
+    no_wait: bool,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Removal {
+    #[command(flatten)]
+    emptying: Emptying,
+    /// Keeps the signing key and the admin token, though the node is away and cannot erase them.
+    #[arg(long)]
+    keep_secrets: bool,
+    #[command(flatten)]
+    record: OrderArgs,
+}
+
+fn seconds(text: &str) -> Result<u32> {
+    let seconds = humantime::parse_duration(text)?.as_secs();
+    ensure!(seconds > 0, "it must be at least a second");
+    Ok(seconds.try_into()?)
+}
+
+fn span(seconds: u32) -> humantime::FormattedDuration {
+    humantime::format_duration(Duration::from_secs(seconds.into()))
+}
+
+impl Command {
+    pub(crate) fn run(self) -> Result<()> {
+        let out = &mut io::stdout();
+        match self {
+            Self::Status { admin } => show(&admin.client()?.get("/cluster")?, out)?,
+            Self::Token {
+                authority,
+                valid: valid_s,
+                admin,
+            } => {
+                let token = crate::ops::cluster::make_token(&admin.client()?, &authority, valid_s)?;
+                writeln!(out, "{token}")?;
+            }
+            Self::Join {
+                token,
+                dir,
+                node,
+                tls,
+            } => {
+                let mut settings = Config::default();
+                tls.apply(&mut settings)?;
+                let mut runtime = tokio::runtime::Builder::new_current_thread();
+                let joining = crate::ops::cluster::join(&token, &node, &settings, &dir);
+                let (node, path) = runtime.enable_all().build()?.block_on(joining)?;
+                writeln!(
+                    out,
+                    "Joined as node {node}. It takes its share once started with:"
+                )?;
+                writeln!(out, "  hearth server --config {}", path.display())?;
+            }
+            Self::Drain { emptying, admin } => drop(emptying.run(&admin, Duty::Draining, out)?),
+            Self::Remove(removal) => removal.run(out)?,
+            Self::Undrain { node, admin } => assign(&admin, node, Duty::Serving)?,
+            Self::Adopt { node, admin } => {
+                admin.client()?.post::<()>("/cluster/adopt", &node)?;
+                writeln!(
+                    out,
+                    "Node {node} takes shards again. Never put its former disk back."
+                )?;
+            }
+            Self::Label {
+                node,
+                zone,
+                url,
+                admin,
+            } => {
+                let change = NodeChange {
+                    node,
+                    duty: None,
+                    zone,
+                    url,
+                };
+                admin.client()?.post::<()>("/cluster/node", &change)?;
+            }
+            Self::Policy {
+                replicas,
+                replace_after,
+                admin,
+            } => {
+                let change = PolicyChange {
+                    replicas,
+                    replace_after_s: replace_after,
+                };
+                admin.client()?.post::<()>("/cluster/policy", &change)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn assign(admin: &AdminArgs, node: u16, duty: Duty) -> Result<()> {
+    let change = NodeChange {
+        node,
+        duty: Some(duty),
+        ..NodeChange::default()
+    };
+    admin.client()?.post("/cluster/node", &change)
+}
+
+impl Removal {
+    /// A node that is not listed has no shards to move. It is removed already, or a recovery has
+    /// missed its joining, and the order alone shuts it out.
+    fn run(self, out: &mut impl Write) -> Result<()> {
+        let (node, admin) = (NodeId(self.emptying.node), self.record.node.client()?);
+        let listed = admin.get::<Overview>("/cluster")?.nodes;
+        let is_listed = listed.iter().any(|it| it.node == node);
+        let is_away = (listed.iter()).any(|it| it.node == node && it.away_s.is_some());
+        ensure!(
+            !(is_away && self.emptying.no_wait) || self.keep_secrets,
+            "node {node} is away, and its secrets can be replaced only once it is removed. Leave out \
+             --no-wait, or add --keep-secrets"
+        );
+        let ending = match is_listed {
+            true => self.emptying.run(&self.record.node, Duty::Leaving, out)?,
+            false => Ending::Unseen,
+        };
+        if ending == Ending::Stays {
+            return Ok(());
+        }
+        if !is_listed {
+            writeln!(out, "The cluster does not list node {node}.")?;
+        }
+        let cluster = serde_json::from_value(admin.get::<Value>("/status")?["cluster"].take())?;
+        let done = format!("Node {node} is removed. Erase its folder.");
+        (self.record).give(&admin, Order::RemoveNode(cluster, node), &done)?;
+        if ending == Ending::Unseen && !self.keep_secrets {
+            secrets::replace_after_removal(&self.record, node)?;
+        }
+        Ok(())
+    }
+}
+
+/// What became of a node that was emptied.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    Stays,
+    /// It was removed while it ran, so it erases its secrets.
+    Left,
+    /// It was removed, and may never hear of that.
+    Unseen,
+}
+
+impl Emptying {
+    fn run(&self, args: &AdminArgs, duty: Duty, out: &mut impl Write) -> Result<Ending> {
+        let (node, admin) = (self.node, args.client()?);
+        let before: Overview = admin.get("/cluster")?;
+        let of = |member: &Member| member.away_s.map_or(Ending::Left, |_| Ending::Unseen);
+        let member = before.nodes.iter().find(|it| it.node.0 == node);
+        let mut ending = member.map_or(Ending::Unseen, of);
+        ensure!(
+            duty != Duty::Leaving || before.node.0 != node,
+            "node {node} cannot see its own removal through; ask another node"
+        );
+        assign(args, node, duty)?;
+        if self.no_wait {
+            return Ok(Ending::Stays);
+        }
+        let mut said = String::new();
+        loop {
+            let overview: Overview = admin.get("/cluster")?;
+            let Some(member) = overview.nodes.iter().find(|it| it.node.0 == node) else {
+                ensure!(duty == Duty::Leaving, "node {node} was removed");
+                return Ok(ending);
+            };
+            ending = of(member);
+            ensure!(member.duty == duty, "node {node} was given another duty");
+            if duty == Duty::Draining
+                && member.shards + overview.moving + overview.leaderless == overview.given_up
+                && admin.post("/cluster/drained", &node)?
+            {
+                writeln!(out, "Node {node} is drained, and can be stopped.")?;
+                return Ok(Ending::Stays);
+            }
+            let (shards, others) = (member.shards, troubles(&overview));
+            let news = format!("Node {node} has {shards} shard(s) left. {others}");
+            if news != said {
+                writeln!(out, "{news}")?;
+                said = news;
+            }
+            sleep(POLL);
+        }
+    }
+}
+
+fn troubles(overview: &Overview) -> String {
+    let counts = [
+        (overview.leaderless - overview.given_up, "without a leader"),
+        (overview.given_up, "given up"),
+        (overview.short, "short of replicas"),
+        (overview.moving, "moving"),
+    ];
+    let counts = counts.iter().filter(|(count, _)| *count > 0);
+    let counts: Vec<_> = counts
+        .map(|(count, are)| format!("{count} {are}"))
+        .collect();
+    let emptying = overview.nodes.iter().filter(|it| it.duty != Duty::Serving);
+    let waiting: usize = emptying.map(|it| it.shards).sum();
+    match counts.is_empty() {
+        true if overview.at_rest && waiting > 0 => {
+            format!("Shards: {waiting} waiting to move, since no node can take them.")
+        }
+        true if overview.at_rest => "All shards are in place.".into(),
+        true => "Shards or their leads are due to move.".into(),
+        false => format!("Shards: {}.", counts.join(", ")),
+    }
+}
+
+fn state(member: &Member) -> String {
+    let health = match member.away_s {
+        Some(away_s) => format!("away {}", span(away_s)),
+        None if member.full => "low on disk".into(),
+        None if member.stands_in => "awaits its own disk".into(),
+        None => "up".into(),
+    };
+    match member.duty {
+        Duty::Serving => health,
+        Duty::Draining if member.shards == 0 => health + ", drained",
+        Duty::Draining => health + ", draining",
+        Duty::Leaving | Duty::Removed => health + ", leaving",
+    }
+}
+
+fn show(overview: &Overview, out: &mut impl Write) -> Result<()> {
+    ensure!(
+        overview.shards > 0,
+        "node {} has not heard from a cluster yet; start the other nodes",
+        overview.node
+    );
+    let row = |member: &Member| {
+        [
+            member.node.to_string(),
+            state(member),
+            member.shards.to_string(),
+            member.leads.to_string(),
+            member.load.to_string(),
+            member.info.zone.escape_debug().to_string(),
+            member.info.address.escape_debug().to_string(),
+            member.info.url.clone().unwrap_or_default(),
+        ]
+    };
+    let head = [
+        "NODE", "STATE", "SHARDS", "LEADS", "EDITS/S", "ZONE", "PEER", "URL",
+    ];
+    let mut rows = vec![head.map(String::from)];
+    rows.extend(overview.nodes.iter().map(row));
+    for row in &rows {
+        let cells = row.iter().enumerate().map(|(column, cell)| {
+            let width = rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+            format!("{cell:width$}  ")
+        });
+        writeln!(out, "{}", cells.collect::<String>().trim_end())?;
+    }
+    writeln!(
+        out,
+        "\n{} groups in {} shards, with {} replica(s) wanted. A node is replaced after {} away.\n{}",
+        overview.groups,
+        overview.shards,
+        overview.policy.replicas,
+        span(overview.policy.replace_after_s),
+        troubles(overview),
+    )?;
+    for member in &overview.nodes {
+        for warning in member.erasing.warnings() {
+            writeln!(out, "Node {} {warning}", member.node)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn shards_are_not_said_to_be_in_place_while_a_drain_waits() {
+    let said = |duty, shards| {
+        let overview = serde_json::json!({
+            "node": 1, "nextNode": 2, "policy": {"replicas": 1, "replaceAfterS": 600}, "groups": 0,
+            "shards": 3, "leaderless": 0, "moving": 0, "short": 0, "atRest": true,
+            "nodes": [{"node": 1, "address": "", "zone": "", "duty": duty, "full": false,
+                       "shards": shards, "leads": 0, "load": 0}],
+        });
+        troubles(&serde_json::from_value(overview).unwrap())
+    };
+    assert!(said("draining", 3).contains("3 waiting") && said("leaving", 2).contains("2 waiting"));
+    assert!(said("draining", 0).contains("in place") && said("serving", 3).contains("in place"));
+}

@@ -1,0 +1,321 @@
+//! The reading half of one WebSocket: its follows, its probes and its calls.
+
+mod calls;
+mod for_nodes;
+mod leap;
+mod rekeying;
+mod streams;
+mod telling;
+mod unserved;
+pub(crate) mod xrpc;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, BoxStream, FuturesUnordered};
+use hearth_core::wire::{
+    Audience, Call, ClientMessage, Ended, Follow, Head, Locate, Located, Probe, Problem,
+    ProblemCode, Request, ServerMessage,
+};
+use hearth_core::{GroupId, Invalid, limits};
+use tokio::runtime::Handle;
+
+use self::calls::{Calls, Question};
+pub(crate) use self::for_nodes::ForNodes;
+pub(crate) use self::leap::LeapWatch;
+pub(crate) use self::rekeying::KeyWatch;
+use self::streams::Streams;
+use self::telling::Telling;
+pub(crate) use self::unserved::UnservedWatch;
+use crate::api::{Account, Outgoing, Part};
+use crate::feed::{Clearance, Feed, Feeds, Follower, Progress};
+use crate::read::Caller;
+use crate::upstream::Confirmed;
+
+/// Groups that one connection may follow, and probes that it may have unanswered. A relay has
+/// [`RELAY_SHARE`] times as much of each limit here.
+const FOLLOWS: usize = 16 << 10;
+/// A connection is not read while this many short answers wait for its socket.
+const UNSENT_SAID: usize = 64;
+const RELAY_SHARE: usize = 16;
+/// After this, an answer to a probe would buy its reader little, and it has sent another.
+const PROBE_WAIT: Duration = Duration::from_millis(limits::FRESH_MS / 2);
+
+/// One connection's reads.
+pub(crate) struct Session {
+    caller: Arc<Caller>,
+    feeds: Arc<Feeds>,
+    followed: HashMap<GroupId, Followed>,
+    /// Each follower's messages.
+    streams: Streams<Result<Outgoing, Ended>>,
+    calls: Calls,
+    /// Short answers that needed no work.
+    said: VecDeque<Bytes>,
+    probes: FuturesUnordered<BoxFuture<'static, Option<Head>>>,
+    /// What each limit is multiplied by.
+    share: usize,
+    /// The threads that the connection belongs on, once that is known.
+    threads: Option<Handle>,
+    /// Whether the client has been told that its passes are void.
+    is_dismissed: bool,
+    /// Present for a server that has asked for the revoked devices.
+    telling: Option<Box<Telling>>,
+}
+
+struct Followed {
+    feed: Arc<Feed>,
+    clearance: Clearance,
+    progress: Progress,
+}
+
+impl Session {
+    pub(crate) fn new(caller: Arc<Caller>, feeds: Arc<Feeds>) -> Self {
+        Self {
+            calls: Calls::new(caller.clone()),
+            caller,
+            feeds,
+            followed: HashMap::default(),
+            streams: Streams::new(),
+            said: VecDeque::new(),
+            probes: FuturesUnordered::new(),
+            share: 1,
+            threads: None,
+            is_dismissed: false,
+            telling: None,
+        }
+    }
+
+    fn follow(&mut self, order: Follow) {
+        let group = order.group;
+        self.unfollow(&group);
+        let channels = order.channels.as_ref().map_or(0, Vec::len);
+        let (followed, most) = (self.followed.len() + 1, self.share * FOLLOWS);
+        let within = Invalid::within("the number of channels", channels, limits::CHANNELS).and(
+            Invalid::within("the number of groups followed", followed, most),
+        );
+        if let Err(invalid) = within {
+            let problem = invalid.into();
+            return self.say(ServerMessage::Ended(Ended { group, problem }));
+        }
+        if self.caller.is_vouched() && self.telling.is_none() {
+            let problem = ProblemCode::Unavailable
+                .because("this relay would not hear of revoked devices; upgrade it");
+            return self.say(ServerMessage::Ended(Ended { group, problem }));
+        }
+        let follower = Follower::new(order, self.caller.clone(), &self.feeds);
+        if follower.is_in_crowd() {
+            self.threads = Some(self.caller.reads.send_threads.clone());
+        }
+        let (feed, clearance) = (follower.feed().clone(), follower.clearance());
+        self.streams.insert(group, messages_of(group, follower));
+        let followed = Followed {
+            feed,
+            clearance,
+            progress: Progress::default(),
+        };
+        self.followed.insert(group, followed);
+    }
+
+    fn unfollow(&mut self, group: &GroupId) {
+        self.followed.remove(group);
+        self.streams.remove(group);
+    }
+
+    /// A head is told only to a reader of the group, and only if a majority confirms one.
+    fn probe(&mut self, Probe { group, token, seq }: Probe) {
+        let has_room = self.probes.len() < self.share * FOLLOWS;
+        let Some(followed) = self.followed.get_mut(&group).filter(|_| has_room) else {
+            return;
+        };
+        if let Some(seq) = seq.filter(|_| followed.clearance.was_given()) {
+            followed.feed.note_progress(seq, &mut followed.progress);
+        }
+        let (feed, mut clearance) = (followed.feed.clone(), followed.clearance.clone());
+        let asked = Instant::now();
+        self.probes.push(Box::pin(async move {
+            clearance.holds(&feed).await?;
+            while asked.elapsed() < PROBE_WAIT {
+                let confirmed = feed.probe().await;
+                clearance.holds(&feed).await?;
+                if let Some(Confirmed { epoch, seq }) = confirmed {
+                    return Some(Head {
+                        group,
+                        token,
+                        epoch,
+                        seq,
+                    });
+                }
+            }
+            None
+        }));
+    }
+
+    /// A follower's missing bodies are asked for through its feed, if that comes from upstream.
+    fn call(&mut self, request: Box<Request>) {
+        // An author who asks for their own is offering them, which the node must hear from them.
+        let author = request.pass.as_ref().map(|pass| pass.author);
+        let followed = match &request.call {
+            Call::GetBodies(get) if get.refs.iter().all(|it| Some(it.uri.owner) == author) => None,
+            Call::GetBodies(get) if !self.caller.reads.source.is_here(&get.group) => {
+                self.followed.get(&get.group)
+            }
+            _ => None,
+        };
+        let seat = followed.map(|it| (it.feed.clone(), it.clearance.clone()));
+        self.calls.add(Question::Call(request, seat));
+    }
+
+    /// Only a relay is told, since the answer shows whether a private group exists.
+    fn locate(&mut self, Locate { token, group }: Locate) {
+        let nodes = match self.caller.is_vouched() {
+            true => self.caller.reads.source.holders_of(&group),
+            false => Vec::new(),
+        };
+        self.say(ServerMessage::Replicas(Located { token, nodes }));
+    }
+
+    fn serve_relay(&mut self) {
+        self.share = RELAY_SHARE;
+        self.calls.widen(RELAY_SHARE);
+        self.threads = Some(self.caller.reads.runtime.clone());
+    }
+
+    fn report_audience(&self, audience: Audience) {
+        if let Some(followed) = self.followed.get(&audience.group)
+            && self.caller.is_vouched()
+        {
+            followed.feed.report_audience(&audience);
+        }
+    }
+
+    fn say(&mut self, message: ServerMessage) {
+        self.said.push_back(message.encode().into());
+    }
+
+    /// Drops all that was asked for, and says why, the first time and whenever there was anything.
+    fn dismiss(&mut self, problem: Problem) -> Poll<Outgoing> {
+        let old = std::mem::replace(self, Self::new(self.caller.clone(), self.feeds.clone()));
+        self.is_dismissed = true;
+        if old.is_dismissed && old.streams.len() == 0 && old.calls.len() == 0 {
+            return Poll::Pending;
+        }
+        Poll::Ready(ServerMessage::Error(problem).encode().into())
+    }
+
+    /// Heads and replies go first: there are only as many as the client asked for.
+    fn poll_message(&mut self, cx: &mut Context) -> Poll<Outgoing> {
+        if let Some(short) = self.said.pop_front().or_else(|| self.poll_head(cx)) {
+            return Poll::Ready(short.into());
+        }
+        let reply = self.calls.poll(cx);
+        if reply.is_ready() || self.calls.is_repeating() {
+            return reply.map(Outgoing::from);
+        }
+        self.streams.poll_next(cx).map(|next| {
+            next.unwrap_or_else(|ended| {
+                self.unfollow(&ended.group);
+                ServerMessage::Ended(ended).encode().into()
+            })
+        })
+    }
+
+    fn poll_head(&mut self, cx: &mut Context) -> Option<Bytes> {
+        while !self.probes.is_empty()
+            && let Poll::Ready(Some(answer)) = self.probes.poll_next_unpin(cx)
+        {
+            if let Some(head) = answer {
+                return Some(ServerMessage::Head(head).encode().into());
+            }
+        }
+        None
+    }
+}
+
+impl Part for Session {
+    fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
+        match message {
+            ClientMessage::Follow(order) => self.follow(order),
+            ClientMessage::Unfollow(order) => self.unfollow(&order.group),
+            ClientMessage::Probe(probe) => self.probe(probe),
+            ClientMessage::Call(request) => self.call(request),
+            ClientMessage::CatchUp(ask) => self.calls.add(Question::CatchUp(ask)),
+            ClientMessage::Locate(ask) => self.locate(ask),
+            ClientMessage::Audience(audience) => self.report_audience(audience),
+            ClientMessage::Vouch(pass) => match self.caller.vouch(*pass) {
+                Ok(true) => self.serve_relay(),
+                Ok(false) => {}
+                Err(problem) => self.say(ServerMessage::Error(problem)),
+            },
+            ClientMessage::WatchRevoked(watch) if self.caller.is_vouched() => {
+                let list = self.caller.reads.passes.revoked_devices.clone();
+                (self.telling).get_or_insert_with(|| Telling::new(list, watch.digest).into());
+            }
+            ClientMessage::Hold(ref hold) if !hold.passes.is_empty() => {
+                self.caller.note_pass();
+                return Some(message);
+            }
+            other => return Some(other),
+        }
+        None
+    }
+
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
+        if let Err(problem) = self.caller.check_credentials() {
+            return self.dismiss(problem);
+        }
+        if let Some(owed) = self.telling.as_mut().and_then(|it| it.next()) {
+            return Poll::Ready(owed);
+        }
+        self.poll_message(cx).map(|next| match &mut self.telling {
+            Some(telling) => telling.before(next),
+            None => next,
+        })
+    }
+
+    fn is_relay(&self) -> bool {
+        self.share == RELAY_SHARE
+    }
+
+    fn threads(&self) -> Option<Handle> {
+        self.threads.clone()
+    }
+
+    fn is_full(&self) -> bool {
+        self.calls.is_full()
+            || self.said.len() >= self.share * UNSENT_SAID
+            || self.streams.len() >= 2 * self.share * FOLLOWS
+    }
+
+    fn held_bytes(&self) -> usize {
+        match self.is_relay() {
+            true => 0,
+            false => self.calls.size_bytes(),
+        }
+    }
+
+    fn charge_to(&mut self, account: &Account) {
+        self.caller.charge_to(account);
+    }
+
+    fn resume(&mut self) {
+        self.calls.resume();
+    }
+}
+
+/// A follower's messages. The stream is stopped at its first error.
+fn messages_of(group: GroupId, follower: Follower) -> BoxStream<'static, Result<Outgoing, Ended>> {
+    let next = move |mut follower: Follower| async move {
+        let message = follower.next().await;
+        Some((
+            message.map_err(|problem| Ended { group, problem }),
+            follower,
+        ))
+    };
+    stream::unfold(follower, next).boxed()
+}
