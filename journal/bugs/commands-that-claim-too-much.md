@@ -9,6 +9,9 @@ Models that used the personal server as a bot's author or a member would found f
 | A forgotten `join` stayed pending on the paired phone, so `flush` failed there for good. | Devices compare only verdicts, and forgetting is no verdict. | Each sync names the edits that were dropped. |
 | A public group that was left was downloaded for ever. | Its seat must stay for revocations, and any seat kept the subscription. | A seat can be forgotten, which ends only the following and the listing. |
 
+Two of those fixes had gaps. The check for unknown fields could not see into the items of `weigh` and `import`, because serde reads an untagged or internally tagged enum into a buffer first.
+Those two enums now refuse such fields themselves. And `import` asked the host about each group in the file, which counted as reading it and so undid a `forget`. It now passes over a forgotten group.
+
 ## Options
 
 **Resuming.** The cheap fix was to answer any `after` with `skipped`. That is true, but a bot would then read a whole group again after each restart. We fetch the missed entries instead.

@@ -17,6 +17,7 @@ mod records;
 pub(crate) mod routes;
 mod safety;
 mod sign_ups;
+mod strict;
 mod web;
 mod writing;
 

@@ -49,13 +49,13 @@ pub struct Archive {
 
 /// One line of an export.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(tag = "kind", rename_all = "snake_case")]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
 pub enum Item {
     /// The first line: the format's version, whose export this is, and the host's epoch for its verdicts.
     Member { v: u8, did: Did, epoch: Option<u32> },
     /// One of their devices.
-    Device(KnownDevice),
+    Device(#[serde(deserialize_with = "super::strict::strictly")] KnownDevice),
     /// A post that they retracted.
     Tombstone { group: GroupId, post: EditId },
     /// A group that they have had to do with.

@@ -289,7 +289,7 @@ async fn parse<M: Method>(request: Request) -> Result<(Option<String>, M), Error
     let named = request.headers().get(MEMBER_HEADER);
     let named = named.map(|name| String::from_utf8_lossy(name.as_bytes()).into_owned());
     let body = whole(request.into_body()).await?;
-    let input = strictly(&body).map_err(|error| {
+    let input = input_of(&body).map_err(|error| {
         Error::Invalid(format!(
             "this is not the JSON that {} takes: {error}",
             M::NAME
@@ -298,14 +298,10 @@ async fn parse<M: Method>(request: Request) -> Result<(Option<String>, M), Error
     Ok((named, input))
 }
 
-/// Refuses a field that the method does not know, since its caller would take it to be obeyed.
-fn strictly<M: Method>(json: &[u8]) -> serde_json::Result<M> {
-    let (mut reader, mut unknown) = (serde_json::Deserializer::from_slice(json), None);
-    let input = serde_ignored::deserialize(&mut reader, |field| {
-        unknown.get_or_insert_with(|| format!("it has no field `{field}`"));
-    })?;
-    reader.end()?;
-    unknown.map_or(Ok(input), |why| Err(serde::de::Error::custom(why)))
+fn input_of<M: Method>(json: &[u8]) -> serde_json::Result<M> {
+    let mut reader = serde_json::Deserializer::from_slice(json);
+    let input = super::strict::strictly(&mut reader)?;
+    reader.end().map(|()| input)
 }
 
 fn json(status: StatusCode, value: &impl Serialize) -> Response {

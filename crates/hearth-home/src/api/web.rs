@@ -2,7 +2,9 @@
 
 use hearth_core::EditId;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
+use super::strict::strictly;
 use super::{Resend, Write};
 
 /// Makes a link that opens the web app as the member.
@@ -82,12 +84,23 @@ pub struct Weigh {
 
 /// A request that is yet to be made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(untagged)]
+#[serde(untagged, try_from = "Value")]
 pub enum Intended {
     /// Sending an edit again.
     Resend(Resend),
     /// A change to a profile or a door.
     Write(Box<Write>),
+}
+
+impl TryFrom<Value> for Intended {
+    type Error = serde_json::Error;
+
+    fn try_from(request: Value) -> Result<Self, Self::Error> {
+        match request.get("edit") {
+            Some(_) => strictly(request).map(Self::Resend),
+            None => strictly(request).map(Self::Write),
+        }
+    }
 }
 
 /// What to ask a member.

@@ -102,10 +102,8 @@ impl Home {
         let open = self.link.lock().open_in_import(edits);
         let (checked, imported) = self.take_in(did, checked, &open, false).await?;
         // Where the member stands is for the host to say, not the file.
-        let groups = checked
-            .memberships
-            .iter()
-            .map(|membership| membership.group);
+        let groups = (checked.memberships.iter().map(|it| it.group))
+            .filter(|&group| !self.link.lock().has_forgotten(group, &did));
         join_all(groups.map(|group| self.visit(member, group, CONFIRM_PATIENCE))).await;
         if is_last {
             self.await_sweeps().await;

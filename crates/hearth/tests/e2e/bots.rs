@@ -121,8 +121,8 @@ fn the_local_api_refuses_a_field_that_it_does_not_know() {
     let ann = dev.add_home("ann");
     let contact = std::fs::read(ann.home.join("api.json")).unwrap();
     let contact: Value = serde_json::from_slice(&contact).unwrap();
-    let call = |input: Value| {
-        let call = agent().post(format!("http://{}/api/whoami", contact.text("address")));
+    let call = |method: &str, input: Value| {
+        let call = agent().post(format!("http://{}/api/{method}", contact.text("address")));
         let call = call.header("authorization", format!("Bearer {}", contact.text("token")));
         let call = call.config().http_status_as_error(false).build();
         let reply = call.send(input.to_string()).unwrap();
@@ -131,10 +131,23 @@ fn the_local_api_refuses_a_field_that_it_does_not_know() {
             reply.into_body().read_to_string().unwrap(),
         )
     };
-    assert_eq!(call(json!({})).0, 200);
-    let (status, refusal) = call(json!({"as": "bob"}));
-    assert!(
-        status == 400 && refusal.contains("no field `as`"),
-        "{refusal}"
-    );
+    assert_eq!(call("whoami", json!({})).0, 200);
+    let me = ann.ok(&["whoami"]);
+    let member = json!({"kind": "member", "v": 1, "did": me["did"]});
+    let device =
+        json!({"kind": "device", "key": me["device"], "name": "", "revoked": false, "as": "bob"});
+    let profile = json!({"name": "Cats", "about": "", "public": false, "open": false, "as": "bob"});
+    let found = json!({"change": {"found": {"profile": profile}}});
+    for (method, input) in [
+        ("whoami", json!({"as": "bob"})),
+        ("weigh", json!({"requests": [found]})),
+        ("import", json!({"items": [member, device]})),
+        ("import", json!({"items": [{"kind": "end", "as": "bob"}]})),
+    ] {
+        let (status, refusal) = call(method, input);
+        assert!(
+            status == 400 && refusal.contains("field `") && refusal.contains("as`"),
+            "{method}: {refusal}"
+        );
+    }
 }

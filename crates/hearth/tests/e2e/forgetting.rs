@@ -23,6 +23,9 @@ fn a_group_that_was_left_and_forgotten_is_not_followed_but_still_takes_retractio
     dev.until_erased("home-b", "from before");
 
     dev.go_online("home-b");
+    let export = &format!("{}/export", dev.dir().display());
+    bob.ok(&["export-records", export]);
+    bob.ok(&["import-records", export]);
     ann.post(group, "from after");
     ann.post(kept, "later still");
     assert_eq!(bob.texts(kept), ["later still"]);
