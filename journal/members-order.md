@@ -88,7 +88,7 @@ A guarded text goes to paired devices and exports with the old refusal beside it
 | **The nonce and `after` together** | Chosen. The copy has no `after` left for its order, which `behind` now gives. |
 
 A lost post that returns beside its copy is saved void. Rejecting it would strand its replies, and an audit sees no rejection, so it could not move them to the copy either.
-Its retraction at first left the copy on show, and now takes it. Its revisions, reactions and hidings are not moved. A void channel would take other members' saved posts with it, so both channels stay.
+Its retraction at first left the copy on show, and now takes it. At first its revisions, reactions and hidings were not moved, and both channels stayed. [One rule](twins.md) has replaced those cases.
 
 Copies name the first sending, and not the copy before, since that one may never have reached the host. The search of the log stays, for copies by earlier releases.
 
@@ -109,7 +109,6 @@ A server's queue is spread over all its members and groups, and each pair needs 
 
 - `outbox/order` still works out what may pass what, and `link/waits` still parks and lists the edits that wait for a lost one. The host knows neither, so little of them could go.
 - A post that left its device before that had heard of the ban can be saved. Nothing tells it from one that was written knowing of the failure.
-- A new channel or role that returns after a loss with its proof is made even if a copy was saved meanwhile.
 - A founding whose shard has died stays pending. It may have been saved there, so that is the true answer. It was only read, not played.
 - After a host of 0.1.0, no carrier is given what follows an invite. Chained, it would wait for that host's upgrade, and unchained it could pass the invite.
 - A copy that is retracted with no host in reach and no view of it cannot be tied to its rejected original. That is now done once the host is back, with no need of a sync.

@@ -438,6 +438,50 @@ impl Action {
             _ => [None, None],
         }
     }
+
+    /// The ids of all the things that this action is about: its [names](Self::names), or what it retracts.
+    pub(crate) fn things_mut(&mut self) -> [Option<&mut EditId>; 2] {
+        match self {
+            Self::SetProfile { replaces: a, .. }
+            | Self::RevokeInvite { invite: a }
+            | Self::CloseChannel { channel: a }
+            | Self::LimitChannel { channel: a, .. }
+            | Self::AssignRole { role: a, .. }
+            | Self::Unpin { post: a, .. }
+            | Self::Hide { post: a, .. }
+            | Self::ClearReaction { post: a, .. }
+            | Self::React { post: a, .. }
+            | Self::Retract { post: a } => [Some(a), None],
+            Self::RenameChannel {
+                channel: a,
+                replaces: b,
+                ..
+            }
+            | Self::ChangeRole {
+                role: a,
+                replaces: b,
+                ..
+            }
+            | Self::Revise {
+                post: a,
+                replaces: b,
+                ..
+            } => [Some(a), Some(b)],
+            Self::Pin {
+                post: a, below: b, ..
+            }
+            | Self::MovePin {
+                post: a, below: b, ..
+            }
+            | Self::Post {
+                channel: a,
+                parent: b,
+                ..
+            } => [Some(a), b.as_mut()],
+            Self::Join { invitation } => [invitation.as_mut().map(|given| &mut given.invite), None],
+            _ => [None, None],
+        }
+    }
 }
 
 impl Nonce {

@@ -157,7 +157,7 @@ pub struct Precedent {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub voucher: Option<PublicKey>,
     /// Whether it is a post that its author has barred. An audit says so of a void one, since it
-    /// cannot see a bar that has no entry.
+    /// cannot see a bar that has no entry. It does not say so of one that retracts its twin.
     #[serde(skip)]
     pub is_barred: bool,
 }

@@ -65,6 +65,7 @@ pub fn admit<L: Ledger>(
         is_revoked: run.is_revoked,
         known: known.clone(),
         has_resent: Cell::new(None),
+        has_twins: Cell::new(None),
     };
     let mut answers = Vec::with_capacity(run.edits.len());
     // Someone else must not choose which edits of a run are decided, as a post without its author's join.
@@ -112,6 +113,8 @@ struct Signer {
     known: Author,
     /// Whether they have had a [copy](resends) saved, once that has been looked up.
     has_resent: Cell<Option<bool>>,
+    /// Whether any edit in the group has a [twin](returning::twins), once that has been looked up.
+    has_twins: Cell<Option<bool>>,
 }
 
 fn admit_edit<L: Ledger>(
@@ -173,6 +176,7 @@ fn admit_edit<L: Ledger>(
             strangers::note(ledger, &entry, rules)?;
             returning::abandoned::note(ledger, &entry, rules);
             returning::ranking::note_resumption(ledger, &entry, rules);
+            returning::twins::note(ledger, &entry, run.first_sending(place), rules);
             save(ledger, signer, entry)?
         }
         Err(Halt::Rejected(_)) if let Some(rejection) = overruled => {

@@ -83,7 +83,11 @@ pub(super) fn note<L: Ledger>(
         Freeing(signer.did, link).put(ledger, &true);
     }
     match decided {
-        Decided::Saved { seq, made } => resends::note(ledger, signer, first, *id, seq, made),
+        Decided::Saved { seq, .. } => {
+            if let Some(first) = first {
+                resends::note(ledger, signer, first, seq);
+            }
+        }
         Decided::Rejected(why) => {
             guards::note(
                 ledger,

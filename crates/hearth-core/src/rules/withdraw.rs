@@ -14,8 +14,7 @@ impl<L: Ledger> Case<'_, L> {
         let decided = self.decided(&post)?;
         if let Some(Decided::Saved { made, .. }) = decided {
             let Made::Post(at, owner) = made else {
-                let (twin, _) = self.twin_of(post)?.ok_or(Reason::WrongTarget)?;
-                return self.retract(twin);
+                return Err(Reason::WrongTarget.into());
             };
             ensure(self.signer.known.member == Some(owner), Reason::NotOwner)?;
             unless(

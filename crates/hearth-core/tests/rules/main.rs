@@ -17,5 +17,6 @@ mod revoking;
 mod sealing;
 mod stage;
 mod turns;
+mod twins;
 mod vouching;
 mod waiting;

@@ -11,7 +11,7 @@ fn ban(name: &str, on: bool) -> Action {
     Action::Ban { member, on }
 }
 
-fn invite(host: &mut Host, uses: u32, lasts: u64) -> Kept {
+pub(crate) fn invite(host: &mut Host, uses: u32, lasts: u64) -> Kept {
     let (key, lasts) = (key("invite").public(), Some(lasts));
     let action = Action::CreateInvite {
         key,
@@ -22,7 +22,7 @@ fn invite(host: &mut Host, uses: u32, lasts: u64) -> Kept {
     host.keep("owner", action)
 }
 
-fn join_by(host: &Host, invite: &Kept, name: &str) -> Action {
+pub(crate) fn join_by(host: &Host, invite: &Kept, name: &str) -> Action {
     let (id, group) = (invite.written.id, host.group.unwrap());
     let invitation = Invitation::new(id, &key("invite"), group, &did(name));
     Action::Join {

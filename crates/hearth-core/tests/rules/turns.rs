@@ -3,7 +3,6 @@
 use hearth_core::format::admitted::{mark_epochless, mark_revoked, on_conditions, wrap};
 use hearth_core::*;
 
-use crate::losses::{Host, Kept};
 use crate::stage::*;
 use crate::waiting::waits_for;
 
@@ -62,7 +61,7 @@ fn post_behind(s: &mut Stage, name: &str, guard: EditId) -> Answer {
     s.send(&with(&post, &[], &[guard], Some(name)))
 }
 
-fn copy(s: &Stage, name: &str, first: &Written) -> Written {
+pub(crate) fn copy(s: &Stage, name: &str, first: &Written) -> Written {
     let edit = Edit {
         created_us: 1 << 20,
         nonce: Nonce::of_copies(first.id),
@@ -274,49 +273,6 @@ fn one_sending_of_an_edit_is_saved_whichever_comes_first() {
             assert_eq!(s.send(&loser), rejected(reason, s.head()));
         }
     }
-}
-
-#[test]
-fn a_post_that_returns_beside_another_sending_is_void_and_that_takes_its_replies() {
-    for (lost, since) in [(0, 1), (1, 0), (1, 2)] {
-        let mut host = Host::new();
-        let post = host.post();
-        let first = host.write("ann", post);
-        let [second, third] = ["ann", "ann/phone"].map(|name| copy(&host, name, &first));
-        let mut all = [first, second, third].map(|written| Kept {
-            written,
-            attestations: Vec::new(),
-        });
-        assert!(host.take_back(&mut all[lost]));
-        let (post, twin) = (all[lost].written.id, all[since].written.id);
-        let reply = host.reply(Some(post));
-        let mut reply = host.keep("bob", reply);
-        host.restore();
-        assert!(host.take_back(&mut all[since]));
-        assert!(!host.take_back(&mut all[lost]));
-        assert!(host.take_back(&mut reply));
-        let effect = &host.entry(host.head()).effect;
-        assert!(matches!(effect, Effect::Post(it) if it.parent == Some(0) && it.at.index == 1));
-        let stolen = host.attempt("bob", Action::Retract { post });
-        assert_eq!(stolen, rejected(Reason::NotOwner, None));
-        host.keep("ann", Action::Retract { post });
-        assert_eq!(host.mark(twin).retracted, Some(host.head()));
-    }
-}
-
-#[test]
-#[should_panic = "known issue"]
-fn a_channel_that_returns_beside_its_copy_is_made_once() {
-    let mut host = Host::new();
-    let name = "news".into();
-    let mut lost = host.keep("owner", Action::CreateChannel { name });
-    host.restore();
-    let (written, attestations) = (copy(&host, "owner", &lost.written), Vec::new());
-    assert!(host.take_back(&mut Kept {
-        written,
-        attestations
-    }));
-    assert!(!host.take_back(&mut lost), "known issue");
 }
 
 #[test]

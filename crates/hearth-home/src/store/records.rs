@@ -36,7 +36,7 @@ pub(crate) fn put(db: &Connection, group: GroupId, body: &Body) -> Result<(), Er
         let sql = "DELETE FROM tombstones WHERE post = ? AND owner = ? AND grp = ?";
         execute(db, sql, key(group, &uri))?;
     }
-    if get(db, group, &BodyRef { uri, cid })?.is_some() {
+    if get_as_filed(db, group, &BodyRef { uri, cid })?.is_some() {
         return Ok(());
     }
     let (post, owner, group) = key(group, &uri);
@@ -45,8 +45,22 @@ pub(crate) fn put(db: &Connection, group: GroupId, body: &Body) -> Result<(), Er
     execute(db, "INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?)", row).map(drop)
 }
 
-/// One version of one post.
+/// One version of one post. It may have been written for a sending whose [twin](resends::twins) that is.
 pub(crate) fn get(db: &Connection, group: GroupId, at: &BodyRef) -> Result<Option<Body>, Error> {
+    let filed = get_as_filed(db, group, at)?;
+    if filed.is_some() || is_retracted(db, group, &at.uri)? {
+        return Ok(filed);
+    }
+    for uri in resends::twins(db, &at.uri)? {
+        if let Some(body) = get_as_filed(db, group, &BodyRef { uri, ..*at })? {
+            let uri = at.uri;
+            return Ok(Some(Body { uri, ..body }));
+        }
+    }
+    Ok(None)
+}
+
+fn get_as_filed(db: &Connection, group: GroupId, at: &BodyRef) -> Result<Option<Body>, Error> {
     let sql = "SELECT substr(bytes, 1, size), uncached FROM records JOIN slots USING (slot)
                WHERE post = ? AND owner = ? AND grp = ? AND cid = ?";
     let (post, owner, group) = key(group, &at.uri);
@@ -104,10 +118,11 @@ pub(crate) fn retract(db: &Connection, group: GroupId, uri: &PostUri) -> Result<
 }
 
 /// Erases every version of a post, with its attachments, on the word of one of its owner's devices.
-/// So go its [copies](resends::copies), if it was sent again.
+/// So go its [copies](resends::copies) and [twins](resends::twins), if it was sent again.
 pub(crate) fn obey(db: &Connection, group: GroupId, uri: &PostUri) -> Result<(), Error> {
     erase(db, group, uri)?;
-    (resends::copies(db, uri)?.iter()).try_for_each(|copy| erase(db, group, copy))
+    let others = [resends::copies(db, uri)?, resends::twins(db, uri)?];
+    (others.iter().flatten()).try_for_each(|other| erase(db, group, other))
 }
 
 fn erase(db: &Connection, group: GroupId, uri: &PostUri) -> Result<(), Error> {

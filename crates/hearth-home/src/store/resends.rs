@@ -122,6 +122,30 @@ pub(super) fn copies(db: &Connection, uri: &PostUri) -> Result<Vec<PostUri>, Err
     Ok(copies)
 }
 
+/// The other sendings of a saved post that have been saved too, which takes a loss. The host makes one
+/// post of them all, under the id of whichever it had first.
+pub(super) fn twins(db: &Connection, uri: &PostUri) -> Result<Vec<PostUri>, Error> {
+    let is_saved = |it: &Stored| matches!(it.fate, Fate::Decided(Verdict::Saved(_)));
+    let post = edits::get(db, uri.post)?.filter(|it| it.author == uri.owner && is_saved(it));
+    let Some(post) = post else {
+        return Ok(Vec::new());
+    };
+    let mut others = with_nonce(db, &uri.owner, Nonce::of_copies(uri.post))?;
+    if let Some(first) = post.edit.first_sending() {
+        others.extend(with_nonce(db, &uri.owner, post.edit.nonce)?);
+        others.extend(edits::get(db, first)?.filter(|it| it.author == uri.owner));
+    }
+    let mut twins = Vec::new();
+    for other in others
+        .iter()
+        .filter(|it| it.id() != uri.post && is_post(it))
+    {
+        let was_saved = is_saved(other) || attestations::says_saved(db, other.id())?;
+        twins.extend(other.uri().filter(|_| was_saved));
+    }
+    Ok(twins)
+}
+
 /// Whether an edit neither stands nor may return after a loss.
 fn has_failed(db: &Connection, stored: &Stored) -> Result<bool, Error> {
     Ok(!(stored.stands() || stored.is_stranded() || attestations::says_saved(db, stored.id())?))

@@ -120,7 +120,8 @@ impl Context {
         self.previous = Some(id);
     }
 
-    /// Writes the fields of a common kind and returns its first byte, or else writes nothing.
+    /// Writes the fields of a common kind and returns its first byte, or else writes nothing. An id is
+    /// written once, so that fails for an edit which knows its channel or post by another name.
     fn pack(&mut self, out: &mut Vec<u8>, edit: &Edit, effect: &Effect) -> Option<u8> {
         let now_us = edit.created_us;
         let mut tag = match (&edit.action, effect) {
@@ -130,7 +131,11 @@ impl Context {
                     channel, parent, ..
                 },
                 Effect::Post(post),
-            ) if parent.is_some() == post.parent.is_some() => {
+            ) if parent.is_some() == post.parent.is_some()
+                && self
+                    .channel(post.at.channel)
+                    .is_none_or(|it| it == *channel) =>
+            {
                 let mut tag = POST;
                 put_at(out, post.at);
                 if self.channel(post.at.channel).is_none() {
@@ -146,7 +151,9 @@ impl Context {
                 }
                 tag
             }
-            (Action::Revise { post, replaces, .. }, Effect::Revise(revised)) => {
+            (Action::Revise { post, replaces, .. }, Effect::Revise(revised))
+                if *post == revised.post =>
+            {
                 put_at(out, revised.at);
                 put_id(out, now_us, post);
                 put_content(out, revised.cid, revised.size);
@@ -164,7 +171,6 @@ impl Context {
                 out.put_bytes(change.emoji.as_bytes());
                 REACT | flag(FIRST, change.on) | flag(SECOND, change.overflow)
             }
-            // The retraction of a void post takes its twin.
             (
                 Action::Retract { post },
                 Effect::Retract {
@@ -372,4 +378,68 @@ fn take_id(bytes: &mut Take, near_us: u64) -> Result<EditId, Error> {
     id[..8].copy_from_slice(&bytes.offset(near_us)?.to_be_bytes());
     id[8..].copy_from_slice(bytes.array::<20>()?);
     Ok(EditId(id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_edit_that_knows_its_channel_or_post_by_another_name_is_read_as_it_was_signed() {
+        let (at, content) = (
+            PostAt {
+                channel: 0,
+                index: 0,
+            },
+            Content::of(b"text"),
+        );
+        let (Content { cid, size }, parent) = (content, None);
+        let [twin, other] = [1, 2].map(|byte| EditId([byte; 28]));
+        let post = |channel| {
+            let action = Action::Post {
+                channel,
+                content,
+                parent: None,
+            };
+            (
+                action,
+                Effect::Post(Posted {
+                    at,
+                    cid,
+                    size,
+                    parent,
+                }),
+            )
+        };
+        let revision = (
+            Action::Revise {
+                post: other,
+                replaces: other,
+                content,
+            },
+            Effect::Revise(Revised {
+                at,
+                post: twin,
+                cid,
+                size,
+            }),
+        );
+        let (id, mut bytes, mut written) = (EditId([0; 28]), Vec::new(), Vec::new());
+        let mut context = Context::default();
+        for (action, effect) in [post(twin), post(other), post(twin), revision] {
+            let edit = Edit {
+                created_us: 0,
+                nonce: Nonce([0; 8]),
+                after: None,
+                action,
+            };
+            context.put(&mut bytes, id, &edit, &Blob::of(&edit), &effect);
+            written.push((Blob::of(&edit), Some((id, effect))));
+        }
+        let (mut context, mut bytes) = (Context::default(), Take(&bytes));
+        for expected in written {
+            let record = context.take(&mut bytes).unwrap();
+            assert_eq!((record.edit(), record.saved().unwrap()), expected);
+        }
+    }
 }

@@ -356,3 +356,36 @@ fn a_lost_copy_that_returns_beside_another_is_not_shown_and_its_retraction_takes
         dev.until_erased(name, text);
     }
 }
+
+#[test]
+fn what_was_lost_with_such_a_copy_goes_to_the_one_that_is_shown() {
+    let (mut dev, text) = (Dev::start(), "as it was revised");
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    a.ok(&["timeout", group, &b.did(), "1h"]);
+    let post = b.expect(REJECTED, &["post", group, "general", "first", "--no-cache"]);
+    let laptop = dev.add_paired(&b, "laptop");
+    laptop.fresh(&["group", "show", group]);
+    let resend = ["resend", &post.text("id")];
+    a.ok(&["timeout", group, &b.did(), "0"]);
+    dev.kill("laptop");
+    dev.back_up_host();
+    let lost = b.ok(&resend);
+    let revision = b.ok(&["revise", &lost.text("uri"), text]);
+    until_proved(&dev, &b, &revision);
+    dev.kill("home-b");
+    dev.lose_all_since_the_backup();
+
+    dev.restart("laptop");
+    dev.until_noticed("laptop");
+    let twin = laptop.queue(&resend);
+    assert_eq!(laptop.verdict(&twin)["status"], "saved");
+    dev.restart("home-b");
+    until_saved_again(&dev, "home-b", &b, &revision);
+    eventually("its owner gives the text", || a.texts(group) == [text]);
+    assert_eq!(a.fresh(&["audit", group])["sound"], true);
+    laptop.ok(&["retract", &twin.text("uri")]);
+    for name in ["home-b", "laptop"] {
+        dev.until_erased(name, text);
+    }
+}

@@ -266,7 +266,7 @@ impl<L: Ledger> Case<'_, L> {
         self.pin(actor, list, post, below, is_pinned, names)
     }
 
-    /// A reply whose parent is abandoned, or void with no twin in its channel, stands alone.
+    /// A reply stands alone if its parent is abandoned or void, or is a twin in another channel.
     fn post_again(
         &mut self,
         channel: EditId,
@@ -275,14 +275,8 @@ impl<L: Ledger> Case<'_, L> {
     ) -> Ruling<Effect, L> {
         let channel = self.needs_channel(channel)?;
         let named = parent.map(|id| self.awaits(id)).transpose()?.flatten();
-        let parent = match (as_post(named), parent) {
-            (Ok((at, _)), _) => Some(at),
-            (_, Some(id)) => {
-                (self.twin_of(id)?.map(|(_, at)| at)).filter(|at| at.channel == channel)
-            }
-            _ => None,
-        };
-        let parent = parent.map(|at| at.index);
+        let parent = as_post(named).ok().filter(|(at, _)| at.channel == channel);
+        let parent = parent.map(|(at, _)| at.index);
         let index = self.page(PageKey::Count(channel))?.count();
         let index = index.expect("a count's key holds a count");
         ensure(index < limits::POSTS, Reason::LimitReached)?;

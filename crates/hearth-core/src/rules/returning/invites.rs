@@ -73,6 +73,15 @@ impl<L: Ledger> Case<'_, L> {
         Ok(())
     }
 
+    /// Takes from its twin what has been taken from the returning invite, and ends that if it was revoked.
+    pub(super) fn hand_on_uses(&mut self, twin: EditId) -> Ruling<Effect, L> {
+        let spent = self.spent(self.id)?;
+        self.spend(twin, spent)?;
+        let is_held = self.core()?.invites.iter().any(|held| held.id == twin);
+        ensure(spent == u32::MAX && is_held, Reason::NoChange)?;
+        Ok(Effect::RevokeInvite { invite: twin })
+    }
+
     pub(super) fn spent(&mut self, invite: EditId) -> Ruling<u32, L> {
         let spent = Spent(invite).get(self.ledger).map_err(Halt::Storage)?;
         Ok(spent.unwrap_or(0))

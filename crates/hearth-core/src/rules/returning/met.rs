@@ -3,6 +3,7 @@
 use super::invites::Spent;
 use super::ranking::{Contest, PastOf, Ranking, Value};
 use super::trail::Subject;
+use super::twins;
 use crate::rules::{Barred, Decided, Ledger, Memo};
 use crate::{Action, Closes, EditId, NamedClosing, OpenRun, PageKey, Reason, Seq, Standing};
 
@@ -37,6 +38,7 @@ pub(in crate::rules) fn is_met<L: Ledger>(
             Ok(bar.is_some_and(|it| it.cause.is_some()))
         }
         Closes::Invite { invite } => {
+            let invite = twins::resolve(ledger, invite)?;
             let core = ledger.page(PageKey::Core)?.core();
             let is_held = core.is_some_and(|core| core.invites.iter().any(|it| it.id == invite));
             let is_spent = Spent(invite).get(ledger)? == Some(u32::MAX);

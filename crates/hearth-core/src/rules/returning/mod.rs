@@ -15,12 +15,13 @@ mod reactions;
 mod standing;
 pub(super) mod tightened;
 mod trail;
+pub(super) mod twins;
 
 pub(super) use self::met::{closing_behind, is_claim_met, is_met, is_replaced_by, stand_in};
 use self::ranking::{Past, PastOf};
 use self::trail::{Rank, Since};
 use super::decide::{Case, Halt, Named, Ruling};
-use super::{Barred, Decided, Ledger, Memo, ORDER_SINCE_RULES, seal};
+use super::{Barred, Decided, Ledger, Memo, seal};
 use crate::{Action, Edit, EditId, Effect, Entry, OpenRun, Precedent, Reason, Verdict, Wait};
 
 impl Entry {
@@ -43,7 +44,9 @@ fn wait<T, E>() -> Result<T, Halt<E>> {
 impl<L: Ledger> Case<'_, L> {
     /// Decides an edit by what is known of its past, which is usually that it has none.
     pub(super) fn judge(&mut self, run: &OpenRun, place: usize) -> Ruling<Effect, L> {
-        let (edit, shown) = (&run.edits[place].1, run.precedent.as_ref());
+        let renamed = self.naming_twins(&run.edits[place].1)?;
+        let edit = renamed.as_ref().unwrap_or(&run.edits[place].1);
+        let shown = run.precedent.as_ref();
         let mut named = None;
         if self.ranks(&edit.action) && !shown.is_some_and(Precedent::proves_saving) {
             let past = PastOf(self.id).get(self.ledger).map_err(Halt::Storage)?;
@@ -100,10 +103,11 @@ impl<L: Ledger> Case<'_, L> {
         if let Some(bar) = self.tombstone(Barred::Edit(self.id))? {
             return Err(Reason::Abandoned.by(bar.cause).into());
         }
+        if let Some(effect) = self.beside_other_sendings(&edit.action, first_sending, precedent)? {
+            return Ok(effect);
+        }
         if matches!(edit.action, Action::Post { .. })
-            && (self.rules >= ORDER_SINCE_RULES && self.yields_to_twin(first_sending)?
-                || precedent.is_barred
-                || self.tombstone(Barred::Post(self.id))?.is_some())
+            && self.stays_retracted(first_sending, precedent)?
         {
             return Ok(void(self.id));
         }

@@ -198,6 +198,7 @@ fn shown_by<L: Ledger>(
     action: &Action,
 ) -> Result<Vec<Awaited>, L::Error> {
     let did = run.run.author;
+    let action = &returning::twins::renamed(ledger, action)?;
     let core = ledger.page(PageKey::Core)?.core();
     let core = core.expect("the core's key holds the core");
     let members = match *action {

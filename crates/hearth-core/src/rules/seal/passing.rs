@@ -1,9 +1,9 @@
 //! What may pass a seal. The rest waits, and gets no verdict from a state that is known to be partial.
 
 use super::Vouched;
-use crate::page::{Core, Seal};
+use crate::page::Seal;
 use crate::rules::decide::{Case, Halt, Ruling};
-use crate::rules::returning::{tightened, void};
+use crate::rules::returning::{tightened, twins, void};
 use crate::rules::{Ledger, Memo};
 use crate::{Action, Class, Closes, Did, Effect, Profile, PublicKey, Reason, Wait};
 
@@ -24,19 +24,6 @@ fn would_stop(seal: &Seal, did: Did, key: PublicKey, action: &Action) -> bool {
         _ if action.class() == Class::Withdrawal => is_revoked,
         _ => is_revoked || seal.misses_parting_of(did),
     }
-}
-
-/// Whether an action is a join by a way that a claimed closing would shut.
-fn would_shut_out(core: &Core, seal: &Seal, action: &Action) -> bool {
-    let Action::Join { invitation } = action else {
-        return false;
-    };
-    seal.claimed.iter().any(|it| match it.closing.closes {
-        Closes::Profile { open } => core.profile.open && !open,
-        Closes::Door {} => !core.door.approval,
-        Closes::Invite { invite } => invitation.as_ref().is_some_and(|it| it.invite == invite),
-        Closes::Standing { .. } | Closes::Key { .. } => false,
-    })
 }
 
 /// Whether an action lets someone read or rule, or cannot be undone. A closing that returned after it
@@ -79,14 +66,12 @@ impl<L: Ledger> Case<'_, L> {
         usual: impl FnOnce(&mut Self) -> Ruling<Effect, L>,
     ) -> Ruling<Effect, L> {
         let (id, did, key) = (self.id, self.signer.did, self.signer.key);
-        let is_welcome = matches!(action, Action::Join { .. })
-            && self.core()?.seal.is_some()
-            && self.is_welcome(id)?;
+        let is_shut_out = self.would_be_shut_out(action)? && !self.is_welcome(id)?;
         let core = self.core()?;
         let Some(seal) = core.seal.as_deref() else {
             return usual(self).or_else(|halt| self.void_if_needless(action, halt));
         };
-        if would_stop(seal, did, key, action) || !is_welcome && would_shut_out(core, seal, action) {
+        if would_stop(seal, did, key, action) || is_shut_out {
             return Err(sealed());
         }
         if action.class() == Class::Withdrawal {
@@ -113,6 +98,30 @@ impl<L: Ledger> Case<'_, L> {
             }
             other => other,
         }
+    }
+
+    /// Whether an action is a join by a way that a claimed closing would shut.
+    fn would_be_shut_out(&mut self, action: &Action) -> Ruling<bool, L> {
+        let Action::Join { invitation } = action else {
+            return Ok(false);
+        };
+        let core = self.core()?;
+        let (is_open, needs_approval) = (core.profile.open, core.door.approval);
+        let claimed = core.seal.iter().flat_map(|it| &it.claimed);
+        for closes in Vec::from_iter(claimed.map(|it| it.closing.closes)) {
+            let shuts = match (closes, invitation) {
+                (Closes::Profile { open }, _) => is_open && !open,
+                (Closes::Door {}, _) => !needs_approval,
+                (Closes::Invite { invite }, Some(given)) => {
+                    twins::resolve(self.ledger, invite).map_err(Halt::Storage)? == given.invite
+                }
+                _ => false,
+            };
+            if shuts {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// An edit that tightens, and finds that so already, may answer a lost one that is still to come. So it

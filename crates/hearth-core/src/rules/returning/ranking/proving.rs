@@ -107,6 +107,7 @@ impl<L: Ledger> Case<'_, L> {
             is_revoked: self.signer.is_revoked && key == self.signer.key,
             known: self.signer.known.clone(),
             has_resent: self.signer.has_resent.clone(),
+            has_twins: self.signer.has_twins.clone(),
         };
         let mut case = Case {
             ledger: &mut *self.ledger,

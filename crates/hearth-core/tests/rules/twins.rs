@@ -1,0 +1,329 @@
+//! An edit that returns beside another of its sendings makes nothing, and names what that one made.
+
+use hearth_core::*;
+
+use crate::losses::{Host, Kept};
+use crate::returning::{invite, join_by};
+use crate::stage::*;
+use crate::turns::copy;
+
+fn unproved(written: Written) -> Kept {
+    let attestations = Vec::new();
+    Kept {
+        written,
+        attestations,
+    }
+}
+
+/// Plays a story twice: with the first sending of an edit lost and its copy saved since, and the other
+/// way round. `before` gets the lost one's id, and writes the edits that are lost with it. `after` gets
+/// both sendings, and those edits.
+fn both_ways(
+    (name, action): (&str, impl Fn(&Host) -> Action),
+    before: impl Fn(&mut Host, EditId) -> Vec<Kept>,
+    after: impl Fn(&mut Host, &mut Kept, &mut Kept, Vec<Kept>),
+) {
+    for loses_the_copy in [false, true] {
+        let mut host = Host::new();
+        let action = action(&host);
+        let first = host.draft(name, action);
+        let mut sendings = [unproved(copy(&host, name, &first.written)), first];
+        sendings.rotate_left(usize::from(!loses_the_copy));
+        let [mut lost, mut since] = sendings;
+        assert!(host.take_back(&mut lost));
+        let others = before(&mut host, lost.written.id);
+        host.restore();
+        assert!(host.take_back(&mut since));
+        after(&mut host, &mut lost, &mut since, others);
+    }
+}
+
+fn news(_: &Host) -> Action {
+    let name = "news".into();
+    Action::CreateChannel { name }
+}
+
+fn post_in(channel: EditId) -> Action {
+    let (content, parent) = (Content::of(b"news"), None);
+    Action::Post {
+        channel,
+        content,
+        parent,
+    }
+}
+
+fn read_only(channel: EditId, on: bool) -> Action {
+    let (read_only, slow) = (Some(on), None);
+    Action::LimitChannel {
+        channel,
+        read_only,
+        slow,
+    }
+}
+
+#[track_caller]
+fn take_all_back(host: &mut Host, all: &mut [Kept]) {
+    for (place, kept) in all.iter_mut().enumerate() {
+        assert!(host.take_back(kept), "edit {place} is void");
+    }
+}
+
+#[test]
+fn a_channel_that_returns_beside_its_copy_is_made_once() {
+    both_ways(
+        ("owner", news),
+        |host, channel| {
+            let (replaces, name) = (channel, "notices".into());
+            let rename = Action::RenameChannel {
+                channel,
+                replaces,
+                name,
+            };
+            vec![
+                host.keep("ann", post_in(channel)),
+                host.keep("mod", rename),
+                host.keep("mod", Action::CloseChannel { channel }),
+            ]
+        },
+        |host, lost, since, mut others| {
+            assert!(matches!(host.submit(&mut others[0]), Answer::Retry(_)));
+            assert!(!host.take_back(lost));
+            host.keep("bob", post_in(lost.written.id));
+            take_all_back(host, &mut others);
+            let [_, channel] = &host.core().channels[..] else {
+                panic!("it is made twice");
+            };
+            assert_eq!((channel.id, &*channel.name), (since.written.id, "notices"));
+            assert_eq!(channel.closed, Some(host.head()));
+            assert_eq!(host.ledger.pages[&PageKey::Count(1)].count(), Some(2));
+        },
+    );
+}
+
+#[test]
+fn a_lifting_by_one_name_does_not_loosen_a_limit_that_was_set_by_the_other() {
+    both_ways(
+        ("owner", news),
+        |host, id| Vec::from([true, false].map(|on| host.keep("mod", read_only(id, on)))),
+        |host, lost, since, others| {
+            host.keep("owner", read_only(since.written.id, true));
+            host.take_back(lost);
+            for mut kept in others {
+                assert!(!host.take_back(&mut kept));
+            }
+            assert!(host.core().channels[1].read_only.is_some());
+        },
+    );
+}
+
+#[test]
+fn a_role_that_returns_beside_its_copy_is_made_once_and_keeps_its_holders_and_changes() {
+    let spec = |permissions| role("helpers", 5, permissions);
+    let assign = |role, name, on| {
+        let member = did(name);
+        Action::AssignRole { role, member, on }
+    };
+    let create = |_: &Host| Action::CreateRole {
+        spec: spec(&[Permission::Pin, Permission::Ban]),
+    };
+    both_ways(
+        ("owner", create),
+        |host, role| {
+            let (replaces, spec) = (role, spec(&[Permission::Pin]));
+            let change = Action::ChangeRole {
+                role,
+                replaces,
+                spec,
+            };
+            let all = [assign(role, "ann", true), change];
+            Vec::from(all.map(|it| host.keep("owner", it)))
+        },
+        |host, lost, since, mut others| {
+            host.keep("owner", assign(since.written.id, "bob", true));
+            assert!(!host.take_back(lost));
+            take_all_back(host, &mut others);
+            assert_eq!(host.core().roles.len(), 2);
+            assert_eq!(host.core().roles[1].spec, spec(&[Permission::Pin]));
+            assert_eq!(host.member("ann").unwrap().roles, [1]);
+            host.keep("owner", assign(lost.written.id, "bob", false));
+            assert!(host.member("bob").unwrap().roles.is_empty());
+        },
+    );
+}
+
+#[test]
+fn an_invite_that_returns_beside_its_copy_has_its_uses_once_and_stays_revoked() {
+    for (revokes, is_early) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut host = Host::new();
+        let (replaces, profile) = (host.core().profile_version.unwrap().id, profile(false));
+        host.keep("owner", Action::SetProfile { replaces, profile });
+        host.back_up();
+        let mut lost = invite(&mut host, 1, 3_600_000);
+        let invite = lost.written.id;
+        let (name, action) = match revokes {
+            true => ("mod", Action::RevokeInvite { invite }),
+            false => ("eve", join_by(&host, &lost, "eve")),
+        };
+        let mut taking = host.keep(name, action);
+        host.restore();
+        let mut since = unproved(copy(&host, "owner", &lost.written));
+        assert!(host.take_back(&mut since));
+        let mut order = [&mut taking, &mut lost];
+        order.rotate_left(usize::from(!is_early));
+        for kept in order {
+            host.take_back(kept);
+        }
+        for invite in [&lost, &since] {
+            let join = join_by(&host, invite, "zed");
+            let answer = host.attempt("zed", join);
+            assert_eq!(answer, rejected(Reason::InviteInvalid, None));
+        }
+        let is_listed = is_early && !revokes;
+        assert_eq!(host.core().invites.len(), usize::from(is_listed));
+    }
+}
+
+#[test]
+fn a_post_that_returns_beside_another_sending_is_void_and_that_takes_its_replies() {
+    for (lost, since) in [(0, 1), (1, 0), (1, 2)] {
+        let mut host = Host::new();
+        let post = host.post();
+        let first = host.write("ann", post);
+        let [second, third] = ["ann", "ann/phone"].map(|name| copy(&host, name, &first));
+        let mut all = [first, second, third].map(|written| Kept {
+            written,
+            attestations: Vec::new(),
+        });
+        assert!(host.take_back(&mut all[lost]));
+        let (post, twin) = (all[lost].written.id, all[since].written.id);
+        let reply = host.reply(Some(post));
+        let mut reply = host.keep("bob", reply);
+        host.restore();
+        assert!(host.take_back(&mut all[since]));
+        assert!(!host.take_back(&mut all[lost]));
+        assert!(host.take_back(&mut reply));
+        let effect = &host.entry(host.head()).effect;
+        assert!(matches!(effect, Effect::Post(it) if it.parent == Some(0) && it.at.index == 1));
+        let stolen = host.attempt("bob", Action::Retract { post });
+        assert_eq!(stolen, rejected(Reason::NotOwner, None));
+        host.keep("ann", Action::Retract { post });
+        assert_eq!(host.mark(twin).retracted, Some(host.head()));
+    }
+}
+
+#[test]
+fn the_twin_takes_its_revisions_reactions_pins_and_hidings_too() {
+    both_ways(
+        ("ann", |host: &Host| host.post()),
+        |host, post| {
+            let first = host.keep("ann", revise(post, post));
+            let second = host.keep("ann", revise(post, first.written.id));
+            vec![
+                first,
+                second,
+                host.keep("bob", react(post, true)),
+                host.keep("mod", pin(post, None)),
+                host.keep("mod", Action::Hide { post, on: true }),
+            ]
+        },
+        |host, lost, since, mut others| {
+            assert!(!host.take_back(lost));
+            take_all_back(host, &mut others);
+            let mark = host.mark(since.written.id);
+            assert_eq!(mark.revision.unwrap().id, others[1].written.id);
+            assert_eq!((mark.reactions.len(), mark.hidden), (1, Some(host.head())));
+            assert_eq!(host.pinned(), [since.written.id]);
+        },
+    );
+}
+
+#[test]
+fn a_revision_follows_one_that_has_returned_beside_its_copy() {
+    let mut host = Host::new();
+    let post = host.post();
+    let post = host.keep("ann", post).written.id;
+    host.back_up();
+    let mut lost = host.keep("ann", revise(post, post));
+    let mut next = host.keep("ann", revise(post, lost.written.id));
+    host.restore();
+    let mut since = unproved(copy(&host, "ann", &lost.written));
+    assert!(host.take_back(&mut since) && !host.take_back(&mut lost));
+    assert!(host.take_back(&mut next));
+    assert_eq!(host.mark(post).revision.unwrap().history.len(), 2);
+}
+
+#[test]
+fn a_retraction_that_is_back_before_its_post_takes_the_twin() {
+    both_ways(
+        ("ann", |host: &Host| host.post()),
+        |host, post| vec![host.keep("ann", Action::Retract { post })],
+        |host, lost, since, mut retraction| {
+            take_all_back(host, &mut retraction);
+            host.take_back(lost);
+            assert_eq!(host.mark(since.written.id).retracted, Some(host.head()));
+        },
+    );
+}
+
+#[test]
+fn so_does_one_that_was_rejected_since_a_carrier_had_brought_the_post_with_no_proof() {
+    both_ways(
+        ("ann", |host: &Host| host.post()),
+        |_, _| Vec::new(),
+        |host, lost, since, _| {
+            let post = lost.written.id;
+            assert!(matches!(host.replay(lost), Answer::Rejected(_)));
+            let answer = host.attempt("ann", Action::Retract { post });
+            assert_eq!(answer, rejected(Reason::DependencyRejected, None));
+            assert_eq!(host.mark(since.written.id).retracted, None);
+            host.take_back(lost);
+            assert_eq!(host.mark(since.written.id).retracted, Some(host.head()));
+        },
+    );
+}
+
+#[test]
+fn after_two_losses_a_retracted_post_is_shown_in_no_order_of_return() {
+    let orders = [
+        [0, 1, 2],
+        [0, 2, 1],
+        [1, 0, 2],
+        [1, 2, 0],
+        [2, 0, 1],
+        [2, 1, 0],
+    ];
+    for order in orders {
+        both_ways(
+            ("ann", |host: &Host| host.post()),
+            |host, post| vec![host.keep("ann", Action::Retract { post })],
+            |host, lost, since, retraction| {
+                host.restore();
+                let mut all = [lost.clone(), since.clone(), retraction[0].clone()];
+                for place in order {
+                    host.take_back(&mut all[place]);
+                }
+                let entries = host.ledger.entries.iter();
+                let posts = entries.filter(|it| matches!(it.effect, Effect::Post(_)));
+                for post in Vec::from_iter(posts.map(|it| it.id)) {
+                    assert!(host.mark(post).retracted.is_some(), "{order:?}");
+                }
+            },
+        );
+    }
+}
+
+#[test]
+fn nobody_gets_anothers_channel_by_claiming_to_send_it_again() {
+    for claim_is_lost in [false, true] {
+        let mut host = Host::new();
+        let action = news(&host);
+        let first = host.draft("owner", action);
+        let mut all = [unproved(copy(&host, "mod", &first.written)), first];
+        all.rotate_left(usize::from(!claim_is_lost));
+        assert!(host.take_back(&mut all[0]));
+        host.restore();
+        all.reverse();
+        take_all_back(&mut host, &mut all);
+        assert_eq!(host.core().channels.len(), 3);
+    }
+}
