@@ -71,7 +71,9 @@ the newer one counts. A machine with one volume has no such place, which is [the
 
 **`remove`** left the signing key and the admin token valid. Replacing both at every removal was the simplest rule, but a new key makes every client reconnect, and a new token stops a remote backup until it is given that.
 So a node that runs erases both, as it does its bodies, and they are replaced only if it was away. The token travels with the key, so it reaches nodes that are down. The replacement is an order, so a restore keeps it.
-For 30 days after a disaster `remove` replaces only the token: dead nodes are usually removed just then, and a new key would void the proofs of every member who has yet to return.
+For 30 days after a disaster `remove` at first replaced only the token, and warned: dead nodes are usually removed just then, and a new key would void the proofs of every member who has yet to return.
+That left a stolen key valid by default. We then asked whether vouching lets the key always be replaced, and it does not. A vouched post is checked as a new one, so it is lost if its author was banned or its channel closed since.
+To accept it unchecked would let a banned member who holds the stolen key post at will, with the same bytes. Only the operator knows where the disk is, so the command now refuses until they have chosen.
 
 **A wrong guess about the token.** It first had no version of its own, and the authority's copy of the key left it out. A review replaced both while node 1 was down, and recovered from node 1 alone. `recover` gave it the newest key,
 so it never asked for more, and took the stolen token for good. A token now has its own date and the newer one wins, whatever the key. The date begins with the key's serial, so a thief cannot post one that nothing outranks.

@@ -230,3 +230,17 @@ fn a_forged_unban_does_not_outrank_a_ban_that_is_still_away() {
     let is_banned = host.standing("bob") == Some(Standing::Banned);
     assert!(is_banned, "no system can fix this");
 }
+
+#[test]
+#[should_panic = "no system can fix"]
+fn a_post_whose_proof_has_a_replaced_key_returns_after_its_authors_ban() {
+    let mut host = Host::new();
+    let post = host.post();
+    let mut lost = host.keep("ann", post);
+    host.restore();
+    host.replace_key();
+    let (member, on) = (did("ann"), true);
+    host.keep("owner", Action::Ban { member, on });
+    let answer = host.vouch("ann", &mut lost);
+    assert!(matches!(answer, Answer::Saved(_)), "no system can fix");
+}

@@ -108,7 +108,7 @@ fn assert_refused(dev: &Dev, stolen: &str) {
 }
 
 #[test]
-fn no_stolen_token_is_valid_after_a_recovery() {
+fn after_a_recovery_no_stolen_token_is_valid_and_the_operator_chooses_whether_the_key_is() {
     let mut dev = Dev::start();
     join(&mut dev);
     dev.order("node-1", &["drain", "4", "--no-wait"]);
@@ -136,12 +136,31 @@ fn no_stolen_token_is_valid_after_a_recovery() {
     });
     assert_refused(&dev, &stolen);
 
-    // The key is kept for the proofs that it has signed, but no proof rests on the token.
     let (stolen, serial) = (
         steal_token(&dev),
         look(&dev, "node-1", "/status")["serial"].take(),
     );
-    dev.order("node-1", &["remove", "4"]);
+    let unchosen = dev.operate("node-1", &["remove", "4"]);
+    assert!(
+        unchosen.code != 0 && unchosen.err.contains("--replace-key"),
+        "{unchosen:?}"
+    );
+    assert_eq!(unchosen.out, "", "it refuses before it has done anything");
+    let both = dev.operate("node-1", &["remove", "4", "--keep-key", "--replace-key"]);
+    assert!(both.err.contains("cannot be used with"), "{both:?}");
+    dev.order("node-1", &["status", &stolen]);
+
+    // No proof rests on the token, so it goes either way.
+    dev.order("node-1", &["remove", "4", "--keep-key"]);
     assert_refused(&dev, &stolen);
     assert_eq!(look(&dev, "node-1", "/status")["serial"], serial);
+
+    let stolen = steal_token(&dev);
+    dev.order("node-1", &["remove", "4", "--replace-key"]);
+    assert_refused(&dev, &stolen);
+    for node in NODES {
+        eventually("it disowns the old key", || {
+            look(&dev, node, "/status")["leastSerial"].as_u64() > serial.as_u64()
+        });
+    }
 }

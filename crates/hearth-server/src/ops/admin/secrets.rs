@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use clap::Args;
 use hearth_core::Warrant;
 use hearth_replica::NodeId;
 use hearth_replica::catalog::Order;
@@ -27,9 +28,54 @@ pub(crate) fn replace_key(record: &OrderArgs, with_token: bool) -> Result<()> {
     replace(record, record.node.client()?, authority, with_token)
 }
 
-/// Replaces both, since `node` was removed while it could not be made to erase them.
-pub(crate) fn replace_after_removal(record: &OrderArgs, node: NodeId) -> Result<()> {
+/// What is to become of the secrets of a node that is removed while it cannot be made to erase them.
+#[derive(Debug, Args)]
+#[group(multiple = false)]
+pub(crate) struct Disposal {
+    /// Replaces the signing key and the admin token if the node is away, even just after a restore or a
+    /// recovery. Lost edits that have yet to return are then checked as new ones.
+    #[arg(long)]
+    replace_key: bool,
+    /// Replaces only the admin token if the node is away. Whoever has its disk can still sign for the host.
+    #[arg(long)]
+    keep_key: bool,
+    /// Keeps the signing key and the admin token, though the node is away and cannot erase them.
+    #[arg(long)]
+    pub(crate) keep_secrets: bool,
+}
+
+impl Disposal {
+    /// Fails if lost edits may still be returning, and the operator has not chosen. A thief's forgery has
+    /// the same bytes as a true proof by the old key, so only they can tell which is the greater risk.
+    pub(crate) fn check(&self, client: &AdminClient, node: NodeId) -> Result<()> {
+        if self.replace_key || self.keep_key || self.keep_secrets {
+            return Ok(());
+        }
+        // A later epoch's number is at least the time of its beginning, in seconds.
+        let began_s: u64 = serde_json::from_value(client.get::<Value>("/status")?["epoch"].take())?;
+        ensure!(
+            own_ms() / 1000 >= began_s + RETURNING.as_secs(),
+            "node {node} cannot be made to erase the signing key, and edits that were lost in the \
+             last restore or recovery may still return by that key's proofs. Run this again with \
+             one of these:\n  \
+             --replace-key   if its disk may be in other hands. Lost edits that have yet to return \
+             are then checked as new ones, and some can be rejected\n  \
+             --keep-key      if it is not. Only the admin token is replaced\n  \
+             --keep-secrets  if you have erased it"
+        );
+        Ok(())
+    }
+}
+
+/// Replaces them as `disposal` says, since `node` was removed while it could not be made to erase them.
+pub(crate) fn replace_after_removal(
+    record: &OrderArgs,
+    node: NodeId,
+    disposal: &Disposal,
+) -> Result<()> {
     let mut client = record.node.client()?;
+    // It may have gone away only while it was being emptied.
+    disposal.check(&client, node)?;
     let authority = record.authority_of(&client)?.with_context(|| {
         format!(
             "node {node} did not erase the signing key and the admin token, and both are still \
@@ -37,17 +83,15 @@ pub(crate) fn replace_after_removal(record: &OrderArgs, node: NodeId) -> Result<
              have erased its folder"
         )
     })?;
-    // A later epoch's number is at least the time of its beginning, in seconds.
-    let epoch = client.get::<Value>("/status")?["epoch"].as_u64();
-    if epoch.is_none_or(|began_s| own_ms() / 1000 >= began_s + RETURNING.as_secs()) {
+    if !disposal.keep_key {
         return replace(record, client, &authority, true);
     }
     let mut file = KeyFile::load(&authority)?;
     let spread = spread_with_new_token(record, &mut client, &mut file)?;
     file.save(&authority)?;
     println!(
-        "The signing key is kept, since lost edits are still returning by its proofs. If node \
-         {node} may be in other hands, run `hearth cluster replace-key`."
+        "The signing key is kept. Should node {node} come into other hands, run `hearth cluster \
+         replace-key`."
     );
     report(spread, &authority)
 }
