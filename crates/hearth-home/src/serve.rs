@@ -174,7 +174,7 @@ impl HomeArgs {
                  with --home"
             );
             (host.serial, host.epoch, host.skew_ms) = (0, None, 0);
-            host.vetting = Default::default();
+            (host.vetting, host.provisional) = Default::default();
         }
         if !self.servers.is_empty() {
             host.servers = self.servers.iter().map(Address::to_string).collect();

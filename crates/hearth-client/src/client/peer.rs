@@ -68,6 +68,13 @@ impl Client {
         self.session.hello.as_ref()?.time_ms()
     }
 
+    /// The serial of the signing key that the server in use greeted with, if the host warrants it.
+    pub fn greeted_serial(&self) -> Option<u32> {
+        let hello = self.session.hello.as_ref()?;
+        let warrant = hello.warrant.filter(|it| it.verify(hello.host).is_ok())?;
+        Some(warrant.serial)
+    }
+
     /// The time that was last [set](Client::set_time).
     pub fn now_ms(&self) -> u64 {
         self.session.now_ms

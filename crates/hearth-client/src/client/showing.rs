@@ -23,6 +23,13 @@ impl Client {
         }
     }
 
+    /// Forgets all attestations but these, and shows them to the server in use.
+    pub fn remember_only(&mut self, all: &[Signed<Attestation>]) {
+        self.session.attested.clear();
+        all.iter().for_each(|signed| self.remember(signed));
+        self.show_attestations();
+    }
+
     pub(super) fn show_attestations(&mut self) {
         self.session.attested.retain(|group, ((epoch, seq), _)| {
             let view = self.followers.get(group).map(|it| &it.view);

@@ -1,6 +1,6 @@
 //! Following the host into a new epoch, for a server that reaches only its peers.
 //!
-//! A new epoch cannot be taken back, so it takes a view that the host signed, from a peer whom the member
+//! A new epoch puts every verdict in doubt, so it takes a view that the host signed, from a peer whom the member
 //! chose. The host's receipts then show which of the member's edits, and which closings, have survived.
 //! What has not must wait until the server reaches the host, since a carrier brings no proof.
 

@@ -89,7 +89,13 @@ impl Home {
             }
             link.cargo.observe(link.connection.client(), &event);
             let duties = Duties::of(link.connection.peek(), &event, |did| link.is_home_of(did));
-            link.learn_epoch(duties.epoch);
+            if matches!(event, Event::Connected { .. }) {
+                link.review_provisional_epoch();
+            }
+            match source {
+                Source::Host => link.learn_epoch(duties.epoch),
+                Source::Peer => link.learn_epoch_from_peer(duties.epoch),
+            }
             chores.extend(link.handle(event, source));
             chores.extend(link.attend(duties));
             next = link.client().poll_event();

@@ -134,6 +134,7 @@ impl Link {
         // An import has filled the client, and its edits have yet to hear of any later epoch.
         if !self.groups.is_empty() {
             (host.epoch, host.serial) = (ours.epoch, ours.serial);
+            host.provisional = ours.provisional;
             self.connection.introduce(host.network()?, host.key);
             self.host = host.clone();
             self.notes.push(Note::Host(host));

@@ -31,7 +31,7 @@ use crate::store::retractions::{self, Known, Post};
 use crate::store::settings::{self, Host};
 use crate::store::sweeps::{self, Swept};
 use crate::store::{attestations, closings, journal, members, parcels, peers, records, returning};
-use crate::store::{resends, uploads, witnessed};
+use crate::store::{false_epochs, resends, uploads, witnessed};
 
 /// How often changed views are written, and how long to wait after the disk failed.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
@@ -42,6 +42,8 @@ pub(crate) enum Note {
     Host(Host),
     /// This epoch has begun, so the host may have lost saved edits.
     NewEpoch(Option<u32>),
+    /// The host is in this epoch, and what a peer showed of later ones was forged.
+    FalseEpoch(u32),
     /// The host signs with a new key.
     NewKey,
     Settled(EditId, Fate),
@@ -114,6 +116,8 @@ enum Sending {
     Return(GroupId, Did, EditId),
     /// All that this epoch put in doubt is on disk, and these members have some of it.
     Reopened(Option<u32>, Vec<(GroupId, Did)>),
+    /// These are the newest attestations, now that forged ones have gone.
+    Show(Vec<Signed<Attestation>>),
     Erase(GroupId, PostUri),
     /// No retraction of this post counts any more.
     Unbar(Post),
@@ -187,6 +191,7 @@ impl Home {
         for change in written {
             match change {
                 Sending::Erase(group, uri) => link.erase(group, uri),
+                Sending::Show(newest) => link.client().remember_only(&newest),
                 Sending::Unbar((group, uri)) => link.client().unbar(group, &uri),
                 Sending::Sweep(group, member) => {
                     link.sweeps.due.insert((group, member));
@@ -290,6 +295,10 @@ impl Batch {
             match note {
                 Note::Host(host) => settings::set_host(db, host)?,
                 &Note::NewEpoch(new) => sending.extend(reopen(db, new)?),
+                &Note::FalseEpoch(real) => {
+                    false_epochs::forget(db, real)?;
+                    sending.push(Sending::Show(attestations::newest(db)?));
+                }
                 Note::NewKey => attestations::renew(db).and_then(|()| closings::renew(db))?,
                 &Note::Overruled(id, seq) => {
                     if !returning::holds(db, id)? {

@@ -277,6 +277,21 @@ impl Link {
         }
     }
 
+    /// Gives up a view that may be forged, with the places that it showed, and asks the host for one.
+    pub(crate) fn follow_afresh(&mut self, group: GroupId) {
+        self.client().unfollow(group);
+        self.files.forget(group);
+        self.notes.push(Note::ViewLost(group));
+        for member in self.seated(group) {
+            self.shut_out(group, member);
+        }
+        let followed = self.groups.get_mut(&group).expect("it has a view");
+        (followed.seats.values_mut()).for_each(|seat| seat.admission = Admission::default());
+        followed.reader = None;
+        followed.tell(News::Changed);
+        self.follow(group, None);
+    }
+
     /// Begins with a view from another of a member's servers, if there is still none here.
     pub(crate) fn adopt_view(&mut self, group: GroupId, view: View) {
         let client = self.connection.client();

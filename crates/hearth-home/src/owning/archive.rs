@@ -64,7 +64,7 @@ impl Home {
         let page = self.db.read(move |db| {
             let (mut items, mut place, mut bytes) = (Vec::new(), request.from.unwrap_or(0), 0);
             if request.from.is_none() {
-                let (v, epoch) = (FORMAT_VERSION, settings::host(db)?.epoch);
+                let (v, epoch) = (FORMAT_VERSION, settings::host(db)?.sure_epoch());
                 items.push(Item::Member { v, did, epoch });
                 items.extend(members::devices(db, &did)?.into_iter().map(Item::Device));
                 let tombstones = records::tombstones(db, &did)?.into_iter();

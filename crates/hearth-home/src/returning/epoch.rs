@@ -4,11 +4,17 @@
 //! Whole groups and memberships may be among them, so no view can tell what is missing. Instead,
 //! all sending stops, every verdict is in doubt, and each member's edits are
 //! [brought back](crate::returning).
+//!
+//! An epoch that only a peer has shown is *provisional*, since the peer may have stolen the key that
+//! signed it. It yields to a greeting under a newer key, and all is put in doubt once more. A greeting
+//! under the same key cannot lower it: that is how a host looks that has gone back in time.
 
+use hearth_client::View;
 use hearth_core::{Did, EditId, GroupId, Verdict};
 
 use super::Returns;
 use crate::connection::{Link, Note};
+use crate::store::settings::Provisional;
 
 impl Link {
     /// Verdicts of this epoch are about to be believed. A server that has never met its host must
@@ -50,11 +56,53 @@ impl Link {
         asked.or(said)
     }
 
-    /// The host is in this epoch, as a server's greeting or a view shows.
+    /// The host is in this epoch, as a server's greeting, reply or view shows.
     pub(crate) fn learn_epoch(&mut self, epoch: Option<u32>) {
-        if epoch <= self.host.epoch {
+        if epoch < self.host.epoch {
             return;
         }
+        let was_provisional = self.host.provisional.take().is_some();
+        if epoch > self.host.epoch {
+            self.enter_epoch(epoch);
+        } else if was_provisional {
+            self.notes.push(Note::Host(self.host.clone()));
+        }
+    }
+
+    /// A peer has shown a view of this epoch, under the newest key that is known.
+    pub(crate) fn learn_epoch_from_peer(&mut self, epoch: Option<u32>) {
+        if epoch > self.host.epoch {
+            let (serial, sure) = (self.client().serial(), self.host.sure_epoch());
+            self.host.provisional = Some(Provisional { serial, sure });
+            self.enter_epoch(epoch);
+        }
+    }
+
+    /// Takes back a provisional epoch, if the server in use greeted with a key that replaces its signer.
+    /// That it names the same epoch proves nothing, as the thief may have guessed it.
+    pub(crate) fn review_provisional_epoch(&mut self) {
+        let (Some(Provisional { serial, sure }), Some(epoch)) =
+            (self.host.provisional, self.client().epoch())
+        else {
+            return;
+        };
+        if self.client().greeted_serial() <= Some(serial) || Some(epoch) < sure {
+            return;
+        }
+        self.host.provisional = None;
+        for group in self.group_ids() {
+            if self.client().view(group).and_then(View::epoch) > sure {
+                self.follow_afresh(group);
+            }
+        }
+        if Some(epoch) < self.host.epoch {
+            tracing::warn!("a peer gave a false epoch, with a key that the host has replaced");
+            self.notes.push(Note::FalseEpoch(epoch));
+        }
+        self.enter_epoch(Some(epoch));
+    }
+
+    fn enter_epoch(&mut self, epoch: Option<u32>) {
         self.client().set_epoch(epoch);
         if std::mem::replace(&mut self.host.epoch, epoch).is_some() {
             tracing::warn!("the host has started a new epoch; saved edits are sent again");

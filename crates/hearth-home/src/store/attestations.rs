@@ -28,6 +28,8 @@ pub(crate) fn put(
         return Ok(());
     };
     let is_current = Some(epoch) == host.epoch && signed.serial() >= host.serial;
+    // One of a provisional epoch may be forged, so it takes the place of no proof that is as good.
+    let is_provisional = host.provisional.is_some() && Some(epoch) > host.sure_epoch();
     let sql = "INSERT INTO attestations (signed) VALUES (?)";
     execute(db, sql, [cbor::encode(signed)])?;
     let number = db.last_insert_rowid();
@@ -38,8 +40,8 @@ pub(crate) fn put(
             first_epoch = iif(?2 > saved OR ?4 <= first_epoch, ?4, first_epoch),
             last = iif(?2 > saved OR ?4 >= last_epoch, ?3, last),
             last_epoch = iif(?2 > saved OR ?4 >= last_epoch, ?4, last_epoch),
-            saved = ?2 WHERE ?2 >= saved";
-        execute(db, sql, (edit.id.0, saved, number, epoch))?;
+            saved = ?2 WHERE ?2 >= saved + ?5";
+        execute(db, sql, (edit.id.0, saved, number, epoch, is_provisional))?;
         if saved && (Some(epoch) < host.epoch || origins.iter().any(|it| it.0 == edit.id)) {
             let sql = "INSERT OR IGNORE INTO late_proofs SELECT id FROM attested
                        WHERE id = ? AND first_epoch < last_epoch AND last_epoch = ?";

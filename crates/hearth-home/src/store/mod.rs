@@ -12,6 +12,7 @@ mod committing;
 pub(crate) mod complaints;
 mod database;
 pub(crate) mod edits;
+pub(crate) mod false_epochs;
 pub(crate) mod forgotten;
 pub(crate) mod groups;
 mod guards;

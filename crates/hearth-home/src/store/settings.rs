@@ -25,6 +25,9 @@ pub(crate) struct Host {
     pub(crate) serial: u32,
     /// Their highest epoch so far.
     pub(crate) epoch: Option<u32>,
+    /// Set while only a peer has shown that epoch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) provisional: Option<Provisional>,
     /// How far their clock is ahead of this machine's.
     pub(crate) skew_ms: i64,
     /// Whether the last one was too old to free an edit from its `after`.
@@ -41,7 +44,21 @@ pub(crate) struct Host {
     pub(crate) fence: Fence,
 }
 
+/// What an epoch rests on that the host itself has yet to state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Provisional {
+    /// The serial of the key that signed the peer's view.
+    pub(crate) serial: u32,
+    /// The highest epoch that was known without any peer's word.
+    pub(crate) sure: Option<u32>,
+}
+
 impl Host {
+    /// Its highest epoch that does not rest on a peer's word.
+    pub(crate) fn sure_epoch(&self) -> Option<u32> {
+        self.provisional.map_or(self.epoch, |it| it.sure)
+    }
+
     /// How to reach it.
     pub(crate) fn network(&self) -> Result<Network, Error> {
         let servers = self.servers.iter().map(|address| address.parse());

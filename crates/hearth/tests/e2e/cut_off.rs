@@ -2,13 +2,57 @@
 
 use hearth_client::peer::{Batch, Index};
 use hearth_core::wire::call::View;
-use hearth_core::{Blob, SecretKey, Signed, SigningKey, Warrant};
+use hearth_core::{
+    Attestation, Attested, Blob, EditId, FORMAT_VERSION, GroupId, Reason, Receipt, Rejection,
+    SecretKey, Signed, SigningKey, Verdict, Warrant,
+};
+use serde_json::Value;
 
-use crate::harness::{Cli, Dev, MockPeer, Question, eventually};
-use crate::host_keys::{key_of, replace_key};
+use crate::harness::{Cli, Dev, Fields, MockPeer, Question, eventually};
+use crate::host_keys::{attested_serial, key_of, replace_key};
+
+/// A receipt of epoch 9, with its attestation.
+fn forge(group: GroupId, id: EditId, verdict: Verdict, key: &SigningKey) -> Signed<Receipt> {
+    let (v, epoch, time_ms) = (FORMAT_VERSION, 9, 1);
+    let attestation = Attestation {
+        v,
+        group,
+        epoch,
+        base: None,
+        origins: Vec::new(),
+        edits: vec![Attested {
+            id,
+            verdict,
+            time_ms,
+        }],
+    };
+    let attestation = Some(Signed::new(&attestation, key));
+    Signed::new(
+        &Receipt {
+            v,
+            group,
+            epoch,
+            id,
+            verdict,
+            attestation,
+        },
+        key,
+    )
+}
 
 /// Has `peer` show `member` its view as one of epoch 9, under `key`. Returns whether that was taken.
 fn tell_of_an_epoch(member: &Cli, peer: &Cli, name: &str, key: &SigningKey) -> bool {
+    tell_of_verdicts(member, peer, name, key, &[])
+}
+
+/// The same, and gives these verdicts when it is asked for them.
+fn tell_of_verdicts(
+    member: &Cli,
+    peer: &Cli,
+    name: &str,
+    key: &SigningKey,
+    verdicts: &[(EditId, Verdict)],
+) -> bool {
     let (group, mut is_asked) = (name.parse().unwrap(), false);
     let mut honest = MockPeer::dial(peer, &member.root(), &[group]).unwrap();
     let mut view: View = honest.ask(Question::View { group });
@@ -27,6 +71,12 @@ fn tell_of_an_epoch(member: &Cli, peer: &Cli, name: &str, key: &SigningKey) -> b
         Question::View { .. } => {
             is_asked = true;
             liar.send(&view)
+        }
+        Question::Verdicts { ids, .. } => {
+            let asked = verdicts.iter().filter(|(id, _)| ids.contains(id));
+            liar.send(&Vec::from_iter(
+                asked.map(|it| forge(group, it.0, it.1, key)),
+            ))
         }
         _ => liar.send(&Vec::<Blob>::new()),
     });
@@ -125,7 +175,6 @@ fn a_peer_brings_no_epoch_by_a_trials_key_or_one_that_is_known_to_be_replaced() 
 }
 
 #[test]
-#[should_panic = "the false epoch has stayed"]
 fn a_false_epoch_by_a_stolen_key_goes_once_the_server_meets_its_host() {
     let mut dev = Dev::start();
     let stolen = key_of(&dev, "node-1");
@@ -136,4 +185,64 @@ fn a_false_epoch_by_a_stolen_key_goes_once_the_server_meets_its_host() {
     dev.go_online("home-a");
     let posted = member.run(&["--wait=5", "post", &group, "general", "back"]);
     assert_eq!(posted.code, 0, "the false epoch has stayed: {posted:?}");
+}
+
+#[test]
+fn the_verdicts_of_a_false_epoch_go_with_it_and_cost_no_edit_or_proof() {
+    let mut dev = Dev::start();
+    let stolen = key_of(&dev, "node-1");
+    let (member, peer) = dev.members();
+    let group = &member.found_private_with(&[&peer]);
+    member.ok(&["group", "set", group, "--about", "a closing"]);
+    let old = member.ok(&["post", group, "general", "old"]);
+    eventually("it is attested", || {
+        attested_serial(&dev, &member, &old).is_some()
+    });
+    member.texts(group);
+    member.add_peer(&peer);
+    peer.texts(group);
+    dev.go_offline("home-a");
+    let new = ["one", "two"].map(|text| member.queue(&["post", group, "general", text]));
+    let ids = [&old, &new[0], &new[1]].map(|it| it.text("id").parse().unwrap());
+    let rejected = Verdict::Rejected(Rejection {
+        reason: Reason::Banned,
+        cause: None,
+    });
+    let verdicts = [
+        (ids[0], Verdict::Saved(70)),
+        (ids[1], Verdict::Saved(71)),
+        (ids[2], rejected),
+    ];
+    eventually("the forged verdicts are believed", || {
+        assert!(tell_of_verdicts(&member, &peer, group, &stolen, &verdicts));
+        member.edit(&new[0])["seq"] == 71 && member.edit(&new[1])["status"] == "rejected"
+    });
+
+    dev.kill("home-b");
+    let serial = attested_serial(&dev, &member, &old);
+    replace_key(&dev);
+    dev.go_online("home-a");
+    eventually("the host has given its own", || {
+        let texts = member.run(&["read", group, "general"]).out;
+        ["old", "one", "two"].iter().all(|it| texts.contains(it))
+            && member.edit(&old)["seq"] == old["seq"]
+            && attested_serial(&dev, &member, &old) > serial
+            && new
+                .iter()
+                .all(|it| member.edit(it)["seq"].as_u64().is_some_and(|seq| seq < 70))
+    });
+    assert_eq!(member.texts(group), ["old", "one", "two"]);
+}
+
+#[test]
+fn a_peers_epoch_under_the_present_key_halts_a_host_that_lacks_it() {
+    let mut dev = Dev::start();
+    let key = key_of(&dev, "node-1");
+    let (member, peer, group) = behind_a_peer(&mut dev);
+    assert!(tell_of_an_epoch(&member, &peer, &group, &key));
+    dev.go_online("home-a");
+    eventually("it has halted", || {
+        let status: Value = serde_json::from_str(&dev.look("node-1", "/status").unwrap()).unwrap();
+        status["halted"].as_array().is_some_and(|it| !it.is_empty())
+    });
 }

@@ -358,7 +358,10 @@ impl Listener {
             Err(Error::Unavailable(_)) => return Ok(Vec::from_iter(self.turn_stale())),
             view => view?.1,
         };
-        if now.epoch > self.epoch && std::mem::replace(&mut self.epoch, now.epoch).is_some() {
+        if now.epoch.is_some()
+            && now.epoch != self.epoch
+            && std::mem::replace(&mut self.epoch, now.epoch).is_some()
+        {
             (self.told, self.news) = (now, self.news.resubscribe());
             (self.owed, self.held) = (Owed::default(), None);
             (self.is_resuming, self.checked) = (false, now.seq);

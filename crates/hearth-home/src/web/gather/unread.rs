@@ -246,7 +246,7 @@ impl State {
         pages: &mut Vec<PageKey>,
     ) -> Option<u32> {
         let (mark, channel) = (*self.marks.get(&key)?, key.1);
-        let Some(epoch) = view.epoch().filter(|epoch| *epoch > mark.epoch) else {
+        let Some(epoch) = view.epoch().filter(|epoch| *epoch != mark.epoch) else {
             return Some(mark.posts);
         };
         let mut posts = mark.posts.min(count);
