@@ -11,8 +11,6 @@ pub struct Config {
     pub host: Option<PublicKey>,
     /// What [`Client::serial`](crate::Client::serial) last was. No older signing key is believed.
     pub serial: u32,
-    /// What [`Client::lacks_unchaining`](crate::Client::lacks_unchaining) last was.
-    pub lacks_unchaining: bool,
     /// The server to try first. If absent, one is drawn.
     pub first_server: Option<usize>,
     /// The most edits under one signature.
@@ -27,7 +25,6 @@ impl Default for Config {
             seed: rand::random(),
             host: None,
             serial: 0,
-            lacks_unchaining: false,
             first_server: None,
             run_edits: limits::RUN_EDITS,
             live_edits: 2048,

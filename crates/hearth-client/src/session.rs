@@ -41,6 +41,8 @@ pub(crate) struct Session {
     pub(crate) signers: Signers,
     /// What the server in use said, while there is one.
     pub(crate) hello: Option<Hello>,
+    /// Whether a reply has shown that the host has no seals, which its greeting does not show.
+    pub(crate) host_lacks_seals: bool,
     pub(crate) link: Link,
     /// What comes from the server in use.
     pub(crate) flow: Flow,
@@ -66,6 +68,7 @@ impl Session {
             host: config.host,
             signers: Signers::new(config.serial),
             hello: None,
+            host_lacks_seals: false,
             link: Link::new(servers, config.first_server.unwrap_or(drawn)),
             flow: Flow::default(),
             outbox: Outbox::new(config),

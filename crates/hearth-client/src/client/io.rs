@@ -13,6 +13,9 @@ use crate::outbox::Sign;
 use crate::session::{Asker, Session};
 use crate::{Event, Output, Socket, count};
 
+/// Why a host from before the release 981eb36 is left. Edits wait as they do with no network.
+const HOST_TOO_OLD: &str =
+    "the host runs a release that is too old for this program; its operator must upgrade it";
 /// The pause after a call that a talking server did not answer.
 const UNANSWERED_PAUSE_MS: u32 = 1_000;
 
@@ -197,6 +200,11 @@ impl Client {
         match ServerMessage::decode(bytes)? {
             Some(ServerMessage::Error(problem)) => self.closed(socket, problem.message),
             Some(ServerMessage::Hello(hello)) if !in_use => self.greeted(socket, hello)?,
+            Some(ServerMessage::Reply(response)) if matches!(&response.reply, Reply::GetAttestations(it) if it.report.is_none()) =>
+            {
+                self.session.host_lacks_seals = true;
+                self.closed(socket, HOST_TOO_OLD.into());
+            }
             Some(message) if in_use => self.dispatch(message, bytes.len())?,
             _ => {}
         }
@@ -209,6 +217,10 @@ impl Client {
             return Err(Invalid::Shape(
                 "its key is not this host's; check the server's address",
             ));
+        }
+        if hello.rules.is_none() && (!hello.pieces || self.session.host_lacks_seals) {
+            self.closed(socket, HOST_TOO_OLD.into());
+            return Ok(());
         }
         let is_trial = hello
             .warrant

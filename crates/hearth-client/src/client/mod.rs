@@ -95,12 +95,6 @@ impl Client {
         self.switch(None);
     }
 
-    /// Whether the last server was too old to free an edit from its `after`. Keep it for
-    /// [`Config::lacks_unchaining`](crate::Config::lacks_unchaining).
-    pub fn lacks_unchaining(&self) -> bool {
-        self.session.outbox.lacks_unchaining
-    }
-
     /// Whether a server has said hello, and is in use.
     pub fn is_connected(&self) -> bool {
         self.session.hello.is_some()

@@ -100,11 +100,9 @@ impl Outbox {
         let back_ms = self.dialled.take().map_or(now_ms, |(since_ms, _)| since_ms);
         let offline_ms = self.offline_ms.take().unwrap_or(now_ms);
         self.credit = hello.credit as usize;
-        // Pieces and unchaining came in one release.
-        let lacks = (!hello.pieces, !hello.keeps_order());
-        if lacks != (self.lacks_unchaining, self.lacks_conditions) {
-            (self.lacks_unchaining, self.lacks_conditions) = lacks;
-            self.with_orders(None, |order| order.set_host(lacks.0, lacks.1));
+        let lacks = !hello.keeps_order();
+        if std::mem::replace(&mut self.lacks_conditions, lacks) != lacks {
+            self.with_orders(None, |order| order.set_host(lacks));
             self.guards.is_due = true;
         }
         count!("edit_retries.new_connection", self.unanswered.iter().sum());

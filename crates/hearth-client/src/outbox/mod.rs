@@ -63,9 +63,7 @@ pub(crate) struct Outbox {
     stale: BTreeSet<Pair>,
     /// The groups whose views are stale, and so may not show that a channel has become slow.
     stale_views: BTreeSet<GroupId>,
-    /// Whether the last server was too old to free an edit from its `after`.
-    pub(crate) lacks_unchaining: bool,
-    /// Whether it was too old to heed a run's conditions.
+    /// Whether the last server was too old to heed a run's conditions.
     lacks_conditions: bool,
     guards: Guards,
     /// For each kind, the lanes that may have something to send. They take turns.
@@ -116,7 +114,6 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub(crate) fn new(config: &Config) -> Self {
         Self {
-            lacks_unchaining: config.lacks_unchaining,
             run_edits: config.run_edits.clamp(1, limits::RUN_EDITS),
             live_edits: config.live_edits.max(1),
             offline_ms: Some(0),

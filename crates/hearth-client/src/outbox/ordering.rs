@@ -118,7 +118,7 @@ impl Outbox {
     fn begin_order(&mut self, pair: Pair) {
         self.orders.entry(pair).or_insert_with(|| {
             let mut order = Box::new(Order::new(pair.1, self.stale_views.contains(&pair.0)));
-            order.set_host(self.lacks_unchaining, self.lacks_conditions);
+            order.set_host(self.lacks_conditions);
             order
         });
     }

@@ -73,49 +73,15 @@ fn an_edit_waits_for_the_upgrade_and_so_do_only_those_that_already_follow_it() {
 }
 
 #[test]
-fn what_is_written_offline_passes_it_if_the_host_is_remembered_to_be_old() {
-    let mut earlier = World::with(Host::under(1), config());
-    earlier.pieces = false;
-    earlier.client.connect();
-    earlier.run(1000);
-    let config = Config {
-        lacks_unchaining: earlier.client.lacks_unchaining(),
-        ..config()
-    };
-    let mut world = World::with(Host::under(1), config);
-    world.pieces = false;
+fn what_is_written_offline_keeps_its_order_if_the_host_has_been_upgraded_meanwhile() {
+    let mut world = World::with(Host::under(RULES_VERSION), config());
     let invite = world.write("owner", invite());
     let member = device("ann").author;
     let ban = world.write("owner", Action::Ban { member, on: true });
     let post = world.post("owner", "behind");
-    world.client.connect();
-    world.run(60_000);
-    assert_eq!(last_wait(&world, invite), Some(Wait::OldHost));
-    assert!(world.seq_of(ban) < world.seq_of(post));
-
-    world.host.rules = RULES_VERSION;
-    world.drain();
-    assert!(world.seq_of(invite) > world.seq_of(post));
-}
-
-#[test]
-fn and_keeps_its_order_if_that_host_has_been_upgraded_meanwhile() {
-    let config = Config {
-        lacks_unchaining: true,
-        ..config()
-    };
-    let mut world = World::with(Host::under(RULES_VERSION), config);
-    let invite = world.write("owner", invite());
-    let member = device("ann").author;
-    let ban = world.write("owner", Action::Ban { member, on: true });
-    let post = world.post("owner", "behind");
-    // It is not chained to the invite, so a carrier would let it pass.
-    let (group, owner) = (world.host.group, device("owner").author);
-    assert!(!world.client.may_entrust(group, owner, ban));
     world.client.connect();
     world.drain();
     assert!([invite, ban, post].map(|it| world.seq_of(it)).is_sorted());
-    assert!(!world.client.lacks_unchaining());
 }
 
 #[test]
@@ -148,15 +114,11 @@ fn a_refusal_by_a_host_that_knows_the_edit_is_final() {
 #[test]
 fn a_call_that_would_end_the_connection_fails_without_being_sent() {
     let mut world = World::with(Host::under(1), config());
-    world.pieces = false;
-    let ask = call::GetAttestations {
-        group: world.host.group,
-        ids: Vec::new(),
-        closings_after: Default::default(),
-    };
+    let (group, texts) = (world.host.group, Vec::new());
+    let ask = call::KeepTexts { group, texts };
     world
         .client
-        .call(Call::GetAttestations(ask), Some(&device("ann")));
+        .call(Call::KeepTexts(ask), Some(&device("ann")));
     world.client.connect();
     world.run(1000);
     let failed = |event: &Event| {

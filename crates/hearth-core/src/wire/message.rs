@@ -181,8 +181,6 @@ impl Hello {
     /// Whether the server can read a call. It would end the connection on one that it cannot.
     pub fn knows(&self, call: &Call) -> bool {
         match call {
-            // These two came with `#piece`.
-            Call::GetOwnPosts(_) | Call::GetAttestations(_) => self.pieces,
             Call::KeepTexts(_) => self.rules >= Some(super::keep::SINCE_RULES),
             _ => true,
         }

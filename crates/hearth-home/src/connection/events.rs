@@ -243,11 +243,6 @@ impl Link {
             self.host.key = self.client().host();
             self.notes.push(Note::Host(self.host.clone()));
         }
-        let lacks_unchaining = self.client().lacks_unchaining();
-        if lacks_unchaining != self.host.lacks_unchaining {
-            self.host.lacks_unchaining = lacks_unchaining;
-            self.notes.push(Note::Host(self.host.clone()));
-        }
         let vetting = self.network().vetting();
         if vetting != self.host.vetting {
             self.host.vetting = vetting;

@@ -83,7 +83,6 @@ impl Link {
         let config = Config {
             host: host.key,
             serial: host.serial,
-            lacks_unchaining: host.lacks_unchaining,
             ..Config::default()
         };
         let mut connection = Connection::new(network, config);

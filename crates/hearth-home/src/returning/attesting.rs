@@ -11,11 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_client::Applied;
-use hearth_core::wire::call::{
-    Attestations, EditVerdict, GetAttestations, GetVerdicts, Method, Proof,
-};
+use hearth_core::wire::call::{EditVerdict, GetAttestations, Proof};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{Device, Did, EditId, GroupId, Receipt, Verdict, limits};
+use hearth_core::{Did, EditId, GroupId, Receipt, Verdict, limits};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
@@ -44,16 +42,6 @@ impl Link {
         }
         self.notes
             .extend(receipt.attestation.clone().map(Note::Carried));
-    }
-
-    /// Whether the host is of 0.1.0, which gives verdicts and no proof of them.
-    pub(crate) fn lacks_attestations(&self, group: GroupId) -> bool {
-        let question = GetAttestations {
-            group,
-            ids: Vec::new(),
-            closings_after: 0,
-        };
-        self.connection.peek().is_too_old_for(&question.into_call())
     }
 
     /// Takes the proof that came with some verdicts.
@@ -129,9 +117,6 @@ impl Home {
     }
 
     async fn attest_some(&self, group: GroupId, author: Did) -> Result<(), Error> {
-        if self.link.lock().lacks_attestations(group) {
-            return Err(Error::Unavailable("the host is too old".into()));
-        }
         let ids = self
             .db
             .read(move |db| attestations::unchecked(db, group, &author));
@@ -166,8 +151,7 @@ impl Home {
         }
         for ((group, author), ids) in pairs {
             let device = self.link.lock().devices.get(&author).cloned();
-            let Some(device) = device.filter(|_| !self.link.lock().lacks_attestations(group))
-            else {
+            let Some(device) = device else {
                 continue;
             };
             for ids in ids.chunks(limits::CALL_ITEMS) {
@@ -247,11 +231,7 @@ impl Home {
             ids,
             closings_after: listed,
         };
-        let is_old = self.link.lock().lacks_attestations(group);
-        let reply = match epoch.filter(|_| is_old) {
-            Some(epoch) => self.bare_verdicts(&device, question, epoch).await,
-            None => self.call(&device, question).await,
-        };
+        let reply = self.call(&device, question).await;
         let mut link = self.link.lock();
         let epoch = link.learn_from_reply(epoch, reply.as_ref().ok().map(|found| found.epoch));
         let (is_current, log) = (link.host.epoch == epoch, (group, epoch.unwrap_or(0)));
@@ -273,38 +253,8 @@ impl Home {
             Err(problem) => Err(Error::Unavailable(problem.to_string())),
         };
         link.notes
-            .extend((taken.is_ok() && seen > 0 && !is_old).then_some(Note::Listed(log, seen)));
+            .extend((taken.is_ok() && seen > 0).then_some(Note::Listed(log, seen)));
         self.unsaved.notify_one();
         taken
-    }
-
-    /// As much of the answer as a host without attestations can give. It ends its connections in a
-    /// new epoch, so the answer is of `epoch` unless another is heard of first.
-    pub(crate) async fn bare_verdicts(
-        &self,
-        device: &Device,
-        GetAttestations { group, ids, .. }: GetAttestations,
-        epoch: u32,
-    ) -> Result<Attestations, Problem> {
-        let (runs, signed) = (Vec::new(), false);
-        let found = self
-            .call(
-                device,
-                GetVerdicts {
-                    group,
-                    ids,
-                    runs,
-                    signed,
-                },
-            )
-            .await?;
-        Ok(Attestations {
-            stale: found.stale,
-            epoch,
-            verdicts: found.verdicts,
-            attestations: Vec::new(),
-            readers: None,
-            report: None,
-        })
     }
 }

@@ -223,9 +223,6 @@ impl Home {
                 // What is new to fetch does not wait for what rests.
                 let fetched = self.fetch_runs(group, epoch).await;
                 fetched.unwrap_or_else(|error| tracing::debug!("no runs of {group}: {error}"));
-                if self.link.lock().lacks_attestations(group) {
-                    renewal.add(group);
-                }
                 if due > Instant::now() {
                     rests.insert((group, epoch), (tries, due));
                 } else if self.carry_back(group, epoch, &mut renewal).await != Ok(true) {
@@ -247,7 +244,7 @@ impl Home {
             renewal.key = key;
         }
         for (group, (tries, due)) in renewal.groups.clone() {
-            if due > Instant::now() || self.link.lock().lacks_attestations(group) {
+            if due > Instant::now() {
                 continue;
             }
             renewal.groups.remove(&group);
@@ -366,11 +363,7 @@ impl Home {
                 ids: ids.to_vec(),
                 closings_after,
             };
-            let is_old = self.link.lock().lacks_attestations(group);
-            let found = match is_old {
-                true => self.bare_verdicts(device, question, epoch).await,
-                false => self.call(device, question).await,
-            };
+            let found = self.call(device, question).await;
             let found = found.map_err(|problem| Error::Unavailable(problem.to_string()))?;
             // A stale server's verdicts are true, but it may lack some.
             let serial = self.link.lock().host.serial;
@@ -382,26 +375,6 @@ impl Home {
             attestations.extend(found.attestations.into_iter().map(|it| (saved_by(&it), it)));
         }
         Ok((verdicts, attestations))
-    }
-
-    /// Whether the host can read a witness's grounds, which came with seals. One that has gone back to an
-    /// earlier release would end the connection on them.
-    async fn knows_witnesses(
-        &self,
-        device: &Device,
-        group: GroupId,
-        known: &Verdicts,
-    ) -> Option<bool> {
-        if self.link.lock().lacks_attestations(group) {
-            return Some(false);
-        }
-        let question = GetAttestations {
-            group,
-            // Someone whose join is still away is answered only about an edit that the host has.
-            ids: known.keys().take(1).copied().collect(),
-            closings_after: 0,
-        };
-        Some(self.call(device, question).await.ok()?.report.is_some())
     }
 
     /// Carries the runs from earlier epochs that the host lacks. Says whether none is left.
@@ -433,12 +406,8 @@ impl Home {
                 _ => return Ok(false),
             }
         }
-        let Some(takes_grounds) = self.knows_witnesses(&device, group, &verdicts).await else {
-            return Ok(false);
-        };
         let (count, mut settled) = (runs.len(), Vec::new());
-        for (edits, run, mut testimony) in runs {
-            testimony.attestations.retain(|_| takes_grounds);
+        for (edits, run, testimony) in runs {
             let mut link = self.link_in(Some(epoch))?;
             if link.carry_witnessed(run, &edits, testimony, &verdicts)? {
                 settled.push(edits[0][0]);

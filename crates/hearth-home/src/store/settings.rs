@@ -30,9 +30,6 @@ pub(crate) struct Host {
     pub(crate) provisional: Option<Provisional>,
     /// How far their clock is ahead of this machine's.
     pub(crate) skew_ms: i64,
-    /// Whether the last one was too old to free an edit from its `after`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) lacks_unchaining: bool,
     /// What their greetings are checked against.
     #[serde(default)]
     pub(crate) vetting: Vetting,

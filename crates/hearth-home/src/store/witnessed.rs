@@ -13,7 +13,7 @@ const KEPT: usize = 10_000;
 /// What the host said of a run, in the epoch that saved it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Testimony {
-    /// Those that show any of its edits as saved. An older host gives none.
+    /// Those that show any of its edits as saved.
     pub(crate) attestations: Vec<Signed<Attestation>>,
     /// The posts that it retracted before they were saved.
     pub(crate) overtaken: Vec<EditId>,

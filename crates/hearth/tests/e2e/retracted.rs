@@ -157,24 +157,30 @@ fn a_witness_that_runs_through_a_loss_brings_the_retraction_back() {
 
 /// Leaves `report` out of a reply, as a host of 56c5a26 does.
 fn know_no_seals(frame: &mut [u8]) {
+    crate::upgrading::greet_without_rules(frame);
     if let Some(at) = memchr::memmem::find(frame, b"\x66report") {
         frame[at + 6] = b'x';
     }
 }
 
 #[test]
-fn a_witness_names_no_grounds_to_a_host_that_could_not_read_them() {
-    for is_old in [false, true] {
-        let (mut dev, ref group, _) = after_a_lost_retraction();
-        let config = dev.dir().join("restored/node-1/config.toml");
-        let host = hearth_server::Config::load(&config).unwrap();
-        let tap = Tap::changing(host.listen, if is_old { know_no_seals } else { |_| {} });
-        dev.restart_offline("home-b");
-        dev.reroute("home-b", tap.address);
-        let newcomer = dev.add_home("newcomer");
-        eventually("it is back", || newcomer.texts(group) == ["(retracted)"]);
-        assert_eq!(tap.has_sent(b"\x69witnessed"), !is_old);
-    }
+fn a_witness_leaves_a_host_that_has_no_seals_and_brings_the_retraction_once_it_is_upgraded() {
+    let (mut dev, ref group, _) = after_a_lost_retraction();
+    let config = dev.dir().join("restored/node-1/config.toml");
+    let host = hearth_server::Config::load(&config).unwrap().listen;
+    let old = Tap::changing(host, know_no_seals);
+    dev.restart_offline("home-b");
+    dev.reroute("home-b", old.address);
+    crate::upgrading::until_upgrade_is_asked_for(&dev.members().1);
+    let upgraded = Tap::changing(host, |_| {});
+    dev.reroute("home-b", upgraded.address);
+    let newcomer = dev.add_home("newcomer");
+    eventually("it is back", || newcomer.texts(group) == ["(retracted)"]);
+    assert!(
+        [old, upgraded]
+            .iter()
+            .any(|it| it.has_sent(b"\x69witnessed"))
+    );
 }
 
 #[test]

@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::harness::{Dev, Tap, eventually};
+use crate::harness::{Cli, Dev, Tap, eventually};
 
 /// Makes the node at `address` seem to be of the release before, to those that dial `front`.
 async fn pass_for_older(front: TcpListener, address: SocketAddr) {
@@ -25,27 +25,56 @@ async fn pass_for_older(front: TcpListener, address: SocketAddr) {
     }
 }
 
-/// Makes a greeting say, as 0.1.0's does, that the server has neither pieces nor attestations.
-fn greet_as_the_first_release(frame: &mut [u8]) {
-    const SAYS: &[u8] = b"pieces\xf5";
-    if let Some(at) = frame.windows(SAYS.len()).position(|it| it == SAYS) {
-        frame[at + SAYS.len() - 1] = 0xf4;
+/// Makes a greeting announce no version of the rules, as those up to 981eb36 do not.
+pub(crate) fn greet_without_rules(frame: &mut [u8]) {
+    let is_greeting = memchr::memmem::find(frame, b"\x69challenge").is_some();
+    if let Some(at) = memchr::memmem::find(frame, b"\x65rules").filter(|_| is_greeting) {
+        frame[at + 5] = b'x';
     }
 }
 
+/// Makes a greeting say, as 0.1.0's does, that the server has no pieces either.
+fn greet_as_the_first_release(frame: &mut [u8]) {
+    greet_without_rules(frame);
+    if let Some(at) = memchr::memmem::find(frame, b"pieces\xf5") {
+        frame[at + 6] = 0xf4;
+    }
+}
+
+/// Waits until a member's server says that its host is too old.
+pub(crate) fn until_upgrade_is_asked_for(member: &Cli) {
+    eventually("it says that the host must be upgraded", || {
+        member.run(&["status"]).out.contains("must upgrade it")
+    });
+}
+
 #[test]
-fn a_member_goes_on_in_a_new_epoch_of_a_host_that_has_no_attestations() {
+fn a_member_keeps_their_edits_until_a_host_of_the_first_release_is_upgraded() {
     let mut dev = Dev::start();
+    let (member, _) = dev.members();
+    let group = &member.found_with(&[]);
     let host = Config::load(&dev.config("node-1")).unwrap().listen;
     let tap = Tap::changing(host, greet_as_the_first_release);
     dev.reroute("home-a", tap.address);
+    member.queue(&["post", group, "general", "kept"]);
+    until_upgrade_is_asked_for(&member);
+    assert!(!tap.has_sent(b"kept"));
+    dev.reroute("home-a", host);
+    eventually("it is saved", || member.texts(group) == ["kept"]);
+}
+
+#[test]
+fn a_member_reads_writes_and_retracts_at_a_host_that_announces_no_rules() {
+    let mut dev = Dev::start();
+    let host = Config::load(&dev.config("node-1")).unwrap().listen;
+    let tap = Tap::changing(host, greet_without_rules);
+    dev.reroute("home-a", tap.address);
     let (member, _) = dev.members();
     let group = &member.found_with(&[]);
-    member.post(group, "before");
-    dev.order("node-1", &["recover", "--accept-loss"]);
-    dev.until_noticed("home-a");
-    dev.waive_seal(group);
-    member.post(group, "after");
+    let regret = member.post(group, "regretted");
+    member.post(group, "kept");
+    member.ok(&["retract", &regret]);
+    assert_eq!(member.texts(group), ["(retracted)", "kept"]);
 }
 
 #[test]

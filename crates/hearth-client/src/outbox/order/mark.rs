@@ -66,8 +66,6 @@ pub(super) struct Mark {
     pub(super) closing: Option<Closing>,
     pub(super) is_resend: bool,
     pub(super) has_body: bool,
-    /// Whether the first version of the rules lacks its action.
-    pub(super) is_novel: bool,
     /// Whether it is moderation or may take a right away, so that a seal or a suspension may let it through.
     pub(super) may_pass_seal: bool,
     /// Whether a seal that has ended may let it through.
@@ -123,7 +121,6 @@ impl Mark {
             is_barrier: closing.is_some() || matches!(action, Action::RevokeKey { .. }),
             closing,
             has_body: action.content().is_some(),
-            is_novel: action.least_rules() > 1,
             may_pass_seal,
             may_pass_ended_seal: may_pass_seal || !(may_open || resigns),
             may_open,

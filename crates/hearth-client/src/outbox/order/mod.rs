@@ -97,8 +97,6 @@ struct Entry {
     is_apart: bool,
     /// Whether it has been [taken out of its turn](Order::strand), and so has yet to be saved at all.
     is_stranded: bool,
-    /// Whether it is [novel](Mark::is_novel), or follows or names an edit of which this holds.
-    may_be_early: bool,
     /// Whether it is a text with a [guard](super::guards) that has failed.
     is_exposed: bool,
     // The rest is the plan's.
@@ -165,7 +163,6 @@ pub(super) struct Order {
     slow_channels: HashSet<u64>,
     /// Whether any other may be slow too, since the view that says which are is stale.
     doubts_channels: bool,
-    may_unchain: bool,
     /// Whether the host would drop a run's conditions, so that edits are held back here instead.
     lacks_conditions: bool,
     /// The highest id that it has held.
@@ -248,8 +245,6 @@ impl Order {
     }
 
     fn insert(&mut self, place: Place, id: EditId, mark: Mark, key: PublicKey, is_own: bool) {
-        let mut awaited = mark.names.iter().chain([&mark.after]).flatten();
-        let follows_early = awaited.any(|id| self.get(id).is_some_and(|it| it.may_be_early));
         let entry = Entry {
             id,
             mark,
@@ -264,7 +259,6 @@ impl Order {
             is_needless: false,
             is_apart: place < FIRST_NEW,
             is_stranded: false,
-            may_be_early: mark.is_novel || follows_early,
             is_exposed: false,
             gate: Gate::Open,
             behind: Vec::new(),
@@ -405,8 +399,7 @@ impl Order {
                 // Its `after` was refused, or rejected ahead of its turn. After a loss it may be on its
                 // way back, and be a join.
                 None if has_lost => None,
-                None if self.may_unchain => return self.cut(id),
-                None => Some(Jam::Missing),
+                None => return self.cut(id),
             },
             _ => return,
         };
@@ -438,10 +431,9 @@ impl Order {
     }
 
     /// Says what the server in use is too old for.
-    pub(super) fn set_host(&mut self, lacks_unchaining: bool, lacks_conditions: bool) {
-        let new = (!lacks_unchaining, lacks_conditions);
-        self.is_stale |= new != (self.may_unchain, self.lacks_conditions) && !self.is_empty();
-        (self.may_unchain, self.lacks_conditions) = new;
+    pub(super) fn set_host(&mut self, lacks_conditions: bool) {
+        self.is_stale |= lacks_conditions != self.lacks_conditions && !self.is_empty();
+        self.lacks_conditions = lacks_conditions;
     }
 
     /// Makes the plan anew.
@@ -630,9 +622,6 @@ impl Needs<'_> {
 
     /// The best `after`: the end of the chain that the edit continues, unless the newest of these
     /// comes after that anyway.
-    ///
-    /// A host that cannot unchain would keep the edit behind one that it is too old for, until it is
-    /// upgraded. There the edit is not chained to such a one, and is held for it instead.
     pub(super) fn after(&self, tail: Option<EditId>) -> Option<EditId> {
         let (order, newest) = (self.order, self.places.iter().copied().max());
         let tail = tail.and_then(|id| order.places.get(&id).copied());
@@ -643,7 +632,6 @@ impl Needs<'_> {
             })
         };
         let best = tail.filter(|it| !is_covered(it)).or(newest);
-        let best = best.map(|it| &order.entries[&it]);
-        (best.filter(|it| order.may_unchain || !it.may_be_early)).map(|it| it.id)
+        best.map(|it| order.entries[&it].id)
     }
 }

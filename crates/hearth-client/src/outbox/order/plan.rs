@@ -309,7 +309,7 @@ impl Order {
             Some(_) => true,
         };
         let is_needless = passes && after.is_some_and(|it| !needs.contains(&it));
-        let may_cut = entry.can_sign() && self.may_unchain && drag != Some(Jam::Early);
+        let may_cut = entry.can_sign() && drag != Some(Jam::Early);
         let is_cut = entry.is_cut || is_needless && may_cut;
         if is_cut {
             needs.extend(ahead.filter(|it| self.entries[it].jam.is_none()));
