@@ -394,12 +394,12 @@ class Story:
 
         async def take_views(home: Home) -> None:
             names = self._names()
-            view = home.last_view if overdue and self._viewed_in != calm else home.view
+            view = home.last_view if overdue and self._viewed_in != ending.calm else home.view
             ending.views[home.name] = {it: await view(it, names) for it in ending.states}
 
         await self._take_states()
         await asyncio.gather(*map(take_views, homes))
-        self._viewed_in = calm
+        self._viewed_in = ending.calm
         return lengths == await self._lengths() and (
             overdue or not any(check_views(Facts(self.record)))
         )

@@ -67,7 +67,9 @@ test("what is cleaned off a photo does not count towards the limit", async () =>
 
 test("an image that cannot be cleaned goes only once its metadata is to be kept", async () => {
   const { ash, birch } = await together();
-  await ash.page.locator("#main [type=file]").setInputFiles("../../hearth-media/tests/photos/porch.tiff");
+  await ash.page
+    .locator("#main [type=file]")
+    .setInputFiles("../../hearth-media/tests/photos/porch.tiff");
   await ash.say("my porch");
   await ash.sees(/porch.tiff may hold the position/);
   await ash.page.getByLabel("Keep metadata").check();
