@@ -183,6 +183,7 @@ impl Replica {
         self.raft.msgs.clear();
         self.step_down();
         self.raft.post_conf_change();
+        assert!(!self.raft.promotable(), "a new identity is no voter");
         self.caught_up = false;
         self.survey = resume::Survey::default();
         self.settle(host);
@@ -217,7 +218,9 @@ impl Replica {
     }
 
     fn step_down(&mut self) {
+        let vote = self.raft.vote;
         self.raft.become_follower(self.raft.term, 0);
+        assert_eq!(self.raft.vote, vote, "a vote lasts as long as its term");
     }
 
     pub(super) fn receive(&mut self, host: &mut Host, from: NodeId, body: Body) {
@@ -331,6 +334,8 @@ impl Replica {
     }
 
     fn store_new_items(&mut self, host: &mut Host) {
+        let snapshot = &self.raft.raft_log.unstable.snapshot;
+        assert!(snapshot.is_none(), "snapshots never pass through Raft");
         let entries = self.raft.raft_log.unstable_entries();
         let (Some(first), Some(last)) = (entries.first(), entries.last()) else {
             return;

@@ -340,8 +340,22 @@ impl Replica {
         };
         let content = encode(&members);
         self.set_members(members);
+        let (term, vote, last) = (
+            self.raft.term,
+            self.raft.vote,
+            self.raft.raft_log.last_index(),
+        );
         self.raft.state = StateRole::Candidate;
         self.raft.become_leader();
+        assert_eq!(
+            (
+                self.raft.term,
+                self.raft.vote,
+                self.raft.raft_log.last_index()
+            ),
+            (term, vote, last + 1),
+            "taking the lead keeps the term and the vote, and appends one item"
+        );
         self.append([(kind::MEMBERS, content)]);
         self.settle(host);
     }
