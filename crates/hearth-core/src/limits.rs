@@ -26,6 +26,8 @@ pub const PARTS: usize = ATTACHED_BYTES / PART_BYTES + ATTACHMENTS;
 pub const CALL_PARTS: usize = 16;
 /// Bytes in one message or request from a client.
 pub const CLIENT_MESSAGE_BYTES: usize = 1 << 20;
+/// The same as a relay carries it, which may spell it a little longer.
+pub const CARRIED_BYTES: usize = 2 * CLIENT_MESSAGE_BYTES;
 /// Bytes in one message or reply from a server.
 pub const SERVER_MESSAGE_BYTES: usize = 16 << 20;
 /// Ids, pages, posts or bodies asked for in one call.

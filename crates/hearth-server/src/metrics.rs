@@ -21,10 +21,13 @@ pub(crate) static REJECTED: LazyLock<Counter> = LazyLock::new(Counter::default);
 pub(crate) static LIVE_WAIT: LazyLock<LiveWait> = LazyLock::new(LiveWait::new);
 /// One job on the write-ahead log, in seconds.
 pub(crate) static LOG_WRITE: LazyLock<Histogram> = LazyLock::new(seconds);
+/// How old the oldest entry is that a reader says it lacks, in seconds.
+pub(crate) static READER_LAG: LazyLock<Histogram> = LazyLock::new(seconds);
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// What nodes and relays both have: the [counts](hearth_client::counts) of this process's work.
+/// What nodes and relays both have: the [counts](hearth_client::counts) of this process's work,
+/// and its readers' lag.
 pub(crate) fn registry() -> Registry {
     let work = Family::<[(&str, &str); 1], Counter>::default();
     for (name, count) in hearth_client::counts::all() {
@@ -32,6 +35,8 @@ pub(crate) fn registry() -> Registry {
     }
     let mut registry = Registry::with_prefix("hearth");
     registry.register("work", "Work done, by kind and cause", work);
+    let help = "How far behind readers say that they are, their round trip included";
+    registry.register("reader_lag_seconds", help, READER_LAG.clone());
     registry
 }
 

@@ -291,6 +291,18 @@ impl Passes {
         opened: SystemTime,
         now: SystemTime,
     ) -> Result<(), Problem> {
+        self.check_made(pass, |made_s| {
+            let good_at = |time| made_s.abs_diff(unix_s(time)) <= LIFETIME.as_secs();
+            good_at(opened) || good_at(now)
+        })
+    }
+
+    /// The same for a pass that a relay has let through. Only that knows when its client connected.
+    pub(crate) fn check_any_age(&self, pass: &Pass) -> Result<(), Problem> {
+        self.check_made(pass, |_| true)
+    }
+
+    fn check_made(&self, pass: &Pass, is_recent: impl Fn(u64) -> bool) -> Result<(), Problem> {
         let refuse = |cause: &str| {
             ProblemCode::AuthRequired.because(format!(
                 "{cause}; sign a new challenge from example.hearth.describeServer"
@@ -308,8 +320,7 @@ impl Passes {
         if issuer_of(&pass.challenge).is_some_and(|it| self.is_revoked(&it)) {
             return Err(refuse("the pass was made for a relay that is revoked"));
         }
-        let good_at = |time| made_s.abs_diff(unix_s(time)) <= LIFETIME.as_secs();
-        if !good_at(opened) && !good_at(now) {
+        if !is_recent(made_s) {
             return Err(refuse("the pass's challenge has expired"));
         }
         pass.verify(self.host)

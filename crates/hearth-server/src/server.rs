@@ -23,7 +23,7 @@ use crate::ops::cluster::{Guide, Steward};
 use crate::pass::Passes;
 use crate::priority::Priority;
 use crate::read::{Caller, Origin, Reads, Replicas, Source};
-use crate::session::{ForNodes, KeyWatch, LeapWatch, Session, UnservedWatch, xrpc};
+use crate::session::{ForNodes, Guests, KeyWatch, LeapWatch, Session, UnservedWatch, xrpc};
 use crate::turns::Turns;
 
 /// How long a stopping node waits for others to take its shards.
@@ -44,6 +44,7 @@ pub struct Server {
 }
 
 /// What clients are served by.
+#[derive(Clone)]
 struct Host {
     node: Arc<Node>,
     admission: Arc<Admission>,
@@ -51,6 +52,20 @@ struct Host {
     reads: Arc<Reads>,
     feeds: Arc<Feeds>,
     lookout: Arc<Lookout>,
+}
+
+impl Host {
+    /// What a client needs to write and to supply bodies. A relay's guest has only these, and no `session`.
+    fn writer_parts(&self, caller: &Arc<Caller>, session: Option<Session>) -> Vec<Box<dyn Part>> {
+        let (caller, submitter) = (caller.clone(), self.admission.submitter());
+        let proofs = self.lookout.part(submitter.doubts());
+        let supplier = (self.bodies.holders).supplier(move |pass| caller.verify(pass).is_ok());
+        let unserved = UnservedWatch::new(self.reads.clone());
+        let mut parts: Vec<Box<dyn Part>> = vec![Box::new(unserved), Box::new(submitter)];
+        parts.extend(session.map(|it| Box::new(it) as _));
+        parts.extend([proofs, Box::new(supplier)]);
+        parts
+    }
 }
 
 impl Service for Host {
@@ -68,20 +83,18 @@ impl Service for Host {
 
     fn parts(&self) -> Vec<Box<dyn Part>> {
         let caller = Arc::new(Caller::new(self.reads.clone(), Origin::Client));
-        let holders = &self.bodies.holders;
-        let submitter = self.admission.submitter();
-        let doubts = submitter.doubts();
-        vec![
+        let mut parts: Vec<Box<dyn Part>> = vec![
             self.reads.epoch().part(),
             Box::new(KeyWatch::new(self.reads.clone())),
             Box::new(Guide::new(self.node.clone())),
-            Box::new(UnservedWatch::new(self.reads.clone())),
-            Box::new(submitter),
-            Box::new(Session::new(caller.clone(), self.feeds.clone())),
-            self.lookout.part(doubts),
             Box::new(LeapWatch::new(self.node.clone())),
-            Box::new(holders.supplier(move |pass| caller.verify(pass).is_ok())),
-        ]
+        ];
+        let session = Session::new(caller.clone(), self.feeds.clone());
+        parts.extend(self.writer_parts(&caller, Some(session)));
+        let (host, relay) = (self.clone(), caller.clone());
+        let welcome = move || host.writer_parts(&relay, None);
+        parts.push(Box::new(Guests::new(caller, welcome)));
+        parts
     }
 
     fn routes(&self) -> Router {

@@ -79,8 +79,8 @@ messages! {
         Ping(Beat) = "#ping",
         /// The next bytes of a long message. Whole messages may come between its pieces.
         Piece(Piece) = "#piece",
-        /// Shows the operator's pass. The sender is a relay or a node, which has checked the passes
-        /// that it sends from then on.
+        /// Shows the operator's pass. The sender is a relay or a node, which has checked the age of
+        /// the passes that it sends from then on.
         Vouch(Box<Pass>) = "#vouch",
         /// From a relay or a node: asks to be kept told of the revoked devices. It gives the digest of
         /// those that it knows.
@@ -91,6 +91,8 @@ messages! {
         CatchUp(CatchUp) = "#catchUp",
         /// From a relay: asks which nodes hold a group.
         Locate(Locate) = "#locate",
+        /// From a relay: a message of one of its clients.
+        Carried(Carried) = "#carried",
         /// The newest thing that the host has signed of a group's log for this client, sent on
         /// reconnecting. If the host has lost those entries, it halts.
         Seen(crate::log::seen::Seen) = "#seen",
@@ -130,6 +132,8 @@ messages! {
         Range(Range) = "#range",
         /// Answers a `#locate`.
         Replicas(Located) = "#replicas",
+        /// To a relay: a message for one of its clients.
+        Carried(Carried) = "#carried",
         /// Answers a `#watchRevoked`, whenever there are more.
         Revoked(RevokedDevices) = "#revoked",
     }
@@ -311,6 +315,21 @@ pub struct Located {
     pub token: u64,
     /// Their numbers, best first. A server that does not know gives none.
     pub nodes: Vec<u16>,
+    /// The one that leads its shard, if the server knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leader: Option<u16>,
+}
+
+/// A message of a client that writes or holds bodies through a relay, or one for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Carried {
+    /// The relay's number for the client on this link.
+    pub guest: u64,
+    /// The encoded message. From a relay, none means that the client has left.
+    pub bytes: Blob,
+    /// Whether the message goes on in the relay's next `#carried`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub more: bool,
 }
 
 /// A question about a followed group's head.

@@ -47,7 +47,7 @@ use inbox::Inbox;
 use pace::Pacer;
 use spread::Surplus;
 pub use submitter::Submitter;
-pub(crate) use submitter::group_of;
+pub(crate) use submitter::{group_of, outline_of};
 
 use crate::Config;
 use crate::api::xrpc::{self, Failure};

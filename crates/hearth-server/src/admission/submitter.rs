@@ -293,6 +293,11 @@ pub(crate) fn group_of(run: &[u8]) -> Option<GroupId> {
     Outline::of(run).ok().map(|outline| outline.group)
 }
 
+/// The same, and whether all its edits are withdrawals or moderation.
+pub(crate) fn outline_of(run: &[u8]) -> Option<(GroupId, bool)> {
+    Outline::of(run).ok().map(|it| (it.group, it.urgent))
+}
+
 impl Outline {
     fn of(run: &[u8]) -> Result<Self, Invalid> {
         #[derive(Deserialize)]

@@ -84,7 +84,7 @@ struct Taken {
 #[derive(Default)]
 struct Held {
     connections: u32,
-    /// Those that are a relay's, which opens one more for each client that writes through it.
+    /// Those that are a relay's. A crowd depends on them, whatever else comes from that address.
     relays: u32,
 }
 

@@ -10,12 +10,13 @@
 //! | Which bodies must a waiting frame lose? | [`Withdrawal`] |
 //! | May this asker have a reply? | [`access`], after the bodies are attached |
 //! | May this follower have a frame? | [`Exclusions`], which gives the [`Admitted`] that sending takes |
-//! | What may a server with no replica pass on? | What its [`upstream`]'s door has cleared |
+//! | What may a server with no replica pass on? | What its [`upstream`]'s door has cleared, and [`attachments`] whose record that has |
 //!
 //! Safety: a door is opened after the posts or entries were read, so it knows all that they do. It
 //! is never kept across a wait. Whoever waits for a body opens another, and all is judged again.
 
 pub(crate) mod access;
+mod attachments;
 mod exclusions;
 mod frames;
 mod replies;
@@ -36,6 +37,7 @@ use hearth_replica::catalog::Catalog;
 use hearth_replica::machine::GroupReader;
 
 use self::access::unreadable;
+pub(crate) use self::attachments::Attachments;
 pub(crate) use self::exclusions::{Admitted, Doubt, Exclusion, Exclusions};
 pub(crate) use self::frames::Unsealed;
 pub(crate) use self::replies::{Answer, Draft};

@@ -57,6 +57,7 @@ impl Progress {
             before => before.map_or(lag, |(least, _)| least.min(lag)),
         };
         self.0 = Some((least, now));
+        crate::metrics::READER_LAG.observe(lag.as_secs_f64());
         Some(lag - least)
     }
 }

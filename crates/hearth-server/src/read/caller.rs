@@ -110,7 +110,7 @@ impl Caller {
         }
     }
 
-    /// From now on takes the caller's word for passes, if `pass` is the operator's. Says whether
+    /// From now on takes the caller's word for the age of passes, if `pass` is the operator's. Says whether
     /// that is new.
     pub(crate) fn vouch(&self, pass: Pass) -> Result<bool, Problem> {
         let Asker::Operator = self.identify(Some(pass))? else {
@@ -124,13 +124,16 @@ impl Caller {
     pub(crate) fn verify(&self, pass: &Pass) -> Result<(), Problem> {
         self.note_pass();
         self.check_credentials()?;
-        if self.is_vouched() || self.origin == Origin::Node {
+        if self.origin == Origin::Node {
             return Ok(());
         }
         let hash = Hash::of(&[&cbor::encode(pass)]);
         if !self.verified.lock().contains(&hash) {
             let passes = &self.reads.passes;
-            let checked = passes.check(pass, self.opened, passes.now());
+            let checked = match self.is_vouched() {
+                true => passes.check_any_age(pass),
+                false => passes.check(pass, self.opened, passes.now()),
+            };
             self.check_credentials().and(checked)?;
             remember(&self.verified, hash);
         }

@@ -138,6 +138,10 @@ impl Replicas {
         shard.map_or(Vec::new(), |shard| self.holders(shard))
     }
 
+    pub(super) fn leader_of(&self, group: &GroupId) -> Option<NodeId> {
+        self.node.route(self.node.shard_of(group)?).leader
+    }
+
     fn holders(&self, shard: ShardId) -> Vec<NodeId> {
         // The leader comes last: it has the most to do, and may not be in the placement yet.
         let (mut holders, leader) = (self.node.replicas(shard), self.node.route(shard).leader);

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
+use hearth_core::wire::call::GetParts;
 use hearth_core::wire::{Call, CatchUp, Problem, ProblemCode, Reply};
 use hearth_core::{Frame, GroupId};
 
 use super::replica::{Replica, Replicas};
-use crate::door::{self, Cleared};
+use crate::door::{self, Attachments, Cleared};
 use crate::pass::Asker;
 use crate::spare::Spare;
 use crate::turns::Line;
@@ -18,7 +19,7 @@ pub(crate) enum Source {
     /// From its own replicas, and from other nodes for the shards that it cannot answer for.
     Node(Arc<Replicas>),
     /// From the servers that a relay was pointed at.
-    Relay(Arc<Routes>),
+    Relay(Arc<Routes>, Arc<Attachments>),
 }
 
 /// Who can answer for one group.
@@ -58,7 +59,7 @@ impl Source {
     pub(crate) async fn locate(&self, group: GroupId) -> Result<Place, Problem> {
         let mut place = match self {
             Self::Node(replicas) => replicas.locate(group).await?,
-            Self::Relay(routes) => return Ok(Place::Elsewhere(routes.to(group))),
+            Self::Relay(routes, _) => return Ok(Place::Elsewhere(routes.to(group))),
         };
         if let Place::Elsewhere(upstreams) = &mut place {
             Upstream::rank(upstreams);
@@ -75,7 +76,7 @@ impl Source {
     pub(crate) fn may_have_unserved(&self) -> bool {
         match self {
             Self::Node(replicas) => replicas.stranded.has_any(),
-            Self::Relay(routes) => routes.has_excuses(),
+            Self::Relay(routes, _) => routes.has_excuses(),
         }
     }
 
@@ -83,7 +84,7 @@ impl Source {
     pub(crate) fn is_unserved(&self, group: &GroupId) -> bool {
         match self {
             Self::Node(replicas) => replicas.stranded.has(group),
-            Self::Relay(routes) => routes.is_unserved(group),
+            Self::Relay(routes, _) => routes.is_unserved(group),
         }
     }
 
@@ -92,7 +93,7 @@ impl Source {
     pub(crate) fn until_barred(&self, group: GroupId) -> BoxFuture<'static, ()> {
         match self {
             Self::Node(replicas) => Box::pin(replicas.until_barred(group)),
-            Self::Relay(_) => Box::pin(std::future::pending()),
+            Self::Relay(..) => Box::pin(std::future::pending()),
         }
     }
 
@@ -108,16 +109,18 @@ impl Source {
     pub(crate) fn has_nearer(&self, group: GroupId, upstream: &Upstream) -> bool {
         match self {
             Self::Node(replicas) => replicas.answers_for(&group),
-            Self::Relay(routes) => routes.has_nearer(group, upstream),
+            Self::Relay(routes, _) => routes.has_nearer(group, upstream),
         }
     }
 
-    /// The numbers of the nodes that hold `group`, best first, if this is a node and knows.
-    pub(crate) fn holders_of(&self, group: &GroupId) -> Vec<u16> {
-        match self {
-            Self::Node(replicas) => replicas.holders_of(group).iter().map(|it| it.0).collect(),
-            Self::Relay(_) => Vec::new(),
-        }
+    /// The numbers of the nodes that hold `group`, best first, and of its leader, if this is a node
+    /// and knows.
+    pub(crate) fn holders_of(&self, group: &GroupId) -> (Vec<u16>, Option<u16>) {
+        let Self::Node(replicas) = self else {
+            return Default::default();
+        };
+        let holders = replicas.holders_of(group).iter().map(|it| it.0).collect();
+        (holders, replicas.leader_of(group).map(|it| it.0))
     }
 
     /// Answers a call that is within the limits. Access is judged where the state is.
@@ -132,10 +135,18 @@ impl Source {
                 let groups = Box::pin(super::listing::public_groups(replicas, list, line)).await;
                 return Ok(Cleared::listing(groups));
             }
-            (Self::Relay(routes), Call::ListGroups(_)) => {
+            (Self::Relay(routes, _), Call::ListGroups(_)) => {
                 return Place::Elsewhere(routes.to_any())
                     .ask(call, asker, line)
                     .await;
+            }
+            // An owner's call for its own record would be an offer of it.
+            (Self::Relay(routes, attachments), Call::GetParts(get))
+                if !get.warm
+                    && !matches!(asker, Asker::Member(it) if it.author == get.post.uri.owner) =>
+            {
+                let ask = |call| Place::Elsewhere(routes.to(get.group)).ask(call, asker, line);
+                return Box::pin(attachments.answer(GetParts::clone(get), ask)).await;
             }
             _ => call.group().expect("any other call names one"),
         };

@@ -2,34 +2,38 @@
 //!
 //! It follows each group once upstream, however many of its own readers do, and merges their
 //! probes. It holds no signing key, so readers check the host's frames just as they would without
-//! it. Calls and submissions are passed on.
+//! it. Calls and submissions are passed on, all clients' on the same few links.
 
 mod credentials;
+mod drain;
 mod forward;
 mod lookout;
+mod status;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use axum::Router;
 use hearth_client::{Address, Network};
 use hearth_core::wire::{Approach, Hello};
 use tokio::runtime::Runtime;
+use tokio::task::AbortHandle;
 
 pub use self::credentials::RelayCredentials;
-use self::forward::Forwarder;
+use self::drain::Clients;
+use self::forward::{FIRST_CREDIT, Forwarder};
 use self::lookout::Lookout;
 use crate::Tls;
-use crate::api::{Limits, Listener, Part, Service};
+use crate::api::{self, Limits, Listener, Part, Places, Service};
+use crate::door::Attachments;
 use crate::feed::{Feeds, SendThreads};
 use crate::read::{Caller, Origin, Reads, Source};
-use crate::session::{KeyWatch, Session, UnservedWatch, xrpc};
+use crate::session::{Guests, KeyWatch, Session, UnservedWatch, xrpc};
 use crate::spare::Spare;
-use crate::upstream::{Routes, Upstream};
-
-/// The backlog edits that a client may send before the node behind the relay has said how many.
-const FIRST_CREDIT: u32 = 64;
+use crate::upstream::{Carriers, Routes, Upstream};
 
 /// A relay's settings.
 pub struct RelayConfig {
@@ -47,14 +51,22 @@ pub struct RelayConfig {
     pub proxy_urls: Vec<String>,
     /// What clients may take.
     pub limits: Limits,
+    /// Where to serve `/metrics`, `/health` and `/ready`. It must be on loopback.
+    pub metrics: Option<SocketAddr>,
 }
 
 /// A running relay, on threads of its own. Dropping it stops it.
 pub struct Relay {
     address: SocketAddr,
-    runtime: Option<Runtime>,
-    send_threads: SendThreads,
+    metrics_address: Option<SocketAddr>,
+    accepting: AbortHandle,
+    is_draining: Arc<AtomicBool>,
+    clients: Arc<Clients>,
+    _threads: Threads,
 }
+
+/// They may be dropped inside another runtime.
+struct Threads(Option<Runtime>, SendThreads);
 
 impl Relay {
     /// Starts listening. It needs no upstream to be up yet.
@@ -65,6 +77,10 @@ impl Relay {
              or --behind-proxy if a proxy ends TLS",
             config.listen
         );
+        ensure!(
+            config.metrics.is_none_or(|it| it.ip().is_loopback()),
+            "a relay's metrics have no password, so --metrics must be a loopback address"
+        );
         config.limits.check()?;
         let (network, passes) = (&config.upstreams, config.credentials.passes());
         ensure!(!network.servers().is_empty(), "a relay needs an upstream");
@@ -73,22 +89,19 @@ impl Relay {
         let routes = Routes::new(network.servers().iter().cloned().map(upstream).collect());
 
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let mut relay = Self {
-            address: config.listen,
-            runtime: None,
-            send_threads: SendThreads::start()?,
-        };
+        let mut threads = Threads(None, SendThreads::start()?);
         let runtime = builder.thread_name("relay").enable_all().build()?;
-        let runtime = relay.runtime.insert(runtime).handle().clone();
+        let runtime = threads.0.insert(runtime).handle().clone();
         let _entered = runtime.enter();
         let lookout = Lookout::start(passes.host(), routes.clone());
+        let carriers = Carriers::start(routes.clone());
         let reads = Reads::new(
             passes,
-            Source::Relay(routes.clone()),
-            relay.send_threads.handle().clone(),
+            Source::Relay(routes, Attachments::start()),
+            threads.1.handle().clone(),
         );
         // Nearly every client of a relay is in a crowd, so its socket is watched where it is written.
-        let clients = relay.send_threads.handle().clone();
+        let clients = threads.1.handle().clone();
         let _entered = clients.enter();
         let mut listener = Listener::bind(
             config.listen,
@@ -98,14 +111,42 @@ impl Relay {
         )?;
         listener.name_proxies(&config.proxy_urls, config.behind_proxy)?;
         listener.spare = Some(Spare::start());
-        relay.address = listener.address()?;
-        clients.spawn(listener.serve(Arc::new(Front {
+        let front = Front {
             reads,
             feeds: Arc::default(),
-            routes,
+            carriers,
             lookout,
-        })));
-        Ok(relay)
+            places: listener.places.clone(),
+            clients: Arc::default(),
+            is_draining: Arc::default(),
+        };
+        let metrics = config.metrics.map(api::bind).transpose()?;
+        let metrics_address = metrics.as_ref().map(|it| it.local_addr()).transpose()?;
+        if let Some(metrics) = metrics {
+            let router = front.metrics().merge(front.probes());
+            clients.spawn(axum::serve(metrics, router).into_future());
+        }
+        Ok(Self {
+            address: listener.address()?,
+            metrics_address,
+            is_draining: front.is_draining.clone(),
+            clients: front.clients.clone(),
+            accepting: (clients.spawn(listener.serve(Arc::new(front)))).abort_handle(),
+            _threads: threads,
+        })
+    }
+
+    /// Takes no more clients, and sends its own away at an even pace, in `most` at the longest.
+    pub async fn drain(&self, most: Duration) {
+        self.is_draining.store(true, Relaxed);
+        self.accepting.abort();
+        tracing::info!(clients = self.clients.count(), "sending clients away");
+        self.clients.send_away(most).await;
+    }
+
+    /// Where it serves its metrics, if it does.
+    pub fn metrics_address(&self) -> Option<SocketAddr> {
+        self.metrics_address
     }
 
     /// Where it listens.
@@ -114,20 +155,24 @@ impl Relay {
     }
 }
 
-impl Drop for Relay {
+impl Drop for Threads {
     fn drop(&mut self) {
-        if let Some(runtime) = self.runtime.take() {
+        if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();
         }
     }
 }
 
 /// What a relay's clients are served by.
+#[derive(Clone)]
 struct Front {
     reads: Arc<Reads>,
     feeds: Arc<Feeds>,
-    routes: Arc<Routes>,
+    carriers: Arc<Carriers>,
     lookout: Arc<Lookout>,
+    places: Arc<Places>,
+    clients: Arc<Clients>,
+    is_draining: Arc<AtomicBool>,
 }
 
 impl Service for Front {
@@ -144,19 +189,31 @@ impl Service for Front {
 
     fn parts(&self) -> Vec<Box<dyn Part>> {
         let caller = Arc::new(Caller::new(self.reads.clone(), Origin::Client));
-        let forwarder = Forwarder::new(caller.clone(), self.routes.clone());
-        vec![
+        let (relay, carriers) = (caller.clone(), self.carriers.clone());
+        let welcome = move || -> Vec<Box<dyn Part>> {
+            vec![
+                Box::new(UnservedWatch::new(relay.reads.clone())),
+                Box::new(Forwarder::new(relay.clone(), carriers.clone())),
+            ]
+        };
+        let mut parts = vec![
             self.reads.epoch().part(),
+            self.clients.part(),
             Box::new(KeyWatch::new(self.reads.clone())),
-            Box::new(forwarder),
-            // It is shown no submission: the word on those comes through the forwarder.
-            Box::new(UnservedWatch::new(self.reads.clone())),
-            Box::new(Session::new(caller, self.feeds.clone())),
-            Box::new(self.lookout.clone()),
-        ]
+        ];
+        parts.extend(welcome());
+        parts.push(Box::new(Session::new(caller.clone(), self.feeds.clone())));
+        parts.push(Box::new(self.lookout.clone()));
+        parts.push(Box::new(Guests::new(caller, welcome)));
+        parts
     }
 
     fn routes(&self) -> Router {
-        xrpc::routes(self.reads.clone()).merge(forward::routes(self.routes.clone()))
+        let (reads, carriers) = (self.reads.clone(), self.carriers.clone());
+        let caller = move || Arc::new(Caller::new(reads.clone(), Origin::Client));
+        let submit = forward::xrpc::routes(move || Forwarder::new(caller(), carriers.clone()));
+        xrpc::routes(self.reads.clone())
+            .merge(submit)
+            .merge(self.probes())
     }
 }

@@ -2,6 +2,7 @@
 
 mod calls;
 mod for_nodes;
+mod guests;
 mod leap;
 mod rekeying;
 mod streams;
@@ -28,6 +29,7 @@ use tokio::runtime::Handle;
 
 use self::calls::{Calls, Question};
 pub(crate) use self::for_nodes::ForNodes;
+pub(crate) use self::guests::Guests;
 pub(crate) use self::leap::LeapWatch;
 pub(crate) use self::rekeying::KeyWatch;
 use self::streams::Streams;
@@ -173,11 +175,15 @@ impl Session {
 
     /// Only a relay is told, since the answer shows whether a private group exists.
     fn locate(&mut self, Locate { token, group }: Locate) {
-        let nodes = match self.caller.is_vouched() {
+        let (nodes, leader) = match self.caller.is_vouched() {
             true => self.caller.reads.source.holders_of(&group),
-            false => Vec::new(),
+            false => Default::default(),
         };
-        self.say(ServerMessage::Replicas(Located { token, nodes }));
+        self.say(ServerMessage::Replicas(Located {
+            token,
+            nodes,
+            leader,
+        }));
     }
 
     fn serve_relay(&mut self) {

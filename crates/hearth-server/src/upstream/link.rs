@@ -1,4 +1,4 @@
-//! One vouched connection to an upstream, shared by many feeds or many calls.
+//! One vouched connection to an upstream, shared by many feeds, calls or guests.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -6,22 +6,24 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::{SinkExt, StreamExt};
 use hearth_client::silence::Ear;
 use hearth_client::{WebSocket, count};
 use hearth_core::log::seen::Seen;
 use hearth_core::wire::{
-    Audience, Beat, Call, CatchUp, ClientMessage, Follow, Locate, Pass, Probe, Problem,
-    ProblemCode, Reply, Request, ServerMessage, Unfollow, WatchRevoked,
+    Audience, Beat, Call, Carried, CatchUp, ClientMessage, Follow, Locate, Located, Pass, Probe,
+    Problem, ProblemCode, Reply, Request, ServerMessage, Unfollow, WatchRevoked,
 };
 use hearth_core::{Frame, GroupId, Seq};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 use tokio_websockets::Message;
 
 use super::vigil::{BEAT, Vigil};
+use super::{Lane, guest};
 use crate::node::RevokedList;
 use crate::pass::Asker;
 use crate::upstream::Confirmed;
@@ -48,7 +50,11 @@ pub(crate) struct Link {
     outgoing: mpsc::Sender<ClientMessage>,
     operator: Pass,
     ear: Ear,
-    is_relay: bool,
+    /// The node at its other end, unless that is a relay.
+    pub(super) node: Option<u16>,
+    pub(super) opened: Instant,
+    pub(super) guests_room: Arc<Semaphore>,
+    vigil: Arc<Vigil>,
     next_token: AtomicU64,
     waiting: Arc<Mutex<Waiting>>,
 }
@@ -58,10 +64,15 @@ pub(crate) struct Link {
 struct Waiting {
     answers: HashMap<u64, oneshot::Sender<ServerMessage>>,
     groups: HashMap<GroupId, mpsc::Sender<ServerMessage>>,
+    guests: HashMap<u64, mpsc::Sender<Bytes>>,
+    /// When the connection was lost, or the server's reason for ending it.
+    ended: Option<Result<Instant, Problem>>,
     /// How many frames have come.
     frames: u64,
     /// Whether the server has said that there is something which it cannot serve.
     has_excuse: bool,
+    /// Whether the connection must end, because something could not be said on it.
+    is_spoilt: bool,
 }
 
 impl Link {
@@ -69,7 +80,7 @@ impl Link {
     pub(super) fn start(
         socket: WebSocket,
         operator: Pass,
-        is_relay: bool,
+        (node, lane): (Option<u16>, Lane),
         vigil: Arc<Vigil>,
         revoked: Arc<RevokedList>,
     ) -> Arc<Self> {
@@ -81,12 +92,22 @@ impl Link {
         }
         let waiting = Arc::<Mutex<Waiting>>::default();
         let ear = socket.get_ref().ear().clone();
-        tokio::spawn(run(socket, queue, waiting.clone(), vigil, revoked));
+        tokio::spawn(run(
+            socket,
+            lane,
+            queue,
+            waiting.clone(),
+            vigil.clone(),
+            revoked,
+        ));
         Arc::new(Self {
             outgoing,
             operator,
             ear,
-            is_relay,
+            node,
+            opened: Instant::now(),
+            guests_room: Arc::new(Semaphore::new(guest::QUEUED_BYTES)),
+            vigil,
             next_token: AtomicU64::new(0),
             waiting,
         })
@@ -104,6 +125,52 @@ impl Link {
     /// Ends its subscriptions, so that their pumps take the link that has replaced it.
     pub(super) fn retire(&self) {
         self.waiting.lock().groups.clear();
+    }
+
+    /// The server has told a guest that it cannot serve this group, or any.
+    pub(crate) fn excuse(&self, group: Option<GroupId>) {
+        excuse(&self.waiting, &self.vigil, group);
+    }
+
+    /// When the connection was lost, if it was. It fails if the server ended it for a reason.
+    pub(crate) fn ended(&self) -> Result<Option<Instant>, Problem> {
+        self.waiting.lock().ended.clone().transpose()
+    }
+
+    /// Numbers a new guest. Its `inbox` closes when it is lost.
+    pub(super) fn admit(&self, inbox: mpsc::Sender<Bytes>) -> u64 {
+        let (guest, mut waiting) = (self.next_token.fetch_add(1, Relaxed), self.waiting.lock());
+        if waiting.ended.is_none() {
+            waiting.guests.insert(guest, inbox);
+        }
+        guest
+    }
+
+    /// Sends the parts of one message, with no other guest's between them.
+    pub(super) fn carry(&self, guest: u64, parts: impl ExactSizeIterator<Item = Carried>) {
+        let mut waiting = self.waiting.lock();
+        match self.outgoing.try_reserve_many(parts.len()) {
+            Ok(permits) if waiting.guests.contains_key(&guest) => {
+                (permits.zip(parts)).for_each(|(it, part)| it.send(ClientMessage::Carried(part)));
+            }
+            _ => drop(waiting.guests.remove(&guest)),
+        }
+    }
+
+    /// Tells the server that a guest has left.
+    pub(super) fn dismiss(&self, guest: u64) {
+        let (bytes, more) = (Default::default(), false);
+        let left = ClientMessage::Carried(Carried { guest, bytes, more });
+        let mut waiting = self.waiting.lock();
+        waiting.guests.remove(&guest);
+        if self.send(left).is_err() {
+            // The server would keep the guest for as long as the link lasts.
+            waiting.is_spoilt = true;
+        }
+    }
+
+    pub(super) fn send_guests_away(&self) {
+        self.waiting.lock().guests.clear();
     }
 
     pub(super) async fn call(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
@@ -140,11 +207,11 @@ impl Link {
         }
     }
 
-    /// The numbers of the nodes that hold `group`, best first.
-    pub(super) async fn locate(&self, group: GroupId) -> Option<Vec<u16>> {
+    /// The nodes that hold `group`.
+    pub(super) async fn locate(&self, group: GroupId) -> Option<Located> {
         let question = |token| ClientMessage::Locate(Locate { token, group });
         match self.ask(question, Some(SILENCE)).await? {
-            ServerMessage::Replicas(located) => Some(located.nodes),
+            ServerMessage::Replicas(located) => Some(located),
             _ => None,
         }
     }
@@ -214,7 +281,7 @@ impl Link {
 
     /// A relay may be receiving the reply itself, and refuses the call once its own line is silent.
     fn call_wait(&self) -> Option<Duration> {
-        (!self.is_relay).then_some(CALL_WAIT)
+        self.node.map(|_| CALL_WAIT)
     }
 
     /// Without a `wait`, only the end of the connection ends it.
@@ -276,6 +343,7 @@ impl Drop for Subscription<'_> {
 /// Moves messages both ways until the connection fails or its [`Link`] is dropped.
 async fn run(
     socket: WebSocket,
+    lane: Lane,
     mut queue: mpsc::Receiver<ClientMessage>,
     waiting: Arc<Mutex<Waiting>>,
     vigil: Arc<Vigil>,
@@ -311,18 +379,24 @@ async fn run(
     let outcome = tokio::select! {
         outcome = write => outcome,
         outcome = read => outcome,
-        outcome = watch(&ear, &waiting, &vigil, &ping) => outcome,
+        outcome = watch(lane, &ear, &waiting, &vigil, &ping) => outcome,
     };
     count!("upstream_links_ended");
     tracing::debug!(?outcome, "an upstream connection ended");
     // In this order, whoever registers too late to be dropped here fails to send.
+    let mut waiting = waiting.lock();
     queue.close();
-    *waiting.lock() = Waiting::default();
+    let reason = outcome.err().and_then(|error| error.downcast().ok());
+    *waiting = Waiting {
+        ended: Some(reason.map_or(Ok(Instant::now()), Err)),
+        ..Waiting::default()
+    };
 }
 
 /// Has the upstream pinged, and shunned while it is silent. Silence is counted in beats, so a process
 /// that is held up itself blames nobody.
 async fn watch(
+    lane: Lane,
     ear: &Ear,
     waiting: &Mutex<Waiting>,
     vigil: &Vigil,
@@ -333,7 +407,9 @@ async fn watch(
     let mut is_pinged = false;
     loop {
         beats.tick().await;
-        if ear.take_bytes() > 0 {
+        if lane == Lane::Bulk {
+            // Its pings stand behind backlog, so their delay says nothing of the server.
+        } else if ear.take_bytes() > 0 {
             vigil.heard_after(std::mem::take(&mut silence));
             is_pinged = false;
         } else if is_pinged {
@@ -344,7 +420,9 @@ async fn watch(
         }
         let is_idle = {
             let waiting = waiting.lock();
-            waiting.answers.is_empty() && waiting.groups.is_empty()
+            anyhow::ensure!(!waiting.is_spoilt, "its queue overflowed");
+            let has_guests = lane == Lane::Live && !waiting.guests.is_empty();
+            waiting.answers.is_empty() && waiting.groups.is_empty() && !has_guests
         };
         idle_beats = if is_idle {
             (idle_beats + 1) % IDLE_BEATS
@@ -356,6 +434,11 @@ async fn watch(
             ping.notify_one();
         }
     }
+}
+
+fn excuse(waiting: &Mutex<Waiting>, vigil: &Vigil, group: Option<GroupId>) {
+    waiting.lock().has_excuse = true;
+    vigil.excuse(group);
 }
 
 async fn deliver(
@@ -371,8 +454,7 @@ async fn deliver(
         Ok(())
     };
     let excuse = |group| {
-        waiting.lock().has_excuse = true;
-        vigil.excuse(group);
+        excuse(waiting, vigil, group);
         Ok(())
     };
     let group = match &message {
@@ -385,6 +467,13 @@ async fn deliver(
         ServerMessage::CutOff(_) => return excuse(None),
         ServerMessage::Range(range) => return answer(range.token, message),
         ServerMessage::Replicas(located) => return answer(located.token, message),
+        ServerMessage::Carried(Carried { guest, bytes, .. }) => {
+            let guests = &mut waiting.lock().guests;
+            if (guests.get(guest)).is_some_and(|inbox| inbox.try_send(bytes.0.clone()).is_err()) {
+                guests.remove(guest);
+            }
+            return Ok(());
+        }
         ServerMessage::Frame(frame) => {
             waiting.lock().frames += 1;
             frame.header.unverified()?.group

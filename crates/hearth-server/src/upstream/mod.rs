@@ -4,7 +4,9 @@
 //! It is spoken to in the clients' own protocol, on a connection that first shows the operator's
 //! pass. So a relay cannot tell a node from another relay, and relays chain.
 
+mod carriers;
 mod excuses;
+mod guest;
 mod link;
 mod routes;
 mod vigil;
@@ -16,13 +18,14 @@ use std::time::Duration;
 use anyhow::Context;
 use futures_util::StreamExt;
 use hearth_client::{Address, Network, WebSocket};
-use hearth_core::GroupId;
 use hearth_core::backoff::Backoff;
-use hearth_core::wire::{Call, Hello, Pass, Problem, ProblemCode, Reply, ServerMessage};
+use hearth_core::wire::{Call, Hello, Problem, ProblemCode, Reply, ServerMessage};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
+pub(crate) use self::carriers::{Carrier, Carriers, Errand};
+pub(crate) use self::guest::Guest;
 pub(crate) use self::link::{Link, Subscription};
 pub(crate) use self::routes::Routes;
 use self::vigil::Vigil;
@@ -52,14 +55,17 @@ const VIEWS_AT_ONCE: usize = 16;
 
 /// Frames and calls have a connection each, so that a long reply never delays a live frame. First
 /// views have a third, since they are long and come by the thousand. Readers who are behind have a
-/// fourth, so that nothing else can keep them there, and missing bodies a fifth.
-#[derive(Clone, Copy)]
+/// fourth, so that nothing else can keep them there, and missing bodies a fifth. A relay has two more,
+/// which [carry](carriers) its clients.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lane {
     Frames,
     Calls,
     Views,
     Behind,
     Bodies,
+    Live,
+    Bulk,
 }
 
 /// One server to read from. It is connected to when first needed.
@@ -69,7 +75,7 @@ pub(crate) struct Upstream {
     address: Address,
     network: Network,
     passes: Passes,
-    lanes: [tokio::sync::Mutex<Slot>; 5],
+    lanes: [tokio::sync::Mutex<Slot>; 7],
     views: Semaphore,
     vigil: Arc<Vigil>,
     /// If its last greeting came, the node that this named, or none if it is a relay.
@@ -86,8 +92,6 @@ enum Slot {
 
 struct Linked {
     link: Arc<Link>,
-    /// The node at its other end, unless that is a relay.
-    node: Option<u16>,
     /// When the address was last dialled for this lane.
     dialled: Instant,
     /// How often in a row that was to find a better server.
@@ -130,16 +134,6 @@ impl Upstream {
         *self.vigil.faulted.lock() = Some(Instant::now());
     }
 
-    /// The same, because it said that it cannot serve this group, or any.
-    pub(crate) fn excuse(&self, group: Option<GroupId>) {
-        self.vigil.excuse(group);
-    }
-
-    /// Whether it has been made the last to be tried since `then`.
-    pub(crate) fn has_failed_since(&self, then: Instant) -> bool {
-        self.vigil.faulted.lock().is_some_and(|at| at > then)
-    }
-
     /// Whether it is silent, or says that it is slow.
     pub(crate) fn is_shunned(&self) -> bool {
         self.vigil.is_shunned()
@@ -162,12 +156,6 @@ impl Upstream {
     /// Whether the last attempt to connect worked.
     pub(crate) fn has_greeted(&self) -> bool {
         self.greeted.lock().is_some()
-    }
-
-    /// A connection of the caller's own, and the operator's pass for it.
-    pub(crate) async fn connect(&self) -> Result<(WebSocket, Pass), Problem> {
-        let (socket, hello) = self.greet().await?;
-        Ok((socket, self.passes.answer(hello.challenge)))
     }
 
     /// A new connection, and the greeting that came on it.
@@ -223,7 +211,7 @@ impl Upstream {
         let mut slot = self.lanes[lane as usize].lock().await;
         match &mut *slot {
             Slot::Linked(linked) if linked.link.is_open() => {
-                self.replace_if_due(linked).await;
+                self.replace_if_due(linked, lane).await;
                 return Ok(linked.link.clone());
             }
             Slot::Failed(at, problem) if at.elapsed() < REDIAL => return Err(problem.clone()),
@@ -232,25 +220,24 @@ impl Upstream {
         let greeted = self.greet().await;
         let failed = |problem: &Problem| *slot = Slot::Failed(Instant::now(), problem.clone());
         let (socket, hello) = greeted.inspect_err(failed)?;
-        let (node, link) = (hello.node, self.start_link(socket, hello));
+        let link = self.start_link(socket, hello, lane);
         *slot = Slot::Linked(Linked {
             link: link.clone(),
-            node,
             dialled: Instant::now(),
             tries: 0,
         });
         Ok(link)
     }
 
-    fn start_link(&self, socket: WebSocket, hello: Hello) -> Arc<Link> {
+    fn start_link(&self, socket: WebSocket, hello: Hello, lane: Lane) -> Arc<Link> {
         let operator = self.passes.answer(hello.challenge);
         let (vigil, revoked) = (self.vigil.clone(), self.passes.revoked_devices.clone());
-        Link::start(socket, operator, hello.node.is_none(), vigil, revoked)
+        Link::start(socket, operator, (hello.node, lane), vigil, revoked)
     }
 
     /// The address may stand for several servers. So if the one that was reached cannot serve
     /// something, it is dialled again, ever more rarely, until another answers.
-    async fn replace_if_due(&self, linked: &mut Linked) {
+    async fn replace_if_due(&self, linked: &mut Linked, lane: Lane) {
         let waited_ms = linked.dialled.elapsed().as_millis() as u64;
         if waited_ms < REPLACE.ms(linked.tries) || !linked.link.take_excuse() {
             return;
@@ -261,10 +248,9 @@ impl Upstream {
         };
         linked.dialled = Instant::now();
         if let Ok((socket, hello)) = self.greet().await
-            && (hello.node.is_none() || hello.node != linked.node)
+            && (hello.node.is_none() || hello.node != linked.link.node)
         {
-            linked.node = hello.node;
-            std::mem::replace(&mut linked.link, self.start_link(socket, hello)).retire();
+            std::mem::replace(&mut linked.link, self.start_link(socket, hello, lane)).retire();
         }
     }
 
@@ -284,7 +270,7 @@ impl Upstream {
 
 #[cfg(test)]
 mod tests {
-    use hearth_core::{Device, Hash, SecretKey};
+    use hearth_core::{Device, GroupId, Hash, SecretKey};
 
     use super::*;
 
@@ -302,7 +288,7 @@ mod tests {
         // The silent one has its turn again in the end, since it may be back.
         for (seconds, first) in [(2, "sound"), (60, "silent")] {
             tokio::time::advance(Duration::from_secs(seconds)).await;
-            sound.excuse(Some(GroupId([1; 20])));
+            sound.vigil.excuse(Some(GroupId([1; 20])));
             Upstream::rank(&mut all);
             assert_eq!(all[0].name, first);
         }

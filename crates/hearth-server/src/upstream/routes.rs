@@ -31,6 +31,7 @@ pub(crate) struct Routes {
 struct Holders {
     /// The nodes' numbers, best first.
     nodes: Vec<u16>,
+    leader: Option<u16>,
     asked: Option<Instant>,
 }
 
@@ -66,6 +67,11 @@ impl Routes {
         upstreams
     }
 
+    /// The node that led the shard of `group`, by the last answer.
+    pub(super) fn leader_of(&self, group: &GroupId) -> Option<u16> {
+        self.groups.lock().get(group)?.leader
+    }
+
     /// Whether `upstream` lacks `group`, and the one to use for it has it.
     pub(crate) fn has_nearer(self: &Arc<Self>, group: GroupId, upstream: &Upstream) -> bool {
         let nodes = self.holders(group);
@@ -76,11 +82,6 @@ impl Routes {
     /// Whether any upstream has just said that there is something which it cannot serve.
     pub(crate) fn has_excuses(&self) -> bool {
         (self.upstreams.iter()).any(|it| it.vigil.excuses.lock().are_recent())
-    }
-
-    /// Whether any upstream answers, and has not just said that it is cut off.
-    pub(crate) fn has_one_in_touch(&self) -> bool {
-        (self.upstreams.iter()).any(|it| it.has_greeted() && !it.vigil.excuses.lock().is_cut_off())
     }
 
     /// Whether an upstream has just said that it cannot serve `group`, and no other is left to try.
@@ -109,8 +110,10 @@ impl Routes {
 
     async fn ask(self: Arc<Self>, group: GroupId) -> Option<()> {
         let link = self.to_any()[0].link(Lane::Calls).await.ok()?;
-        let nodes = link.locate(group).await?;
-        self.groups.lock().get_mut(&group)?.nodes = nodes;
+        let located = link.locate(group).await?;
+        let mut groups = self.groups.lock();
+        let known = groups.get_mut(&group)?;
+        (known.nodes, known.leader) = (located.nodes, located.leader);
         Some(())
     }
 }

@@ -92,7 +92,7 @@ async fn an_address_at_its_limit_is_turned_away_until_it_closes_a_connection() {
 }
 
 #[tokio::test]
-async fn a_relay_opens_as_many_connections_as_it_has_writers() {
+async fn a_relay_carries_more_writers_than_its_address_may_have_connections() {
     let (cluster, address) = limited_to_four().await;
     let (relay, owner) = (cluster.relay(&[address]), Member::new());
     let mut writers = vec![connect(relay.address()).await];
@@ -102,7 +102,7 @@ async fn a_relay_opens_as_many_connections_as_it_has_writers() {
         writer.save(&owner.posts(group, 1)).await;
         writers.push(writer);
     }
-    until(&cluster, "open", |count| count > 10).await;
+    until(&cluster, "open", |count| count < 8).await;
 }
 
 #[tokio::test]

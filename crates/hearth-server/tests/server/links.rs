@@ -457,7 +457,7 @@ async fn a_node_says_so_if_it_cannot_list_the_groups() {
 }
 
 #[tokio::test]
-async fn a_relay_sends_a_writer_away_from_a_node_that_is_cut_off() {
+async fn a_relay_takes_a_writer_away_from_a_node_that_is_cut_off() {
     let mesh = Mesh::start().await;
     let node = Wire::to(mesh.cluster.address(2)).await;
     node.carries.send_replace(false);
@@ -470,9 +470,10 @@ async fn a_relay_sends_a_writer_away_from_a_node_that_is_cut_off() {
     .await;
     node.carries.send_replace(true);
     mesh.cut_off_first().await;
-    let is_sent_away =
-        async { while !matches!(writer.receive().await, Some(ServerMessage::Error(_))) {} };
-    timeout(DEADLINE, is_sent_away).await.unwrap();
+    for &group in &mesh.groups {
+        let runs = [mesh.owner.posts(group, 1), mesh.owner.backlog(group, 1, 1)];
+        writer.save(&runs.concat()).await;
+    }
 }
 
 /// Whether the server calls `group` unserved before its next pong.

@@ -16,6 +16,7 @@ mod evicting;
 mod feeds;
 mod founding;
 mod giving_up;
+mod guests;
 mod handover;
 mod inheriting;
 mod joining;

@@ -5,15 +5,16 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
 use hearth_client::{Config, Connection, Event, Following, Network};
-use hearth_core::wire::call::{Absent, Bodies, Body, BodyRef, GetBodies};
+use hearth_core::wire::call::{Absent, Bodies, Body, BodyRef, GetBodies, GetParts};
 use hearth_core::wire::{
     CatchUp, ClientMessage, Hold, Locate, ProblemCode, ServerMessage, Submit, Supply,
 };
-use hearth_core::{Action, Cid, Device, Did, Hash, PostUri, SecretKey};
+use hearth_core::{Action, Attachment, Cid, Device, Did, Hash, PostUri, SecretKey};
 use hearth_server::relay::{Relay, RelayConfig, RelayCredentials};
 use serde_json::from_value;
 use tokio::time::timeout;
 
+use crate::bodies::{FILE, post_with_file};
 use crate::calls::newest;
 use crate::feeds::founded;
 use crate::reader::{Reader, after, connect};
@@ -35,6 +36,7 @@ impl Cluster {
             behind_proxy: false,
             proxy_urls: Vec::new(),
             limits: Default::default(),
+            metrics: Some("127.0.0.1:0".parse().unwrap()),
         };
         Relay::start(config).unwrap()
     }
@@ -257,6 +259,40 @@ async fn calls_of_a_crowd_that_each_fit_a_reply_are_each_answered_whole() {
 }
 
 #[tokio::test]
+async fn a_crowd_costs_the_nodes_one_copy_of_a_file_and_gets_none_after_its_retraction() {
+    let (cluster, mut writer, owner, group) = founded(3).await;
+    let (post, record) = post_with_file(&cluster, &mut writer, &owner, group).await;
+    let wire = Wire::to(cluster.address(1)).await;
+    let relay = cluster.relay(&[wire.address]);
+    let (uri, cid) = (
+        PostUri {
+            owner: owner.device.author,
+            post,
+        },
+        Cid::of(&record),
+    );
+    let get = GetParts {
+        group: group.id,
+        post: BodyRef { uri, cid },
+        parts: Attachment::cut("chart".into(), "text/plain".into(), FILE)
+            .0
+            .parts,
+        warm: false,
+    };
+    let parts = async || {
+        let reply = connect(relay.address()).await.call(get.clone(), None).await;
+        reply.unwrap().parts
+    };
+    let first = parts().await;
+    assert!(first[0].bytes.is_some());
+    // A second copy would silence its link.
+    wire.trap.send_replace(Some(FILE));
+    assert_eq!(parts().await, first);
+    writer.act(&owner, group, Action::Retract { post }).await;
+    assert_eq!(parts().await, []);
+}
+
+#[tokio::test]
 async fn a_relay_drops_a_buffered_body_on_retraction() {
     let (cluster, mut writer, owner, group) = founded(1).await;
     let relay = cluster.relay(&[cluster.address(1)]);
@@ -430,21 +466,20 @@ async fn a_member_writes_and_supplies_bodies_through_a_chain() {
 }
 
 #[tokio::test]
-async fn a_writer_is_told_to_reconnect_when_the_relays_upstream_dies() {
+async fn a_writer_is_told_to_reconnect_when_the_relay_has_no_link_left() {
     let (mut cluster, _, owner, group) = founded(3).await;
     let relay = cluster.relay(&[cluster.address(1), cluster.address(2)]);
     let mut writer = connect(relay.address()).await;
     writer.post(&owner, group, b"before").await;
-    // A relay whose first upstream is slow takes the second, so both die in turn.
     cluster.kill(2);
+    cluster.kill(1);
     cluster.start_node(2);
     cluster.ready().await;
-    cluster.kill(1);
     assert!(matches!(
         writer.receive().await,
         Some(ServerMessage::Error(_))
     ));
-    // It could send later runs to another node, where they might pass those that are still at the first.
+    // The nodes may be back from images, so it must show what it has seen before it writes again.
     assert!(writer.receive().await.is_none(), "the connection ends");
     let mut writer = connect(relay.address()).await;
     assert_eq!(writer.post(&owner, group, b"after").await.1, 4);

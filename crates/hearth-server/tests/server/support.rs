@@ -163,6 +163,17 @@ pub(crate) async fn http(
     path: &str,
     body: &str,
 ) -> (u16, Value) {
+    let (status, text) = http_text(address, method, path, body).await;
+    (status, serde_json::from_str(&text).unwrap_or_default())
+}
+
+/// The same, with the reply's body as it came.
+pub(crate) async fn http_text(
+    address: SocketAddr,
+    method: &str,
+    path: &str,
+    body: &str,
+) -> (u16, String) {
     let mut stream = TcpStream::connect(address).await.unwrap();
     let head = format!(
         "{method} {path} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
@@ -177,10 +188,7 @@ pub(crate) async fn http(
         .ok();
     let reply = String::from_utf8(reply).unwrap();
     let (head, body) = reply.split_once("\r\n\r\n").unwrap();
-    (
-        head[9..12].parse().unwrap(),
-        serde_json::from_str(body).unwrap_or_default(),
-    )
+    (head[9..12].parse().unwrap(), body.into())
 }
 
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}

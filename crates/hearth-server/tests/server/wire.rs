@@ -18,6 +18,8 @@ pub(crate) struct Wire {
     pub(crate) carries: watch::Sender<bool>,
     /// A connection falls silent for good when these bytes are about to come back on it.
     pub(crate) trap: watch::Sender<Option<&'static [u8]>>,
+    /// The same when more than this many bytes are about to go to the server at once.
+    pub(crate) most_up_bytes: watch::Sender<usize>,
     pub(crate) down_bytes: Arc<AtomicUsize>,
     /// The bytes that have come back on each connection.
     connections: Arc<Mutex<Vec<Weak<AtomicUsize>>>>,
@@ -31,6 +33,7 @@ impl Wire {
             server: watch::Sender::new(server),
             carries: watch::Sender::new(true),
             trap: watch::Sender::new(None),
+            most_up_bytes: watch::Sender::new(usize::MAX),
             down_bytes: Arc::default(),
             connections: Arc::default(),
         };
@@ -61,7 +64,9 @@ impl Wire {
             self.down_bytes.fetch_add(bytes.len(), Relaxed);
             !self.trap.borrow().is_some_and(is_trap)
         };
-        let up = self.carry(from_near, to_far, |_| true);
+        let up = self.carry(from_near, to_far, |bytes| {
+            bytes.len() <= *self.most_up_bytes.borrow()
+        });
         tokio::join!(up, self.carry(from_far, to_near, down)).0
     }
 

@@ -3,10 +3,9 @@
 use std::io::{Write, stdout};
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use axum::Router;
-use axum::routing::get;
 use clap::{Args, Subcommand};
 use hearth_client::{Address, Network};
 use hearth_replica::catalog::Order;
@@ -17,7 +16,6 @@ use crate::ops::commands::TlsArgs;
 use crate::ops::commands::overrides::LimitArgs;
 use crate::ops::orders::OrderArgs;
 use crate::relay::{Relay, RelayConfig, RelayCredentials};
-use crate::{api, metrics};
 
 /// Takes the load of many readers off the group servers.
 #[derive(Debug, Args)]
@@ -45,7 +43,7 @@ enum Command {
         #[command(flatten)]
         record: OrderArgs,
     },
-    /// Runs a relay, until SIGTERM or Ctrl-C.
+    /// Runs a relay, until Ctrl-C, or until SIGTERM has sent its clients away.
     Run(RunArgs),
 }
 
@@ -66,7 +64,10 @@ struct RunArgs {
     /// Allows ws:// upstreams on other machines. Anyone on the way can then read every group.
     #[arg(long)]
     plain_upstream: bool,
-    /// Serves /metrics for Prometheus at this loopback address.
+    /// The longest that it takes to send its clients away after SIGTERM. A second signal stops it at once.
+    #[arg(long, value_name = "SECONDS", default_value_t = 20)]
+    drain_s: u16,
+    /// Serves /metrics for Prometheus, and /health and /ready, at this loopback address.
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
     #[command(flatten)]
@@ -97,7 +98,7 @@ impl RelayArgs {
                 );
                 record.give(&record.node.client()?, Order::RevokeRelay(key), &done)
             }
-            Command::Run(args) => run(args.metrics, args.config()?),
+            Command::Run(args) => run(Duration::from_secs(args.drain_s.into()), args.config()?),
         }
     }
 }
@@ -121,6 +122,7 @@ impl RunArgs {
             credentials: RelayCredentials::load(&self.credentials)?,
             upstreams,
             listen: self.listen,
+            metrics: self.metrics,
             limits: self.limits.apply(Default::default()),
             tls: self.tls.files()?,
             behind_proxy: self.tls.behind_proxy == Some(true),
@@ -129,32 +131,26 @@ impl RunArgs {
     }
 }
 
-fn serve_metrics(address: SocketAddr) -> Result<()> {
-    ensure!(
-        address.ip().is_loopback(),
-        "a relay's metrics have no password, so --metrics must be a loopback address"
-    );
-    let page = async || metrics::page(&metrics::registry());
-    let router = Router::new().route("/metrics", get(page));
-    tokio::spawn(axum::serve(api::bind(address)?, router).into_future());
-    Ok(())
-}
-
-fn run(metrics: Option<SocketAddr>, config: RelayConfig) -> Result<()> {
+fn run(drain: Duration, config: RelayConfig) -> Result<()> {
     crate::files::raise_descriptor_limit();
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_all().build()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         tracing::info!(key = %config.credentials.key(), "using credentials");
-        metrics.map(serve_metrics).transpose()?;
         let relay = Relay::start(config)?;
         let address = relay.address();
         // Output that is full, closed or unread must not stop the relay.
         std::thread::spawn(move || writeln!(stdout(), "ready: relaying on {address}"));
         tokio::select! {
-            _ = terminate.recv() => Ok(()),
-            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => return Ok(()),
         }
+        tokio::select! {
+            () = relay.drain(drain) => {}
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        Ok(())
     })
 }

@@ -1,0 +1,400 @@
+//! Passes a client's submissions, and its offers of bodies, upstream on the relay's shared links.
+//!
+//! A client that sends any has a *home* on one node's bulk link, for its backlog, offers and bodies.
+//! It also has a [`Seat`] on the live link of each node that its other edits go to. At a node each is
+//! a guest, so credit, fair shares and requests for bodies work as if the relay were not there.
+//!
+//! Runs of one group and class stay in order: they take another way only when none is unanswered.
+//! When a seat is lost, its unanswered runs are sent again in order, as the client itself would do.
+//! That happens only on a link that was open when the seat was lost. If there is none, the host may
+//! have been put back from images, so the client is told to connect again, and shows what it has seen.
+
+mod offers;
+mod proofs;
+mod seat;
+pub(super) mod xrpc;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use hearth_client::count;
+use hearth_core::wire::{
+    Answered, Answers, Beat, ClientMessage, Hold, Outcome, Problem, ProblemCode, ServerMessage,
+    Submit,
+};
+use hearth_core::{GroupId, Retry, Wait};
+use tokio::time::{Instant, timeout};
+
+use self::offers::Offers;
+use self::proofs::Proofs;
+use self::seat::{Flight, Seat};
+use crate::api::{Outgoing, Part};
+use crate::read::Caller;
+use crate::upstream::{Carriers, Errand, Lane};
+
+/// The backlog edits that a client may send before a node has said how many.
+pub(super) const FIRST_CREDIT: u32 = 64;
+/// The unanswered bytes that a client may have in each class. A node allows as many.
+const CLASS_BYTES: usize = 8 << 20;
+/// The pause that is asked of a run beyond that.
+const BUSY_DELAY_MS: u32 = 500;
+/// The client is not read while this many bytes wait to go upstream, or this many answers to it.
+const UNSENT: (usize, usize) = (4 * CLASS_BYTES, 64);
+/// A client that has shown this many bytes of `#seen` gets its home, though it has not written.
+const SEEN_BYTES: usize = 64 << 10;
+/// How long a client's first message waits for any link to open.
+const OPEN_WAIT: Duration = Duration::from_secs(2);
+/// A home moves at most this often because its node cannot serve some group.
+const MOVE_PERIOD: Duration = Duration::from_secs(3);
+/// More passes than this take so long to check that other connections are moved off the thread.
+const QUICK_PASSES: usize = 16;
+
+/// The writing half of one client's connection.
+pub(super) struct Forwarder {
+    caller: Arc<Caller>,
+    carriers: Arc<Carriers>,
+    /// The home comes first.
+    seats: Vec<Seat>,
+    /// A message that came while no link was open, and the wait for one. No other is read meanwhile.
+    early: Option<Box<(ClientMessage, BoxFuture<'static, bool>)>>,
+    offers: Offers,
+    proofs: Proofs,
+    credit: u32,
+    /// What the relay itself has to say.
+    said: VecDeque<ServerMessage>,
+    moved: Option<Instant>,
+    /// The client's connection ends with this.
+    failure: Option<Problem>,
+}
+
+impl Forwarder {
+    pub(super) fn new(caller: Arc<Caller>, carriers: Arc<Carriers>) -> Self {
+        Self {
+            caller,
+            carriers,
+            seats: Vec::new(),
+            early: None,
+            offers: Offers::default(),
+            proofs: Proofs::default(),
+            credit: FIRST_CREDIT,
+            said: VecDeque::new(),
+            moved: None,
+            failure: None,
+        }
+    }
+
+    /// Gives back a message that other parts should see too.
+    fn take(&mut self, message: ClientMessage) -> Result<Option<ClientMessage>, Problem> {
+        match message {
+            ClientMessage::Ping(beat) => return Ok(self.ping(beat)),
+            ClientMessage::Seen(ref seen) => {
+                self.proofs.keep(seen);
+                if !self.seats.is_empty() {
+                    self.seats[0].guest.send(&message);
+                } else if self.proofs.size_bytes() >= SEEN_BYTES && self.carriers.are_open() {
+                    self.settle(None, None)?;
+                }
+                return Ok(Some(message));
+            }
+            ClientMessage::Submit(_) | ClientMessage::Hold(_) | ClientMessage::Supply(_) => {}
+            other => return Ok(Some(other)),
+        }
+        if self.seats.is_empty() && !self.carriers.are_open() {
+            let open = timeout(OPEN_WAIT, self.carriers.clone().until_open());
+            self.early = Some(Box::new((message, open.map(|it| it.is_ok()).boxed())));
+            return Ok(None);
+        }
+        if self.seats.is_empty() {
+            self.settle(None, None)?;
+        }
+        match message {
+            ClientMessage::Submit(submit) => self.submit(submit)?,
+            ClientMessage::Hold(hold) => self.hold(hold)?,
+            ClientMessage::Supply(supply) => {
+                if let Some(supply) = self.offers.supplied(supply) {
+                    self.seats[0].send_bulk(&ClientMessage::Supply(supply));
+                }
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    /// Makes the home, and tells it all that the client has shown and offered.
+    fn settle(&mut self, group: Option<GroupId>, open_by: Option<Instant>) -> Result<(), Problem> {
+        let errand = Errand {
+            lane: Lane::Bulk,
+            group,
+            open_by,
+            draw: rand::random::<u32>() as usize,
+        };
+        let mut home = Seat::new(self.carriers.choose(errand).ok_or_else(lost)?);
+        let opening = self.proofs.all().chain(self.offers.renew());
+        opening.for_each(|message| home.guest.send(&message));
+        self.seats.reserve_exact(1);
+        self.seats.insert(0, home);
+        Ok(())
+    }
+
+    /// Only the relay can judge a pass's age, since it knows when the client connected.
+    fn hold(&mut self, hold: Hold) -> Result<(), Problem> {
+        let check = || hold.passes.iter().try_for_each(|it| self.caller.verify(it));
+        match hold.passes.len() {
+            ..=QUICK_PASSES => check(),
+            _ => tokio::task::block_in_place(check),
+        }?;
+        self.offers.keep(&hold);
+        self.seats[0].guest.send(&ClientMessage::Hold(hold));
+        Ok(())
+    }
+
+    fn submit(&mut self, Submit { runs, epoch }: Submit) -> Result<(), Problem> {
+        let mut refused = Vec::new();
+        for flight in runs.into_iter().map(|run| Flight::new(run, epoch)) {
+            let held = self.seats.iter().map(|it| it.class_bytes(&flight));
+            match held.sum::<usize>() < CLASS_BYTES {
+                true => self.route(flight, None)?,
+                false => refused.push(busy(flight.submission.token)),
+            }
+        }
+        self.seats.iter_mut().for_each(Seat::send_runs);
+        if !refused.is_empty() {
+            self.answer(refused);
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, runs: Vec<Answered>) {
+        let credit = self.credit;
+        (self.said).push_back(ServerMessage::Answers(Answers { runs, credit }));
+    }
+
+    fn route(&mut self, flight: Flight, open_by: Option<Instant>) -> Result<(), Problem> {
+        let (kind, home) = (flight.kind, &self.seats[0]);
+        // A live edit may have to follow the backlog, so the node must see that it has one sender.
+        let goes_home = kind.is_bulk()
+            || !kind.is_urgent && home.has_backlog() && home.carrier.is_fit(kind.group.as_ref());
+        let place = match self.seats.iter().position(|seat| seat.has(kind)) {
+            Some(place) => place,
+            None if goes_home => 0,
+            None => self.live_seat(kind.group, open_by)?,
+        };
+        let seat = &mut self.seats[place];
+        if let Some(group) = kind.group.filter(|_| place > 0) {
+            seat.show(group, self.proofs.of(&group));
+        }
+        seat.add(flight);
+        Ok(())
+    }
+
+    fn live_seat(
+        &mut self,
+        group: Option<GroupId>,
+        open_by: Option<Instant>,
+    ) -> Result<usize, Problem> {
+        let errand = Errand {
+            lane: Lane::Live,
+            group,
+            open_by,
+            draw: 0,
+        };
+        let carrier = self.carriers.choose(errand).ok_or_else(lost)?;
+        let is_there = |it: &Seat| Arc::ptr_eq(&it.carrier.link, &carrier.link);
+        Ok(self.seats.iter().position(is_there).unwrap_or_else(|| {
+            self.seats.reserve_exact(1);
+            self.seats.push(Seat::new(carrier));
+            self.seats.len() - 1
+        }))
+    }
+
+    /// A pong tells a client that all before its ping has arrived, and it sends no faster than that. So
+    /// behind backlog the node gives the pong, and the backlog waits in the outbox, where it can be passed.
+    fn ping(&mut self, beat: Beat) -> Option<ClientMessage> {
+        let is_passed_on = (self.seats.first_mut()).is_some_and(|home| home.pass_ping(&beat));
+        self.seats.iter_mut().for_each(Seat::nudge);
+        if (self.seats.first()).is_some_and(|home| home.carrier.is_cut_off())
+            && !self.carriers.has_fit(Lane::Bulk, None)
+        {
+            self.said.push_back(ServerMessage::CutOff(beat.clone()));
+        } else if is_passed_on {
+            self.answer(Vec::new());
+        }
+        (!is_passed_on).then_some(ClientMessage::Ping(beat))
+    }
+
+    /// Gives up a seat, and sends elsewhere all that it had unanswered.
+    fn leave(&mut self, place: usize, group: Option<GroupId>) -> Result<(), Problem> {
+        let old = self.seats.remove(place);
+        let open_by = old.carrier.link.ended()?;
+        count!("guests_moved");
+        if place == 0 {
+            self.settle(group, open_by)?;
+        }
+        let (flights, pings) = old.into_unanswered();
+        for flight in flights {
+            self.route(flight, open_by)?;
+        }
+        self.seats.iter_mut().for_each(Seat::send_runs);
+        pings.for_each(|beat| self.seats[0].send_ping(Some(beat)));
+        Ok(())
+    }
+
+    /// Does all that needs no room in the client's socket.
+    fn tend(&mut self, cx: &mut Context) -> Result<(), Problem> {
+        if let Some(Poll::Ready(is_open)) = self.early.as_mut().map(|it| it.1.poll_unpin(cx)) {
+            let (message, _) = *self.early.take().filter(|_| is_open).ok_or_else(lost)?;
+            self.take(message)?;
+            cx.waker().wake_by_ref();
+        }
+        if self.seats.is_empty() {
+            return Ok(());
+        }
+        self.caller.check_credentials()?;
+        while let Some(place) = self.seats.iter().position(|it| it.guest.is_lost()) {
+            self.leave(place, None)?;
+        }
+        (self.seats.iter_mut()).for_each(|seat| seat.guest.poll_flush(cx));
+        Ok(())
+    }
+
+    fn poll_next(&mut self, cx: &mut Context) -> Poll<Result<Bytes, Problem>> {
+        loop {
+            if let Some(message) = self.said.pop_front() {
+                return Poll::Ready(Ok(message.encode().into()));
+            }
+            let mut seats = self.seats.iter_mut().enumerate().rev();
+            let (place, next) = ready!(
+                seats
+                    .find_map(|(place, seat)| match seat.guest.poll_next(cx) {
+                        Poll::Ready(next) => Some(Poll::Ready((place, next))),
+                        Poll::Pending => None,
+                    })
+                    .unwrap_or(Poll::Pending)
+            );
+            match next {
+                Some(bytes) => {
+                    if let Some(bytes) = self.hear(place, bytes)? {
+                        return Poll::Ready(Ok(bytes));
+                    }
+                }
+                None => self.leave(place, None)?,
+            }
+            self.tend(cx)?;
+        }
+    }
+
+    /// Takes in what came to a seat. Gives it back if the client is to have it as it is.
+    fn hear(&mut self, place: usize, bytes: Bytes) -> Result<Option<Bytes>, Problem> {
+        let (sets_credit, seat) = (
+            place == 0 || !self.seats[0].has_backlog(),
+            &mut self.seats[place],
+        );
+        match ServerMessage::decode(&bytes)? {
+            Some(ServerMessage::Answers(answers)) => {
+                seat.answered(&answers.runs);
+                if sets_credit || answers.credit == self.credit {
+                    self.credit = answers.credit;
+                    return Ok(Some(bytes));
+                }
+                self.answer(answers.runs);
+            }
+            Some(ServerMessage::Pong(_)) => {
+                self.said.extend(seat.ponged().map(ServerMessage::Pong))
+            }
+            Some(ServerMessage::Want(want)) => {
+                (self.said).push_back(ServerMessage::Want(self.offers.wanted(want)));
+            }
+            Some(ServerMessage::Unserved(unserved)) => {
+                seat.carrier.link.excuse(Some(unserved.group));
+                if place == 0
+                    && self.moved.is_none_or(|at| at.elapsed() > MOVE_PERIOD)
+                    && self.carriers.has_fit(Lane::Bulk, Some(&unserved.group))
+                {
+                    self.moved = Some(Instant::now());
+                    self.leave(0, Some(unserved.group))?;
+                }
+            }
+            Some(ServerMessage::Error(problem)) => {
+                if problem.is_outage() {
+                    seat.carrier.upstream.fault();
+                }
+                return Err(problem);
+            }
+            // They are about that node, and the client is connected to none.
+            Some(ServerMessage::Slow(_)) => {}
+            Some(ServerMessage::CutOff(_)) => seat.carrier.link.excuse(None),
+            _ => return Ok(Some(bytes)),
+        }
+        Ok(None)
+    }
+
+    fn fail(&mut self, problem: Problem) {
+        count!("guests_sent_away");
+        self.seats.clear();
+        self.failure = Some(problem);
+    }
+
+    fn unsent_bytes(&self) -> usize {
+        self.seats.iter().map(|it| it.guest.unsent_bytes()).sum()
+    }
+}
+
+impl Part for Forwarder {
+    fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
+        if self.failure.is_some() {
+            return None;
+        }
+        let taken = self.take(message);
+        taken.map_err(|problem| self.fail(problem)).ok()?
+    }
+
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
+        match ready!(self.poll_next(cx)) {
+            Ok(bytes) => Poll::Ready(bytes.into()),
+            Err(problem) => {
+                self.fail(problem);
+                cx.waker().wake_by_ref();
+                Poll::Pending
+            }
+        }
+    }
+
+    fn poll_end(&mut self, cx: &mut Context) -> Poll<Problem> {
+        if let Err(problem) = self.tend(cx) {
+            self.fail(problem);
+        }
+        self.failure.clone().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    fn is_full(&self) -> bool {
+        self.early.is_some() || self.unsent_bytes() >= UNSENT.0 || self.said.len() >= UNSENT.1
+    }
+
+    fn held_bytes(&self) -> usize {
+        let seats_bytes: usize = self.seats.iter().map(Seat::held_bytes).sum();
+        seats_bytes + self.offers.size_bytes() + self.proofs.size_bytes()
+    }
+}
+
+fn busy(token: u64) -> Answered {
+    let retry = Retry {
+        why: Wait::Busy,
+        delay_ms: BUSY_DELAY_MS,
+        edit: None,
+    };
+    Answered {
+        token,
+        outcome: Outcome::Retry(retry),
+        proof: None,
+    }
+}
+
+fn lost() -> Problem {
+    ProblemCode::Unavailable
+        .because("the relay lost its group server; connect again, and send whatever has no answer")
+}

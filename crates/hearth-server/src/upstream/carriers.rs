@@ -1,0 +1,172 @@
+//! The links that carry a relay's clients: two to each upstream, always open.
+//!
+//! One is for edits that a member waits for, and for retractions. The other is for backlog and
+//! bodies, so those never stand before them, in any queue on the way. A guest whose link ends, or
+//! whose upstream is unfit while another is not, is told, and moves to a link that is open already.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hearth_core::GroupId;
+use parking_lot::RwLock;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use super::vigil::BEAT;
+use super::{Lane, Link, Routes, Upstream};
+
+/// How often an upstream that is down is dialled.
+const REDIAL: Duration = Duration::from_millis(400);
+/// The lanes, and for how many beats an upstream may be unfit before its guests leave each. A backlog
+/// can wait, and costs more to send again.
+const LANES: [(Lane, u32); 2] = [(Lane::Live, 1), (Lane::Bulk, 10)];
+
+/// An open link, and whom it leads to.
+#[derive(Clone)]
+pub(crate) struct Carrier {
+    pub(crate) upstream: Arc<Upstream>,
+    pub(crate) link: Arc<Link>,
+    pub(crate) lane: Lane,
+}
+
+impl Carrier {
+    /// Whether nothing speaks against it, for `group` or in general.
+    pub(crate) fn is_fit(&self, group: Option<&GroupId>) -> bool {
+        let is_sound = self.link.is_open() && !self.upstream.is_shunned();
+        let excuses = self.upstream.vigil.excuses.lock();
+        is_sound && !excuses.is_cut_off() && !group.is_some_and(|it| excuses.is_recent(it))
+    }
+
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.upstream.vigil.excuses.lock().is_cut_off()
+    }
+}
+
+/// What a link is wanted for.
+#[derive(Clone, Copy)]
+pub(crate) struct Errand {
+    pub(crate) lane: Lane,
+    pub(crate) group: Option<GroupId>,
+    /// Only a link that was open by then will do.
+    pub(crate) open_by: Option<Instant>,
+    /// Spreads clients over the nodes.
+    pub(crate) draw: usize,
+}
+
+pub(crate) struct Carriers {
+    routes: Arc<Routes>,
+    all: RwLock<Vec<Carrier>>,
+    opened: Notify,
+}
+
+impl Carriers {
+    /// It must be called inside the runtime that is to serve.
+    pub(crate) fn start(routes: Arc<Routes>) -> Arc<Self> {
+        let carriers = Arc::new(Self {
+            routes,
+            all: RwLock::default(),
+            opened: Notify::new(),
+        });
+        for upstream in carriers.routes.to_any() {
+            for (lane, beats) in LANES {
+                tokio::spawn(carriers.clone().keep_open(upstream.clone(), lane));
+                tokio::spawn(carriers.clone().keep_fit(upstream.clone(), lane, beats));
+            }
+        }
+        carriers
+    }
+
+    async fn keep_open(self: Arc<Self>, upstream: Arc<Upstream>, lane: Lane) {
+        loop {
+            if let Ok(link) = upstream.link(lane).await
+                && (self.to(&upstream, lane)).is_none_or(|it| !Arc::ptr_eq(&it.link, &link))
+            {
+                let is_old =
+                    |it: &mut Carrier| it.lane == lane && Arc::ptr_eq(&it.upstream, &upstream);
+                let mut all = self.all.write();
+                let old = Vec::from_iter(all.extract_if(.., is_old));
+                all.push(Carrier {
+                    upstream: upstream.clone(),
+                    link,
+                    lane,
+                });
+                old.iter().for_each(|it| it.link.send_guests_away());
+                self.opened.notify_waiters();
+            }
+            sleep(REDIAL).await;
+        }
+    }
+
+    async fn keep_fit(self: Arc<Self>, upstream: Arc<Upstream>, lane: Lane, most_beats: u32) {
+        let mut unfit_beats = 0;
+        loop {
+            sleep(BEAT).await;
+            let unfit = self.to(&upstream, lane).filter(|it| !it.is_fit(None));
+            unfit_beats = unfit.as_ref().map_or(0, |_| unfit_beats + 1);
+            if let Some(unfit) = unfit.filter(|_| unfit_beats >= most_beats)
+                && self.has_fit(lane, None)
+            {
+                unfit.link.send_guests_away();
+            }
+        }
+    }
+
+    fn to(&self, upstream: &Arc<Upstream>, lane: Lane) -> Option<Carrier> {
+        let is_it = |it: &&Carrier| it.lane == lane && Arc::ptr_eq(&it.upstream, upstream);
+        self.all.read().iter().find(is_it).cloned()
+    }
+
+    pub(crate) fn has_fit(&self, lane: Lane, group: Option<&GroupId>) -> bool {
+        (self.all.read().iter()).any(|it| it.lane == lane && it.is_fit(group))
+    }
+
+    pub(crate) fn count_fit(&self, lane: Lane) -> usize {
+        let is_fit = |it: &&Carrier| it.lane == lane && it.is_fit(None);
+        self.all.read().iter().filter(is_fit).count()
+    }
+
+    /// Whether every upstream that it reaches says that it knows of no leader.
+    pub(crate) fn are_cut_off(&self) -> bool {
+        (self.all.read().iter()).all(|it| !it.link.is_open() || it.is_cut_off())
+    }
+
+    /// Whether each lane has a link.
+    pub(crate) fn are_open(&self) -> bool {
+        let all = self.all.read();
+        (LANES.iter()).all(|(lane, _)| all.iter().any(|it| it.lane == *lane && it.link.is_open()))
+    }
+
+    pub(crate) async fn until_open(self: Arc<Self>) {
+        loop {
+            let opened = self.opened.notified();
+            if self.are_open() {
+                return;
+            }
+            opened.await;
+        }
+    }
+
+    /// The best link for `errand`. Live edits go to their shard's leader, which saves them a hop.
+    /// Backlog is checked wherever it arrives, so it is spread over the nodes.
+    pub(crate) fn choose(&self, errand: Errand) -> Option<Carrier> {
+        let group = errand.group.filter(|_| errand.lane == Lane::Live);
+        let (ranked, leader) = match group {
+            Some(group) => (self.routes.to(group), self.routes.leader_of(&group)),
+            None => (self.routes.to_any(), None),
+        };
+        let is_open = |it: &Carrier| {
+            it.link.is_open() && errand.open_by.is_none_or(|by| it.link.opened <= by)
+        };
+        let open = ranked.iter().filter_map(|it| self.to(it, errand.lane));
+        let (fit, unfit): (Vec<_>, Vec<_>) =
+            (open.filter(is_open)).partition(|it| it.is_fit(errand.group.as_ref()));
+        let is_sound_node =
+            |it: &&Carrier| it.link.node.is_some() && !it.upstream.has_lately_failed();
+        let mut nodes = fit.iter().take_while(is_sound_node);
+        let best = match errand.lane {
+            Lane::Live => nodes.find(|it| it.link.node == leader),
+            _ => (errand.draw.checked_rem(nodes.clone().count())).and_then(|it| nodes.nth(it)),
+        };
+        best.or(fit.first()).or(unfit.first()).cloned()
+    }
+}

@@ -1,0 +1,232 @@
+//! A relay carries all its writers on a few links, and moves them when a node fails.
+
+use std::time::Duration;
+
+use hearth_core::wire::call::{GetGroup, Method};
+use hearth_core::wire::{
+    Beat, Carried, ClientMessage, Hold, Outcome, ProblemCode, Reply, Request, ServerMessage,
+    Submission, Submit,
+};
+use hearth_core::{Action, Blob, limits};
+use hearth_server::relay::Relay;
+
+use crate::bodies::{TEXT, body, post_and_hold, supply};
+use crate::feeds::founded;
+use crate::reader::{Reader, after, connect};
+use crate::support::{
+    Client, Cluster, Member, eventually, forged, http, http_text, numbers, verdicts,
+};
+use crate::wire::Wire;
+
+/// One of its metrics.
+pub(crate) async fn metric(relay: &Relay, name: &str) -> f64 {
+    let (_, page) = http_text(relay.metrics_address().unwrap(), "GET", "/metrics", "").await;
+    let value = |line: &str| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok();
+    page.lines().find_map(value).unwrap_or(0.0)
+}
+
+async fn until_upstreams(relay: &Relay, count: usize) {
+    let has_all = async || (metric(relay, "hearth_upstreams").await == count as f64).then_some(());
+    eventually("the relay has its links", has_all).await;
+}
+
+/// A relay whose way to each node is a wire.
+async fn wired(cluster: &Cluster) -> (Relay, Vec<Wire>) {
+    let mut wires = Vec::new();
+    for node in cluster.running() {
+        wires.push(Wire::to(cluster.address(node)).await);
+    }
+    let relay = cluster.relay(&Vec::from_iter(wires.iter().map(|it| it.address)));
+    until_upstreams(&relay, wires.len()).await;
+    (relay, wires)
+}
+
+#[tokio::test]
+async fn a_node_holds_no_connection_for_a_relays_writer() {
+    let (cluster, _, owner, group) = founded(1).await;
+    let (relay, wires) = wired(&cluster).await;
+    let mut writers = Vec::new();
+    for _ in 0..50 {
+        let mut writer = connect(relay.address()).await;
+        writer.save(&owner.posts(group, 1)).await;
+        writer.save(&owner.backlog(group, 1, 2)).await;
+        writers.push(writer);
+    }
+    let open = wires[0].connections().into_iter();
+    assert!(open.filter_map(|it| it.upgrade()).count() < 8);
+}
+
+#[tokio::test]
+async fn a_writer_keeps_its_connection_and_its_order_while_each_node_dies_in_turn() {
+    let (mut cluster, _, owner, group) = founded(3).await;
+    let (relay, _wires) = wired(&cluster).await;
+    let mut writer = connect(relay.address()).await;
+    for node in 1..=3 {
+        let runs = [owner.posts(group, 40), owner.backlog(group, 8, 2)].concat();
+        writer.send_runs(&runs).await;
+        cluster.kill(node);
+        // Each is answered once, though a slow election may have it put off.
+        let outcomes = writer.outcomes(runs.len()).await;
+        for class in [&outcomes[..40], &outcomes[40..]] {
+            assert!(verdicts(class).map(numbers).is_none_or(|it| it.is_sorted()));
+        }
+        writer.save(&runs).await;
+        cluster.start_node(node);
+        cluster.ready().await;
+        until_upstreams(&relay, 3).await;
+    }
+    assert_eq!(writer.save(&owner.posts(group, 1)).await, [2 + 3 * 56 + 1]);
+}
+
+#[tokio::test]
+async fn a_writer_and_its_offers_move_from_nodes_that_freeze() {
+    let (cluster, _, owner, group) = founded(3).await;
+    let (relay, wires) = wired(&cluster).await;
+    let mut holder = connect(relay.address()).await;
+    let (reference, seq) = post_and_hold(&mut holder, &owner, group).await;
+    for spared in [0, 1] {
+        wires[spared].carries.send_replace(true);
+        until_upstreams(&relay, [3, 2][spared]).await;
+        for (place, wire) in wires.iter().enumerate() {
+            wire.carries.send_replace(place == spared);
+        }
+        let runs = [owner.posts(group, 1), owner.backlog(group, 1, 1)].concat();
+        holder.save(&runs).await;
+    }
+    let keep_supplying = async {
+        while let Some(message) = holder.receive().await {
+            if let ServerMessage::Want(want) = message {
+                supply(&mut holder, want, TEXT, true).await;
+            }
+        }
+    };
+    let found = async || body(&cluster, 2, group, seq, reference).await;
+    tokio::select! {
+        _ = eventually("the owner is asked", found) => {}
+        () = keep_supplying => panic!("the owner's connection ended"),
+    }
+}
+
+#[tokio::test]
+async fn a_retraction_passes_backlog_that_is_stuck_on_its_way_upstream() {
+    let (cluster, mut direct, owner, group) = founded(1).await;
+    let (post, _) = direct.post(&owner, group, b"regretted").await;
+    let (relay, wires) = wired(&cluster).await;
+    let mut writer = connect(relay.address()).await;
+    wires[0].most_up_bytes.send_replace(2_000);
+    let runs = owner.backlog(group, 1, 32);
+    writer.send_runs(&runs).await;
+    writer.send(ClientMessage::Ping(Beat { token: 7 })).await;
+    let retraction = Submission {
+        token: 9,
+        ..owner.edit(group.id, Action::Retract { post }).1
+    };
+    let (runs, epoch) = (vec![retraction], None);
+    (writer.send(ClientMessage::Submit(Submit { runs, epoch }))).await;
+    // No pong comes first, which would have the client send more.
+    let answered = loop {
+        match writer.receive().await {
+            Some(ServerMessage::Answers(answers)) if answers.runs.is_empty() => {}
+            Some(ServerMessage::Answers(answers)) => break answers.runs,
+            other => panic!("{other:?} came before the verdict"),
+        }
+    };
+    assert_eq!(answered[0].token, 9);
+    assert_eq!(
+        numbers(verdicts(&[answered[0].outcome.clone()]).unwrap()),
+        [4]
+    );
+}
+
+#[tokio::test]
+async fn the_longest_message_and_a_forged_run_harm_no_other_guest() {
+    let (cluster, _, owner, group) = founded(1).await;
+    let near = cluster.relay(&[cluster.address(1)]);
+    let far = cluster.relay(&[near.address()]);
+    let (mut other, mut writer) = (connect(far.address()).await, connect(far.address()).await);
+    other.save(&owner.posts(group, 1)).await;
+    let mut runs = vec![
+        forged(&owner.posts(group, 1)[0]),
+        owner.posts(group, 1).remove(0),
+    ];
+    let message = |runs: &[Submission]| {
+        let (runs, epoch) = (runs.to_vec(), None);
+        ClientMessage::Submit(Submit { runs, epoch })
+    };
+    (runs[1].token, runs[1].run) = (1, vec![0; 1 << 19].into());
+    let room = limits::CLIENT_MESSAGE_BYTES - message(&runs).encode().len();
+    runs[1].run = vec![0; (1 << 19) + room].into();
+    writer.send(message(&runs)).await;
+    let outcomes = writer.outcomes(2).await;
+    assert!(outcomes.iter().all(|it| matches!(it, Outcome::Refused(_))));
+    assert_eq!(other.save(&owner.posts(group, 1)).await, [4]);
+}
+
+async fn carry(relay: &mut Client, message: ClientMessage) {
+    let (guest, bytes, more) = (1, Blob::from(message.encode()), false);
+    (relay.send(ClientMessage::Carried(Carried { guest, bytes, more }))).await;
+}
+
+#[tokio::test]
+async fn only_a_relay_may_carry_and_no_pass_is_taken_on_its_word() {
+    let (cluster, mut stranger, owner, group) = founded(1).await;
+    let (reference, seq) = post_and_hold(&mut stranger, &owner, group).await;
+    carry(&mut stranger, ClientMessage::Ping(Beat { token: 1 })).await;
+    let refusal = stranger.receive().await;
+    assert!(
+        matches!(refusal, Some(ServerMessage::Error(it)) if it.error == ProblemCode::Forbidden)
+    );
+
+    let mut relay = cluster.connect(1).await;
+    let own = relay.pass(&cluster.operator());
+    relay.send(ClientMessage::Vouch(own.into())).await;
+    let mut pass = relay.pass(&owner.device);
+    pass.sig = relay.pass(&Member::new().device).sig;
+    let (passes, call) = (vec![pass.clone()], GetGroup { group: group.id }.into_call());
+    let hold = Hold {
+        passes,
+        ..Hold::default()
+    };
+    carry(&mut relay, ClientMessage::Hold(hold)).await;
+    let (token, pass) = (1, Some(pass));
+    (relay.send(ClientMessage::Call(Request { token, call, pass }.into()))).await;
+    let Some(ServerMessage::Reply(response)) = relay.receive().await else {
+        panic!("no reply came");
+    };
+    assert!(matches!(response.reply, Reply::Problem(it) if it.error == ProblemCode::AuthRequired));
+    assert!(body(&cluster, 1, group, seq, reference).await.is_none());
+    carry(&mut relay, ClientMessage::Ping(Beat { token: 1 })).await;
+    let Some(ServerMessage::Carried(first)) = relay.receive().await else {
+        panic!("nothing came for the guest");
+    };
+    let first = ServerMessage::decode(&first.bytes).unwrap();
+    assert!(matches!(first, Some(ServerMessage::Pong(_))), "{first:?}");
+}
+
+#[tokio::test]
+async fn a_relay_tells_its_readers_and_is_ready_only_while_it_should_get_clients() {
+    let (mut cluster, _, _, group) = founded(1).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let until_ready_is = async |address, wanted| {
+        let says = async || (http(address, "GET", "/ready", "").await.0 == wanted).then_some(());
+        eventually("/ready says so", says).await;
+        assert_eq!(http(address, "GET", "/health", "").await.0, 200);
+    };
+    until_ready_is(relay.address(), 200).await;
+    let mut reader = Reader::start(relay.address(), after(group, 0)).await;
+    reader.head().await;
+    assert_eq!(metric(&relay, "hearth_readers").await, 1.0);
+    assert_ne!(http(relay.address(), "GET", "/metrics", "").await.0, 200);
+    cluster.kill(1);
+    until_ready_is(relay.address(), 503).await;
+    cluster.start_node(1);
+    until_ready_is(relay.address(), 200).await;
+
+    let mut idle = connect(relay.address()).await;
+    relay.drain(Duration::from_secs(20)).await;
+    assert!(matches!(
+        idle.receive().await,
+        Some(ServerMessage::Error(_))
+    ));
+    until_ready_is(relay.metrics_address().unwrap(), 503).await;
+}
