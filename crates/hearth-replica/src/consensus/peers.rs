@@ -6,7 +6,7 @@ use hearth_core::backoff::RetryBudget;
 
 use super::config::{CALM_MS, SILENCE_MS, SUSPICION};
 use super::packet::{Ailment, Fitness, Message};
-use super::trips::Trip;
+use super::trips::{RIVAL_SPEEDUP, SLOW_MS, Trip};
 use crate::{NodeId, ShardId};
 
 /// The most messages that wait for a stalled disk. Further ones are dropped, as a link might.
@@ -118,6 +118,18 @@ impl Peers {
     pub(super) fn trip(&self, node: NodeId, now_ms: u64) -> Option<&Trip> {
         let peer = self.all.get(&node)?;
         self.is_present(node, now_ms).then_some(&peer.trip)
+    }
+
+    /// Whether the line to every present peer stays slow, while one of them reaches another quickly.
+    pub(super) fn are_all_far_off(&self, now_ms: u64) -> bool {
+        let trips =
+            || (self.all.keys()).filter_map(|node| Some((*node, self.trip(*node, now_ms)?)));
+        let is_near_another = |trip: &Trip| {
+            let within_ms = (trip.took_ms / RIVAL_SPEEDUP).min(SLOW_MS - 1);
+            trips().any(|(other, _)| trip.reaches(other, within_ms))
+        };
+        trips().all(|(_, trip)| trip.is_slow() && trip.was_slow(now_ms))
+            && trips().any(|(_, trip)| is_near_another(trip))
     }
 
     /// How long the trip to each present and fit peer takes. Nobody is told while none is slow.

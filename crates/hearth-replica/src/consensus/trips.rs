@@ -11,6 +11,9 @@ use crate::NodeId;
 
 /// A trip that takes this long is slow. A follower's read takes two, and is then refused.
 pub(super) const SLOW_MS: u64 = 1_000;
+/// A node gives way only to nodes whose trips are this many times shorter, and not slow themselves. So an
+/// overload, which slows all lines, is no cause.
+pub(super) const RIVAL_SPEEDUP: u64 = 5;
 /// A line that has been slow for that long is remembered so for this long.
 const MEMORY_MS: u64 = 10_000;
 /// No answer is awaited longer for a line's sake. A longer trip may show that the peer hears nothing.

@@ -92,11 +92,12 @@ impl Consensus {
         span.is_some_and(|(first_ms, now_ms)| now_ms.saturating_sub(first_ms) <= CRAWL.1)
     }
 
-    /// Whether this node keeps freezing while another does not, so that clients are better off there.
+    /// Whether this node keeps freezing while another does not, or is far from others that are near
+    /// each other. Clients are then better off there.
     pub fn is_slower_than_others(&self) -> bool {
         let (peers, now_ms) = (&self.host.peers, self.host.now_ms);
         let is_fit = |peer: &NodeId| peers.fitness(*peer, now_ms) > Fitness::Unfit;
-        self.is_crawling() && peers.all.keys().any(is_fit)
+        self.is_crawling() && peers.all.keys().any(is_fit) || peers.are_all_far_off(now_ms)
     }
 
     /// Whether the disk is short of room, or has stopped taking the log, commands or a checkpoint.

@@ -13,7 +13,7 @@ use crate::NodeId;
 use crate::consensus::host::Host;
 use crate::consensus::members::{ReplicaId, wanted_nodes};
 use crate::consensus::packet::{Ailment, Body, Fitness, Need, Notice, Standing};
-use crate::consensus::trips::{SLOW_MS, Trip};
+use crate::consensus::trips::{RIVAL_SPEEDUP, SLOW_MS, Trip};
 
 /// A hand-over, during which proposals wait, is called off after this long.
 const HAND_OVER_MS: u64 = 400;
@@ -28,9 +28,6 @@ const OUTDONE_BEATS: u64 = 30;
 /// The same, if a line was slow as it took over. The shard's own traffic may be what fills a leader's
 /// line, and would fill the next one's.
 const OUTDONE_AGAIN_BEATS: u64 = 300;
-/// It gives way only to nodes whose trips are this many times shorter, and not slow themselves. So an
-/// overload, which slows all lines, is no cause.
-const RIVAL_SPEEDUP: u64 = 5;
 
 /// What only a leader keeps. It lasts for one term.
 pub(super) struct Lead {
