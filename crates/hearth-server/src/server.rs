@@ -17,7 +17,7 @@ use crate::api::{Listener, Part, Service};
 use crate::bodies::Bodies;
 use crate::feed::{Feeds, SendThreads};
 use crate::lookout::Lookout;
-use crate::node::{Dialer, Node, Observer, Opened, Pressure, Threads};
+use crate::node::{Dialer, Node, Observer, Opened, Threads};
 use crate::ops::admin::{Admin, AdminListener, Tally, page, seals, serving};
 use crate::ops::cluster::{Guide, Steward};
 use crate::pass::Passes;
@@ -115,14 +115,11 @@ impl Running {
     fn start(config: &Config) -> Result<Self> {
         config.check()?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        let pressure = Arc::new(Pressure::default());
-        let felt = pressure.clone();
-        runtime.on_thread_park(move || felt.rest());
         runtime.on_thread_start(|| Priority::Working.take());
         let runtime = runtime.thread_name("clients").enable_all().build()?;
         let entered = runtime.enter();
 
-        let opened = Opened::open(config, pressure)?;
+        let opened = Opened::open(config)?;
         let node = opened.node.clone();
         crate::ops::backup::refuse_older_data(&node)?;
         let mut listener = Listener::bind(

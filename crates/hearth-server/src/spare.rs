@@ -40,8 +40,6 @@ const BORNE_TIMES: f64 = 2.0;
 const LAST_RATE: f64 = 0.01;
 /// Retractions count as backlog and never wait. Without this bound, a storm's would shut out the rest.
 const MOST_DEBT_US: f64 = 8_000.0;
-/// How long the budget counts as tight after it last ran out.
-const TIGHT: Duration = Duration::from_millis(500);
 
 /// Work that can wait.
 #[derive(Clone, Copy, Debug)]
@@ -99,8 +97,6 @@ struct Ledger {
     /// The last delay that was too long, as a multiple of what is allowed, and until when it counts.
     /// It counts for as long as it took, since answers that are very late are also far apart.
     late: Option<(f64, Instant)>,
-    /// When a chore last had no credit left.
-    ran_out: Option<Instant>,
 }
 
 impl Spare {
@@ -120,11 +116,6 @@ impl Spare {
     /// Whether one more of this chore may begin now.
     pub(crate) fn allows(&self, chore: Chore) -> bool {
         self.ledger.lock().credits_us[chore as usize] > 0.0
-    }
-
-    /// Whether chores have lately had to wait.
-    pub(crate) fn is_tight(&self) -> bool {
-        (self.ledger.lock().ran_out).is_some_and(|at| at.elapsed() < TIGHT)
     }
 
     /// Counts this many of a chore as begun.
@@ -196,7 +187,6 @@ impl Ledger {
             credits_us: [0.0; CHORES],
             delays: Default::default(),
             late: None,
-            ran_out: None,
         };
         ledger.credits_us = [ledger.most_credit_us(); CHORES];
         ledger
@@ -224,7 +214,6 @@ impl Ledger {
     /// Sets the budget, and shares out what `elapsed` has brought. Returns whether to tick again.
     fn tick(&mut self, elapsed: Duration, now: Instant) -> bool {
         let is_short = self.credits_us.iter().any(|credit| *credit <= 0.0);
-        self.ran_out = is_short.then_some(now).or(self.ran_out);
         match self.lateness(now) {
             Some(times) => {
                 count!("budget_ticks.late");

@@ -246,10 +246,9 @@ impl<'a> Forwarder<'a> {
         }
     }
 
-    /// Rests are a remedy for a shortage, and no sign of one.
     fn note_late(&self, late: Duration) {
-        let rests = self.node.pressure.rests_of_an_edit();
-        (self.node.spare).note(Stage::Replicating, late.saturating_sub(rests));
+        let slack = self.node.pressure.slack();
+        (self.node.spare).note(Stage::Replicating, late.saturating_sub(slack));
     }
 
     /// Takes a node's word on a batch. Returns the batch's tempo.

@@ -30,6 +30,8 @@ const ROUND: Size = Size {
     edits: 1024,
     bytes: 1 << 20,
 };
+/// The gate goes on gathering for this many ticks after runs last overlapped.
+const GATHERING_TICKS: u32 = 8;
 /// How often unanswered batches are looked over, if no route changes sooner.
 const REVIEW_PERIOD: Duration = Duration::from_millis(10);
 /// For each tempo, how long a run may wait for its turn before it goes back to its outbox. To send
@@ -86,19 +88,14 @@ impl<'a> Gate<'a> {
     pub(super) fn run(mut self) {
         let start = Instant::now();
         let (mut review_at, mut expire_at) = (start, start);
+        let (mut tick, mut gathering_ticks) = (None, 0);
         loop {
             let is_waiting = self.is_blocked.contains(&true)
                 || !self.forwarder.is_idle()
                 || !self.shipper.is_idle()
                 || !self.foundings.is_empty();
-            let has_work = self.can_send(Tempo::Live) || self.can_send(Tempo::Backlog);
-            if !has_work {
-                self.admission.node.pressure.rest_between_nodes();
-            }
-            let deadline = has_work.then_some(start);
-            let mail = self
-                .inbox
-                .take(deadline.or(is_waiting.then_some(review_at)));
+            let deadline = self.has_work().then_some(start);
+            let mail = (self.inbox).take(deadline.or(is_waiting.then_some(review_at)), tick);
             if mail.stop {
                 return;
             }
@@ -108,6 +105,7 @@ impl<'a> Gate<'a> {
                 }
             }
             self.courier.wake();
+            let mut do_overlap = mail.tickets.len() > 1;
             for ticket in mail.tickets {
                 self.is_blocked[ticket.class.tempo() as usize] = false;
                 if let Some(ticket) = self.lobby.enter(ticket) {
@@ -124,10 +122,20 @@ impl<'a> Gate<'a> {
                 expire_at = now + EXPIRY_PERIOD;
                 self.expire(now);
             }
-            for tempo in [Tempo::Live, Tempo::Backlog] {
-                if self.can_send(tempo) {
-                    self.round(tempo, now);
+            // A lone writer who waits for each answer is never kept waiting.
+            do_overlap |= !self.forwarder.is_idle() && self.has_work();
+            if do_overlap {
+                gathering_ticks = GATHERING_TICKS;
+            }
+            if tick.is_none_or(|at| at <= now) {
+                let next_tick = self.admission.node.pressure.next_tick();
+                for tempo in [Tempo::Live, Tempo::Backlog] {
+                    if self.can_send(tempo) {
+                        self.round(tempo, now);
+                    }
                 }
+                tick = (gathering_ticks > 0 && !self.has_work()).then_some(next_tick);
+                gathering_ticks = gathering_ticks.saturating_sub(1);
             }
             self.shipper.hand_over(&mut self.courier);
             self.courier.wake();
@@ -149,6 +157,10 @@ impl<'a> Gate<'a> {
             let outcome = self.courier.busy();
             self.courier.answer(refused, outcome);
         }
+    }
+
+    fn has_work(&mut self) -> bool {
+        self.can_send(Tempo::Live) || self.can_send(Tempo::Backlog)
     }
 
     fn can_send(&mut self, tempo: Tempo) -> bool {

@@ -24,12 +24,19 @@ pub(super) struct Mail {
     /// Whether a route or the catalog changed.
     pub(super) rerouted: bool,
     pub(super) stop: bool,
+    /// Whether the gate will come for tickets by itself, so that they need not wake it.
+    is_gathering: bool,
 }
 
 impl Inbox {
     pub(super) fn add_tickets(&self, tickets: Vec<Ticket>) {
         if !tickets.is_empty() {
-            self.change(|mail| mail.tickets.extend(tickets));
+            let mut mail = self.mail.lock();
+            mail.tickets.extend(tickets);
+            if !mail.is_gathering {
+                drop(mail);
+                self.arrived.notify_one();
+            }
         }
     }
 
@@ -53,12 +60,16 @@ impl Inbox {
     }
 
     /// Takes all the mail, waiting for some until `deadline`, if there is one.
-    pub(super) fn take(&self, deadline: Option<Instant>) -> Mail {
+    ///
+    /// While the gate gathers for a `tick`, it waits until that instead, and tickets do not wake it.
+    pub(super) fn take(&self, deadline: Option<Instant>, tick: Option<Instant>) -> Mail {
         let is_empty = |mail: &mut Mail| {
-            mail.tickets.is_empty() && mail.fates.is_empty() && !mail.rerouted && !mail.stop
+            let has_tickets = !mail.tickets.is_empty() && !mail.is_gathering;
+            !has_tickets && mail.fates.is_empty() && !mail.rerouted && !mail.stop
         };
         let mut mail = self.mail.lock();
-        match deadline {
+        mail.is_gathering = tick.is_some();
+        match tick.or(deadline) {
             Some(deadline) => drop(self.arrived.wait_while_until(&mut mail, is_empty, deadline)),
             None => self.arrived.wait_while(&mut mail, is_empty),
         }

@@ -65,7 +65,7 @@ impl Window {
 
     /// How many more edits may be sent now. Ask only when some are waiting.
     ///
-    /// Nodes that rest for several `beats` need as many times more on the way.
+    /// Nodes whose ticks last several `beats` need as many times more on the way.
     pub(super) fn room(&mut self, beats: u32) -> usize {
         self.beats = beats as usize;
         let room = self.edits.saturating_sub(self.used_edits);

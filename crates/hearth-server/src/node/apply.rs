@@ -71,7 +71,7 @@ impl Applier {
                 }
             }
             self.perform(next, &mut replies)?;
-            gauge.note_task(now, &self.node.spare);
+            gauge.note_task(now);
 
             let ends_live = was_live && !agenda.is_live_next();
             if ends_live || agenda.is_empty() || now - replied > GATHER {

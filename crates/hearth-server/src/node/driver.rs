@@ -17,6 +17,7 @@ use hearth_store::wal;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
+use super::alarm::Alarm;
 use super::herald::Herald;
 use super::proposal::{Fate, Origin, Proposals, Replies, Succession};
 use super::strangers::{Grant, Strangers};
@@ -95,14 +96,22 @@ impl Driver {
     ) -> anyhow::Result<()> {
         let started = Instant::now();
         let mut taken = Vec::new();
+        let (mut alarm, mut last_proposed) = (Alarm::new()?, started);
         loop {
             self.poll(started.elapsed().as_millis() as u64)?;
-            // The links write what the poll gave them before this thread rests.
-            tokio::task::yield_now().await;
-            (self.node.pressure).set_nodes(self.consensus.catalog().nodes().len());
-            self.node.pressure.rest_between_nodes();
+            let pressure = &self.node.pressure;
+            pressure.set_nodes(self.consensus.catalog().nodes().len());
             let wake_at = started + Duration::from_millis(self.consensus.next_poll_ms());
             let _ = timeout_at(wake_at, inputs.recv_many(&mut taken, usize::MAX)).await;
+            if taken.iter().any(|it| matches!(it, Input::Propose(..))) {
+                let pause = std::mem::replace(&mut last_proposed, Instant::now()).elapsed();
+                // What the gates send on one tick makes one commit. The links go on meanwhile.
+                if pause < 2 * pressure.tick()
+                    && let Some(wait) = pressure.wait_for_gates()
+                {
+                    alarm.sleep(wait).await?;
+                }
+            }
             // This gives the links their turn, so that what has reached the sockets is heard before
             // any peer is taken for silent, and shares this poll.
             tokio::task::yield_now().await;

@@ -15,6 +15,7 @@
 //! the disk holds. The rest of the server sees all this through [`Node`].
 
 mod agenda;
+mod alarm;
 mod apply;
 pub(crate) mod attest;
 mod audit;
@@ -56,7 +57,7 @@ pub use link::Lane;
 pub(crate) use mesh::{Dialer, Newcomers, join_opening};
 use orders::Orders;
 pub use peers::{Message, Peers, Request, Unreachable};
-pub(crate) use pressure::Pressure;
+use pressure::Pressure;
 pub(crate) use restored::{Restored, epoch_after};
 pub(crate) use revocations::{Revoked, RevokedList};
 use rustix::process::{Resource, getrlimit};
@@ -122,7 +123,7 @@ pub struct Node {
     pub(crate) credentials: Credentials,
     peers: Arc<Peers>,
     machine: Machine,
-    pub(crate) pressure: Arc<Pressure>,
+    pub(crate) pressure: Pressure,
     /// The budget for work that can wait.
     pub(crate) spare: Arc<Spare>,
     /// Whether it keeps freezing while another node does not.

@@ -1,84 +1,78 @@
-//! Trading a little delay for throughput, while the node is busy.
+//! The ticks on which runs are sent, and whether the node is short of processor time.
 //!
-//! The threads that pass edits on wake for each message, and a wake-up costs more than an edit. They
-//! run before the apply thread, so its queue does not make their batches any longer. While that
-//! thread has much to do, or the process takes most of its cores, each of them therefore rests between
-//! its rounds, and finds several messages waiting.
+//! A commit costs each replica two syncs and a dozen wake-ups, however few edits it holds. So while
+//! runs overlap, they are gathered, in one place: every gate sends on the same ticks of the wall
+//! clock, and the leader makes one commit of what they all sent. No other thread rests, so an edit waits
+//! for one tick at most. Clocks that disagree cost more commits, and no more delay.
 //!
-//! In a large cluster a round's messages are split among many nodes, and each costs a send. So the
-//! threads that write to nodes rest for longer there, and begin to sooner. They also rest for longer
-//! on a node of one or two cores, where rounds cost the same and leave less.
+//! Ticks are longer on few cores, where a commit takes a larger part of the node. In a large cluster
+//! each tick costs sends to many nodes, so there they are longer still while the node is *pressed*.
+//! `journal/threads.md` has the figures.
 
-use std::cell::Cell;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::time::{Duration, Instant};
-
-use rustix::time::{ClockId, clock_gettime};
-
-use crate::spare::Spare;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 /// The node is pressed once an apply thread has worked for this long within one [`SPELL`].
 const ONSET: Duration = Duration::from_millis(30);
-/// Or once the process has used this part of its cores within one.
-const BUSY: f64 = 0.5;
 /// It then stays pressed for as long again.
 const SPELL: Duration = Duration::from_millis(100);
-/// The least time between a pressed thread's rounds. A live edit meets about a dozen on its way.
-const BEAT: Duration = Duration::from_micros(1200);
-/// The beat between nodes is that long once more for every so many of them, up to a limit.
+/// The shortest tick. All others are multiples of it, so that they fall together.
+const TICK: Duration = Duration::from_millis(2);
+/// A tick is twice as long on fewer cores than this.
+const MANY_CORES: usize = 4;
+/// Gates check and send a tick's runs within this first part of it.
+const GATES_PART: f64 = 0.15;
+/// A cluster counts one beat for every so many nodes, up to a limit.
 const NODES_PER_BEAT: usize = 6;
 const MOST_BEATS: usize = 5;
-/// How many of those an edit meets between its gate and its verdict.
-const RESTS_OF_AN_EDIT: u32 = 6;
-/// The beat between nodes is at least this long, divided by the cores.
-const CORE_BEAT: Duration = Duration::from_millis(4);
-
-thread_local! {
-    /// When this thread's last rest ended.
-    static RESTED: Cell<Instant> = Cell::new(Instant::now());
-}
 
 /// Whether the node is short of processor time.
 pub(crate) struct Pressure {
     start: Instant,
     /// When the present spell ends, counted from `start`.
     until_us: AtomicU64,
-    /// How many beats a thread that writes to nodes rests for.
+    /// Each but the first adds two calm ticks to a pressed node's.
     beats: AtomicU32,
-    cores: u32,
+    calm_tick: Duration,
 }
 
 impl Default for Pressure {
     fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, |it| it.get());
         Self {
             start: Instant::now(),
             until_us: 0.into(),
             beats: 1.into(),
-            cores: std::thread::available_parallelism().map_or(1, |it| it.get() as u32),
+            calm_tick: TICK * (1 + u32::from(cores < MANY_CORES)),
         }
     }
 }
 
 impl Pressure {
-    /// If the node is pressed, blocks the calling thread until a beat has passed since it last came
-    /// back from here. Nothing wakes it sooner.
-    pub(crate) fn rest(&self) {
-        self.rest_for(BEAT);
+    /// The time between two ticks.
+    pub(crate) fn tick(&self) -> Duration {
+        match self.is_on() {
+            true => self.calm_tick * (2 * self.beats() - 1),
+            false => self.calm_tick,
+        }
     }
 
-    /// The same, for a thread whose every round may write to every node.
-    pub(crate) fn rest_between_nodes(&self) {
-        self.rest_for(self.beat_between_nodes());
+    /// When gates next send what they have gathered.
+    pub(crate) fn next_tick(&self) -> Instant {
+        let tick = self.tick();
+        let left = tick - since_the_last(tick);
+        Instant::now() + left
     }
 
-    /// What rests can add to an edit's way through the replicas.
-    pub(crate) fn rests_of_an_edit(&self) -> Duration {
-        RESTS_OF_AN_EDIT * self.beat_between_nodes()
+    /// How much longer a leader should wait for what gates have sent on the last tick.
+    pub(super) fn wait_for_gates(&self) -> Option<Duration> {
+        let tick = self.tick();
+        tick.mul_f64(GATES_PART).checked_sub(since_the_last(tick))
     }
 
-    fn beat_between_nodes(&self) -> Duration {
-        (BEAT * self.beats()).max(CORE_BEAT / self.cores)
+    /// How late an edit's answer may be, on a node that is short of nothing.
+    pub(crate) fn slack(&self) -> Duration {
+        3 * self.calm_tick * self.beats()
     }
 
     /// How many times longer than in a small cluster an edit can be on its way.
@@ -94,23 +88,18 @@ impl Pressure {
     pub(crate) fn is_on(&self) -> bool {
         (self.start.elapsed().as_micros() as u64) < self.until_us.load(Relaxed)
     }
-
-    fn rest_for(&self, beat: Duration) {
-        if self.is_on() {
-            let next = RESTED.get() + beat;
-            std::thread::sleep(next.saturating_duration_since(Instant::now()));
-            RESTED.set(Instant::now());
-        }
-    }
 }
 
-/// Measures one apply thread's work, and the whole process's.
+fn since_the_last(tick: Duration) -> Duration {
+    let now_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+    Duration::from_nanos((now_ns % tick.as_nanos()) as u64)
+}
+
+/// Measures one apply thread's work.
 pub(super) struct Gauge<'a> {
     pressure: &'a Pressure,
     since: Instant,
     worked: Duration,
-    /// The processor time that the process had used by then.
-    used: Duration,
 }
 
 impl<'a> Gauge<'a> {
@@ -119,28 +108,19 @@ impl<'a> Gauge<'a> {
             pressure,
             since: Instant::now(),
             worked: Duration::ZERO,
-            used: processor_time(),
         }
     }
 
     /// Counts a task that began at `began`, and has just ended.
-    pub(super) fn note_task(&mut self, began: Instant, spare: &Spare) {
-        let (now, mut is_busy) = (Instant::now(), false);
+    pub(super) fn note_task(&mut self, began: Instant) {
+        let now = Instant::now();
         if began - self.since > SPELL {
-            let used = processor_time();
-            let cores = (used - self.used).div_duration_f64(began - self.since);
-            is_busy = cores > BUSY * f64::from(self.pressure.cores) || spare.is_tight();
-            (self.since, self.worked, self.used) = (began, Duration::ZERO, used);
+            (self.since, self.worked) = (began, Duration::ZERO);
         }
         self.worked += now - began;
-        if is_busy || self.worked > ONSET / self.pressure.beats().min(2) {
-            // The process is looked at only once in a spell, so its word must outlast one.
-            let until = now + SPELL * (1 + u32::from(is_busy)) - self.pressure.start;
+        if self.worked > ONSET / self.pressure.beats().min(2) {
+            let until = now + SPELL - self.pressure.start;
             (self.pressure.until_us).fetch_max(until.as_micros() as u64, Relaxed);
         }
     }
-}
-
-fn processor_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default()
 }

@@ -49,7 +49,7 @@ pub(crate) struct Threads {
 
 impl Opened {
     /// It must be called inside the server's runtime.
-    pub(crate) fn open(config: &Config, pressure: Arc<Pressure>) -> Result<Self> {
+    pub(crate) fn open(config: &Config) -> Result<Self> {
         let credentials = Credentials::load(&config.credentials)?;
         let folder = Folder::lock(&config.data)?;
         let listener = api::bind(config.peer_listen)?;
@@ -99,7 +99,7 @@ impl Opened {
             peers: Arc::new(Peers::new(credentials.id, Handle::current())),
             credentials,
             machine,
-            pressure,
+            pressure: Pressure::default(),
             spare: Spare::start(),
             is_slow: false.into(),
             clock: Default::default(),
