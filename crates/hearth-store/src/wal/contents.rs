@@ -14,6 +14,8 @@ use crate::ShardId;
 pub(super) struct Contents {
     pub(super) values: BTreeMap<u32, Bytes>,
     pub(super) logs: BTreeMap<ShardId, Places>,
+    /// The last answer of [`Self::last_indexes_in`] and its segment, until an item is dropped.
+    oldest: Option<(u64, Vec<(ShardId, u64)>)>,
 }
 
 /// Where one shard's items lie. Later items never lie in earlier segments.
@@ -38,7 +40,13 @@ impl Contents {
         frame.walk(|change| match change {
             Stored::Put(key, []) => drop(self.values.remove(&key)),
             Stored::Put(key, value) => drop(self.values.insert(key, Bytes::copy_from_slice(value))),
-            Stored::Append(shard, index) => self.logs.entry(shard).or_default().cut_from(index),
+            Stored::Append(shard, index) => {
+                let log = self.logs.entry(shard).or_default();
+                if index != log.first_index + log.places.len() as u64 {
+                    log.cut_from(index);
+                    self.oldest = None;
+                }
+            }
             Stored::Item(shard, stub, data, offset_in_frame) => {
                 let place = Place {
                     stub,
@@ -48,17 +56,22 @@ impl Contents {
                 };
                 self.logs.entry(shard).or_default().places.push_back(place);
             }
-            Stored::Compact(shard, index) => self.logs.entry(shard).or_default().compact(index),
+            Stored::Compact(shard, index) => {
+                self.logs.entry(shard).or_default().compact(index);
+                self.oldest = None;
+            }
         })
     }
 
-    /// Each shard's last index in `segment`, which must be the oldest.
-    pub(super) fn last_indexes_in(&self, segment: u64) -> Vec<(ShardId, u64)> {
+    /// Each shard's last index in `segment`, which must be the oldest of several.
+    pub(super) fn last_indexes_in(&mut self, segment: u64) -> Vec<(ShardId, u64)> {
         let last_index = |(shard, log): (&ShardId, &Places)| {
             let count = log.places.partition_point(|place| place.segment <= segment);
             (count > 0).then(|| (*shard, log.first_index + count as u64 - 1))
         };
-        self.logs.iter().filter_map(last_index).collect()
+        self.oldest.take_if(|it| it.0 != segment);
+        let search = || (segment, self.logs.iter().filter_map(last_index).collect());
+        self.oldest.get_or_insert_with(search).1.clone()
     }
 }
 

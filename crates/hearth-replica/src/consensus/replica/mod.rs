@@ -270,8 +270,13 @@ impl Replica {
         }
     }
 
-    /// Notes that a job is synced, and says whether that matters here.
-    pub(super) fn on_synced(&mut self, host: &mut Host) -> bool {
+    /// Whether it must hear of the next job that is synced.
+    pub(super) fn awaits_sync(&self) -> bool {
+        !self.unsynced.is_empty() || self.fetch.is_some() || self.survey.is_open()
+    }
+
+    /// Notes that a job is synced.
+    pub(super) fn on_synced(&mut self, host: &mut Host) {
         let waits = !self.unsynced.is_empty();
         while let Some((_, index, term)) = self
             .unsynced
@@ -282,7 +287,6 @@ impl Replica {
         if waits {
             self.settle(host);
         }
-        waits || self.fetch.is_some() || self.survey.is_open()
     }
 
     /// Puts items that were read back from disk to use.
