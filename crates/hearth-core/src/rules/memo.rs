@@ -13,6 +13,13 @@ use crate::{Blob, Hash, cbor};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct MemoKey(pub [u8; 20]);
 
+impl MemoKey {
+    pub(super) fn of<M: Memo + ?Sized>(name: &M) -> Self {
+        let hash = Hash::of(&[&cbor::encode(&(M::KIND, name))]);
+        Self(*hash.0.first_chunk().expect("20 of 32 bytes"))
+    }
+}
+
 /// What names a memo. Its encoding is hashed and its memo's is stored, so neither may change.
 pub trait Memo: Serialize {
     /// Tells this kind from the others.
@@ -22,8 +29,7 @@ pub trait Memo: Serialize {
 
     /// Where it is stored.
     fn key(&self) -> MemoKey {
-        let hash = Hash::of(&[&cbor::encode(&(Self::KIND, self))]);
-        MemoKey(*hash.0.first_chunk().expect("20 of 32 bytes"))
+        MemoKey::of(self)
     }
 
     /// Reads what is stored there.

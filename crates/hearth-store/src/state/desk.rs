@@ -202,10 +202,20 @@ impl Ledger for Desk<'_> {
     }
 
     fn memo(&mut self, key: MemoKey) -> Result<Option<Blob>, Error> {
-        match self.group.memos.peek(&key) {
-            Some(row) => Ok(Some(row.clone())),
-            None => self.space.stored(self.group.number).memo(key),
-        }
+        let Group {
+            memos,
+            young_bytes,
+            number,
+            ..
+        } = &mut *self.group;
+        let row = memos.get_or(key, |old| {
+            let row = old.map_or_else(|| self.space.stored(*number).memo(key), Ok)?;
+            // It must not keep the block that it was read from in memory.
+            let row = row.map(|it| Blob::from(it.to_vec()));
+            *young_bytes += memo_bytes(&row);
+            Ok::<_, Error>(row)
+        });
+        row.cloned()
     }
 
     fn devices(&mut self, did: &Did) -> Result<Vec<PublicKey>, Error> {
@@ -252,8 +262,9 @@ impl Ledger for Desk<'_> {
     }
 
     fn put_memo(&mut self, key: MemoKey, row: Blob) {
-        self.group.young_bytes += Cache::<MemoKey, Blob>::ROW_BYTES + MEMO_HEAP_BYTES;
-        self.group.memos.insert(key, row.clone());
+        let held = Some(row.clone());
+        self.group.young_bytes += memo_bytes(&held);
+        self.group.memos.insert(key, held);
         self.group.changes.memos.push((key, row));
     }
 
@@ -266,6 +277,10 @@ impl Ledger for Desk<'_> {
         self.group.tombstones.insert((did, barred), tombstone);
         self.group.changes.tombstones.push((did, barred, tombstone));
     }
+}
+
+fn memo_bytes(row: &Option<Blob>) -> usize {
+    Cache::<MemoKey, Option<Blob>>::ROW_BYTES + row.as_ref().map_or(0, |_| MEMO_HEAP_BYTES)
 }
 
 fn clean<T>(row: T) -> Slot<T> {

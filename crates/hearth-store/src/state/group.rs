@@ -74,7 +74,8 @@ pub(super) struct Group {
     /// Older verdicts that were read back.
     pub(super) recalled: Cache<EditId, Decided>,
     pub(super) tombstones: Cache<(Did, Barred), Tombstone>,
-    pub(super) memos: Cache<MemoKey, Blob>,
+    /// Most that are asked for do not exist, and that is remembered too.
+    pub(super) memos: Cache<MemoKey, Option<Blob>>,
     /// Closed blocks that no stored flush holds, oldest first.
     pub(super) unflushed: VecDeque<Block>,
     pub(super) open: OpenBlock,

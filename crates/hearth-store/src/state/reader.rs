@@ -241,7 +241,7 @@ impl GroupReader {
 
     /// What the rules remember under a name.
     pub fn memo<M: Memo>(&self, name: &M) -> Result<Option<M::Value>, Error> {
-        let held = |group: &Group, key: &_| group.memos.peek(key).cloned().map(Some);
+        let held = |group: &Group, key: &_| group.memos.peek(key).cloned();
         let load = |stored: Option<&Stored>, key: &_| stored.map_or(Ok(None), |it| it.memo(*key));
         let (_, rows) = self.rows(&[name.key()], held, load)?;
         Ok(rows[0].as_ref().map(|row| M::decode(row)))

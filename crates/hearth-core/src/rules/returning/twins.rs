@@ -7,11 +7,13 @@
 //! Every edit has such names replaced before it is decided, so no other rule knows of them. An id does not
 //! show its author, and anyone may claim to send it again. So the name is given only when both edits have come.
 
+use std::sync::LazyLock;
+
 use serde::Serialize;
 
 use super::void;
 use crate::rules::decide::{Case, Halt, Ruling};
-use crate::rules::{Barred, Decided, Ledger, Made, Memo, ORDER_SINCE_RULES};
+use crate::rules::{Barred, Decided, Ledger, Made, Memo, MemoKey, ORDER_SINCE_RULES};
 use crate::{Action, Did, Edit, EditId, Effect, Entry, PageKey, Precedent};
 
 /// Names the twin of an edit.
@@ -30,6 +32,12 @@ struct HasTwins;
 impl Memo for HasTwins {
     const KIND: &str = "has twins";
     type Value = bool;
+
+    /// Every run asks for it.
+    fn key(&self) -> MemoKey {
+        static KEY: LazyLock<MemoKey> = LazyLock::new(|| MemoKey::of(&HasTwins));
+        *KEY
+    }
 }
 
 /// Names the copy that has made a thing in place of this first sending of an author's.
