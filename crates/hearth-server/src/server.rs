@@ -148,7 +148,7 @@ impl Running {
             Source::Node(replicas),
             send_threads.handle().clone(),
         );
-        let feeds = Arc::new(Feeds::default());
+        let feeds = Feeds::start()?;
         reads.epoch().follow(&node);
         let admission = Admission::new(&node, bodies.clone(), feeds.clone(), config);
         let (steward, newcomers) = Steward::start(&node, bodies.clone(), config);

@@ -77,9 +77,12 @@ impl Freshness {
     pub(super) fn current_ms(&self, now_ms: u64) -> u64 {
         let is_behind = self.probes.iter().any(|probe| probe.head.is_some());
         let asked_ms = self.probes.front().map_or(now_ms, |probe| probe.sent_ms);
-        match !is_behind && asked_ms + PROBE_MS <= now_ms {
-            true => now_ms,
-            false => self.fresh_until_ms.saturating_sub(limits::FRESH_MS),
+        let known_ms = self.fresh_until_ms.saturating_sub(limits::FRESH_MS);
+        match is_behind {
+            true => known_ms,
+            false if asked_ms + PROBE_MS <= now_ms => now_ms,
+            // Each new connection probes anew, and there may be no end of those.
+            false => known_ms.max(now_ms.saturating_sub(PROBE_MS)),
         }
     }
 

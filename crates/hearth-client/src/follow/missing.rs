@@ -247,30 +247,50 @@ impl Missing {
         true
     }
 
-    /// The calls so far will get no reply, and another server may have what this one lacked.
+    /// The calls so far will get no reply, and another server may have what this one lacked. A body
+    /// that is only noticed keeps its time, so that no number of reconnections puts it off.
     pub(super) fn restart(&mut self, now_ms: u64) {
         self.calls.clear();
         self.due.clear();
-        for wanted in self.by_post.values_mut() {
-            (wanted.due_ms, wanted.noticed_ms, wanted.misses) = (None, Some(now_ms), 0);
+        for (post, wanted) in &mut self.by_post {
+            wanted.misses = 0;
+            if wanted.noticed_ms.is_none() {
+                wanted.due_ms = Some(now_ms);
+                self.due.insert((now_ms, *post));
+            }
         }
-        self.noticed = self.by_post.keys().map(|post| (now_ms, *post)).collect();
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::follow::Freshness;
+
+    fn body(number: u8) -> BodyRef {
+        let owner = hearth_core::Did::of(&hearth_core::PublicKey([1; 32]));
+        let (post, cid) = (EditId([number; 28]), Cid::of(b"text"));
+        let uri = PostUri { owner, post };
+        BodyRef { uri, cid }
+    }
+
+    #[test]
+    fn reconnecting_puts_off_no_body() {
+        let mut missing = Missing::default();
+        missing.want(0, body(1));
+        missing.notice(10, body(2));
+        assert_eq!(missing.ask(10, 1), [body(1)]);
+        missing.restart(2_000);
+        assert_eq!(missing.ask(2_000, 2), [body(1)]);
+        missing.restart(4_000);
+        // No probe of these connections was answered.
+        missing.release(Freshness::default().current_ms(4_000));
+        assert_eq!(missing.ask(4_000, 3), [body(2), body(1)]);
+    }
 
     #[test]
     fn a_body_that_was_withdrawn_is_asked_for_soon_once_its_post_shows_again() {
-        let (owner, post) = (
-            hearth_core::Did::of(&hearth_core::PublicKey([1; 32])),
-            EditId([1; 28]),
-        );
-        let (uri, cid) = (PostUri { owner, post }, Cid::of(b"text"));
-        let (mut missing, body, why) =
-            (Missing::default(), BodyRef { uri, cid }, Absent::Withdrawn);
+        let (mut missing, body, why) = (Missing::default(), body(1), Absent::Withdrawn);
         missing.want(0, body);
         assert_eq!(missing.ask(0, 1), [body]);
         missing.ended(10, 1, &[Absence { body, why }], None);

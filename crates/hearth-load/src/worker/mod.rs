@@ -219,6 +219,9 @@ impl Readers {
         self.stage
             .send_modify(|stage| stage.span = Some((zero, end)));
         if !self.are_timed {
+            if !self.tasks.is_empty() {
+                crowd::give_way();
+            }
             return;
         }
         let shared = Rc::clone(shared);

@@ -27,7 +27,7 @@ const ENTRIES_PER_SECOND: f64 = 10e3;
 /// A group with fewer readers than this on any one server or relay is not paced.
 const CROWD_READERS: u32 = 50;
 /// How often nodes tell each other of their crowds.
-const NEWS_PERIOD: Duration = Duration::from_millis(100);
+const NEWS_PERIOD: Duration = Duration::from_millis(50);
 /// A crowd is forgotten this long after the last news of it, which outlasts a failover.
 const NEWS_LASTS: Duration = Duration::from_secs(3);
 /// Another node counts as draining a group for this long after it last said so.

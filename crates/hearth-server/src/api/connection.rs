@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_websockets::{Error, Limits, Message, ServerBuilder, WebSocketStream};
 
 use super::outflow::Charge;
+use super::outlet::Socket;
 use super::pieces::Pieces;
 use super::places::Place;
 use super::traffic::Transfers;
@@ -56,7 +57,7 @@ impl From<Error> for End {
 }
 
 struct Connection<S> {
-    socket: WebSocketStream<S>,
+    socket: Socket<WebSocketStream<S>>,
     parts: Vec<Box<dyn Part>>,
     /// Absent on a link between nodes.
     place: Option<Arc<Place>>,
@@ -83,7 +84,7 @@ pub(super) async fn serve<S>(
 {
     let limits = Limits::default().max_payload_len(Some(CLIENT_MESSAGE_BYTES));
     let mut connection = Connection {
-        socket: ServerBuilder::new().limits(limits).serve(stream),
+        socket: Socket::new(ServerBuilder::new().limits(limits).serve(stream)),
         parts: service.parts(),
         place,
         pieces: Pieces::default(),
@@ -97,6 +98,8 @@ pub(super) async fn serve<S>(
     if let Some(place) = &connection.place {
         (connection.parts.iter_mut()).for_each(|part| part.charge_to(&place.account));
     }
+    let outlet = connection.socket.outlet();
+    (connection.parts.iter_mut()).for_each(|part| part.share(&outlet));
     connection.queue(greeting(service, approach)).ok();
     let Err(mut end) = connection.run().await;
     if let End::Moves(threads) = end {

@@ -9,6 +9,7 @@ mod intake;
 mod listener;
 mod outflow;
 mod outgoing;
+mod outlet;
 mod pieces;
 mod places;
 #[cfg(test)]
@@ -27,6 +28,7 @@ pub(crate) use listener::{accept, bind, proxy_urls, serve_stream, socket_for};
 pub use outflow::Account;
 pub(crate) use outflow::guarded;
 pub use outgoing::Outgoing;
+pub use outlet::Outlet;
 pub use places::Limits;
 pub(crate) use places::Places;
 use tokio::runtime::Handle;
@@ -67,6 +69,9 @@ pub trait Part: Send {
 
     /// Gives it the connection's account, before any message.
     fn charge_to(&mut self, _: &Account) {}
+
+    /// Lets it send from other threads too. This also comes before any message.
+    fn share(&mut self, _: &Outlet) {}
 
     /// The socket, which was full until now, has taken all that was queued.
     fn resume(&mut self) {}

@@ -19,6 +19,7 @@ use hearth_core::{Action, Blob, Content, Did, EditId, GroupId, OpenRun, PostUri,
 use hearth_replica::{NodeId, ShardId};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 use super::{Bodies, Shown};
 use crate::node::{Lane, Message};
@@ -98,7 +99,7 @@ struct Load {
 type Due = HashMap<(ShardId, GroupId), Vec<(EditId, bool)>>;
 
 #[derive(Default)]
-pub(super) struct Transit(Mutex<Waiting>);
+pub(super) struct Transit(Mutex<Waiting>, Notify);
 
 #[derive(Default)]
 pub(super) struct Waiting {
@@ -256,6 +257,8 @@ impl Transit {
                 Entry::Vacant(_) => count!("texts_left_out.room_full"),
             }
         }
+        drop(waiting);
+        self.1.notify_waiters();
     }
 
     /// Each edit's text and whether it is uncached. The caller checks the post's state.
@@ -348,6 +351,11 @@ impl Waiting {
 }
 
 impl Bodies {
+    /// Tells of each load of texts that arrives.
+    pub(crate) fn arrivals(&self) -> &Notify {
+        &self.transit.1
+    }
+
     /// Sends texts to their shards' replicas. Call it before forwarding their runs.
     ///
     /// It gives the shards whose texts have gone ahead of those runs to a majority, each with the

@@ -1,99 +1,143 @@
-//! Waking a feed's crowd.
+//! Sending to a feed's crowd without waking its connections.
 //!
-//! Readers are woken on their own threads, since to wake each from outside would cost nearly as much
-//! as their send. They wake in the order that they were last served, so under overload each waits one
-//! round and none waits two.
+//! A follower who has caught up *rides*: it is lent to a [`Party`], in which a
+//! [walker](super::walkers) gives it all that is new in one write. Anything else, such as a doubt about
+//! its access or a full socket, sends it back to its connection's task.
 //!
-//! A huge crowd can be served only a few times a second. If frames were that long, an entry would wait
-//! once for its frame and again for its reader's turn. So such a crowd gets short frames, and is woken
-//! in parts, round and round: each reader takes all that has come since its last turn, in one send.
+//! Safety: a walker holds the party's lock from before a follower's look at the door until after the
+//! write. A [`Berth`] takes the same lock, so once one is dropped nothing more of its follow is sent.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::{AcqRel, Relaxed};
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use tokio::runtime::Handle;
-use tokio::sync::Notify;
-use tokio::time::{MissedTickBehavior, interval};
+use hearth_client::count;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
-const PARTS: usize = 16;
+use super::Follower;
+use super::follower::Taken;
+use super::walkers::{Stop, Walk, Walkers};
+use crate::api::{Outgoing, Outlet};
 
+/// A walk of this many takes about a fifth of a millisecond, for which others may wait.
+const PARTY_READERS: usize = 32;
+
+/// A feed's readers past the first few.
 #[derive(Default)]
-pub(super) struct Crowd {
-    bells: [Notify; PARTS],
-    joined: AtomicUsize,
-    /// How many more parts the round must wake. There is a round while this is above zero.
-    unwoken: AtomicUsize,
+pub(super) struct Crowd(Mutex<Vec<Arc<Stop<Party>>>>);
+
+/// The readers that are walked together.
+#[derive(Default)]
+pub(super) struct Party {
+    riders: Mutex<Vec<Rider>>,
+    /// How many berths there are in it, and how many there have ever been.
+    berths: AtomicUsize,
+    issued: AtomicU64,
 }
+
+struct Rider {
+    follower: Follower,
+    number: u64,
+    outlet: Outlet,
+    back: oneshot::Sender<Follower>,
+}
+
+/// What a follower needs in order to ride.
+#[derive(Clone)]
+pub(super) struct Ticket {
+    party: Arc<Stop<Party>>,
+    number: u64,
+    outlet: Outlet,
+}
+
+/// One follow's place in a crowd. Dropping it ends a ride at once, and its follower must not be
+/// asked for another message.
+pub(crate) struct Berth(Arc<Stop<Party>>, u64);
 
 impl Crowd {
-    /// The part that a new reader belongs to.
-    pub(super) fn join(&self) -> usize {
-        self.joined.fetch_add(1, Relaxed) % PARTS
+    pub(super) fn join(&self, walkers: &Walkers<Party>, outlet: Outlet) -> (Ticket, Berth) {
+        let mut parties = self.0.lock();
+        let has_room = |party: &&Arc<Stop<Party>>| party.berths.load(Relaxed) < PARTY_READERS;
+        let party = parties.iter().find(has_room).cloned().unwrap_or_else(|| {
+            let party = walkers.stop(Party::default());
+            parties.push(party.clone());
+            party
+        });
+        party.berths.fetch_add(1, Relaxed);
+        let number = party.issued.fetch_add(1, Relaxed);
+        let berth = Berth(party.clone(), number);
+        let ticket = Ticket {
+            party,
+            number,
+            outlet,
+        };
+        (ticket, berth)
     }
 
-    pub(super) fn bell(&self, part: usize) -> &Notify {
-        &self.bells[part]
-    }
-
-    /// Wakes every reader: at once, or else within one `round`.
-    pub(super) fn ring(self: &Arc<Self>, round: Option<Duration>, threads: &Handle) {
-        let crowd = self.clone();
-        match round {
-            None => {
-                _ = threads
-                    .spawn(async move { crowd.bells.iter().for_each(Notify::notify_waiters) })
-            }
-            Some(round) if self.unwoken.swap(PARTS, AcqRel) == 0 => {
-                _ = threads.spawn(crowd.go_round(round))
-            }
-            Some(_) => {}
-        }
-    }
-
-    async fn go_round(self: Arc<Self>, round: Duration) {
-        let mut turns = interval(round / PARTS as u32);
-        turns.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        for bell in self.bells.iter().cycle() {
-            turns.tick().await;
-            // Counting first means that a ring after this is owed a whole round more.
-            let is_last = self.unwoken.fetch_sub(1, AcqRel) == 1;
-            bell.notify_waiters();
-            if is_last {
-                return;
-            }
-        }
+    /// Has every rider visited within a round.
+    pub(super) fn ring(&self) {
+        self.0.lock().iter().for_each(Stop::ring);
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use tokio::time::{Instant, sleep};
+impl Ticket {
+    /// Has walkers send to `follower`, until there is something that only its task can do.
+    pub(super) fn ride(self, follower: Follower) -> oneshot::Receiver<Follower> {
+        let (back, returned) = oneshot::channel();
+        self.party.riders.lock().push(Rider {
+            follower,
+            number: self.number,
+            outlet: self.outlet,
+            back,
+        });
+        // The feed may have changed since the follower last looked.
+        self.party.ring();
+        returned
+    }
+}
 
-    use super::*;
+impl Drop for Berth {
+    fn drop(&mut self) {
+        self.0.riders.lock().retain(|rider| rider.number != self.1);
+        self.0.berths.fetch_sub(1, Relaxed);
+    }
+}
 
-    #[tokio::test(start_paused = true)]
-    async fn every_part_is_woken_within_a_round_of_each_ring_and_no_more_often() {
-        let (crowd, round) = (Arc::<Crowd>::default(), Duration::from_millis(160));
-        let ringing = async {
-            for _ in 0..5 {
-                crowd.ring(Some(round), &Handle::current());
-                sleep(Duration::from_millis(55)).await;
-            }
+impl Walk for Party {
+    fn walk(&self) -> bool {
+        let (mut riders, mut messages) = (self.riders.lock(), Vec::new());
+        let (mut has_more, mut writes) = (false, 0);
+        let must_return = |rider: &mut Rider| {
+            let taken = rider.visit(&mut messages, &mut writes);
+            has_more |= taken == Taken::Part;
+            taken == Taken::ForItsTask
         };
-        let (start, crowd) = (Instant::now(), &crowd);
-        let wakes_ms = |part| async move {
-            let mut wakes = Vec::new();
-            while tokio::time::timeout(2 * round, crowd.bell(part).notified())
-                .await
-                .is_ok()
-            {
-                wakes.push(start.elapsed().as_millis());
-            }
-            wakes
+        for Rider { follower, back, .. } in riders.extract_if(.., must_return) {
+            count!("walked.sent_back");
+            back.send(follower).ok();
+        }
+        count!("walked.writes", writes);
+        has_more
+    }
+}
+
+impl Rider {
+    fn visit(&mut self, messages: &mut Vec<Outgoing>, writes: &mut usize) -> Taken {
+        let Some(mut outlet) = self.outlet.try_hold() else {
+            return Taken::Part;
         };
-        let (first, last, ()) = tokio::join!(wakes_ms(0), wakes_ms(PARTS - 1), ringing);
-        assert_eq!((first, last), (vec![0, 160, 320], vec![150, 310]));
+        if outlet.is_full() {
+            return Taken::ForItsTask;
+        }
+        let taken = self.follower.take_news(messages);
+        if !messages.is_empty() {
+            *writes += 1;
+            outlet.send(messages.drain(..));
+        }
+        match outlet.is_full() {
+            true => Taken::ForItsTask,
+            false => taken,
+        }
     }
 }

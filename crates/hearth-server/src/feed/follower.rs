@@ -4,22 +4,25 @@
 //! after that number, up to its head, could have shut them out, and nothing past that head is
 //! sent. So no entry reaches a reader who had lost access before it, however far behind they are.
 //!
+//! Its connection's task and the [walkers](super::crowd) get its messages by the same
+//! [`step`](Follower::step), so there is one door for both.
+//!
 //! A follower stands still while its socket is full. So whatever it does that others may be
 //! waiting on, such as reading the log, it does in a task of its own.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
 use hearth_core::Seq;
 use hearth_core::log::compact::Told;
 use hearth_core::wire::{CatchUp, Follow, Pass, Problem, ProblemCode};
 use tokio::sync::watch;
 
+use super::crowd::Ticket;
 use super::pump::FRAME_ENTRIES;
-use super::shared::{Filter, SharedFrame, size_bytes_of};
-use super::{Clearance, Feed, Seat, State, retry};
-use crate::api::Outgoing;
+use super::shared::{Filter, size_bytes_of};
+use super::{Berth, Clearance, Feed, Feeds, Seat, State, retry};
+use crate::api::{Outgoing, Outlet};
 use crate::door::{Admitted, Doubt, Exclusion};
 use crate::pass::Passes;
 use crate::read::Caller;
@@ -30,12 +33,14 @@ pub(super) const FEW_READERS: usize = 8;
 /// A reader who is further back than this when it is let in is reading history, and would not ask
 /// for those bodies. It is more than a view replays before it jumps.
 const BODIES_BEHIND: Seq = 128 << 10;
+/// A walker gives a reader about this much at most in one round.
+const ROUND_BYTES: usize = 256 << 10;
 
 /// A reader's place in a feed.
 pub(crate) struct Follower {
     seat: Seat,
-    /// Which part of the crowd the reader is in, if any.
-    part: Option<usize>,
+    /// Present if the reader is in the crowd.
+    ticket: Option<Ticket>,
     caller: Arc<Caller>,
     /// It is looked at only if the group is, or becomes, private.
     pass: Option<Box<Pass>>,
@@ -62,23 +67,33 @@ pub(crate) struct Follower {
     shut_out: Option<Problem>,
 }
 
+/// What is to be done after a follower has given some messages, or none.
 enum Step {
-    Frame(Arc<SharedFrame>, Admitted),
-    Checkpoint(Seq, Bytes),
+    /// It was told to stop, and may have more.
+    Stopped,
+    /// Wait for the feed to change.
+    Wait,
     /// Read the log, up to this entry.
     CatchUp(Seq, Admitted),
     /// Check the reader's access again.
     Check(Option<Exclusion>),
 }
 
+/// How much of a follower's news a walker got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Taken {
+    All,
+    Part,
+    /// Only [`Follower::next`] can go on.
+    ForItsTask,
+}
+
 impl Follower {
     /// Joins the group's feed.
-    pub(crate) fn new(order: Follow, caller: Arc<Caller>, feeds: &Arc<super::Feeds>) -> Self {
+    pub(crate) fn new(order: Follow, caller: Arc<Caller>, feeds: &Arc<Feeds>) -> Self {
         let seat = feeds.join(order.group, &caller.reads, caller.is_vouched());
-        // A relay is never part of the crowd, since a crowd of its own waits for it.
-        let in_crowd = seat.0.readers.load(Relaxed) > FEW_READERS && !caller.is_vouched();
         Self {
-            part: in_crowd.then(|| seat.0.crowd().join()),
+            ticket: None,
             seat,
             caller,
             pass: order.pass.filter(|pass| Passes::is_plausible(pass)),
@@ -106,16 +121,22 @@ impl Follower {
         }
     }
 
-    /// Whether the reader's connection belongs on the [send threads](super::SendThreads).
-    pub(crate) fn is_in_crowd(&self) -> bool {
-        self.part.is_some()
+    /// Makes the reader one of the crowd, unless it is among the feed's first few. A relay never is,
+    /// since a crowd of its own waits for it.
+    pub(crate) fn join_crowd(&mut self, feeds: &Feeds, outlet: &Outlet) -> Option<Berth> {
+        if self.feed().readers.load(Relaxed) <= FEW_READERS || self.caller.is_vouched() {
+            return None;
+        }
+        let (ticket, berth) = self.feed().crowd.join(&feeds.walkers, outlet.clone());
+        self.ticket = Some(ticket);
+        Some(berth)
     }
 
     /// Waits for the feed to open, and lets the reader in if they may read the group.
     async fn admit(&mut self) -> Result<(), Problem> {
         self.caller.check_route(&self.seat.0.group)?;
         let public_at = loop {
-            let rung = self.feed().bell(self.part).notified();
+            let rung = self.feed().bell.notified();
             match &*self.seat.0.state.read() {
                 State::Opening => {}
                 State::Open(open) => {
@@ -135,81 +156,122 @@ impl Follower {
         Ok(())
     }
 
-    /// The reader's next frame or checkpoint, or why there will be none. The rare steps are boxed, so
-    /// that a reader who keeps up takes little memory.
-    pub(crate) async fn next(&mut self) -> Result<Outgoing, Problem> {
+    /// The next frame or checkpoint that the connection must send itself, or why there will be none.
+    /// It gives nothing once its [`Berth`] is dropped.
+    pub(crate) async fn next(mut self) -> Option<(Result<Outgoing, Problem>, Self)> {
+        loop {
+            if let Some(message) = self.next_by_task().await.transpose() {
+                return Some((message, self));
+            }
+            self = self.ticket.clone()?.ride(self).await.ok()?;
+        }
+    }
+
+    /// Gives `None` when the reader should ride. The rare steps are boxed, so that a reader who keeps
+    /// up takes little memory.
+    async fn next_by_task(&mut self) -> Result<Option<Outgoing>, Problem> {
         if self.last_cleared.is_none() {
             Box::pin(self.admit()).await?;
         }
+        let feed = self.feed().clone();
         loop {
-            match self.step().await? {
-                Step::Frame(frame, admitted) => {
-                    self.cursor = frame.last;
-                    let filter = self.filter.with_bodies(self.is_confirmed);
-                    return frame.message(&filter, admitted, &mut self.told);
-                }
-                Step::Checkpoint(seq, message) => {
-                    self.next_checkpoint = seq + 1;
-                    return Ok(message.into());
-                }
+            let (rung, mut first) = (feed.bell.notified(), None);
+            let step = self.step(|message| {
+                first = Some(message);
+                false
+            });
+            match step? {
+                Step::Stopped => return Ok(first),
+                Step::Wait if self.ticket.is_some() && self.is_ordinary() => return Ok(None),
+                Step::Wait => rung.await,
                 Step::CatchUp(last, admitted) => {
                     let bodies =
                         self.filter.bodies && self.is_confirmed && self.cursor >= self.bodies_after;
-                    return Box::pin(self.read_log(last, admitted, bodies)).await;
+                    let frame = Box::pin(self.read_log(last, admitted, bodies));
+                    return frame.await.map(Some);
                 }
                 Step::Check(exclusion) => {
                     if let Err(problem) = Box::pin(self.check_again(exclusion)).await {
                         self.shut_out = Some(problem.clone());
                         let last = Box::pin(self.last_frame(exclusion, &problem)).await;
-                        return last.ok_or(problem);
+                        return last.map(Some).ok_or(problem);
                     }
                 }
             }
         }
     }
 
-    /// Waits until there is something to do.
-    async fn step(&mut self) -> Result<Step, Problem> {
+    /// Adds what is new to `messages`, which a walker must then send.
+    pub(super) fn take_news(&mut self, messages: &mut Vec<Outgoing>) -> Taken {
+        if !self.is_ordinary() {
+            return Taken::ForItsTask;
+        }
+        let mut size_bytes = 0;
+        let step = self.step(|message| {
+            size_bytes += message.bytes.len();
+            messages.push(message);
+            size_bytes < ROUND_BYTES
+        });
+        match step {
+            Ok(Step::Wait) => Taken::All,
+            Ok(Step::Stopped) => Taken::Part,
+            Ok(Step::CatchUp(..) | Step::Check(_)) | Err(_) => Taken::ForItsTask,
+        }
+    }
+
+    /// Whether its connection would send a frame as it is. That first looks at the epoch and the
+    /// credentials, and tells a relay of revoked devices.
+    fn is_ordinary(&self) -> bool {
+        !self.feed().lease.is_over()
+            && self.caller.check_credentials().is_ok()
+            && !self.caller.is_vouched()
+    }
+
+    /// Looks at the door once, and then gives `send` each message that is due, while it asks for more.
+    fn step(&mut self, mut send: impl FnMut(Outgoing) -> bool) -> Result<Step, Problem> {
         let feed = &*self.seat.0;
+        let state = feed.state.read();
+        let contents = match (&*state, &self.shut_out) {
+            (_, Some(problem)) | (State::Closed(problem), _) => return Err(problem.clone()),
+            (State::Open(contents), _) => contents,
+            (State::Opening, _) => unreachable!("the reader was let in after the feed opened"),
+        };
+        let buffer = &contents.buffer;
+        let member = self.pass.as_ref().map(|pass| &pass.author);
+        let admitted = match buffer.exclusions().admit(self.checked, member) {
+            Ok(admitted) => admitted,
+            Err(Doubt(exclusion)) => return Ok(Step::Check(exclusion)),
+        };
+        // A revocation in another group leaves no entry in this one.
+        let has_news = self.cursor < buffer.head();
+        if has_news && !buffer.exclusions().is_public() && self.is_revoked() {
+            return Ok(Step::Check(None));
+        }
+        self.checked = admitted.until();
+        if self.last_cleared < Some(buffer.exclusions().newest()) {
+            self.last_cleared = Some(self.checked);
+            self.cleared.send_replace(self.last_cleared);
+        }
+        self.is_confirmed = feed.vouch.holds();
+        let filter = self.filter.with_bodies(self.is_confirmed);
         loop {
-            let rung = feed.bell(self.part).notified();
+            let message = if let Some((seq, message)) = &contents.checkpoint
+                && (self.next_checkpoint..=self.cursor).contains(seq)
             {
-                let state = feed.state.read();
-                let contents = match (&*state, &self.shut_out) {
-                    (_, Some(problem)) | (State::Closed(problem), _) => return Err(problem.clone()),
-                    (State::Open(contents), _) => contents,
-                    (State::Opening, _) => {
-                        unreachable!("the reader was let in after the feed opened")
-                    }
-                };
-                let buffer = &contents.buffer;
-                let member = self.pass.as_ref().map(|pass| &pass.author);
-                let admitted = match buffer.exclusions().admit(self.checked, member) {
-                    Ok(admitted) => admitted,
-                    Err(Doubt(exclusion)) => return Ok(Step::Check(exclusion)),
-                };
-                // A revocation in another group leaves no entry in this one.
-                let has_news = self.cursor < buffer.head();
-                if has_news && !buffer.exclusions().is_public() && self.is_revoked() {
-                    return Ok(Step::Check(None));
-                }
-                self.checked = admitted.until();
-                if self.last_cleared < Some(buffer.exclusions().newest()) {
-                    self.last_cleared = Some(self.checked);
-                    self.cleared.send_replace(self.last_cleared);
-                }
-                self.is_confirmed = feed.vouch.holds();
-                if let Some((seq, message)) = &contents.checkpoint
-                    && (self.next_checkpoint..=self.cursor).contains(seq)
-                {
-                    return Ok(Step::Checkpoint(*seq, message.clone()));
-                } else if self.cursor < buffer.base() {
-                    return Ok(Step::CatchUp(buffer.base(), admitted));
-                } else if let Some(frame) = buffer.after(self.cursor) {
-                    return Ok(Step::Frame(frame.clone(), admitted));
-                }
+                self.next_checkpoint = seq + 1;
+                message.clone().into()
+            } else if self.cursor < buffer.base() {
+                return Ok(Step::CatchUp(buffer.base(), admitted));
+            } else if let Some(frame) = buffer.after(self.cursor) {
+                let message = frame.message(&filter, admitted, &mut self.told)?;
+                self.cursor = frame.last;
+                message
+            } else {
+                return Ok(Step::Wait);
+            };
+            if !send(message) {
+                return Ok(Step::Stopped);
             }
-            rung.await;
         }
     }
 

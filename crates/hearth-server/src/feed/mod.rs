@@ -4,7 +4,8 @@
 //! short [`buffer`] with frames: it seals them from this node's replica, or takes them from
 //! upstream. Each reader is a [`follower`]: nothing but a cursor. When its socket has room, it
 //! pulls from the buffer, or from the [`past`] if it is further behind. Nothing is queued for a reader,
-//! so a slow one holds up only itself.
+//! so a slow one holds up only itself. The readers of a [`crowd`] who keep up are sent to by the
+//! [`walkers`], and their connections' tasks are not woken.
 
 mod buffer;
 mod clearance;
@@ -14,15 +15,18 @@ mod lacks;
 mod pace;
 mod past;
 mod pump;
+mod pushed;
 mod retry;
 mod shared;
 mod threads;
 mod vouch;
+mod walkers;
 
 use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -39,12 +43,14 @@ use tokio::time::{sleep, timeout};
 
 use self::buffer::Buffer;
 pub(crate) use self::clearance::Clearance;
-use self::crowd::Crowd;
+pub(crate) use self::crowd::Berth;
+use self::crowd::{Crowd, Party};
 pub(crate) use self::follower::Follower;
 pub(crate) use self::pace::Progress;
 use self::past::Past;
 use self::pump::Supplier;
 pub(crate) use self::threads::SendThreads;
+use self::walkers::Walkers;
 use crate::epoch::Lease;
 use crate::node::Observer;
 use crate::read::{Reads, Rounds};
@@ -54,21 +60,21 @@ use crate::upstream::Confirmed;
 const PROBE_PAUSE: Backoff = Backoff::new(50, 2_000);
 
 /// Every feed of this process.
-#[derive(Default)]
 pub(crate) struct Feeds {
     open: RwLock<HashMap<GroupId, Arc<Feed>>>,
     /// The size of all their buffers.
     buffered_bytes: AtomicUsize,
     /// The sum of the audiences of those that have had a frame in the last second.
     busy_audience: AtomicUsize,
+    walkers: Walkers<Party>,
 }
 
-/// A pump pulls from the replica for itself, so these only wake it.
 impl Observer for Feeds {
     fn applied(&self, _: ShardId, applied: &Applied) {
         let open = self.open.read();
         let advanced = applied.groups.iter().filter(|(_, it)| !it.is_empty());
-        for feed in advanced.filter_map(|(group, _)| open.get(group)) {
+        for (feed, entries) in advanced.filter_map(|(id, it)| Some((open.get(id)?, it))) {
+            feed.pushed.push(entries);
             feed.news.notify_one();
         }
     }
@@ -81,11 +87,24 @@ impl Observer for Feeds {
     }
 
     fn replaced(&self, _: ShardId) {
-        self.open.read().values().for_each(|feed| feed.look_again());
+        for feed in self.open.read().values() {
+            feed.pushed.clear();
+            feed.look_again();
+        }
     }
 }
 
 impl Feeds {
+    pub(crate) fn start() -> io::Result<Arc<Self>> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Ok(Arc::new(Self {
+            open: RwLock::default(),
+            buffered_bytes: AtomicUsize::new(0),
+            busy_audience: AtomicUsize::new(0),
+            walkers: Walkers::start(cores)?,
+        }))
+    }
+
     /// The audience of each followed group.
     pub(crate) fn audiences(&self) -> Vec<Audience> {
         self.open.read().values().map(|it| it.audience()).collect()
@@ -131,13 +150,13 @@ pub(crate) struct Feed {
     lease: Lease,
     /// Only the pump writes this.
     state: RwLock<State>,
+    pushed: pushed::Pushed,
     past: Past,
     lacks: lacks::Lacks,
     vouch: vouch::Vouch,
     /// Tells relays and the first few readers of each change to the state.
     bell: Notify,
-    /// The same for the crowd, once there has been one.
-    crowd: OnceLock<Arc<Crowd>>,
+    crowd: Crowd,
     readers: AtomicUsize,
     /// How many of those are relays or other nodes.
     servers: AtomicUsize,
@@ -170,11 +189,12 @@ impl Feed {
             group,
             lease,
             state: RwLock::new(State::Opening),
+            pushed: Default::default(),
             past: Past::default(),
             lacks: Default::default(),
             vouch: Default::default(),
             bell: Notify::new(),
-            crowd: OnceLock::new(),
+            crowd: Crowd::default(),
             readers: AtomicUsize::new(0),
             servers: AtomicUsize::new(0),
             room: Mutex::default(),
@@ -212,8 +232,8 @@ impl Feed {
         let Some(Confirmed { seq, .. }) = confirmed else {
             return (None, REST_AFTER_FAILURE);
         };
-        // A head is of no use before the frame that reaches it, and with it costs no send of its own.
-        let interval = pace::interval_for(self.readers.load(Relaxed));
+        // A head is of no use before the frame that reaches it.
+        let interval = pace::patience_for(self.readers.load(Relaxed));
         if timeout(2 * interval, self.reach(seq)).await.is_ok() {
             self.vouch.renew(asked_ms);
         }
@@ -255,21 +275,10 @@ impl Feed {
         }
     }
 
-    fn crowd(&self) -> &Crowd {
-        self.crowd.get_or_init(Arc::default)
-    }
-
-    /// The bell of a part of the crowd, or else that of the others.
-    fn bell(&self, part: Option<usize>) -> &Notify {
-        part.map_or(&self.bell, |part| self.crowd().bell(part))
-    }
-
-    /// Wakes the readers. A crowd that begins later finds the change when it first looks.
-    fn ring(&self, send_threads: &Handle) {
+    /// Tells the readers of a change to the state.
+    fn ring(&self) {
         self.bell.notify_waiters();
-        if let Some(crowd) = self.crowd.get() {
-            crowd.ring(pace::round_for(self.readers.load(Relaxed)), send_threads);
-        }
+        self.crowd.ring();
     }
 
     /// A reader says that it has the entries up to `seq`. `progress` is that reader's own.
@@ -277,9 +286,9 @@ impl Feed {
         let State::Open(open) = &*self.state.read() else {
             return;
         };
-        let (now, interval) = (Instant::now(), pace::interval_for(self.weight()));
-        if let Some(behind) = progress.note(open.buffer.lag(seq, now), now) {
-            self.room.lock().note(behind, interval, now);
+        let (now, readers) = (Instant::now(), self.readers.load(Relaxed));
+        if let Some(late) = progress.note(open.buffer.lag(seq, now), readers, now) {
+            self.room.lock().note(late, now);
         }
     }
 

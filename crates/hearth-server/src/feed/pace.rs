@@ -1,64 +1,122 @@
-//! How long a frame waits to fill.
+//! How long a frame waits to fill, and how often a crowd is sent to.
 //!
-//! A send costs about the same whatever it carries, so a feed's cost is readers times frames. A
-//! small audience gets each entry at once. A large one gets fewer, longer frames. The first entry
-//! after a quiet spell never waits.
+//! A frame costs each reader a signature's check, and a send costs about the same whatever it carries.
+//! A small audience gets each entry at once. A large one gets frames of a few milliseconds, and as many
+//! in each send as have come since its last. The first entry after a quiet spell never waits.
 //!
 //! The audience also sets how fast a group takes backlog. Sockets hide a crowd that falls behind
 //! until it is far too late, so readers say in their probes how far they are. While many are later
 //! than usual, for want of processor or bandwidth anywhere on the way, backlog gives way to them.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use hearth_core::wire::Audience;
 
-/// The longest between two sends to a reader, whatever the audience.
-const MOST: Duration = Duration::from_millis(200);
-/// The time between the frames of a crowd that is woken in parts.
-pub(super) const IN_ROUNDS: Duration = Duration::from_millis(50);
+use super::follower::FEW_READERS;
+
+/// The shortest frames of a crowd. Shorter ones would be mostly signature.
+const SHORTEST_FRAME: Duration = Duration::from_millis(2);
+/// The longest that a frame waits for a body.
+const BODY_WAIT: Duration = Duration::from_millis(30);
 /// How often a crowd's room is reviewed, and a relay reports it.
-pub(super) const REVIEW_PERIOD: Duration = Duration::from_millis(150);
+pub(super) const REVIEW_PERIOD: Duration = Duration::from_millis(50);
+/// A relay's report counts for this long beside later ones, which may be another relay's.
+const REPORT_COUNTS: Duration = Duration::from_millis(120);
 /// A report or review that is this old no longer holds.
 const REPORT_LASTS: Duration = Duration::from_secs(3);
-/// A reader is late if it is a frame and this much further behind than it has been.
-const LATE: Duration = Duration::from_millis(30);
+/// A reader is late if it is this much further behind than it has been, and a little more for each
+/// of the readers whose turns may come before its own.
+const LATE: Duration = Duration::from_millis(25);
+const TURN: Duration = Duration::from_micros(5);
+/// A reader who is late this often in a row may only have a slow line, and counts for a quarter.
+const SLOW_AFTER: u8 = 3;
+/// No more than this of a reader's lag is put down to its distance.
+const FARTHEST: Duration = Duration::from_millis(400);
 /// A reader is heard at most this often, so that one cannot outvote a crowd.
-const SAY_PERIOD: Duration = Duration::from_secs(2);
+const SAY_PERIOD: Duration = Duration::from_secs(1);
 /// The fewest probes that a review rests on.
 const PROBES: u32 = 16;
 /// Backlog keeps this much room, in percent.
 const LEAST_ROOM: u8 = 10;
+/// The room that a crowd regains in each second, in percent.
+const REGAINED: f32 = 30.0;
+/// Each review takes away the share of the room by which the late readers pass the first of these,
+/// but no more than the second.
+const LATE_SHARE: (f32, f32) = (0.02, 0.15);
 
-/// The least time between one process's sends to each of `readers` sockets.
+/// The least time between frames for this many readers on one process. It is most of their round.
+pub(super) fn frame_for(readers: usize) -> Duration {
+    match readers {
+        ..=FEW_READERS => Duration::ZERO,
+        _ => Duration::from_micros((160.0 * (readers as f64).sqrt()) as u64).max(SHORTEST_FRAME),
+    }
+}
+
+/// The time between two visits to a reader, when a round keeps each walker `busy` for so long.
 ///
-/// It grows more slowly than the audience: a few readers cost a sliver of a core and wait for
-/// nothing, and a process with thousands is there to serve them and can spend its cores.
-pub(super) fn interval_for(readers: usize) -> Duration {
-    let interval_us = 250.0 * (readers.saturating_sub(1) as f64).powf(2.0 / 3.0);
-    Duration::from_micros(interval_us as u64).min(MOST)
+/// The walkers rest for a part of it that shrinks as the load grows. A few readers cost a sliver of a
+/// core and wait for nothing, and a process with thousands is there to serve them and can spend its cores.
+pub(super) fn round_for(busy: Duration) -> Duration {
+    /// The round at which they are busy for half of the time. No rest is longer.
+    const HALF_BUSY_S: f64 = 0.003;
+    let busy = busy.as_secs_f64();
+    Duration::from_secs_f64(busy / 2.0 + (busy * busy / 4.0 + HALF_BUSY_S * busy).sqrt())
 }
 
-/// How long it takes to wake all of `readers`, if they are so many that they are woken in parts.
-pub(super) fn round_for(readers: usize) -> Option<Duration> {
-    Some(interval_for(readers)).filter(|round| *round >= 2 * IN_ROUNDS)
+/// How long something may wait that this many readers would otherwise each ask for.
+pub(super) fn patience_for(readers: usize) -> Duration {
+    let patience_us = 250.0 * (readers.saturating_sub(1) as f64).powf(2.0 / 3.0);
+    Duration::from_micros(patience_us as u64).min(Duration::from_millis(200))
 }
 
-/// What one reader has said of itself: its least lag, which is about its round trip, and when it was
-/// last heard.
-#[derive(Default)]
-pub(crate) struct Progress(Option<(Duration, Instant)>);
+/// How long a frame for this many readers waits for a body.
+pub(super) fn body_wait_for(readers: usize) -> Duration {
+    (2 * patience_for(readers)).min(BODY_WAIT)
+}
+
+/// What one reader has said of itself.
+pub(crate) struct Progress {
+    /// The least that its lag is known to have been, which is about its round trip.
+    usual: Duration,
+    heard: Option<Instant>,
+    /// How often in a row it has been late.
+    late: u8,
+}
+
+impl Default for Progress {
+    fn default() -> Self {
+        let (usual, heard, late) = (FARTHEST, None, 0);
+        Self { usual, heard, late }
+    }
+}
 
 impl Progress {
-    /// How much further behind the reader is than it has been, unless it has just had its say.
-    pub(super) fn note(&mut self, lag: Duration, now: Instant) -> Option<Duration> {
-        let least = match self.0 {
-            Some((_, heard)) if now < heard + SAY_PERIOD => return None,
-            before => before.map_or(lag, |(least, _)| least.min(lag)),
+    /// The lag of this one of so many `readers` is in this range. Gives how much it counts as late,
+    /// from 0 to 1, unless it has just had its say.
+    pub(super) fn note(
+        &mut self,
+        lag: RangeInclusive<Duration>,
+        readers: usize,
+        now: Instant,
+    ) -> Option<f32> {
+        if self.heard.is_some_and(|heard| now < heard + SAY_PERIOD) {
+            return None;
+        }
+        (self.usual, self.heard) = (self.usual.min(*lag.end()), Some(now));
+        crate::metrics::READER_LAG.observe(lag.start().as_secs_f64());
+        let is_late = *lag.start() > self.usual + LATE + TURN * readers as u32;
+        self.late = if is_late {
+            self.late.saturating_add(1)
+        } else {
+            0
         };
-        self.0 = Some((least, now));
-        crate::metrics::READER_LAG.observe(lag.as_secs_f64());
-        Some(lag - least)
+        Some(match self.late {
+            0 => 0.0,
+            1..SLOW_AFTER => 1.0,
+            _ => 0.25,
+        })
     }
 }
 
@@ -77,35 +135,28 @@ pub(super) fn fan_out(servers: usize) -> usize {
 pub(super) struct Room {
     /// The probes since the last review, and those of them that were late.
     probes: u32,
-    late: u32,
+    late: f32,
     /// The last review's result, in percent, and its time.
-    reviewed: Option<(u8, Instant)>,
+    reviewed: Option<(f32, Instant)>,
 }
 
 impl Room {
-    /// A reader is this much further behind than it has been, with frames `interval` apart. A few
-    /// slow readers change nothing.
-    pub(super) fn note(&mut self, behind: Duration, interval: Duration, now: Instant) {
-        self.probes += 1;
-        // A reader's least lag may be from a quiet moment, and then leaves out its round trip.
-        self.late += u32::from(behind > interval.max(IN_ROUNDS) + LATE);
-        let is_due = self
-            .reviewed
-            .is_none_or(|(_, at)| now >= at + REVIEW_PERIOD);
-        if is_due && self.probes >= PROBES {
-            // A relay with few readers reviews seldom, and the worst of all relays counts.
-            let since = self.reviewed.map_or(REVIEW_PERIOD, |(_, at)| now - at);
-            let gain = (4.0 * since.div_duration_f32(REVIEW_PERIOD)).min(100.0) as u8;
-            let percent = match self.percent(now) {
-                percent if 4 * self.late > self.probes => (percent / 3 * 2).max(LEAST_ROOM),
-                percent => (percent + gain).min(100),
-            };
-            (self.probes, self.late, self.reviewed) = (0, 0, Some((percent, now)));
+    /// Takes a probe that [counts](Progress::note) this much as late.
+    pub(super) fn note(&mut self, late: f32, now: Instant) {
+        (self.probes, self.late) = (self.probes + 1, self.late + late);
+        // A relay with few readers reviews seldom, and the worst of all relays counts.
+        let since = self.reviewed.map_or(REVIEW_PERIOD, |(_, at)| now - at);
+        if since >= REVIEW_PERIOD && self.probes >= PROBES {
+            let lost = (self.late / self.probes as f32 - LATE_SHARE.0).clamp(0.0, LATE_SHARE.1);
+            let regained = REGAINED * since.as_secs_f32() * (1.0 - lost / LATE_SHARE.1);
+            let percent = recent(self.reviewed, now).unwrap_or(100.0) * (1.0 - lost) + regained;
+            let percent = percent.clamp(LEAST_ROOM.into(), 100.0);
+            (self.probes, self.late, self.reviewed) = (0, 0.0, Some((percent, now)));
         }
     }
 
     pub(super) fn percent(&self, now: Instant) -> u8 {
-        recent(self.reviewed, now).unwrap_or(100)
+        recent(self.reviewed, now).map_or(100, |percent| percent as u8)
     }
 }
 
@@ -119,7 +170,7 @@ pub(super) struct Downstream {
 
 impl Downstream {
     pub(super) fn report(&mut self, audience: &Audience, now: Instant) {
-        let is_old = |(_, at): &mut (_, Instant)| now > *at + 2 * REVIEW_PERIOD;
+        let is_old = |(_, at): &mut (_, Instant)| now > *at + REPORT_COUNTS;
         while self.reports.pop_front_if(is_old).is_some() {}
         let room = audience.room.clamp(LEAST_ROOM, 100);
         self.reports.push_back(((audience.readers, room), now));
@@ -140,50 +191,72 @@ fn recent<T>(heard: Option<(T, Instant)>, now: Instant) -> Option<T> {
 mod tests {
     use super::*;
 
+    const MS: Duration = Duration::from_millis(1);
+
     #[test]
-    fn one_reader_waits_for_nothing_and_a_crowd_for_a_bounded_time() {
-        assert_eq!(interval_for(1), Duration::ZERO);
-        assert!(interval_for(100) < interval_for(1000));
-        assert_eq!(interval_for(1_000_000), MOST);
+    fn a_few_readers_wait_for_nothing_and_a_crowd_for_a_few_milliseconds() {
+        let frames_ms = [8, 9, 2500, 15_000].map(|readers| frame_for(readers).as_millis());
+        assert_eq!(frames_ms, [0, 2, 8, 19]);
+        assert_eq!(
+            [1, 1_000_000].map(body_wait_for),
+            [Duration::ZERO, BODY_WAIT]
+        );
     }
 
     #[test]
-    fn backlog_gives_way_only_while_many_readers_are_late() {
+    fn the_walkers_rest_in_every_round_and_never_for_long() {
+        assert_eq!(round_for(Duration::ZERO), Duration::ZERO);
+        for busy in [1, 5, 50, 500].map(|ms| ms * MS) {
+            let rest = round_for(busy) - busy;
+            assert!((MS..3 * MS).contains(&rest), "{rest:?} after {busy:?}");
+        }
+    }
+
+    /// The room after a second in which `late` probes in a hundred count this much.
+    fn after_a_second(room: &mut Room, now: &mut Instant, late: u32, weight: f32) -> u8 {
+        for _ in 0..20 {
+            (0..99).for_each(|it| room.note(f32::from(it < late) * weight, *now));
+            *now += REVIEW_PERIOD;
+            room.note(0.0, *now);
+        }
+        room.percent(*now)
+    }
+
+    #[test]
+    fn backlog_gives_way_as_readers_become_late_and_hardly_to_a_few_slow_lines() {
         let (mut room, mut now) = (Room::default(), Instant::now());
-        let mut after_a_review_with = |late: u32| {
-            now += REVIEW_PERIOD;
-            for reader in 0..PROBES {
-                let behind = if reader < late { 3 * LATE } else { 2 * LATE };
-                room.note(behind, LATE, now);
-            }
-            room.percent(now)
-        };
-        let rooms = [4, 5, 5, 5, 5, 5, 5, 5, 0].map(&mut after_a_review_with);
-        assert_eq!(rooms, [100, 66, 44, 28, 18, 12, 10, 10, 14]);
-        assert_eq!([0; 22].map(after_a_review_with)[21], 100);
+        let mut after = |late, weight| after_a_second(&mut room, &mut now, late, weight);
+        assert!(after(0, 0.0) == 100 && after(2, 1.0) == 100 && after(10, 0.25) == 100);
+        assert!((40..70).contains(&after(6, 1.0)));
+        assert_eq!([after(99, 1.0), after(99, 0.25)], [LEAST_ROOM; 2]);
+        assert_eq!([0; 4].map(|late| after(late, 0.0))[3], 100);
     }
 
     #[test]
-    fn a_small_audience_regains_its_room_though_it_is_seldom_heard_and_a_round_trip_away() {
+    fn a_small_audience_regains_its_room_though_it_is_seldom_heard() {
         let mut now = Instant::now();
         let mut room = Room {
-            reviewed: Some((LEAST_ROOM, now)),
+            reviewed: Some((LEAST_ROOM.into(), now)),
             ..Room::default()
         };
         for _ in 0..2 * PROBES {
-            now += SAY_PERIOD / PROBES;
-            room.note(Duration::from_millis(60), interval_for(17), now);
+            now += 2 * SAY_PERIOD / PROBES;
+            room.note(0.0, now);
         }
         assert_eq!(room.percent(now), 100);
     }
 
     #[test]
-    fn a_distant_reader_is_not_behind_and_a_talkative_one_is_heard_no_more() {
+    fn a_distant_reader_is_not_late_and_a_talkative_one_is_heard_no_more() {
         let (mut reader, start) = (Progress::default(), Instant::now());
-        let probes = [(10, 0), (50, 0), (10, 1), (13, 2)];
-        let heard = probes.map(|(lag, at)| reader.note(lag * LATE, start + at * SAY_PERIOD));
-        let none = Some(Duration::ZERO);
-        assert_eq!(heard, [none, None, none, Some(3 * LATE)]);
+        let mut says = |least: u32, most: u32, at: u32| {
+            reader.note(least * MS..=most * MS, 100, start + at * SAY_PERIOD)
+        };
+        // A quiet moment says nothing of the round trip.
+        assert_eq!([says(0, 5000, 0), says(300, 304, 1)], [Some(0.0); 2]);
+        assert_eq!([says(900, 904, 1), says(320, 324, 2)], [None, Some(0.0)]);
+        let late = [3, 4, 5].map(|at| says(340, 344, at));
+        assert_eq!(late, [1.0, 1.0, 0.25].map(Some));
     }
 
     #[test]

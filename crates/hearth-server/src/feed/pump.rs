@@ -6,15 +6,18 @@
 //! epoch can rewrite the log, and that closes the feed.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::future::select;
+use hearth_client::count;
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::call::{GetGroup, Method};
 use hearth_core::wire::{Problem, ProblemCode, ServerMessage};
 use hearth_core::{Checkpoint, Effect, Frame, FrameHeader, GroupId, Seq, Signed};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout, timeout_at};
 
 use super::buffer::{self, Buffer};
 use super::{Contents, Feed, Feeds, State, pace, retry};
@@ -40,12 +43,8 @@ const TICK: Duration = Duration::from_secs(1);
 const PROBE_WAIT: Duration = Duration::from_secs(2);
 /// The pause before trying another supplier. It doubles while they fail at once.
 const PAUSE: Backoff = Backoff::new(5, 500);
-/// The longest that a frame waits for a body.
-const BODY_WAIT: Duration = Duration::from_millis(30);
 /// The longest that a private group's frame waits for word of revocations. It is then fetched again.
 const REVOCATIONS_WAIT: Duration = Duration::from_secs(4);
-/// A timer cannot wait less than this.
-const TIMER_STEP: Duration = Duration::from_millis(1);
 
 /// Where a feed's frames come from.
 #[derive(Clone)]
@@ -198,6 +197,7 @@ impl Pump<'_> {
         feed.supplier
             .send_replace(Some(Supplier::Here(replica.clone())));
         feed.checkpoint_due.store(true, Relaxed);
+        feed.pushed.clear();
         while replica.answers() {
             let started = Instant::now();
             self.enter(replica.epoch())?;
@@ -206,52 +206,61 @@ impl Pump<'_> {
                 true => replica.checkpoint()?,
                 false => None,
             };
-            let head = replica.head()?;
-            let frame = match head.saturating_sub(before) {
-                0 => None,
-                behind if behind <= NEWEST_ENTRIES => {
-                    let count = behind.min(FRAME_ENTRIES.into());
-                    self.newest_frame(&replica, count as u32).await?
-                }
-                _ => {
-                    replica
-                        .frame(before, FRAME_ENTRIES, true, Line::Feeds)
-                        .await?
-                }
-            };
+            let (frame, head) = self.next_frame(&replica).await?;
             if !self.may_send(frame.as_slice()).await? {
                 return Ok(());
             }
             self.publish(Vec::from_iter(frame), checkpoint)?;
-            if self.head < head {
+            if self.head < head || self.head - before == Seq::from(FRAME_ENTRIES) {
                 continue;
             }
-            let interval = self.interval();
-            if self.head > before && interval >= TIMER_STEP {
-                sleep_until(started + interval).await;
+            let interval = pace::frame_for(self.audience());
+            if self.head > before && !interval.is_zero() {
+                // Entries that come near the end of the interval end it, and so wait for no timer.
+                let (near, end) = (started + interval * 3 / 4, started + interval);
+                while timeout_at(end, feed.news.notified()).await.is_ok() && Instant::now() < near {
+                }
+            } else if !feed.checkpoint_due.load(Relaxed) {
+                timeout(TICK, feed.news.notified()).await.ok();
             }
-            timeout(TICK, feed.news.notified()).await.ok();
         }
         Ok(())
     }
 
-    /// The frame of the next `count` entries, which are the newest.
+    /// The frame that follows the head, if there are any entries, and a number that the replica has reached.
     ///
     /// A body travels beside its entry, and can be a moment later. Without it every reader would ask
     /// for it, which costs far more than the frame, so the larger the audience the longer it is
     /// waited for.
-    async fn newest_frame(
+    async fn next_frame(
         &self,
         replica: &Replica,
-        count: u32,
-    ) -> Result<Option<Cleared<Frame>>, Problem> {
-        let deadline = Instant::now() + (2 * self.interval()).min(BODY_WAIT);
+    ) -> Result<(Option<Cleared<Frame>>, Seq), Problem> {
+        let deadline = Instant::now() + pace::body_wait_for(self.audience());
         loop {
-            let unsealed = replica.newest(self.head, count)?;
-            if Instant::now() + TIMER_STEP > deadline || !unsealed.lacks_a_body() {
-                return Ok(replica.seal(&unsealed));
+            let texts = replica.until_texts_come();
+            let entries = match self.feed.pushed.after(self.head, FRAME_ENTRIES as usize) {
+                Some(entries) => entries,
+                None => match replica.head()? {
+                    head if head <= self.head => return Ok((None, head)),
+                    head if head - self.head <= NEWEST_ENTRIES => {
+                        replica.newest(self.head, FRAME_ENTRIES)?
+                    }
+                    head => {
+                        let frame = replica.frame(self.head, FRAME_ENTRIES, true, Line::Feeds);
+                        return Ok((frame.await?, head));
+                    }
+                },
+            };
+            let reached = self.head + entries.entries().len() as Seq;
+            let unsealed = replica.attach(entries)?;
+            if Instant::now() >= deadline || !unsealed.lacks_a_body() {
+                return Ok((replica.seal(&unsealed), reached));
             }
-            sleep(TIMER_STEP).await;
+            count!("frames_waiting_for_texts");
+            // A later entry may say that the body is no longer wanted.
+            let (texts, news) = (pin!(texts), pin!(self.feed.news.notified()));
+            timeout_at(deadline, select(texts, news)).await.ok();
         }
     }
 
@@ -270,7 +279,7 @@ impl Pump<'_> {
         reports.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let (mut frames, mut checkpoint) = (Vec::new(), None);
-            let is_crowded = pace::interval_for(feed.weight()) >= TIMER_STEP;
+            let is_crowded = !pace::frame_for(feed.weight()).is_zero();
             tokio::select! {
                 came = door::upstream::next(&mut subscription) => {
                     let others;
@@ -339,7 +348,7 @@ impl Pump<'_> {
 
     fn set(&self, state: State) {
         *self.feed.state.write() = state;
-        self.feed.ring(&self.reads.send_threads);
+        self.feed.ring();
     }
 
     fn enter(&mut self, epoch: u32) -> Result<(), Halt> {
@@ -349,12 +358,11 @@ impl Pump<'_> {
         Ok(())
     }
 
-    /// The least time between frames. All busy feeds share the threads that send, so each is paced
-    /// as if it had at least half their readers.
-    fn interval(&self) -> Duration {
+    /// The readers that its frames are paced for. All busy feeds share the threads that send, so each
+    /// counts as having at least half their readers.
+    fn audience(&self) -> usize {
         let all = self.feeds.busy_audience.load(Relaxed);
-        let interval = pace::interval_for(self.feed.weight().max(all / 2));
-        pace::round_for(self.feed.audience().readers as usize).map_or(interval, |_| pace::IN_ROUNDS)
+        self.feed.weight().max(all / 2)
     }
 
     /// Counts the feed's readers among the busy ones or ceases to.
@@ -434,7 +442,7 @@ impl Pump<'_> {
         }
         drop(state);
         if advanced || newer {
-            self.feed.ring(&self.reads.send_threads);
+            self.feed.ring();
         }
         Ok(pushed?)
     }

@@ -11,7 +11,7 @@ use hearth_core::wire::{Call, Problem, ProblemCode, Reply};
 use hearth_core::{Checkpoint, Frame, GroupId, Seq, Signed};
 use hearth_replica::NodeId;
 use hearth_replica::catalog::Orders;
-use hearth_replica::machine::GroupReader;
+use hearth_replica::machine::{Entries, GroupReader};
 use hearth_store::ShardId;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -356,10 +356,21 @@ impl Replica {
         Ok(())
     }
 
-    /// Up to `limit` entries after `after`, with bodies. They are the newest and so in memory, and
-    /// are read on this thread, where they never wait behind a read of the disk.
-    pub(crate) fn newest(&self, after: Seq, limit: u32) -> Result<Unsealed, Problem> {
-        self.read_now(|replica, group| replica.gather(group, after, limit, true, true))
+    /// Up to `limit` entries after `after`. They are the newest and so in memory, and are read on
+    /// this thread, where they never wait behind a read of the disk.
+    pub(crate) fn newest(&self, after: Seq, limit: u32) -> Result<Entries, Problem> {
+        self.read_now(|_, group| Ok(group.log(after, limit as usize).map_err(unreadable)?.1))
+    }
+
+    /// Gives the entries that come next in a feed their bodies.
+    pub(crate) fn attach(&self, entries: Entries) -> Result<Unsealed, Problem> {
+        let bodies = &self.all.bodies;
+        self.read_now(|_, _| Ok(bodies.door(self.shard, self.group)?.attach(entries, true)))
+    }
+
+    /// Ends when texts next reach this node after this call.
+    pub(crate) fn until_texts_come(&self) -> impl Future<Output = ()> + '_ {
+        self.all.bodies.arrivals().notified()
     }
 
     /// The frame of up to `limit` entries after `after`, for a feed or for a reader behind one.

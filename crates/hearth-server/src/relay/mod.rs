@@ -30,6 +30,7 @@ use crate::Tls;
 use crate::api::{self, Limits, Listener, Part, Places, Service};
 use crate::door::Attachments;
 use crate::feed::{Feeds, SendThreads};
+use crate::priority::Priority;
 use crate::read::{Caller, Origin, Reads, Source};
 use crate::session::{Guests, KeyWatch, Session, UnservedWatch, xrpc};
 use crate::spare::Spare;
@@ -90,6 +91,8 @@ impl Relay {
 
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let mut threads = Threads(None, SendThreads::start()?);
+        // Every frame passes through these threads, and must not wait out a walker's time slice.
+        builder.on_thread_start(|| Priority::Relaying.take());
         let runtime = builder.thread_name("relay").enable_all().build()?;
         let runtime = threads.0.insert(runtime).handle().clone();
         let _entered = runtime.enter();
@@ -113,7 +116,7 @@ impl Relay {
         listener.spare = Some(Spare::start());
         let front = Front {
             reads,
-            feeds: Arc::default(),
+            feeds: Feeds::start()?,
             carriers,
             lookout,
             places: listener.places.clone(),

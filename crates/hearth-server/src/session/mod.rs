@@ -35,8 +35,8 @@ pub(crate) use self::rekeying::KeyWatch;
 use self::streams::Streams;
 use self::telling::Telling;
 pub(crate) use self::unserved::UnservedWatch;
-use crate::api::{Account, Outgoing, Part};
-use crate::feed::{Clearance, Feed, Feeds, Follower, Progress};
+use crate::api::{Account, Outgoing, Outlet, Part};
+use crate::feed::{Berth, Clearance, Feed, Feeds, Follower, Progress};
 use crate::read::Caller;
 use crate::upstream::Confirmed;
 
@@ -68,12 +68,14 @@ pub(crate) struct Session {
     is_dismissed: bool,
     /// Present for a server that has asked for the revoked devices.
     telling: Option<Box<Telling>>,
+    outlet: Option<Outlet>,
 }
 
 struct Followed {
     feed: Arc<Feed>,
     clearance: Clearance,
     progress: Progress,
+    _berth: Option<Berth>,
 }
 
 impl Session {
@@ -90,6 +92,7 @@ impl Session {
             threads: None,
             is_dismissed: false,
             telling: None,
+            outlet: None,
         }
     }
 
@@ -110,8 +113,9 @@ impl Session {
                 .because("this relay would not hear of revoked devices; upgrade it");
             return self.say(ServerMessage::Ended(Ended { group, problem }));
         }
-        let follower = Follower::new(order, self.caller.clone(), &self.feeds);
-        if follower.is_in_crowd() {
+        let mut follower = Follower::new(order, self.caller.clone(), &self.feeds);
+        let berth = (self.outlet.as_ref()).and_then(|it| follower.join_crowd(&self.feeds, it));
+        if berth.is_some() {
             self.threads = Some(self.caller.reads.send_threads.clone());
         }
         let (feed, clearance) = (follower.feed().clone(), follower.clearance());
@@ -120,6 +124,7 @@ impl Session {
             feed,
             clearance,
             progress: Progress::default(),
+            _berth: berth,
         };
         self.followed.insert(group, followed);
     }
@@ -207,7 +212,7 @@ impl Session {
     /// Drops all that was asked for, and says why, the first time and whenever there was anything.
     fn dismiss(&mut self, problem: Problem) -> Poll<Outgoing> {
         let old = std::mem::replace(self, Self::new(self.caller.clone(), self.feeds.clone()));
-        self.is_dismissed = true;
+        (self.is_dismissed, self.outlet) = (true, old.outlet);
         if old.is_dismissed && old.streams.len() == 0 && old.calls.len() == 0 {
             return Poll::Pending;
         }
@@ -309,6 +314,10 @@ impl Part for Session {
         self.caller.charge_to(account);
     }
 
+    fn share(&mut self, outlet: &Outlet) {
+        self.outlet = Some(outlet.clone());
+    }
+
     fn resume(&mut self) {
         self.calls.resume();
     }
@@ -316,8 +325,8 @@ impl Part for Session {
 
 /// A follower's messages. The stream is stopped at its first error.
 fn messages_of(group: GroupId, follower: Follower) -> BoxStream<'static, Result<Outgoing, Ended>> {
-    let next = move |mut follower: Follower| async move {
-        let message = follower.next().await;
+    let next = move |follower: Follower| async move {
+        let (message, follower) = follower.next().await?;
         Some((
             message.map_err(|problem| Ended { group, problem }),
             follower,

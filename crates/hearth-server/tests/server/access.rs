@@ -1,8 +1,9 @@
 //! Private groups. Each story is told on every path: at a replica, at a node without one, and at
-//! the far end of two relays.
+//! the far end of two relays. A member's reader is there twice: among a feed's first few, and in its crowd.
 
 use std::net::SocketAddr;
 
+use futures_util::future::join_all;
 use hearth_core::wire::call::{Body, BodyRef, GetParts, GetView, ListGroups, Part};
 use hearth_core::wire::{ClientMessage, Hold, Pass, ProblemCode, ServerMessage, Supply};
 use hearth_core::{Action, Attachment, Blob, Cid, Device, PostUri, Record, Salt, SecretKey, cbor};
@@ -12,7 +13,7 @@ use tokio::net::TcpStream;
 
 use crate::calls::newest;
 use crate::feeds::founded;
-use crate::reader::{Reader, after, connect};
+use crate::reader::{A_CROWD, Reader, after, connect};
 use crate::support::{Client, Cluster, Group, Member, eventually};
 
 pub(crate) struct Paths {
@@ -51,22 +52,27 @@ impl Paths {
         self.writer.post(&self.owner, self.group, b"secret").await.1
     }
 
-    /// A reader on each path that has been let in.
+    /// Readers on each path that have been let in. They are enough for the last to be in a crowd.
     pub(crate) async fn readers(&self, member: &Member) -> Vec<Reader> {
-        let mut readers = Vec::new();
-        for address in self.addresses {
-            let mut reader = Reader::as_member(address, after(self.group, 0), member).await;
-            let head = reader.head().await;
-            reader.reach(head).await;
-            readers.push(reader);
-        }
-        readers
+        let on_path = async |address| {
+            let mut readers = Vec::new();
+            for _ in 0..A_CROWD {
+                let mut reader = Reader::as_member(address, after(self.group, 0), member).await;
+                let head = reader.head().await;
+                reader.reach(head).await;
+                readers.push(reader);
+            }
+            readers
+        };
+        let all = join_all(self.addresses.map(on_path)).await;
+        all.into_iter().flatten().collect()
     }
 
     /// Checks that `readers` get nothing after `last`, and that `member` cannot call either.
     async fn assert_shut_out(&mut self, readers: Vec<Reader>, member: &Member, last: u64) {
         self.post().await;
         for mut reader in readers {
+            assert!(!reader.is_fed(last + 1).await);
             assert_eq!(reader.end().await.error, ProblemCode::Forbidden);
             assert_eq!(reader.cursor, last);
             let called = reader.client.call(newest(self.group), Some(member)).await;
@@ -180,7 +186,7 @@ async fn on_a_stale_list_only_connections_that_were_let_in_before_are_served() {
         .iter()
         .for_each(|node| paths.cluster.kill(*node));
     let owner = Some(&paths.owner);
-    for (mut old, address) in readers.into_iter().zip(paths.addresses) {
+    for (mut old, address) in readers.into_iter().step_by(A_CROWD).zip(paths.addresses) {
         assert!(old.client.call(newest(group), owner).await.unwrap().stale);
         let mut new = Reader::as_member(address, after(group, 0), &paths.owner).await;
         assert_eq!(new.end().await.error, ProblemCode::Unavailable);

@@ -10,6 +10,7 @@ mod client;
 mod cluster;
 mod compact;
 mod conditions;
+mod crowds;
 mod damage;
 mod dropping;
 mod evicting;

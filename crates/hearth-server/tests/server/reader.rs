@@ -17,6 +17,9 @@ use crate::support::{Client, Cluster, Group, Member, eventually};
 /// How long to listen for something that must not come.
 pub(crate) const QUIET: Duration = Duration::from_millis(1500);
 
+/// The last of so many readers of one group on one server is sent to by walkers.
+pub(crate) const A_CROWD: usize = 9;
+
 pub(crate) async fn connect(address: SocketAddr) -> Client {
     Client::over(TcpStream::connect(address).await.unwrap()).await
 }

@@ -184,6 +184,19 @@ async fn a_revocation_in_another_group_ends_a_feed_that_is_open_at_a_relay() {
 }
 
 #[tokio::test]
+async fn a_device_that_is_revoked_elsewhere_gets_no_further_post_in_any_crowd() {
+    let mut paths = Paths::private().await;
+    let devices = paths.join_with_device().await;
+    let readers = paths.readers(&devices[1]).await;
+    paths.revoke_elsewhere(&devices).await;
+    let (_, seq) = paths.writer.post(&paths.owner, paths.group, TEXT).await;
+    for mut reader in readers {
+        assert!(!reader.is_fed(seq).await);
+        assert_eq!(reader.end().await.error, ProblemCode::Forbidden);
+    }
+}
+
+#[tokio::test]
 async fn a_device_that_is_revoked_while_a_relay_dials_for_frames_is_not_fed() {
     let ((cluster, mut writer, owner, group), [kept, lost]) = (founded(1).await, two_devices());
     let own = writer.found(&kept).await;

@@ -12,6 +12,17 @@ pub struct Entries {
     ends: Vec<usize>,
 }
 
+/// Adds entries that follow, each with its encoding.
+impl<'a> Extend<(&'a Entry, &'a [u8])> for Entries {
+    fn extend<I: IntoIterator<Item = (&'a Entry, &'a [u8])>>(&mut self, entries: I) {
+        for (entry, bytes) in entries {
+            self.bytes.extend_from_slice(bytes);
+            self.entries.push(entry.clone());
+            self.ends.push(self.bytes.len());
+        }
+    }
+}
+
 impl Entries {
     /// Adds the next entry, and returns its encoding.
     pub(crate) fn push(&mut self, entry: Entry) -> &[u8] {

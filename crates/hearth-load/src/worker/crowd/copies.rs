@@ -116,7 +116,7 @@ pub(super) struct Gist {
     /// Present if the frame is compact.
     pub(super) span: Option<Span>,
     pub(super) lacks_a_body: bool,
-    /// In order: each post whose shown version ends or lacks its body, and the body that it lacks.
+    /// Each post whose shown version has ended or lacks its body at the frame's end, and the body that it lacks.
     pub(super) changes: Vec<(EditId, Option<Cid>)>,
 }
 
@@ -132,7 +132,9 @@ impl Gist {
                 ) => Some((*post, None)),
                 _ => None,
             };
-        let changes = Vec::from_iter(entries.iter().filter_map(change));
+        // A client forgets at once a lack that the same frame explains, and asks for nothing.
+        let last: HashMap<_, _> = entries.iter().filter_map(change).collect();
+        let changes = Vec::from_iter(last);
         Self {
             span,
             lacks_a_body: changes.iter().any(|(_, lacking)| lacking.is_some()),
@@ -286,7 +288,8 @@ impl Copies {
             entries: entries.len(),
         };
         let gist = Gist::of(Some(span), &entries);
-        let lacking = gist.changes.iter().filter(|(_, it)| it.is_some()).count();
+        let lacks = |it: &&Incoming| it.entry.content().is_some() && it.body.is_none();
+        let lacking = entries.iter().filter(lacks).count();
         if compact.tag != tag_of(&subject.group) || compact.lacking != lacking {
             return Err(Invalid::Mismatch(
                 "a compact frame's tag, or its count of missing bodies",

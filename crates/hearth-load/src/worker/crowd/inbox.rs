@@ -15,7 +15,7 @@ use crate::worker::dial::Meter;
 
 /// How long an arrival that asks nothing of its client may wait for others. A client that has
 /// anything to do, such as to probe, first takes all that is due.
-const GATHERING: Duration = Duration::from_millis(100);
+const GATHERING: Duration = Duration::from_millis(400);
 
 pub(super) enum Arrival {
     /// Frames that follow each other, and change nothing about the bodies that are missing.

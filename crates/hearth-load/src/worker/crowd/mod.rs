@@ -32,7 +32,7 @@ pub(super) use self::copies::Subject;
 use self::line::Line;
 pub(super) use self::skimmer::Skimmer;
 
-/// How often the sockets are read, if the worker keeps up. Servers call a reader late from 30 ms on.
+/// How often the sockets are read, if the worker keeps up. Servers call a reader late from 25 ms on.
 const ROUND: Duration = Duration::from_millis(10);
 
 /// The clients have their turn after this many lines.
@@ -43,6 +43,13 @@ const READ_BYTES: usize = 512 << 10;
 
 /// More than a process may have descriptors.
 const MOST_LINES: usize = 1 << 16;
+
+/// Lets timed clients have a core before this worker, which has only the crowd. In life each would
+/// have its own. A crowd that falls behind for it says so in its probes, and in the report.
+pub(super) fn give_way() {
+    // A system that refuses costs only delay.
+    rustix::process::nice(5).ok();
+}
 
 /// The sockets of one worker's unsampled readers.
 pub(super) struct Crowd {

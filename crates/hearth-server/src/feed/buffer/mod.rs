@@ -5,6 +5,7 @@
 //! the two, and a reader that crosses from one to the other needs no hand-over.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -186,14 +187,16 @@ impl Buffer {
         self.exclusions.forget(self.base);
     }
 
-    /// How long the entry after `cursor` has been here, or [`KEEP`] if it has gone.
-    pub(super) fn lag(&self, cursor: Seq, now: Instant) -> Duration {
+    /// The delay of a reader who is at `cursor`: at least as long as the next entry has been here, and
+    /// at most as long as their own. One that has gone counts as [`KEEP`].
+    pub(super) fn lag(&self, cursor: Seq, now: Instant) -> RangeInclusive<Duration> {
         let next = self.frames.partition_point(|it| it.frame.last <= cursor);
-        match self.frames.get(next) {
-            _ if cursor < self.base => KEEP,
-            Some(held) => now.saturating_duration_since(held.frame.made),
-            None => Duration::ZERO,
-        }
+        let age = |place| Some(now.saturating_duration_since(self.frames.get(place)?.frame.made));
+        let least = match cursor < self.base {
+            true => KEEP,
+            false => age(next).unwrap_or_default(),
+        };
+        least..=next.checked_sub(1).and_then(age).unwrap_or(KEEP)
     }
 
     /// The next frame for a cursor that is not below the base.
@@ -202,13 +205,17 @@ impl Buffer {
         if cursor >= self.head {
             return None;
         }
-        // Most readers want the newest.
-        let next = match self.frames.iter().nth_back(1) {
-            Some(held) if held.frame.last <= cursor => self.frames.len() - 1,
-            _ => self.frames.partition_point(|it| it.frame.last <= cursor),
+        // Most readers want one of the newest.
+        let is_had = |held: &Held| held.frame.last <= cursor;
+        let next = match self.frames.iter().rev().take(8).position(is_had) {
+            Some(lacking) => self.frames.len() - lacking,
+            None => self.frames.partition_point(is_had),
         };
         let held = &self.frames[next];
-        held.taken.store(true, Relaxed);
+        // A write would take the line out of the other walkers' caches.
+        if !held.taken.load(Relaxed) {
+            held.taken.store(true, Relaxed);
+        }
         Some(&held.frame)
     }
 }

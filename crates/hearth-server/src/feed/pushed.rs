@@ -1,0 +1,51 @@
+//! The entries that applying has pushed to a feed, until its pump has sealed them.
+//!
+//! This is only the quick way. Whatever is not here, the pump reads from the log.
+
+use std::collections::VecDeque;
+
+use hearth_core::Seq;
+use hearth_replica::machine::Entries;
+use parking_lot::Mutex;
+
+/// A pump that falls further behind than this loses them all.
+const MOST_ENTRIES: Seq = 16 << 10;
+
+/// Each command's entries, with no gap between them. None is empty.
+#[derive(Default)]
+pub(super) struct Pushed(Mutex<VecDeque<Entries>>);
+
+fn first_of(entries: &Entries) -> Seq {
+    entries.entries()[0].seq
+}
+
+fn last_of(entries: &Entries) -> Seq {
+    first_of(entries) + entries.entries().len() as Seq - 1
+}
+
+impl Pushed {
+    /// Takes one command's entries, of which there is at least one.
+    pub(super) fn push(&self, entries: &Entries) {
+        let (copy, mut all) = (entries.clone(), self.0.lock());
+        let held = all.front().map(first_of).zip(all.back().map(last_of));
+        let goes_on = |(first, last)| last + 1 == first_of(entries) && last - first < MOST_ENTRIES;
+        if !held.is_some_and(goes_on) {
+            all.clear();
+        }
+        all.push_back(copy);
+    }
+
+    pub(super) fn clear(&self) {
+        self.0.lock().clear();
+    }
+
+    /// Lets go of those up to `head`, and gives up to `limit` after it, if the first of them is here.
+    pub(super) fn after(&self, head: Seq, limit: usize) -> Option<Entries> {
+        let (mut all, mut taken) = (self.0.lock(), Entries::default());
+        while all.pop_front_if(|it| last_of(it) <= head).is_some() {}
+        all.front().filter(|it| first_of(it) <= head + 1)?;
+        let entries = all.iter().flat_map(Entries::iter);
+        taken.extend(entries.skip_while(|it| it.0.seq <= head).take(limit));
+        Some(taken)
+    }
+}

@@ -1,0 +1,224 @@
+//! One thread for each core, which together go round the crowds of all a process's feeds.
+//!
+//! They share one line of [`Stop`]s. A stop that is rung is walked at once, and then not again for a
+//! *round*. If it has not been rung by then it leaves the line, so with no news the threads sleep.
+//!
+//! The round follows from the processor time that the stops in the line took. As the load grows, so do
+//! the round and each write, and the cost of a write hardly depends on its length. So the threads are
+//! never all busy, and no reader is passed over for another.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use rustix::time::{ClockId, clock_gettime};
+
+use super::pace;
+use crate::priority::Priority;
+
+/// A thread that is awake takes a stop this much too early, since sleeping is dearer.
+const EARLY: Duration = Duration::from_millis(1);
+
+/// A stop is out of the line, or in it with nothing new, or in it and has been rung.
+const IDLE: u8 = 0;
+const RESTING: u8 = 1;
+const RUNG: u8 = 2;
+
+/// A short piece of work that is done again after each ring.
+pub(super) trait Walk: Send + Sync + 'static {
+    /// Does it, and says whether some is left for the next round.
+    fn walk(&self) -> bool;
+}
+
+/// The threads. They end when this is dropped.
+pub(super) struct Walkers<W>(Arc<Shared<W>>);
+
+struct Shared<W> {
+    line: Mutex<Line<W>>,
+    bell: Condvar,
+    threads: u32,
+}
+
+struct Line<W> {
+    /// By when each is due, and then in order of arrival. No stop is here twice.
+    turns: BTreeMap<(Instant, u64), Turn<W>>,
+    arrivals: u64,
+    /// The sum of the costs of those turns, and of the ones that are being walked.
+    cost: Duration,
+    is_closed: bool,
+}
+
+struct Turn<W> {
+    stop: Arc<Stop<W>>,
+    /// The processor time of the stop's last walk.
+    cost: Duration,
+}
+
+/// Some work, with its place in the walkers' line.
+pub(super) struct Stop<W> {
+    work: W,
+    state: AtomicU8,
+    walkers: Arc<Shared<W>>,
+}
+
+impl<W: Walk> Walkers<W> {
+    pub(super) fn start(threads: usize) -> io::Result<Self> {
+        let line = Line {
+            turns: BTreeMap::new(),
+            arrivals: 0,
+            cost: Duration::ZERO,
+            is_closed: false,
+        };
+        let walkers = Self(Arc::new(Shared {
+            line: Mutex::new(line),
+            bell: Condvar::new(),
+            threads: threads as u32,
+        }));
+        for _ in 0..threads {
+            let shared = walkers.0.clone();
+            let thread = std::thread::Builder::new().name("walk".into());
+            thread.spawn(move || shared.go_round())?;
+        }
+        Ok(walkers)
+    }
+
+    pub(super) fn stop(&self, work: W) -> Arc<Stop<W>> {
+        Arc::new(Stop {
+            work,
+            state: AtomicU8::new(IDLE),
+            walkers: self.0.clone(),
+        })
+    }
+}
+
+impl<W> Drop for Walkers<W> {
+    fn drop(&mut self) {
+        let mut line = self.0.line.lock();
+        line.is_closed = true;
+        line.turns.clear();
+        self.0.bell.notify_all();
+    }
+}
+
+impl<W> Stop<W> {
+    /// Has a walk begin after this call, within a round.
+    pub(super) fn ring(self: &Arc<Self>) {
+        if self.state.swap(RUNG, SeqCst) == IDLE {
+            let (stop, cost) = (self.clone(), Duration::ZERO);
+            (self.walkers.line.lock()).add(Instant::now(), Turn { stop, cost });
+            self.walkers.bell.notify_one();
+        }
+    }
+}
+
+impl<W> Deref for Stop<W> {
+    type Target = W;
+
+    fn deref(&self) -> &W {
+        &self.work
+    }
+}
+
+impl<W> Line<W> {
+    fn add(&mut self, due: Instant, turn: Turn<W>) {
+        if !self.is_closed {
+            self.arrivals += 1;
+            self.turns.insert((due, self.arrivals), turn);
+        }
+    }
+
+    fn first_due(&self) -> Option<Instant> {
+        Some(self.turns.first_key_value()?.0.0)
+    }
+}
+
+impl<W: Walk> Shared<W> {
+    fn go_round(&self) {
+        Priority::Sending.take();
+        while let Some((began, Turn { stop, cost: before })) = self.next_turn() {
+            if (stop.state.compare_exchange(RESTING, IDLE, SeqCst, SeqCst)).is_ok() {
+                self.line.lock().cost -= before;
+                continue;
+            }
+            stop.state.swap(RESTING, SeqCst);
+            let spent = thread_time();
+            if stop.walk() {
+                stop.state.store(RUNG, SeqCst);
+            }
+            let cost = thread_time().saturating_sub(spent);
+            let mut line = self.line.lock();
+            line.cost = line.cost + cost - before;
+            let due = began + pace::round_for(line.cost / self.threads);
+            line.add(due, Turn { stop, cost });
+        }
+    }
+
+    /// Waits for a turn, and gives the time from which its next round counts.
+    fn next_turn(&self) -> Option<(Instant, Turn<W>)> {
+        let mut line = self.line.lock();
+        while !line.is_closed {
+            let now = Instant::now();
+            match line.first_due() {
+                None => self.bell.wait(&mut line),
+                Some(due) if due > now + EARLY => _ = self.bell.wait_until(&mut line, due),
+                Some(due) => {
+                    let (_, turn) = line.turns.pop_first()?;
+                    if line.first_due().is_some_and(|next| next <= now) {
+                        self.bell.notify_one();
+                    }
+                    return Some((due.max(now), turn));
+                }
+            }
+        }
+        None
+    }
+}
+
+/// The processor time of this thread. The wall's would stretch everyone's round for one stall.
+fn thread_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicU64;
+    use std::sync::mpsc::{Sender, channel};
+
+    use super::*;
+
+    /// Tells what it saw at each walk, and has more to do while that is odd.
+    struct Echo(AtomicU64, Sender<u64>);
+
+    impl Walk for Echo {
+        fn walk(&self) -> bool {
+            let seen = self.0.load(SeqCst);
+            self.1.send(seen).is_ok() && seen % 2 == 1
+        }
+    }
+
+    #[test]
+    fn no_ring_is_lost_and_a_stop_with_no_news_leaves_the_line() {
+        let (walkers, (tell, seen)) = (Walkers::start(3).unwrap(), channel());
+        let stop = walkers.stop(Echo(0.into(), tell));
+        let until = |wanted| while seen.recv_timeout(Duration::from_secs(60)).unwrap() != wanted {};
+        for news in (2..200).step_by(2) {
+            stop.0.store(news, SeqCst);
+            stop.ring();
+            until(news);
+        }
+        stop.0.store(201, SeqCst);
+        stop.ring();
+        (0..3).for_each(|_| until(201));
+        stop.0.store(202, SeqCst);
+        until(202);
+        while stop.state.load(SeqCst) != IDLE || !walkers.0.line.lock().cost.is_zero() {
+            std::thread::yield_now();
+        }
+        assert!(walkers.0.line.lock().turns.is_empty());
+    }
+}
