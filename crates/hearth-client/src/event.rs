@@ -31,6 +31,12 @@ pub enum Event {
     },
     /// The verdicts just given came with their proof; see [`set_epoch`](crate::Client::set_epoch).
     Attested { group: GroupId, proof: Box<Proof> },
+    /// The texts of these saved edits are no longer owed in this epoch.
+    Paid {
+        group: GroupId,
+        author: Did,
+        edits: Vec<EditId>,
+    },
     /// The server will never take the run that held these edits, or [cannot guard](crate::UNGUARDED)
     /// them. They have left the outbox, and have no verdict.
     Refused {

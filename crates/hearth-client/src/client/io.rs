@@ -281,6 +281,7 @@ impl Client {
                     }
                 }
             }
+            ServerMessage::Paid(paid) => self.hear_paid(paid),
             ServerMessage::Frame(frame) => {
                 let header = frame.header.unverified()?;
                 self.with_follower(header.group, |follower, session| {

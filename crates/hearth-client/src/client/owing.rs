@@ -1,16 +1,18 @@
 //! Owing texts to the host, for a caller that keeps no list of its own. See [`KeepTexts`].
 //!
-//! One call is under way at a time. Each member's texts in a group have a turn, which comes when the
+//! Mostly the host says by itself that they are [`Paid`], and no call is made. For the rest, one call is
+//! under way at a time. Each member's texts in a group have a turn, which comes when the
 //! oldest has [lingered](LINGER_MS), and ever more rarely while turns gain nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hearth_core::backoff::Backoff;
-use hearth_core::wire::call::{KeepTexts, Keeping, OwnText};
+use hearth_core::wire::call::{KeepTexts, Keeping, OwnText, Paid, PaidTexts};
 use hearth_core::wire::{Call, ProblemCode, Reply};
 use hearth_core::{Did, GroupId};
 
 use super::Client;
+use crate::Event;
 use crate::home::{LINGER_MS, TEXTS_AT_ONCE};
 
 /// The most texts that are owed at once. Later ones are left to the copy that went with the edit.
@@ -33,6 +35,8 @@ pub(super) struct Debts {
 #[derive(Default)]
 struct Debt {
     texts: VecDeque<OwnText>,
+    /// When its turn is, unless it is being asked about.
+    turn_ms: u64,
     /// How many of them the last call named.
     asked: usize,
     /// How many turns in a row have gained nothing.
@@ -46,9 +50,12 @@ impl Client {
         let debts = &mut self.debts;
         if debts.count < OWED_TEXTS {
             let debt = debts.all.entry((group, author)).or_insert_with(|| {
-                let at_ms = self.session.now_ms + self.session.jitter(LINGER_MS);
-                debts.turns.insert((at_ms, (group, author)));
-                Debt::default()
+                let turn_ms = self.session.now_ms + self.session.jitter(LINGER_MS);
+                debts.turns.insert((turn_ms, (group, author)));
+                Debt {
+                    turn_ms,
+                    ..Debt::default()
+                }
             });
             debt.texts.push_back(text);
             debts.count += 1;
@@ -62,12 +69,46 @@ impl Client {
 
     /// Asks about all that is owed without delay, as before going offline.
     pub fn pay_now(&mut self) {
-        let turns = self
-            .debts
-            .turns
-            .iter()
-            .map(|(_, debtor)| (self.session.now_ms, *debtor));
-        self.debts.turns = turns.collect();
+        for (_, debtor) in self.debts.turns.clone() {
+            self.debts.set_turn(debtor, self.session.now_ms);
+        }
+    }
+
+    /// Takes the host's unasked word. A call that is under way settles its own texts.
+    pub(super) fn hear_paid(&mut self, Paid { epoch, texts }: Paid) {
+        let known = [self.epoch(), self.session.outbox.epoch];
+        if known.iter().flatten().any(|it| *it != epoch) {
+            return;
+        }
+        for PaidTexts {
+            group,
+            author,
+            edits,
+        } in texts
+        {
+            let (debts, debtor) = (&mut self.debts, (group, author));
+            if debts.asking.is_none_or(|it| it.1 != debtor)
+                && let Some(debt) = debts.all.get_mut(&debtor)
+            {
+                let (before, oldest) = (debt.texts.len(), debt.texts.front().copied());
+                debt.texts.retain(|it| !edits.contains(&it.edit));
+                debts.count -= before - debt.texts.len();
+                match debt.texts.front() {
+                    None => debts.cancel(debtor),
+                    // The texts that are left are newer, so their word is still to come.
+                    Some(first) if Some(*first) != oldest => {
+                        debts
+                            .set_turn(debtor, self.session.now_ms + self.session.jitter(LINGER_MS));
+                    }
+                    Some(_) => {}
+                }
+            }
+            self.session.events.push_back(Event::Paid {
+                group,
+                author,
+                edits,
+            });
+        }
     }
 
     pub(super) fn next_payment_ms(&self) -> Option<u64> {
@@ -131,18 +172,24 @@ impl Client {
         };
         match debt.texts.is_empty() {
             true => debts.cancel(debtor),
-            false => {
-                _ = debts
-                    .turns
-                    .insert((self.session.now_ms + self.session.jitter(pause_ms), debtor))
-            }
+            false => debts.set_turn(debtor, self.session.now_ms + self.session.jitter(pause_ms)),
         }
         true
     }
 }
 
 impl Debts {
+    fn set_turn(&mut self, debtor: Debtor, at_ms: u64) {
+        let debt = self.all.entry(debtor).or_default();
+        self.turns.remove(&(debt.turn_ms, debtor));
+        self.turns.insert((at_ms, debtor));
+        debt.turn_ms = at_ms;
+    }
+
     fn cancel(&mut self, debtor: Debtor) {
-        self.count -= self.all.remove(&debtor).map_or(0, |it| it.texts.len());
+        if let Some(debt) = self.all.remove(&debtor) {
+            self.turns.remove(&(debt.turn_ms, debtor));
+            self.count -= debt.texts.len();
+        }
     }
 }

@@ -12,7 +12,7 @@ pub(super) struct Gathering<'a> {
     pub(super) order: Option<&'a Order>,
     guards: &'a Guards,
     /// The author's device here, for a run that another one has sealed.
-    held: Option<&'a Device>,
+    pub(super) held: Option<&'a Device>,
     conditions: Conditions,
 }
 

@@ -383,7 +383,9 @@ impl Lane {
             Sealer::Device(device) => Some(device),
             Sealer::Carried(..) => None,
         };
+        let is_owners = sealer.is_some() || conditions.held.is_some();
         let submission = Submission {
+            owes: is_owners && bodies.iter().any(|it| !it.uncached),
             grounds,
             conditions: conditions.finish(sealer, queue.edits.range(places.clone())),
             token,

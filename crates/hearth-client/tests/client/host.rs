@@ -184,6 +184,7 @@ impl Host {
             run: device.seal(group, [&draft].into_iter()),
             bodies: Vec::new(),
             backlog: false,
+            owes: false,
             grounds: None,
             conditions: None,
         };

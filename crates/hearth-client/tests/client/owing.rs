@@ -2,7 +2,7 @@
 
 use hearth_client::home::{LINGER_MS, TEXTS_AT_ONCE};
 use hearth_client::*;
-use hearth_core::wire::call::{Keeping, OwnText};
+use hearth_core::wire::call::{Keeping, OwnText, Paid, PaidTexts};
 use hearth_core::wire::*;
 use hearth_core::*;
 
@@ -79,4 +79,37 @@ fn a_host_that_cannot_read_the_call_is_not_sent_it() {
     owe(&mut world, 1);
     world.until(|world| world.client.texts_owed() == 0);
     assert!(calls(&world).is_empty());
+}
+
+#[test]
+fn the_hosts_unasked_word_ends_debts_of_its_epoch_and_only_the_rest_are_asked_about() {
+    let mut world = World::online();
+    let (owner, group) = (device("owner"), GroupId([1; _]));
+    let (author, epoch) = (owner.author, 1);
+    world.client.set_epoch(Some(epoch));
+    world.client.hold(owner);
+    let tell = |world: &mut World, epoch, number| {
+        let edits = vec![EditId([number; _])];
+        let texts = vec![PaidTexts {
+            group,
+            author,
+            edits,
+        }];
+        let message = ServerMessage::Paid(Paid { epoch, texts });
+        world.client.receive(world.socket(), &message.encode());
+    };
+    // A member who posts all the time always owes their newest text.
+    for number in 1..=20 {
+        let edit = EditId([number; _]);
+        world
+            .client
+            .owe(group, author, OwnText::of(edit, edit, number.into()));
+        tell(&mut world, epoch, number - 1);
+        world.run(LINGER_MS / 4);
+    }
+    assert!(calls(&world).is_empty());
+    tell(&mut world, epoch + 1, 20);
+    assert_eq!(world.client.texts_owed(), 1);
+    world.until(|world| world.client.texts_owed() == 0);
+    assert_eq!(calls(&world), [1]);
 }

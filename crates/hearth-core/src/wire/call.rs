@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 pub use super::attest::{Attestations, GetAttestations, Proof, Readers};
-pub use super::keep::{KeepTexts, Keeping, KeptTexts, OwnText};
+pub use super::keep::{KeepTexts, Keeping, KeptTexts, OwnText, Paid, PaidTexts};
 pub use super::own::{GetOwnPosts, OwnPost, OwnPosts, PostList};
 use super::{PostView, Problem};
 use crate::page::{Core, Member};

@@ -1,11 +1,11 @@
-//! The call by which an owner learns that the host has their texts safely.
+//! How an owner learns that the host has their texts safely.
 //!
 //! A verdict says nothing of a post's text, which travels beside the log. So its owner *owes* the text
-//! until the host has answered this call with anything but [`Keeping::Owed`].
+//! until the host has called it [`Paid`], or has answered [`KeepTexts`] with anything but [`Keeping::Owed`].
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EditId, GroupId, Seq};
+use crate::{Did, EditId, GroupId, Seq};
 
 /// Hosts answer the call from this version of the rules on.
 pub(super) const SINCE_RULES: u16 = 5;
@@ -65,4 +65,25 @@ pub enum Keeping {
     Needless,
     /// Neither is so yet. Call again later.
     Owed,
+}
+
+/// Texts that came with runs on this connection, and are now stored or needless. It comes only for
+/// runs whose sender [owes](super::Submission::owes) them, a few seconds after their verdicts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Paid {
+    /// The epoch in which this holds.
+    pub epoch: u32,
+    /// Those of each run.
+    pub texts: Vec<PaidTexts>,
+}
+
+/// The texts of one run that are no longer owed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaidTexts {
+    /// The group.
+    pub group: GroupId,
+    /// Their owner.
+    pub author: Did,
+    /// The posts and revisions.
+    pub edits: Vec<EditId>,
 }

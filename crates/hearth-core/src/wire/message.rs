@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::call::{Body, BodyRef};
+use super::call::{Body, BodyRef, Paid};
 use super::{Answered, Call, Pass, Problem, Reply, Submission};
 use crate::{
     Blob, ChannelNo, Checkpoint, Did, Frame, GroupId, Invalid, PublicKey, Seq, Signed, cbor,
@@ -106,6 +106,8 @@ messages! {
         Hello(Hello) = "#hello",
         /// What became of submissions.
         Answers(Answers) = "#answers",
+        /// The texts of some submissions are no longer owed.
+        Paid(Paid) = "#paid",
         /// The next range of a followed group. It may begin before the reader's cursor, never after.
         Frame(Frame) = "#frame",
         /// A followed group's checkpoint, at a number that the frames so far have reached.

@@ -20,6 +20,9 @@ pub struct Submission {
     /// Whether the edits were queued while offline, and so may wait behind live ones.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub backlog: bool,
+    /// Whether the sender owes these bodies, and so wants to be told once they are [paid](super::call::Paid).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub owes: bool,
     /// What to go by, if the run is of one edit that is sent again after a loss.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub grounds: Option<Box<Grounds>>,

@@ -178,6 +178,7 @@ impl Link {
                     self.answered(group, author, id, answer);
                 }
             }
+            Event::Paid { edits, .. } => self.note(Note::Paid(edits)),
             Event::Attested { group, proof } => self.proved(group, *proof),
             Event::Refused {
                 group,

@@ -54,6 +54,8 @@ pub(crate) enum Note {
     Attested(Signed<Attestation>),
     /// An attestation from a receipt, which says nothing of readers. So the host is still asked.
     Carried(Signed<Attestation>),
+    /// The host says that the texts of these edits are no longer owed.
+    Paid(Vec<EditId>),
     /// The host has been asked to attest these edits.
     Checked(Vec<EditId>),
     /// A group's closings in an epoch, and whether the host was asked for them.
@@ -308,6 +310,7 @@ impl Batch {
                 Note::Shown(id) => attestations::doubt_failure(db, *id)?,
                 Note::Attested(signed) => attestations::put(db, signed, true)?,
                 Note::Carried(signed) => attestations::put(db, signed, false)?,
+                Note::Paid(ids) => crate::store::offers::pay(db, ids)?,
                 Note::Checked(ids) => attestations::check(db, ids)?,
                 Note::Readers(log, found, is_asked) => closings::learn(db, *log, found, *is_asked)?,
                 &Note::Unlisted(log, seq, due_ms) => closings::see(db, log, seq, due_ms)?,

@@ -146,6 +146,7 @@ impl Link {
             run,
             bodies,
             backlog,
+            owes: false,
             grounds: grounds.map(Box::new),
             conditions: None,
         })?;

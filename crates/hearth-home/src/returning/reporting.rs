@@ -154,6 +154,7 @@ impl Link {
             run,
             bodies: Vec::new(),
             backlog: true,
+            owes: false,
             grounds: grounds.map(Box::new),
             conditions: None,
         })?;

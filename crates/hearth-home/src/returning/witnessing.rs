@@ -155,6 +155,7 @@ impl Link {
             run,
             bodies: Vec::new(),
             backlog: true,
+            owes: false,
             grounds: None,
             conditions: None,
         };

@@ -46,7 +46,9 @@ fn list(db: &Connection, which: &str, params: impl Params) -> Result<(), Error> 
              WHERE r.post = edits.post AND owner = author AND r.grp = edits.grp AND NOT uncached)
          GROUP BY author, grp, post"
     );
-    execute(db, &sql, params).map(drop)
+    execute(db, &sql, params)?;
+    let sql = "REPLACE INTO settings SELECT 'relisted', coalesce(max(place), 0) FROM edits";
+    execute(db, sql, []).map(drop)
 }
 
 /// Lists the post that an edit makes or revises. It gets a row of its own, so that the host's word on
@@ -101,10 +103,44 @@ pub(crate) fn remove(db: &Connection, offer: &Offer) -> Result<(), Error> {
     execute(db, "DELETE FROM offers WHERE place = ?", [offer.place]).map(drop)
 }
 
+/// Strikes off the edits that the host has called paid. That word may be older than the reason for
+/// which posts were last listed anew, so it counts only for edits that were written since.
+pub(crate) fn pay(db: &Connection, ids: &[EditId]) -> Result<(), Error> {
+    let sql = "DELETE FROM offers WHERE place = (SELECT place FROM edits WHERE id = ?) AND place >
+               coalesce((SELECT CAST(value AS INTEGER) FROM settings WHERE name = 'relisted'), 0)";
+    (ids.iter()).try_for_each(|id| execute(db, sql, [id.0]).map(drop))
+}
+
 pub(crate) fn set_misses(db: &Connection, offer: &Offer, misses: u32) -> Result<(), Error> {
     if misses >= MISSES {
         return remove(db, offer);
     }
     let sql = "UPDATE offers SET misses = ? WHERE place = ?";
     execute(db, sql, (misses, offer.place)).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::schema;
+
+    #[test]
+    fn a_word_that_may_be_older_than_a_listing_strikes_off_only_later_edits() {
+        let mut db = Connection::open_in_memory().unwrap();
+        schema::upgrade(&mut db, 0).unwrap();
+        let (group, owner) = (GroupId([1; 20]), Did::of(&hearth_core::PublicKey([2; 32])));
+        let write = |number| {
+            let saved = "INSERT INTO edits (id, author, grp, run, post, shapes, withdraws, seq)
+                         VALUES (?1, ?2, ?3, x'', ?1, 0, 0, 5)";
+            let id = EditId([number; 28]);
+            db.execute(saved, (id.0, owner.as_str(), group.0)).unwrap();
+            add(&db, id).unwrap();
+            id
+        };
+        let earlier = write(1);
+        add_all(&db, group, &owner).unwrap();
+        pay(&db, &[earlier, write(2)]).unwrap();
+        let left = page(&db, (group, owner), i64::MAX, 10).unwrap();
+        assert!(left.iter().map(|it| it.uri.post).eq([earlier]));
+    }
 }

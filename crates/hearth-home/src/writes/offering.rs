@@ -4,6 +4,7 @@
 //! and after a view has skipped entries that may have unhidden its post. The list is on disk, and a post
 //! leaves it only on the host's word that a majority has the text on disk, or that it is needless.
 //!
+//! The host gives that word unasked for most texts that came with their edits. The rest are offered.
 //! An offer is a [`KeepTexts`] call. The host asks back for the texts that it lacks and may keep. So
 //! nothing is uploaded twice, and nothing leaves but by the usual answer to a `#want`.
 //!

@@ -13,6 +13,7 @@ use hearth_replica::ShardId;
 use hearth_replica::catalog::Catalog;
 
 use super::check::Checker;
+use super::debts::Owed;
 use super::forward::Forwarder;
 use super::founding::Foundings;
 use super::inbox::Inbox;
@@ -308,7 +309,13 @@ impl<'a> Gate<'a> {
             let check = check.map_err(|invalid| Outcome::Refused(invalid.into()));
             match check.and_then(|()| attest::prepare(&self.admission.node, &mut ticket, &open)) {
                 Ok(()) => {
-                    shipment.add(shard, &open, &ticket.submission.bodies);
+                    let texts = shipment.add(shard, &open, &ticket.submission.bodies);
+                    ticket.owed = ticket.submission.owes.then(|| Owed {
+                        shard,
+                        epoch: self.admission.node.epoch(),
+                        author: open.run.author,
+                        texts,
+                    });
                     genuine.push((shard, ticket));
                 }
                 Err(outcome) => self.courier.answer(ticket, outcome),

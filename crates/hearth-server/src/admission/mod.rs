@@ -17,6 +17,7 @@ mod announcing;
 mod attest;
 mod budget;
 mod check;
+mod debts;
 mod delays;
 mod forward;
 mod founding;
@@ -40,6 +41,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use budget::Budget;
 pub use budget::Load;
+use debts::Debts;
 use founding::Founders;
 use gate::Gate;
 use hearth_core::wire::Submit;
@@ -61,6 +63,7 @@ use crate::priority::Priority;
 pub struct Admission {
     node: Arc<Node>,
     bodies: Arc<Bodies>,
+    debts: Arc<Debts>,
     founders: Founders,
     budget: Arc<Budget>,
     pacer: Arc<Pacer>,
@@ -82,6 +85,7 @@ impl Admission {
         let budget = Arc::new(Budget::default());
         let admission = Arc::new(Self {
             node: node.clone(),
+            debts: Debts::start(node, &bodies),
             bodies,
             founders: Founders::new(config),
             surplus: Surplus::start(node, budget.clone()),

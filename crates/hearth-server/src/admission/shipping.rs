@@ -49,7 +49,7 @@ impl Shipped {
 }
 
 /// The number of the edit at `place` in a run, if it is saved.
-fn saved_as(outcome: &Outcome, place: u8) -> Option<Seq> {
+pub(super) fn saved_as(outcome: &Outcome, place: u8) -> Option<Seq> {
     match outcome {
         Outcome::Answers(all) if let Answer::Saved(seq) = all.get(usize::from(place))? => {
             Some(*seq)
@@ -92,8 +92,12 @@ impl<'a> Shipper<'a> {
         self.waiting.is_empty()
     }
 
-    /// Begins to hand over the texts of the answers that `courier` has held back.
+    /// Begins to hand over the texts of the answers that `courier` has held back, and to watch those
+    /// of the answers that it has given.
     pub(super) fn hand_over(&mut self, courier: &mut Courier) {
+        if !courier.debts.is_empty() {
+            self.admission.debts.add(courier.debts.drain(..));
+        }
         for (mut ticket, outcome, proof) in std::mem::take(&mut courier.held) {
             let Some(Shipped {
                 shard,

@@ -183,6 +183,7 @@ impl Submitter {
             is_extra: false,
             epoch,
             shipped: None,
+            owed: None,
             to_attest: None,
             signer: None,
             revokes: Vec::new(),
@@ -246,13 +247,15 @@ impl Part for Submitter {
             self.advice = Advice::Sent;
             return Poll::Ready(ServerMessage::Slow(Beat { token: 0 }).encode().into());
         }
-        self.poll_answers(cx).map(|runs| {
-            self.active = Instant::now();
-            let credit = self.sender.credit();
-            ServerMessage::Answers(Answers { runs, credit })
-                .encode()
-                .into()
-        })
+        let Poll::Ready(runs) = self.poll_answers(cx) else {
+            // So no word passes the verdicts that it follows.
+            let word = self.sender.mailbox.lock().words.pop_front();
+            return word.map_or(Poll::Pending, |it| Poll::Ready(it.into()));
+        };
+        self.active = Instant::now();
+        let credit = self.sender.credit();
+        let answers = ServerMessage::Answers(Answers { runs, credit });
+        Poll::Ready(answers.encode().into())
     }
 
     fn is_full(&self) -> bool {
@@ -269,7 +272,8 @@ impl Part for Submitter {
             _ => ANSWER_BYTES,
         };
         let mailbox = self.sender.mailbox.lock();
-        mailbox.answers.iter().map(size_bytes).sum()
+        let words = mailbox.words.iter().map(Vec::len);
+        mailbox.answers.iter().map(size_bytes).chain(words).sum()
     }
 }
 

@@ -1,5 +1,6 @@
 //! A submission that was let in, and the sender that awaits its answer.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::Waker;
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use super::announcing::Decided;
 use super::attest::ToAttest;
 use super::budget::Budget;
+use super::debts::{Debt, Owed};
 use super::pace::Pacer;
 use super::shipping::{self, Shipped};
 use crate::node::Revoked;
@@ -105,6 +107,8 @@ pub(super) struct Sender {
 pub(super) struct Mailbox {
     /// Answers that are yet to be sent.
     pub(super) answers: Vec<Answered>,
+    /// The encoded `#paid` messages that are yet to be sent.
+    pub(super) words: VecDeque<Vec<u8>>,
     /// What is unanswered, in each class.
     pub(super) unanswered: [Size; CLASSES],
     /// The backlog edits among those that wait for a crowded group's pace.
@@ -167,6 +171,8 @@ pub(super) struct Ticket {
     pub(super) epoch: Option<u32>,
     /// What has become of its texts, while the replicas may lack any.
     pub(super) shipped: Option<Shipped>,
+    /// The texts that its sender wants word of, once its signatures are checked.
+    pub(super) owed: Option<Owed>,
     /// What its verdicts' proof will need, once its signatures are checked.
     pub(super) to_attest: Option<ToAttest>,
     /// Whose device signed it, once that is checked.
@@ -199,6 +205,7 @@ impl Ticket {
                 run: Default::default(),
                 bodies: Vec::new(),
                 backlog: class.tempo() == Tempo::Backlog,
+                owes: false,
                 grounds: None,
                 conditions: None,
             },
@@ -213,6 +220,7 @@ impl Ticket {
             is_extra: false,
             epoch: None,
             shipped: None,
+            owed: None,
             to_attest: None,
             signer: None,
             revokes: Vec::new(),
@@ -226,6 +234,8 @@ pub(super) struct Courier {
     wakers: Vec<Waker>,
     /// The answers that must wait until their runs' texts have been handed over.
     pub(super) held: Vec<Decided>,
+    /// The saved texts whose senders want word of them.
+    pub(super) debts: Vec<Debt>,
     /// How long backlog has lately waited for its turn, and when that was last seen.
     backlog_wait: (Duration, Instant),
     /// How long the last live run waited for its verdicts.
@@ -238,6 +248,7 @@ impl Courier {
             pacer,
             wakers: Vec::new(),
             held: Vec::new(),
+            debts: Vec::new(),
             backlog_wait: (Duration::ZERO, Instant::now()),
             live_wait: Duration::ZERO,
         }
@@ -280,12 +291,15 @@ impl Courier {
 
     pub(super) fn answer_with(
         &mut self,
-        ticket: Ticket,
+        mut ticket: Ticket,
         mut outcome: Outcome,
         proof: Option<Box<Proof>>,
     ) {
         if shipping::must_wait(&ticket, &outcome) {
             return self.held.push((ticket, outcome, proof));
+        }
+        if let Some(owed) = ticket.owed.take() {
+            (self.debts).extend(owed.debt(&ticket.sender, ticket.group, &outcome));
         }
         let storm_wait = self.storm_wait().filter(|_| ticket.class == Class::Backlog);
         if ticket.class == Class::Backlog

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
 use hearth_core::{Did, EditId, Seq};
+use hearth_replica::ShardId;
 use hearth_store::bodies::{Holding, Label, Shelf};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -67,9 +68,14 @@ impl Bodies {
         answers.map(|answer| answer.ok().and_then(Result::ok).unwrap_or_default())
     }
 
+    /// Whether this node's word on a shard's texts counts in `epoch`.
+    pub(super) fn can_tell(&self, shard: ShardId, epoch: u32) -> bool {
+        self.node.route(shard).answers && self.is_in(epoch) && !self.has_left()
+    }
+
     pub(super) async fn find_copies(self: Arc<Self>, question: FindCopies) -> Vec<Custody> {
         let Origin { shard, epoch, .. } = question.origin;
-        let can_tell = || self.node.route(shard).answers && self.is_in(epoch) && !self.has_left();
+        let can_tell = || self.can_tell(shard, epoch);
         let Some(ward) = can_tell().then(|| self.ward(shard)).flatten() else {
             return Vec::new();
         };

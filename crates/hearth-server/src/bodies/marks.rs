@@ -64,6 +64,9 @@ pub(super) struct GroupMark {
     /// A fellow has asked for bodies up to this entry, perhaps before they were here.
     #[serde(skip)]
     pub(super) asked_to: Seq,
+    /// The mark as it was read at the start. Files from before that may yet be found damaged.
+    #[serde(skip)]
+    pub(super) inherited: Seq,
 }
 
 /// The entries whose bodies came too late for a fellow that has asked already.
@@ -142,6 +145,13 @@ impl GroupMark {
             self.unswept.insert_range(self.seq + 1..=seq);
             (self.seq, self.id) = (seq, None);
         }
+    }
+
+    /// Whether the cache has followed an entry since the start, and lacks nothing that it calls for.
+    pub(super) fn is_settled(&self, seq: Seq) -> bool {
+        (self.inherited + 1..=self.seq).contains(&seq)
+            && !self.holes.contains(seq)
+            && !self.unswept.contains(seq)
     }
 
     pub(super) fn add_hole(&mut self, seq: Seq) {

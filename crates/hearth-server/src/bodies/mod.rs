@@ -6,6 +6,7 @@
 //! | Applying the entry caches it, erases what it outdates, and moves the group's mark. | [`intake`], [`marks`] |
 //! | What the replicas lacked is given to them before the sender hears "saved". | [`handover`] |
 //! | The shelves are synced, and then the marks are stored. | [`ward`] |
+//! | The node that took a run learns that a majority has synced its texts. | [`synced`] |
 //! | Entries that the cache has not followed are read from the log and compared with it. | [`sweep`], [`compare`] |
 //! | What is missing is borrowed from the other replicas. | [`mend`], [`lending`] |
 //! | A reader's miss is sought from its owner, whose offer goes to every replica. | [`fetch`], [`share`] |
@@ -45,6 +46,7 @@ mod stalled;
 mod stock;
 mod stopping;
 mod sweep;
+mod synced;
 mod tending;
 mod timeline;
 mod transit;
@@ -205,6 +207,9 @@ impl Bodies {
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, ask| ready(this.list_evicted(ask)));
+        let this = bodies.clone();
+        node.peers()
+            .on_request(move |_, ask| this.clone().tell_synced(ask));
         detour::serve(node.peers());
         let this = bodies.clone();
         node.peers()

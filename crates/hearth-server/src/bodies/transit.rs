@@ -162,8 +162,14 @@ impl Shipment {
         Some((shown, attached.bytes.clone()))
     }
 
-    /// Adds the texts that came with a genuine run.
-    pub(crate) fn add(&mut self, shard: ShardId, run: &OpenRun, bodies: &[AttachedBody]) {
+    /// Adds the texts that came with a genuine run. It gives the places and edits of the plain ones.
+    pub(crate) fn add(
+        &mut self,
+        shard: ShardId,
+        run: &OpenRun,
+        bodies: &[AttachedBody],
+    ) -> Vec<(u8, EditId)> {
+        let mut plain = Vec::with_capacity(bodies.len());
         for attached in bodies {
             let Some(shown) = pinned(run, attached) else {
                 continue;
@@ -187,7 +193,9 @@ impl Shipment {
             )
             .expect("memory takes every byte");
             load.count += 1;
+            plain.extend((address.kind == Kind::Plain).then_some((attached.edit, edit)));
         }
+        plain
     }
 }
 

@@ -25,7 +25,7 @@ use super::marks::{GroupMark, Marks};
 use super::mend::Mended;
 
 /// How often the texts that came with their edits are synced.
-const SYNC_PERIOD: Duration = Duration::from_secs(2);
+pub(super) const SYNC_PERIOD: Duration = Duration::from_secs(2);
 /// How often the marks are stored. A start sweeps the entries of this long again.
 const STORE_PERIOD: Duration = Duration::from_secs(30);
 
@@ -40,6 +40,8 @@ pub(super) struct Ward {
     pub(super) mended: Mutex<Option<Mended>>,
     /// When the last round of mending that has ended was begun.
     pub(super) tried: watch::Sender<Instant>,
+    /// The last sync of the records that has succeeded.
+    pub(super) synced: watch::Sender<Synced>,
     pub(super) to_sweep: Notify,
     pub(super) to_mend: Notify,
     pub(super) to_store: Notify,
@@ -48,6 +50,13 @@ pub(super) struct Ward {
     disk: Arc<dyn Disk>,
     /// What the file holds. The lock is held while that changes.
     stored: Mutex<Option<Stored>>,
+}
+
+/// A sync that has succeeded.
+pub(super) struct Synced {
+    pub(super) began: Instant,
+    /// The shelf's count of losses, both before and after.
+    pub(super) losses: u64,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -78,6 +87,7 @@ impl Ward {
             }
         }
         marks.ask_again(None);
+        (marks.groups.values_mut()).for_each(|it| it.inherited = it.seq);
         Self {
             shard,
             records,
@@ -85,6 +95,10 @@ impl Ward {
             marks: Mutex::new(marks),
             mended: Mutex::default(),
             tried: watch::Sender::new(Instant::now()),
+            synced: watch::Sender::new(Synced {
+                began: Instant::now(),
+                losses: 0,
+            }),
             to_sweep: Notify::new(),
             to_mend: Notify::new(),
             to_store: Notify::new(),
@@ -217,7 +231,12 @@ impl Bodies {
     pub(super) async fn sync(&self, ward: &Ward, has_parts: bool, losses: u64) -> bool {
         let shelf = ward.shelves()[usize::from(has_parts)].clone();
         let turn = &ward.turns[usize::from(has_parts)];
-        self.in_turn(turn, move || shelf.persist(losses)).await
+        let began = Instant::now();
+        let is_synced = self.in_turn(turn, move || shelf.persist(losses)).await;
+        if is_synced && !has_parts {
+            ward.synced.send_replace(Synced { began, losses });
+        }
+        is_synced
     }
 
     /// See [`Ward::store`].

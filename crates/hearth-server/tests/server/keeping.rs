@@ -1,8 +1,8 @@
 //! An owner is told that a text is stored only once a majority has it on disk.
 
-use hearth_core::wire::call::{KeepTexts, Keeping, Method, OwnText};
-use hearth_core::wire::{ClientMessage, Problem, ProblemCode, Request, ServerMessage};
-use hearth_core::{Action, Content};
+use hearth_core::wire::call::{KeepTexts, Keeping, Method, OwnText, Paid, PaidTexts};
+use hearth_core::wire::{ClientMessage, Problem, ProblemCode, Request, ServerMessage, Submission};
+use hearth_core::{Action, Content, EditId};
 
 use crate::bodies::{TEXT, attach, setting, until_copies};
 use crate::offers::while_supplying;
@@ -158,4 +158,64 @@ async fn a_text_that_only_one_replica_can_write_is_still_owed() {
         keep(&cluster, &owner, group, &[text]).await.unwrap(),
         [Keeping::Owed]
     );
+}
+
+/// Saves a post whose sender wants word of its text.
+async fn save_owing(client: &mut Client, owner: &Member, group: Group, uncached: bool) -> EditId {
+    let (edit, run) = owner.edit(group.id, group.post(TEXT));
+    let run = attach(run, TEXT, uncached);
+    client.save(&[Submission { owes: true, ..run }]).await;
+    edit
+}
+
+async fn next_word(client: &mut Client) -> Vec<PaidTexts> {
+    loop {
+        if let ServerMessage::Paid(Paid { epoch, texts }) = client.receive().await.unwrap() {
+            assert_eq!(epoch, 1);
+            return texts;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_sender_who_owes_a_text_is_told_unasked_once_a_majority_has_it_on_disk() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    save(&mut client, &owner, group, b"not owed", false).await;
+    save_owing(&mut client, &owner, group, true).await;
+    let paid = PaidTexts {
+        group: group.id,
+        author: owner.device.author,
+        edits: vec![save_owing(&mut client, &owner, group, false).await],
+    };
+    assert_eq!(next_word(&mut client).await, [paid]);
+    let holders = (1..=3).filter(|it| cluster.copies_on(*it, TEXT) > 0);
+    assert!(holders.count() >= 2);
+
+    cluster.kill(3);
+    let edit = save_owing(&mut client, &owner, group, false).await;
+    assert_eq!(next_word(&mut client).await[0].edits, [edit]);
+}
+
+#[tokio::test]
+async fn a_text_that_only_one_replica_can_write_is_not_called_paid() {
+    let cluster = Cluster::start_with(3, |layout| layout.shards = 2).await;
+    let (mut client, owner) = (cluster.connect(3).await, Member::new());
+    let mut groups = [None; 2];
+    while groups.iter().any(Option::is_none) {
+        let group = client.found(&owner).await;
+        let place = cluster.admin(3, &format!("/groups/{}", group.id)).await;
+        groups[usize::from(place["shard"] != "0")] = Some(group);
+    }
+    for (node, file) in (1..=2).flat_map(|node| (0..500).map(move |file| (node, file))) {
+        let path = cluster.configs[&node].data.join(format!("bodies/0/{file}"));
+        std::fs::create_dir_all(path).unwrap();
+    }
+    let [broken, sound] = groups.map(Option::unwrap);
+    save_owing(&mut client, &owner, broken, false).await;
+    // Each round that asks about a later text has asked about that one too, or follows one that has.
+    for _ in 0..2 {
+        let edit = save_owing(&mut client, &owner, sound, false).await;
+        let word = next_word(&mut client).await;
+        assert_eq!((word.len(), &word[0].edits[..]), (1, &[edit][..]));
+    }
 }

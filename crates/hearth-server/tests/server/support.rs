@@ -405,6 +405,7 @@ impl Member {
             run: self.device.seal(group, drafts.iter()),
             bodies: Vec::new(),
             backlog: false,
+            owes: false,
             grounds: None,
             conditions: None,
         };

@@ -98,6 +98,7 @@ async fn a_connection_with_unread_answers_is_charged_for_them_and_is_not_read() 
         run: vec![0].into(),
         bodies: Vec::new(),
         backlog: false,
+        owes: false,
         grounds: None,
         conditions: None,
     };

@@ -316,6 +316,7 @@ fn seal(
         run: device.seal(group, drafts.iter()),
         bodies,
         backlog: false,
+        owes: false,
         grounds: None,
         conditions: None,
     };

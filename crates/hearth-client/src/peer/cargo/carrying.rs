@@ -202,6 +202,7 @@ impl Hold {
                         run,
                         bodies: Vec::from_iter(bodies),
                         backlog: true,
+                        owes: false,
                         grounds: None,
                         conditions: None,
                     };

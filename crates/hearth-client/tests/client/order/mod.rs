@@ -66,6 +66,7 @@ fn alone(device: &Device, queued: &Queued) -> wire::Submission {
         run: device.seal(Some(queued.group), [&queued.draft].into_iter()),
         bodies: Vec::new(),
         backlog: true,
+        owes: false,
         grounds: None,
         conditions: None,
     }

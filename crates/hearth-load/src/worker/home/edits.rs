@@ -253,6 +253,7 @@ fn seal_alone(device: &Device, queued: &Queued) -> Submission {
         run: device.seal(Some(queued.group), [&queued.draft].into_iter()),
         bodies: queued.body.clone().map(attach).into_iter().collect(),
         backlog: queued.backlog,
+        owes: false,
         grounds: None,
         conditions: None,
     }

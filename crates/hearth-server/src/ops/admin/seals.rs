@@ -165,6 +165,7 @@ pub(super) async fn end(State(admin): State<Admin>, body: Body) -> Result<Json<b
         run: device.seal(Some(group), [&draft].into_iter()),
         bodies: Vec::new(),
         backlog: false,
+        owes: false,
         grounds: None,
         conditions: None,
     }];

@@ -145,6 +145,7 @@ impl Member {
             run,
             bodies: Vec::new(),
             backlog: false,
+            owes: false,
             grounds: None,
             conditions: None,
         };
