@@ -4,8 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use hearth_core::Run;
 use hearth_core::rules::RULES_VERSION;
+use hearth_core::{Answer, Run, Seq};
 use hearth_store::state::{Ahead, Shard};
 
 use super::{Applied, Command, Entries, Error};
@@ -61,9 +61,13 @@ pub(super) fn apply(
                 applied.groups.len() - 1
             });
             let entries = &mut applied.groups[place].1;
-            applied
-                .answers
-                .push(shard.admit(&run, &mut admission, entries)?);
+            let answers = shard.admit(&run, &mut admission, entries)?;
+            let first = entries.entries().first().map_or(Seq::MAX, |it| it.seq);
+            (applied.earlier).extend(answers.iter().filter_map(|answer| match *answer {
+                Answer::Saved(seq) if seq < first => Some((run.group, seq)),
+                _ => None,
+            }));
+            applied.answers.push(answers);
         }
     }
     applied.groups.retain(|(_, entries)| !entries.is_empty());

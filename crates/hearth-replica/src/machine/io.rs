@@ -2,7 +2,7 @@
 
 use std::io;
 
-use hearth_core::{Answer, GroupId, Hash};
+use hearth_core::{Answer, GroupId, Hash, Seq};
 use serde::{Deserialize, Serialize};
 
 use super::{Checkpointed, Entries};
@@ -83,6 +83,8 @@ pub struct Applied {
     pub strangers: u16,
     /// The groups that got entries, and those entries.
     pub groups: Vec<(GroupId, Entries)>,
+    /// The entries that its answers name, but that earlier commands made.
+    pub earlier: Vec<(GroupId, Seq)>,
 }
 
 /// A replica's summary of all its verdicts and roots at one checkpoint.

@@ -282,6 +282,14 @@ impl Transit {
         edits.map(body).collect()
     }
 
+    /// Lets go of those of these edits' texts that may be cached.
+    fn forget(&self, edits: Vec<EditId>) {
+        let mut waiting = self.lock();
+        for edit in edits {
+            waiting.take_if(&edit, |_| true);
+        }
+    }
+
     /// An edit's text, with what names it.
     fn text(&self, edit: EditId) -> Option<(Shown, Blob)> {
         let held = self
@@ -436,7 +444,16 @@ impl Bodies {
     /// Says whether all the saved ones have.
     fn cache_decided(&self, due: Due) -> bool {
         let mut is_whole = true;
-        for ((shard, group), due) in due {
+        for ((shard, group), mut due) in due {
+            // A copy of a saved post brings its text again. A later version is as good as that.
+            let shelf = self.wards.read().get(&shard).map(|it| it.records.clone());
+            let is_here =
+                |it: &mut (EditId, _)| shelf.as_ref().is_some_and(|shelf| shelf.has(&it.0));
+            self.transit
+                .forget(Vec::from_iter(due.extract_if(.., is_here).map(|it| it.0)));
+            if due.is_empty() {
+                continue;
+            }
             let (origin, edits) = (
                 self.origin(shard, group),
                 Vec::from_iter(due.iter().map(|it| it.0)),
@@ -456,10 +473,7 @@ impl Bodies {
             if is_cached {
                 over.extend(saved.iter().map(|(shown, _)| shown.version));
             }
-            let mut waiting = self.transit.lock();
-            for edit in over {
-                waiting.take_if(&edit, |_| true);
-            }
+            self.transit.forget(over);
         }
         is_whole
     }

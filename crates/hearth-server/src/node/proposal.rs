@@ -79,16 +79,14 @@ impl Addition {
 pub struct Intake {
     /// Where the shard is. The node that took the runs may have an old catalog.
     pub(crate) placement: Placement,
-    /// For each group that got entries, the first of them, and those whose texts the leader lacks.
-    pub(crate) groups: Vec<(GroupId, Seq, Vec<Seq>)>,
+    /// Of the entries that its answers name, those whose texts the leader may lack, in order.
+    pub(crate) lacked: Vec<(GroupId, Seq)>,
 }
 
 impl Intake {
-    /// Whether the command made entry `seq`, and the leader cached the text with it.
+    /// Whether the leader has cached the text of an entry that the command's answers name.
     pub(crate) fn has(&self, group: GroupId, seq: Seq) -> bool {
-        let of_group = self.groups.iter().find(|it| it.0 == group);
-        of_group
-            .is_some_and(|(_, first, lacked)| seq >= *first && lacked.binary_search(&seq).is_err())
+        self.lacked.binary_search(&(group, seq)).is_err()
     }
 }
 
