@@ -154,6 +154,11 @@ impl<'a> Forwarder<'a> {
         self.windows[tempo as usize].room(self.node.pressure.beats())
     }
 
+    /// How many edits may be on their way in all.
+    pub(super) fn window_edits(&self, tempo: Tempo) -> usize {
+        self.windows[tempo as usize].edits
+    }
+
     /// The shards that may be sent no more live edits, with a room of nothing for each. Without
     /// this, a slow shard would be sent more for being slow.
     pub(super) fn live_rooms(&mut self) -> HashMap<ShardId, usize> {
@@ -342,6 +347,10 @@ impl<'a> Forwarder<'a> {
                 } else {
                     batch.sent_to = Some(leader);
                     count!("edits_proposed", batch.edits);
+                    match batch.tempo {
+                        Tempo::Live => count!("commands_proposed.live"),
+                        Tempo::Backlog => count!("commands_proposed.backlog"),
+                    }
                     batch.proposed.get_or_insert(now);
                     let runs = batch.tickets.iter();
                     let runs = runs

@@ -18,6 +18,7 @@ use super::forward::Forwarder;
 use super::founding::Foundings;
 use super::inbox::Inbox;
 use super::lobby::Lobby;
+use super::piles::{Key, Piles};
 use super::queue::Queue;
 use super::shipping::{Shipped, Shipper};
 use super::ticket::{Courier, Size, Tempo, Ticket, busy, retry};
@@ -33,6 +34,10 @@ const ROUND: Size = Size {
 };
 /// The gate goes on gathering for this many ticks after runs last overlapped.
 const GATHERING_TICKS: u32 = 8;
+/// A round of backlog takes no further pile once it has this many runs. More would be checked no cheaper.
+const BATCH_RUNS: usize = 48;
+/// A command of backlog ends at this many edits. Live edits of its shard cannot pass it.
+const COMMAND_EDITS: usize = 512;
 /// How often unanswered batches are looked over, if no route changes sooner.
 const REVIEW_PERIOD: Duration = Duration::from_millis(10);
 /// For each tempo, how long a run may wait for its turn before it goes back to its outbox. To send
@@ -54,9 +59,9 @@ const DOUBT_PATIENCE: std::time::Duration = std::time::Duration::from_secs(1);
 pub(super) struct Gate<'a> {
     admission: &'a Admission,
     inbox: &'a Inbox,
-    /// One for each tempo.
-    queues: [Queue; 2],
+    live: Queue,
     lobby: Lobby,
+    piles: Piles,
     /// The shards of the groups that have been queued. A blocked queue is searched again and again,
     /// which is too slow in the catalog.
     shards: HashMap<GroupId, ShardId>,
@@ -74,8 +79,9 @@ impl<'a> Gate<'a> {
         Self {
             admission,
             inbox: &admission.inboxes[number],
-            queues: Default::default(),
+            live: Queue::default(),
             lobby: Lobby::default(),
+            piles: Piles::default(),
             shards: HashMap::default(),
             is_blocked: [false; 2],
             foundings: Foundings::new(&admission.node, &admission.founders),
@@ -152,7 +158,10 @@ impl<'a> Gate<'a> {
         {
             place.insert(shard);
         }
-        if let Some(refused) = self.queues[ticket.class.tempo() as usize].push(ticket) {
+        if ticket.class.tempo() == Tempo::Backlog {
+            let shard = self.shards.get(&ticket.group).copied();
+            self.piles.add(shard, ticket);
+        } else if let Some(refused) = self.live.push(ticket) {
             count!("edits_turned_away.group_full", refused.size.edits);
             self.admission.budget.note_refusal();
             let outcome = self.courier.busy();
@@ -165,8 +174,10 @@ impl<'a> Gate<'a> {
     }
 
     fn can_send(&mut self, tempo: Tempo) -> bool {
-        let is_queued = !self.queues[tempo as usize].is_empty();
-        let has_next = is_queued || tempo == Tempo::Backlog && !self.lobby.is_empty();
+        let has_next = match tempo {
+            Tempo::Live => !self.live.is_empty(),
+            Tempo::Backlog => self.has_backlog(),
+        };
         has_next && !self.is_blocked[tempo as usize] && self.forwarder.room(tempo) > 0
     }
 
@@ -188,81 +199,123 @@ impl<'a> Gate<'a> {
     }
 
     fn expire(&mut self, now: Instant) {
-        for tempo in [Tempo::Live, Tempo::Backlog] {
-            let is_over = |ticket: &Ticket| {
-                let most = if ticket.is_orphan() {
-                    ORPHAN_WAIT
-                } else {
-                    QUEUE_WAITS[tempo as usize]
-                };
-                now.saturating_duration_since(ticket.arrived) > most
+        let is_over = |ticket: &Ticket| {
+            let most = match ticket.is_orphan() {
+                true => ORPHAN_WAIT,
+                false => QUEUE_WAITS[ticket.class.tempo() as usize],
             };
-            let mut expired = self.queues[tempo as usize].expire(&is_over);
-            if tempo == Tempo::Backlog {
-                expired.extend(self.lobby.expire(is_over));
-            }
-            for ticket in expired {
-                count!("edits_turned_away.waited_too_long", ticket.size.edits);
-                self.courier.answer(ticket, busy());
-            }
+            now.saturating_duration_since(ticket.arrived) > most
+        };
+        let (live, piled) = (self.live.expire(&is_over), self.piles.expire(&is_over));
+        for ticket in [live, piled, self.lobby.expire(is_over)]
+            .into_iter()
+            .flatten()
+        {
+            count!("edits_turned_away.waited_too_long", ticket.size.edits);
+            self.courier.answer(ticket, busy());
         }
     }
 
     fn round(&mut self, tempo: Tempo, now: Instant) {
-        let catalog = self.admission.node.catalog();
-        let room_edits = self.forwarder.room(tempo).min(ROUND.edits);
-        let (pacer, spare) = (&self.admission.pacer, &self.admission.node.spare);
-        let is_backlog = tempo == Tempo::Backlog;
-        let (mut rooms, mut ahead) = match tempo {
-            Tempo::Live => (self.forwarder.live_rooms(), Vec::new()),
-            Tempo::Backlog => (self.forwarder.backlog_rooms(now), pacer.ahead(now)),
+        let round = match tempo {
+            Tempo::Live => self.take_live(),
+            Tempo::Backlog => self.take_backlog(now),
         };
+        self.check_and_forward(tempo, round);
+    }
+
+    fn take_live(&mut self) -> Vec<(ShardId, Ticket)> {
+        let catalog = self.admission.node.catalog();
+        let room_edits = self.forwarder.room(Tempo::Live).min(ROUND.edits);
+        let rooms = self.forwarder.live_rooms();
         let next = || {
-            let is_spare = !is_backlog || spare.allows(Chore::Backlog);
-            while is_backlog
-                && is_spare
-                && !self.queues[tempo as usize].has_ordinary(|group| {
-                    is_open_in(&self.shards, &rooms, group) && !ahead.contains(&group)
-                })
-                && let Some(tickets) = self.lobby.admit()
-            {
-                self.courier.note_turn(&tickets[0], now);
-                match is_open_in(&self.shards, &rooms, tickets[0].group) {
-                    true => count!("backlog_turns.with_room"),
-                    false => count!("backlog_turns.shard_full"),
-                }
-                tickets.into_iter().for_each(|ticket| self.enqueue(ticket));
-            }
-            let is_open = |group| is_open_in(&self.shards, &rooms, group);
-            let is_due = is_spare.then_some(|group| !ahead.contains(&group));
-            let queue = &mut self.queues[tempo as usize];
-            let Some(mut ticket) = queue.pop(is_open, is_due) else {
-                let is_waiting = !queue.is_empty() || is_backlog && !self.lobby.is_empty();
-                self.is_blocked[tempo as usize] = is_waiting;
+            let is_full = |shard| rooms.get(shard) == Some(&0);
+            let is_open = |group| !self.shards.get(&group).is_some_and(is_full);
+            let Some(ticket) = self.live.pop(is_open, Some(|_| true)) else {
+                self.is_blocked[Tempo::Live as usize] = !self.live.is_empty();
                 return None;
             };
-            if is_backlog {
-                spare.charge(Chore::Backlog, ticket.size.edits);
-            }
-            if ticket.can_wait() {
-                ticket.paced = true;
-                ahead.extend(pacer.take(ticket.group, ticket.size.edits, now));
-            }
-            let placed = self.screen(ticket, &catalog);
-            let placed =
-                placed.and_then(|ticket| self.foundings.place(ticket, &catalog, &mut self.courier));
-            if let Some((shard, ticket)) = &placed {
-                rooms
-                    .entry(*shard)
-                    .and_modify(|room| *room = room.saturating_sub(ticket.size.edits));
-            }
-            Some(placed)
+            Some(self.place(ticket, &catalog))
         };
-        let round = fill_round(
-            room_edits,
-            std::iter::from_fn(next).take(ROUND_RUNS).flatten(),
-        );
-        self.check_and_forward(tempo, round);
+        let placed = std::iter::from_fn(next).take(ROUND_RUNS).flatten();
+        fill_round(room_edits, placed)
+    }
+
+    /// Takes a command's worth from one pile after another, until there are enough runs to check together.
+    fn take_backlog(&mut self, now: Instant) -> Vec<(ShardId, Ticket)> {
+        let Admission { node, pacer, .. } = self.admission;
+        let (catalog, mut ahead) = (node.catalog(), pacer.ahead(now));
+        let mut rooms = self.forwarder.backlog_rooms(now);
+        let room_edits = self.forwarder.room(Tempo::Backlog).min(ROUND.edits);
+        // The window has room for two commands, so that one is checked while the other is decided.
+        let most_edits = (self.forwarder.window_edits(Tempo::Backlog) / 2).min(COMMAND_EDITS);
+        let (mut round, mut runs, mut size) = (Vec::new(), 0, Size::default());
+        while runs < BATCH_RUNS && size.edits < room_edits && size.bytes < ROUND.bytes {
+            let room = |key: Key| {
+                key.and_then(|it| rooms.get(&it).copied())
+                    .unwrap_or(most_edits)
+            };
+            let (has_room, is_due) = (|key| room(key) > 0, |group| !ahead.contains(&group));
+            let is_spare = node.spare.allows(Chore::Backlog);
+            if is_spare {
+                self.admit(rooms.len(), has_room, is_due, now);
+            }
+            let Some(key) = self.piles.next(has_room, is_spare.then_some(is_due)) else {
+                self.is_blocked[Tempo::Backlog as usize] = self.has_backlog();
+                break;
+            };
+            let (before, end_edits) = (size.edits, size.edits + room(key).min(most_edits));
+            while runs < ROUND_RUNS
+                && size.edits < end_edits
+                && size.bytes < ROUND.bytes
+                && let Some(mut ticket) =
+                    (self.piles).pop(key, is_spare.then_some(|group| !ahead.contains(&group)))
+            {
+                runs += 1;
+                size += ticket.size;
+                if ticket.can_wait() {
+                    ticket.paced = true;
+                    ahead.extend(pacer.take(ticket.group, ticket.size.edits, now));
+                }
+                round.extend(self.place(ticket, &catalog));
+            }
+            node.spare.charge(Chore::Backlog, size.edits - before);
+            if let Some(room) = key.and_then(|shard| rooms.get_mut(&shard)) {
+                *room = room.saturating_sub(size.edits - before);
+            }
+        }
+        round
+    }
+
+    /// Lets senders in from the lobby until the piles are high enough, and some long backlog may go.
+    fn admit(
+        &mut self,
+        shards: usize,
+        has_room: impl Fn(Key) -> bool,
+        is_due: impl Fn(GroupId) -> bool,
+        now: Instant,
+    ) {
+        while !self.lobby.is_empty()
+            && (self.piles.wanted_edits(shards) > 0 || !self.piles.has_ordinary(&has_room, &is_due))
+            && let Some(tickets) = self.lobby.admit()
+        {
+            self.courier.note_turn(&tickets[0], now);
+            match has_room(self.shards.get(&tickets[0].group).copied()) {
+                true => count!("backlog_turns.with_room"),
+                false => count!("backlog_turns.shard_full"),
+            }
+            tickets.into_iter().for_each(|ticket| self.enqueue(ticket));
+        }
+    }
+
+    fn has_backlog(&self) -> bool {
+        !(self.piles.is_empty() && self.lobby.is_empty())
+    }
+
+    /// Gives the ticket back with its shard, if it is to be checked now.
+    fn place(&mut self, ticket: Ticket, catalog: &Catalog) -> Option<(ShardId, Ticket)> {
+        let ticket = self.screen(ticket, catalog)?;
+        self.foundings.place(ticket, catalog, &mut self.courier)
     }
 
     /// Gives the ticket back, unless it had better stay in its outbox for now.
@@ -334,15 +387,6 @@ impl<'a> Gate<'a> {
 pub(super) fn suspension(ticket: &Ticket, catalog: &Catalog) -> Option<Outcome> {
     let is_barred = catalog.orders().suspended.contains(&ticket.group) && !ticket.class.is_urgent();
     is_barred.then(|| retry(Wait::Suspended, SUSPENDED_RETRY_MS))
-}
-
-/// Whether `group`'s shard has room, or is not known to lack it.
-fn is_open_in(
-    shards: &HashMap<GroupId, ShardId>,
-    rooms: &HashMap<ShardId, usize>,
-    group: GroupId,
-) -> bool {
-    (shards.get(&group)).is_none_or(|shard| rooms.get(shard) != Some(&0))
 }
 
 /// Takes tickets until they reach `edits`, or a round's bytes.

@@ -1,8 +1,8 @@
 //! Admission: from a client's socket to its shard's leader, and the answer back.
 //!
 //! ```text
-//! submitter ──► lobby ──► queue ──► pace ──► check ────► forward ──► leader
-//! allowances    turns     fairness  crowds   signatures  window, resends
+//! submitter ──► lobby ──► piles ──► queue ──► pace ──► check ────► forward ──► leader
+//! allowances    turns     by shard  fairness  crowds   signatures  window, resends
 //! ```
 //!
 //! Under overload the backlog stays in the clients' outboxes. A connection's [`Submitter`] gives it
@@ -25,6 +25,7 @@ mod gate;
 mod inbox;
 mod lobby;
 mod pace;
+mod piles;
 mod queue;
 mod shipping;
 mod spread;

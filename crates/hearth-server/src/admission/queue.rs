@@ -223,6 +223,20 @@ impl Queue {
         self.ordinary.order.iter().any(|group| is_open(*group))
     }
 
+    /// Whether any run waits that is urgent or short.
+    pub(super) fn has_prompt(&self) -> bool {
+        !(self.urgent.is_empty() && self.short.is_empty())
+    }
+
+    pub(super) fn has(&self, group: &GroupId) -> bool {
+        let all = [&self.urgent, &self.short, &self.ordinary];
+        all.iter().any(|it| it.lines.contains_key(group))
+    }
+
+    pub(super) fn edits(&self) -> usize {
+        self.urgent.size.edits + self.short.size.edits + self.ordinary.size.edits
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.urgent.is_empty() && self.short.is_empty() && self.ordinary.is_empty()
     }
