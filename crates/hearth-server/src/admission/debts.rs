@@ -26,13 +26,11 @@ use crate::bodies::Bodies;
 use crate::node::Node;
 
 /// How long debts are gathered for one round.
-const GATHER: Duration = Duration::from_millis(750);
-/// How long a round waits before it asks, so that the followers have applied its newest runs.
-const FOLLOWERS_LAG: Duration = Duration::from_millis(250);
+const GATHER: Duration = Duration::from_millis(500);
 /// The most rounds under way. Each waits for a sync of every shard.
-const ROUNDS: usize = 8;
+const ROUNDS: usize = 12;
 /// The rounds in which one run is asked about.
-const TRIES: u8 = 3;
+const TRIES: u8 = 2;
 /// The most texts that wait for a round.
 const WAITING_TEXTS: usize = 1 << 17;
 /// A connection is sent no more words while this many bytes of them wait for its socket.
@@ -118,7 +116,6 @@ impl Debts {
             self.added.notified().await;
             sleep(GATHER).await;
             let (mut debts, _) = std::mem::take(&mut *self.waiting.lock());
-            sleep(FOLLOWERS_LAG).await;
             let (this, bodies, epoch) = (self.clone(), bodies.clone(), node.epoch());
             debts.retain(|it| it.epoch == epoch && it.sender.strong_count() > 0);
             tokio::spawn(async move {

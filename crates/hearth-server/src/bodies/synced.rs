@@ -1,6 +1,6 @@
 //! Finding out which texts of newly saved runs are on the disks of a majority.
 //!
-//! One question to each replica covers all the runs of a second, in all shards. The replica reads the
+//! One question to each replica covers all the runs of half a second, in all shards. The replica reads the
 //! answer off its [marks](super::marks), and waits for the sync that it makes every few seconds anyway.
 //!
 //! Safety: a replica looks at its marks first. It answers only after a sync that began later, and
@@ -16,12 +16,15 @@ use futures_util::stream::FuturesUnordered;
 use hearth_core::{GroupId, Seq};
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Bodies;
 use super::ward::SYNC_PERIOD;
 use crate::node::Request;
 
+/// How long a follower waits until it has applied the runs that it is asked about, and how often it looks.
+const BEHIND_WAIT: Duration = Duration::from_secs(1);
+const BEHIND_PERIOD: Duration = Duration::from_millis(50);
 /// A shard whose next sync takes longer than this holds up the answer for the others no more.
 const SYNC_WAIT: Duration = SYNC_PERIOD.saturating_mul(2);
 /// A replica that takes longer to answer counts as having nothing.
@@ -103,6 +106,15 @@ impl Bodies {
         };
         let can_tell = || self.can_tell(*shard, epoch) && is_placed();
         let ward = can_tell().then(|| self.ward(*shard))??;
+        let is_behind = || {
+            let marks = ward.marks.lock();
+            let mark = |group| marks.groups.get(group).map(|it| it.seq);
+            (runs.iter()).any(|(group, seqs)| mark(group) < seqs.last().copied())
+        };
+        let asked = Instant::now();
+        while is_behind() && asked.elapsed() < BEHIND_WAIT {
+            sleep(BEHIND_PERIOD).await;
+        }
         let (answers, round, losses) = {
             let marks = Some(ward.marks.lock()).filter(|it| it.is_level && it.is_surveyed)?;
             let is_whole = |(group, seqs): &RunTexts| {
