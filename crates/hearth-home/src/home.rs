@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures_util::future::try_join_all;
-use hearth_client::{Network, View};
+use hearth_client::Network;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
@@ -16,7 +16,7 @@ use crate::peers::Peers;
 use crate::store::settings::Host;
 use crate::store::{
     Database, attestations, edits, forgotten, groups, parcels, records, removals, retractions,
-    returning, sweeps,
+    returning, sweeps, views,
 };
 use crate::web::Site;
 
@@ -79,13 +79,7 @@ impl Home {
             link.restore_sweep(group, &member, swept);
         }
         for group in link.group_ids() {
-            let saved = db.read(move |db| groups::view(db, group)).await?;
-            let view = saved.and_then(|saved| {
-                let damaged =
-                    |error: &_| tracing::warn!("the view of {group} is loaded anew: {error}");
-                View::restore(&saved).inspect_err(damaged).ok()
-            });
-            link.follow(group, view);
+            link.follow(group, db.read(move |db| views::load(db, group)).await?);
         }
         for (group, uri) in db.read(retractions::all).await? {
             link.erase(group, uri);

@@ -24,7 +24,7 @@ use crate::follow::Follower;
 use crate::link::Owed;
 use crate::outbox::AWAITED_MS;
 use crate::session::Session;
-use crate::{Config, Following, Queued, Status, View, Window, Writing};
+use crate::{Changes, Config, Following, Queued, Status, View, Window, Writing};
 
 /// One connection's worth of client: an outbox, followers and calls. It has no socket and no clock.
 /// Everything works offline, and catches up when there is a connection.
@@ -362,6 +362,38 @@ impl Client {
     pub fn view(&self, group: GroupId) -> Option<&View> {
         let follower = self.followers.get(&group)?;
         (!follower.is_light()).then_some(&follower.view)
+    }
+
+    /// What has changed in a group's view since this was last asked, or since it was read
+    /// [from its parts](View::from_parts). The caller must store all of it, in order.
+    pub fn take_changes(&mut self, group: GroupId) -> Option<Changes> {
+        Some(self.view_mut(group)?.take_changes())
+    }
+
+    /// The same, but as little of it as takes off the disk the bodies that the view has
+    /// [dropped](View::has_stored_what_it_dropped).
+    pub fn take_erasures(&mut self, group: GroupId) -> Option<Changes> {
+        Some(self.view_mut(group)?.take_erasures())
+    }
+
+    /// Says that a group's stored view is gone, so that the next changes are whole.
+    pub fn forget_stored(&mut self, group: GroupId) {
+        if let Some(view) = self.view_mut(group) {
+            view.stored = None;
+        }
+    }
+
+    /// Has a group's view let go of its oldest pages, bodies and frames, until it takes about
+    /// `max_bytes`. It may grow again, and fetches again what is asked for.
+    pub fn shrink(&mut self, group: GroupId, max_bytes: usize) {
+        if let Some(view) = self.view_mut(group) {
+            view.shrink(max_bytes);
+        }
+    }
+
+    fn view_mut(&mut self, group: GroupId) -> Option<&mut View> {
+        let follower = self.followers.get_mut(&group)?;
+        (!follower.is_light()).then_some(&mut follower.view)
     }
 
     /// The newest `limit` posts of a channel (1,000 at most), or the newest below the index

@@ -3,8 +3,11 @@
 //! A busy group's view takes thousands a second, and its memory is cold each time. So they lie end to
 //! end in order of arrival, and only a small index is written out of order. See
 //! `journal/reader-cost.md`.
+//!
+//! They are [stored](super::parts) in chunks of neighbours. The disk must never keep a body that is not
+//! here, since nothing could find it when its post is retracted. So what is stored is noted here too.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::ops::Range;
 
@@ -16,6 +19,8 @@ use hearth_core::{Blob, EditId, Record};
 const OVERHEAD_BYTES: usize = 160;
 /// How many bodies enter the index together, so that their cache misses overlap.
 const INDEXED_TOGETHER: usize = 32;
+/// A chunk ends with the body that takes it past this size.
+const CHUNK_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Copy, Debug)]
 struct Held {
@@ -23,8 +28,19 @@ struct Held {
     /// Where it begins, counting all the bytes that have left too.
     start: u64,
     size: u32,
+    chunk: u32,
     uncached: bool,
     is_removed: bool,
+}
+
+/// The chunks that the caller has stored.
+#[derive(Clone, Debug, Default)]
+struct Stored {
+    chunks: Range<u32>,
+    /// Those that have lost a body since.
+    holed: BTreeSet<u32>,
+    /// The oldest chunk that has gained a body since.
+    grown: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -42,6 +58,12 @@ pub(crate) struct Bodies {
     hasher: RandomState,
     /// What the bodies count for in the budget, without those that were removed.
     bytes: usize,
+    /// The chunk that takes the next body, and its size so far.
+    open: (u32, usize),
+    /// The oldest chunk that has lost no body for want of room. Older ones are not stored, so that a
+    /// full view does not write its oldest chunk again for each new body.
+    intact: u32,
+    stored: Option<Stored>,
 }
 
 impl Bodies {
@@ -76,6 +98,17 @@ impl Bodies {
 
     /// The same for a post that is new, and so has no version to replace.
     pub(crate) fn add(&mut self, post: EditId, bytes: &[u8], uncached: bool) {
+        if self.open.1 >= CHUNK_BYTES || self.open.0 < self.intact {
+            self.open = (self.open.0 + 1, 0);
+        }
+        self.open.1 += size_of::<EditId>() + bytes.len();
+        if let Some(stored) = &mut self.stored {
+            stored.grown.get_or_insert(self.open.0);
+        }
+        self.push(post, bytes, uncached, self.open.0);
+    }
+
+    fn push(&mut self, post: EditId, bytes: &[u8], uncached: bool, chunk: u32) {
         // Doubling could leave half of a full view's memory unused.
         if self.contents.capacity() - self.contents.len() < bytes.len() {
             (self.contents).reserve_exact(bytes.len() + self.contents.len() / 4);
@@ -84,6 +117,7 @@ impl Bodies {
             post,
             start: (self.held.back()).map_or(0, |last| last.start + u64::from(last.size)),
             size: bytes.len() as u32,
+            chunk,
             uncached: uncached || Record::forbids_caching(bytes),
             is_removed: false,
         });
@@ -121,7 +155,7 @@ impl Bodies {
         while self.bytes > max_bytes
             && let Some(oldest) = self.held.pop_front()
         {
-            self.first += 1;
+            (self.first, self.intact) = (self.first + 1, oldest.chunk + 1);
             gone_bytes += oldest.size as usize;
             if !oldest.is_removed {
                 self.bytes -= Self::cost(oldest.size as usize);
@@ -129,6 +163,79 @@ impl Bodies {
         }
         self.contents.drain(..gone_bytes);
         self.unindexed = self.unindexed.min(self.held.len());
+    }
+
+    pub(super) fn size_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// [Trims](Self::trim), and gives the memory back.
+    pub(super) fn shrink(&mut self, max_bytes: usize) {
+        if self.bytes > max_bytes {
+            self.trim(max_bytes);
+            self.rebuild();
+        }
+    }
+
+    pub(super) fn knows_stored(&self) -> bool {
+        self.stored.is_some()
+    }
+
+    /// Takes it that nothing is stored.
+    pub(super) fn store_anew(&mut self) {
+        let (chunks, holed, grown) = (self.intact..self.intact, BTreeSet::new(), Some(self.intact));
+        self.stored = Some(Stored {
+            chunks,
+            holed,
+            grown,
+        });
+    }
+
+    /// Whether what is stored may have a body that is not here.
+    pub(super) fn has_lost_stored(&self) -> bool {
+        (self.stored.as_ref()).is_none_or(|it| {
+            !it.holed.is_empty() || it.chunks.start < self.intact.min(it.chunks.end)
+        })
+    }
+
+    /// What is now in each stored chunk that has lost a body, and `with_new` in each that has gained one.
+    /// They count as stored from now on.
+    pub(super) fn take_chunks(&mut self, with_new: bool) -> Vec<(u32, Vec<(EditId, Blob)>)> {
+        let stored = self.stored.as_mut().expect("the caller has checked");
+        let mut numbers = std::mem::take(&mut stored.holed);
+        numbers.extend(stored.chunks.start..self.intact.min(stored.chunks.end));
+        if let Some(grown) = stored.grown.take_if(|_| with_new) {
+            numbers.extend(grown.max(self.intact)..=self.open.0);
+            stored.chunks.end = self.open.0 + 1;
+        }
+        stored.chunks.start = self.intact;
+        let content = |number: u32| {
+            let first = self.held.partition_point(|it| it.chunk < number);
+            let rows = (self.held.range(first..)).take_while(|it| it.chunk == number);
+            let kept = rows.filter(|it| number >= self.intact && !it.is_removed && !it.uncached);
+            (number, kept.map(|it| (it.post, self.copy(it))).collect())
+        };
+        numbers.into_iter().map(content).collect()
+    }
+
+    /// The bodies of chunks that are stored.
+    pub(super) fn from_chunks(chunks: BTreeMap<u32, Vec<(EditId, Blob)>>) -> Self {
+        let mut all = Self {
+            intact: chunks.keys().next().copied().unwrap_or(0),
+            ..Self::default()
+        };
+        for (number, bodies) in chunks {
+            all.open = (number, 0);
+            for (post, bytes) in bodies {
+                all.open.1 += size_of::<EditId>() + bytes.len();
+                all.push(post, &bytes, false, number);
+            }
+        }
+        all.stored = Some(Stored {
+            chunks: all.intact..all.open.0 + 1,
+            ..Stored::default()
+        });
+        all
     }
 
     /// The row of a post's body.
@@ -182,13 +289,31 @@ impl Bodies {
         front[early].fill(0);
         back[late].fill(0);
         self.held[row].is_removed = true;
+        let chunk = self.held[row].chunk;
+        if let Some(stored) = self.stored.as_mut().filter(|it| it.chunks.contains(&chunk)) {
+            stored.holed.insert(chunk);
+        }
         self.bytes -= Self::cost(self.held[row].size as usize);
     }
 
     /// Begins anew once removed bodies take half as much as the others.
     fn close_gaps(&mut self) {
         if self.contents.len() + self.held.len() * OVERHEAD_BYTES > self.bytes + self.bytes / 2 {
-            self.put_behind(Self::default());
+            self.rebuild();
+        }
+    }
+
+    /// Moves the bodies to new memory. Each stays in its chunk.
+    fn rebuild(&mut self) {
+        let new = Self {
+            open: self.open,
+            intact: self.intact,
+            stored: self.stored.take(),
+            ..Self::default()
+        };
+        let old = std::mem::replace(self, new);
+        for held in old.held.iter().filter(|held| !held.is_removed) {
+            self.push(held.post, &old.copy(held), held.uncached, held.chunk);
         }
     }
 
@@ -209,10 +334,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_holds_what_a_plain_list_would_in_bounded_memory() {
+    fn it_holds_what_a_plain_list_would_in_bounded_memory_and_stores_nothing_else() {
         const MAX_BYTES: usize = 20_000;
         let (mut rng, mut bodies) = (SmallRng::seed_from_u64(1), Bodies::default());
         let mut list = Vec::<(EditId, Blob, bool)>::new();
+        let mut disk = BTreeMap::new();
+        bodies.store_anew();
         for step in 0..20_000 {
             let post = EditId([rng.random_range(0..200); 28]);
             match rng.random_range(0..100) {
@@ -248,6 +375,26 @@ mod tests {
             let cacheable = list.iter().filter(|it| !it.2);
             assert!((bodies.cacheable()).eq(cacheable.map(|it| (it.0, it.1.clone()))));
             assert!(bodies.contents.capacity() < 2 * MAX_BYTES);
+
+            // The disk is brought up to date now and then, and loses what is dropped at other times.
+            let with_new = rng.random_ratio(1, 20);
+            if with_new || rng.random_ratio(1, 3) {
+                if with_new || bodies.has_lost_stored() {
+                    disk.extend(bodies.take_chunks(with_new));
+                }
+                disk.retain(|_, chunk| !chunk.is_empty());
+                let held = Vec::from_iter(bodies.cacheable());
+                let stored = Vec::from_iter(disk.values().flatten().cloned());
+                assert!(stored.iter().all(|it| held.contains(it)), "{step}");
+                if with_new {
+                    let left_out = held.strip_suffix(&stored[..]).expect("only the oldest");
+                    assert!(left_out.iter().map(|it| it.1.len()).sum::<usize>() < CHUNK_BYTES);
+                }
+                if rng.random_ratio(1, 500) {
+                    bodies = Bodies::from_chunks(disk.clone());
+                    list = stored.into_iter().map(|it| (it.0, it.1, false)).collect();
+                }
+            }
         }
     }
 }

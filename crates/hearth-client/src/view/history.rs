@@ -58,6 +58,11 @@ impl History {
         Some(tree.root())
     }
 
+    pub(crate) fn size_bytes(&self) -> usize {
+        let leaves = self.stretches.iter().map(|(_, leaves)| leaves.capacity());
+        leaves.sum::<usize>() * size_of::<Hash>()
+    }
+
     /// The tree of every entry so far.
     pub(crate) fn tree(&self) -> LogTree {
         self.tree.clone()

@@ -3,6 +3,7 @@
 mod bodies;
 mod history;
 mod pages;
+mod parts;
 mod recent;
 mod saved;
 
@@ -22,6 +23,7 @@ use hearth_core::{
 pub(crate) use self::bodies::Bodies;
 use self::history::History;
 use self::pages::Pages;
+pub use self::parts::Changes;
 use self::recent::Recent;
 use crate::Applied;
 
@@ -57,6 +59,8 @@ pub struct View {
     pub(crate) recent: Recent,
     /// The client lends these to the view that it follows. They are not saved with it.
     pub(crate) barred: Barred,
+    /// What the caller has on disk, if it came from this view.
+    pub(crate) stored: Option<parts::Stored>,
 }
 
 impl View {
@@ -78,6 +82,7 @@ impl View {
             bodies: Bodies::default(),
             recent: Recent::default(),
             barred: Barred::default(),
+            stored: None,
         }
     }
 
@@ -246,7 +251,22 @@ impl View {
     pub(crate) fn clear(&mut self) {
         (self.pages, self.bodies) = (Pages::at(self.seq), Bodies::default());
         (self.history, self.recent, self.began) = (None, Recent::default(), self.seq);
-        self.is_suspect = false;
+        (self.is_suspect, self.stored) = (false, None);
+    }
+
+    /// About how much memory it takes.
+    pub fn size_bytes(&self) -> usize {
+        let history = self.history.as_ref().map_or(0, History::size_bytes);
+        history + self.pages.size_bytes() + self.bodies.size_bytes() + self.recent.size_bytes()
+    }
+
+    /// Lets go of what is oldest, until it takes about `max_bytes`. Pages and bodies each keep half of
+    /// what the frames leave, or more if the other needs less.
+    pub(crate) fn shrink(&mut self, max_bytes: usize) {
+        self.recent.trim(max_bytes / 8);
+        let room = max_bytes - self.recent.size_bytes();
+        (self.pages).shrink(room - self.bodies.size_bytes().min(room / 2));
+        (self.bodies).shrink(room - self.pages.size_bytes().min(room / 2));
     }
 
     /// Begins anew from these pages.

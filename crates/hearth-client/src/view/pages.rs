@@ -49,6 +49,11 @@ impl Pages {
         self.held.iter().map(|(key, held)| (*key, &held.page))
     }
 
+    /// Each page, with a number that rises when it changes.
+    pub(crate) fn versions(&self) -> impl Iterator<Item = (PageKey, Seq, &Page)> {
+        (self.held.iter()).map(|(key, held)| (*key, held.changed, &held.page))
+    }
+
     /// The page, if it has not changed after `seq`.
     pub(crate) fn as_of(&self, key: PageKey, seq: Seq) -> Option<&Page> {
         let held = self.held.get(&key).filter(|held| held.changed <= seq);
@@ -149,17 +154,68 @@ impl Pages {
         if self.held.len() <= max {
             return;
         }
+        let mut loose = self.loose();
+        loose.truncate(loose.len().saturating_sub(max - max / 4));
+        loose.into_iter().for_each(|key| _ = self.let_go(key));
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        let pages = self.held.values().map(|held| size_bytes(&held.page));
+        pages.sum::<usize>() + self.tail.len() * size_of::<Entry>()
+    }
+
+    /// Lets go of the least recently used, until about `max_bytes` are left. Pages of members go last,
+    /// since peers are known by them while the host is away.
+    pub(crate) fn shrink(&mut self, max_bytes: usize) {
+        let excess = (self.tail.len()).saturating_sub(max_bytes / 4 / size_of::<Entry>());
+        if let Some(last) = excess.checked_sub(1) {
+            self.raise_floor(self.tail[last].seq);
+        }
+        let (mut loose, mut bytes) = (self.loose(), self.size_bytes());
+        loose.sort_by_key(|key| matches!(key, PageKey::Members(_)));
+        for key in loose {
+            if bytes > max_bytes {
+                bytes -= size_bytes(&self.let_go(key));
+            }
+        }
+        self.tail.shrink_to_fit();
+        self.held.shrink_to_fit();
+    }
+
+    /// The pages that may go, least recently used first.
+    fn loose(&self) -> Vec<PageKey> {
         let loose = (self.held.iter())
             .filter(|(key, _)| !matches!(key, PageKey::Core | PageKey::Count(_)))
             .map(|(key, held)| ((held.used, key.path()), *key));
         let mut loose: Vec<_> = loose.collect();
         loose.sort_unstable_by_key(|(age, _)| *age);
-        loose.truncate(loose.len().saturating_sub(max - max / 4));
-        for (_, key) in loose {
-            let held = self.held.remove(&key).expect("just listed");
-            self.raise_floor(held.changed);
-        }
+        loose.into_iter().map(|(_, key)| key).collect()
     }
+
+    fn let_go(&mut self, key: PageKey) -> Page {
+        let held = self.held.remove(&key).expect("just listed");
+        self.raise_floor(held.changed);
+        held.page
+    }
+}
+
+/// About how much memory a page takes. Rows that own strings or lists count twice.
+fn size_bytes(page: &Page) -> usize {
+    fn room<T>(rows: &Vec<T>) -> usize {
+        rows.capacity() * size_of::<T>()
+    }
+    let rows = match page {
+        Page::Core(core) => size_of_val(&**core) + 2 * (room(&core.channels) + room(&core.roles)),
+        Page::Count(_) => 0,
+        Page::Members(rows) => room(rows),
+        Page::Timeline(rows) => room(rows),
+        Page::Reactors(rows) => room(rows),
+        Page::AuditIndex(rows) => room(rows),
+        Page::Marks(rows) => 2 * room(rows),
+        Page::Names(rows) => 2 * room(rows),
+        Page::Audit(rows) => 2 * room(rows),
+    };
+    rows + 2 * size_of::<(PageKey, Held)>()
 }
 
 /// An empty page. A channel that has filled one timeline page will fill the next, so that gets all

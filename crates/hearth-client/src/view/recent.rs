@@ -1,15 +1,21 @@
 //! The newest frames of a view, with the host's signatures and without bodies, for peers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use hearth_core::{Frame, Section};
 use serde::{Deserialize, Serialize};
+
+/// How many frames are stored together.
+const STRETCH_FRAMES: u64 = 8;
 
 /// Frames that follow one another without a gap, up to the view's number.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Recent {
     pub(crate) frames: VecDeque<Frame>,
     bytes: usize,
+    /// How many have left.
+    #[serde(skip)]
+    pub(super) passed: u64,
 }
 
 impl Recent {
@@ -25,11 +31,29 @@ impl Recent {
         let sections = frame.sections.iter().map(bare).collect();
         self.bytes += cost(frame);
         self.frames.push_back(Frame { header, sections });
+        self.trim(max_bytes);
+    }
+
+    pub(super) fn trim(&mut self, max_bytes: usize) {
         while self.bytes > max_bytes
             && let Some(oldest) = self.frames.pop_front()
         {
             self.bytes -= cost(&oldest);
+            self.passed += 1;
         }
+    }
+
+    pub(super) fn size_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The frames that are stored together, by a number that they keep.
+    pub(super) fn stretches(&self) -> BTreeMap<u64, Vec<&Frame>> {
+        let mut stretches = BTreeMap::<_, Vec<_>>::new();
+        for (number, frame) in (self.passed..).zip(&self.frames) {
+            (stretches.entry(number / STRETCH_FRAMES).or_default()).push(frame);
+        }
+        stretches
     }
 }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{History, Pages, Recent, View};
 
 #[derive(Serialize, Deserialize)]
-struct Saved {
+pub(super) struct Saved {
     v: u8,
     group: GroupId,
     host: Option<PublicKey>,
@@ -26,9 +26,26 @@ struct Saved {
     to_regain: Vec<PageKey>,
     channels: Option<Vec<ChannelNo>>,
     log: Option<LogTree>,
-    pages: Vec<(PageKey, Blob)>,
+    pub(super) pages: Vec<(PageKey, Blob)>,
     bodies: Vec<(EditId, Blob)>,
     recent: Recent,
+    /// If the pages, bodies and frames are [apart](super::parts): the sum of their hashes, and how many frames have left.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) parts: Option<(u64, u64)>,
+}
+
+/// `content` behind its hash.
+pub(super) fn hashed(content: &[u8]) -> Vec<u8> {
+    [&Hash::of(&[content]).0, content].concat()
+}
+
+/// What [`hashed`] was given.
+pub(super) fn unhashed(bytes: &[u8]) -> Result<&[u8], Invalid> {
+    let parts = bytes.split_first_chunk();
+    let sound = parts.filter(|(hash, content)| Hash(**hash) == Hash::of(&[content]));
+    Ok(sound
+        .ok_or(Invalid::Mismatch("the hash of a saved view"))?
+        .1)
 }
 
 impl View {
@@ -50,7 +67,17 @@ impl View {
         let pages = self.pages().map(|(key, page)| (key, page.encode().into()));
         let mut pages: Vec<(PageKey, Blob)> = pages.collect();
         pages.sort_unstable_by_key(|(key, _)| key.path());
-        let saved = cbor::encode(&Saved {
+        hashed(&cbor::encode(&Saved {
+            pages,
+            bodies: self.bodies.cacheable().collect(),
+            recent: self.recent.clone(),
+            ..self.head()
+        }))
+    }
+
+    /// All but the pages, bodies and frames.
+    pub(super) fn head(&self) -> Saved {
+        Saved {
             v: FORMAT_VERSION,
             group: self.group,
             host: self.host,
@@ -62,19 +89,19 @@ impl View {
             to_regain: self.to_regain.clone(),
             channels: self.channels.clone(),
             log: self.history.as_ref().map(History::tree),
-            pages,
-            bodies: self.bodies.cacheable().collect(),
-            recent: self.recent.clone(),
-        });
-        [&Hash::of(&[&saved]).0, &saved[..]].concat()
+            pages: Vec::new(),
+            bodies: Vec::new(),
+            recent: Recent::default(),
+            parts: None,
+        }
     }
 
     /// Reads what [`View::save`] gave.
     pub fn restore(bytes: &[u8]) -> Result<Self, Invalid> {
-        let parts = bytes.split_first_chunk();
-        let sound = parts.filter(|(hash, saved)| Hash(**hash) == Hash::of(&[saved]));
-        let (_, saved) = sound.ok_or(Invalid::Mismatch("the hash of a saved view"))?;
-        let saved: Saved = cbor::decode(saved)?;
+        Self::from_saved(cbor::decode(unhashed(bytes)?)?)
+    }
+
+    pub(super) fn from_saved(saved: Saved) -> Result<Self, Invalid> {
         Invalid::known_version(saved.v)?;
         let mut view = Self {
             host: saved.host,

@@ -11,6 +11,7 @@ mod old_hosts;
 mod order;
 mod outbox;
 mod owing;
+mod parts;
 mod random;
 mod replay;
 mod sockets;

@@ -206,11 +206,10 @@ impl Link {
                     let (post, signer) = ((group, uri), None);
                     self.heed(Known { post, signer });
                 }
-                let followed = self.followed(group)?;
-                (followed.unsaved, followed.withdrawn) = (true, true);
+                self.followed(group)?.upkeep.change();
             }
             Event::Loaded { group } | Event::Bodies { group, .. } => {
-                self.followed(group)?.unsaved = true;
+                self.followed(group)?.upkeep.change();
             }
             Event::Fresh { group, .. } => {
                 self.heed_seal(group);
@@ -364,16 +363,17 @@ impl Link {
             }
         }
         if let Some(followed) = self.followed(group) {
-            (followed.unsaved, followed.problem) = (true, None);
-            followed.reshaped |= entries.iter().any(|applied| {
+            followed.problem = None;
+            let reshapes = |it: &Applied| {
                 matches!(
-                    applied.entry.effect,
+                    it.entry.effect,
                     Effect::Channel { .. } | Effect::Role { .. }
                 )
-            });
-            followed.withdrawn |= entries.iter().any(|Applied { entry, .. }| {
-                matches!(entry.effect, Effect::Hide { .. }) || entry.hides_all().is_some()
-            });
+            };
+            match entries.iter().any(reshapes) {
+                true => followed.upkeep.reshape(),
+                false => followed.upkeep.change(),
+            }
             followed.tell(News::Entries(entries.into(), last, Instant::now()));
         }
     }

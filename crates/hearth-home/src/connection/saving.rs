@@ -1,17 +1,18 @@
 //! Writing what the link learns to disk.
 //!
 //! Verdicts, standings and erasures are written at once, and with them any view that has new
-//! channels or roles; other views are written every second. Nothing here is the only copy: an edit
+//! channels or roles; other views are written as their [upkeep](crate::following::Upkeep) allows.
+//! Nothing here is the only copy: an edit
 //! whose verdict is lost in a crash is sent again and gets the same one, and a view goes on from
 //! wherever it was saved. A read has its view written before it is shown, so what a member saw
 //! never goes back, and a post that they saw retracted is off the disk.
 //!
 //! On a full disk only the notes are written, and a view that holds a withdrawn body is erased.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hearth_client::Changes;
 use hearth_client::peer::Parcel;
 use hearth_core::page::Channel;
 use hearth_core::wire::call::Readers;
@@ -24,16 +25,17 @@ use rusqlite::Connection;
 use super::Link;
 use crate::Error;
 use crate::api::KnownDevice;
+use crate::following::Wanted;
 use crate::home::Home;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
 use crate::store::retractions::{self, Known, Post};
 use crate::store::settings::{self, Host};
 use crate::store::sweeps::{self, Swept};
-use crate::store::{attestations, closings, journal, members, parcels, peers, records, returning};
-use crate::store::{false_epochs, resends, uploads, witnessed};
+use crate::store::{attestations, closings, members, parcels, peers, records, returning};
+use crate::store::{false_epochs, resends, uploads, views, witnessed};
 
-/// How often changed views are written, and how long to wait after the disk failed.
+/// How often the views are looked after, and how long to wait after the disk failed.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
 
 /// Something to write to disk.
@@ -104,9 +106,7 @@ pub(crate) enum Note {
 #[derive(Default)]
 struct Batch {
     notes: Vec<Note>,
-    views: Vec<(GroupId, Vec<u8>)>,
-    /// The groups among those whose old views hold a body that must leave the disk.
-    withdrawn: Vec<GroupId>,
+    views: Vec<(GroupId, Changes)>,
     retractions: Vec<Known>,
 }
 
@@ -134,11 +134,14 @@ impl Home {
         let mut period = tokio::time::interval(SAVE_PERIOD);
         period.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
-            let views = tokio::select! {
-                _ = period.tick() => true,
-                () = self.unsaved.notified() => false,
+            let wanted = tokio::select! {
+                _ = period.tick() => {
+                    self.link.lock().bound_memory();
+                    Wanted::Due
+                }
+                () = self.unsaved.notified() => Wanted::These(&[]),
             };
-            if let Err(error) = self.save_all(views).await {
+            if let Err(error) = self.save_with(wanted, true).await {
                 tracing::error!("{error}");
                 tokio::time::sleep(SAVE_PERIOD).await;
             }
@@ -148,27 +151,31 @@ impl Home {
     /// Writes the notes, and every changed view if `views`. What is carried for peers may have to
     /// wait for room.
     pub(crate) async fn save(&self, views: bool) -> Result<(), Error> {
-        self.save_with(|_| views, false).await
+        self.save_with(Wanted::all_if(views), false).await
     }
 
     /// The same, but it also fails unless what is carried for peers is on disk.
     pub(crate) async fn save_all(&self, views: bool) -> Result<(), Error> {
-        self.save_with(|_| views, true).await
+        self.save_with(Wanted::all_if(views), true).await
     }
 
     /// Writes the notes, and one group's view. On a failing disk the view is still shown.
     pub(crate) async fn save_view(&self, group: GroupId) {
-        self.save_views([group].into()).await;
+        if let Some(followed) = self.link.lock().followed(group) {
+            followed.upkeep.look_at();
+        }
+        self.save_views(vec![group]).await;
     }
 
     /// The same for several groups.
-    pub(crate) async fn save_views(&self, groups: HashSet<GroupId>) {
-        if let Err(error) = self.save_with(|id| groups.contains(&id), false).await {
+    pub(crate) async fn save_views(&self, mut groups: Vec<GroupId>) {
+        groups.sort_unstable();
+        if let Err(error) = self.save_with(Wanted::These(&groups), false).await {
             tracing::error!("{error}");
         }
     }
 
-    async fn save_with(&self, wanted: impl Fn(GroupId) -> bool, cargo: bool) -> Result<(), Error> {
+    async fn save_with(&self, wanted: Wanted<'_>, cargo: bool) -> Result<(), Error> {
         let _saving = self.saving.lock().await;
         let batch = Arc::new(self.link.lock().take_unsaved(&wanted));
         if batch.notes.is_empty() && batch.views.is_empty() && batch.retractions.is_empty() {
@@ -181,11 +188,12 @@ impl Home {
                 let (least, rest) = batch.split();
                 let written = self.db.write_urgently(move |db| least.write(db)).await;
                 let mut link = self.link.lock();
-                let written = written.inspect_err(|_| link.put_back(&batch))?;
+                let written = written.inspect_err(|_| link.put_back(&batch, false))?;
                 // Nobody is promised that a view is written unless they asked for it.
-                let is_missed =
-                    (cargo && !rest.notes.is_empty()) || rest.views.iter().any(|it| wanted(it.0));
-                link.put_back(&rest);
+                let is_wanted = |group| matches!(wanted, Wanted::Due) || wanted.names(group);
+                let is_missed = (cargo && !rest.notes.is_empty())
+                    || rest.views.iter().any(|it| is_wanted(it.0));
+                link.put_back(&rest, true);
                 (written, if is_missed { Err(error) } else { Ok(()) })
             }
         };
@@ -225,37 +233,24 @@ impl Link {
         self.notes.push(note);
     }
 
-    fn take_unsaved(&mut self, wanted: impl Fn(GroupId) -> bool) -> Batch {
-        let (mut views, mut withdrawn) = (Vec::new(), Vec::new());
-        for (&group, followed) in &mut self.groups {
-            if followed.unsaved
-                && (followed.reshaped || wanted(group))
-                && let Some(view) = self.connection.client().view(group)
-            {
-                (followed.unsaved, followed.reshaped) = (false, false);
-                views.push((group, view.save()));
-                withdrawn.extend(std::mem::take(&mut followed.withdrawn).then_some(group));
-            }
-        }
+    fn take_unsaved(&mut self, wanted: &Wanted) -> Batch {
+        let views = self.take_views(wanted);
         let parcels = self.cargo.changes().into_iter();
         (self.notes).extend(parcels.map(|(id, parcel)| Note::Parcel(id, parcel.map(Box::new))));
         let notes = std::mem::take(&mut self.notes);
         Batch {
             notes,
             views,
-            withdrawn,
             retractions: std::mem::take(&mut self.sweeps.heard),
         }
     }
 
-    fn put_back(&mut self, batch: &Batch) {
+    /// `has_erased` says whether the views that had a body to erase have been erased whole instead.
+    fn put_back(&mut self, batch: &Batch, has_erased: bool) {
         self.notes.splice(..0, batch.notes.iter().cloned());
         (self.sweeps.heard).splice(..0, batch.retractions.iter().copied());
-        for (group, _) in &batch.views {
-            if let Some(followed) = self.groups.get_mut(group) {
-                followed.unsaved = true;
-                followed.withdrawn |= batch.withdrawn.contains(group);
-            }
+        for (group, changes) in &batch.views {
+            self.keep_unwritten(*group, changes, has_erased && changes.erases);
         }
     }
 }
@@ -268,16 +263,15 @@ impl Batch {
             Note::Parcel(id, _) => Note::Parcel(*id, None),
             note => note.clone(),
         });
-        let lost = self.withdrawn.iter().map(|&group| Note::ViewLost(group));
+        let lost = (self.views.iter().filter(|it| it.1.erases)).map(|it| Note::ViewLost(it.0));
         let least = Self {
             notes: bare.chain(lost).collect(),
             ..Self::default()
         };
         let rest = Self {
             notes: self.notes.iter().filter(is_parcel).cloned().collect(),
-            views: self.views.iter().map(|it| (it.0, Vec::new())).collect(),
+            views: self.views.clone(),
             retractions: self.retractions.clone(),
-            ..Self::default()
         };
         (least, rest)
     }
@@ -336,7 +330,7 @@ impl Batch {
                 }
                 Note::Reshown(group, post) => uploads::renew(db, *group, *post)?,
                 Note::Revised(edit, post) => uploads::take_over(db, *edit, *post)?,
-                Note::ViewLost(group) => groups::erase_view(db, *group)?,
+                Note::ViewLost(group) => views::erase(db, *group)?,
                 Note::Retracted(group, uri) => sending.push(retract(db, *group, *uri)?),
                 Note::Swept(group, member, swept) => sweeps::put(db, *group, member, *swept)?,
                 Note::Revoked(member, key) => {
@@ -369,11 +363,8 @@ impl Batch {
                 sending.push(Sending::Unbar(post));
             }
         }
-        if !self.withdrawn.is_empty() {
-            journal::wipe_after_commit(db)?;
-        }
-        for (group, view) in &self.views {
-            groups::put_view(db, *group, view)?;
+        for (group, changes) in &self.views {
+            views::change(db, *group, changes)?;
         }
         Ok(sending)
     }

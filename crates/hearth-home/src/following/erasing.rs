@@ -31,8 +31,9 @@ impl Link {
         let was_held = self.client().bar(group, uri);
         let seq = self.client().view(group).map_or(0, |view| view.seq());
         if let Some(followed) = self.followed(group) {
-            followed.unsaved |= was_held;
-            followed.withdrawn |= was_held;
+            if was_held {
+                followed.upkeep.change();
+            }
             followed.tell(News::Erased(uri, seq));
         }
     }

@@ -7,6 +7,7 @@ mod door;
 mod erasing;
 mod files;
 mod news;
+mod upkeep;
 
 use std::ops::{Deref, DerefMut};
 
@@ -20,6 +21,7 @@ pub(crate) use self::erasing::Sweeps;
 pub(crate) use self::files::{Download, Files, Parts};
 use self::news::Audience;
 pub(crate) use self::news::News;
+pub(crate) use self::upkeep::{Upkeep, Wanted};
 use crate::api::Withdrawals;
 use crate::connection::{Link, Note};
 use crate::store::groups::Membership;
@@ -36,12 +38,7 @@ pub(crate) struct Followed {
     pub(crate) current: u64,
     /// Whether a post has waited in vain for the view since it was fresh, or the host was reached.
     pub(crate) was_awaited: bool,
-    /// Whether the view differs from the one on disk.
-    pub(crate) unsaved: bool,
-    /// Whether it differs in its channels or roles, which edits made offline will need to name.
-    pub(crate) reshaped: bool,
-    /// Whether it has dropped a body that must leave the disk.
-    pub(crate) withdrawn: bool,
+    pub(crate) upkeep: Upkeep,
     audience: Option<Audience>,
 }
 
@@ -79,7 +76,7 @@ impl Followed {
     /// The view began anew at the entry `seq`.
     pub(crate) fn reset(&mut self, seq: Seq) {
         self.audience.iter_mut().for_each(|it| it.jumped(seq));
-        (self.unsaved, self.reshaped, self.withdrawn) = (true, true, true);
+        self.upkeep.reshape();
         self.began_anew();
         self.tell(News::Changed);
     }
@@ -248,7 +245,9 @@ impl Link {
     /// Asks the host to confirm the view as of now, for a member who wants to read it. It is
     /// confirmed once [`Followed::current`] reaches the ticket returned.
     pub(crate) fn ask(&mut self, group: GroupId, member: Did) -> u64 {
-        let followed = &mut self.groups.entry(group).or_default().subscription;
+        let followed = self.groups.entry(group).or_default();
+        followed.upkeep.look_at();
+        let followed = &mut followed.subscription;
         let seat = followed.seats.entry(member).or_default();
         if followed.reader.is_none() || followed.problem.is_some() {
             seat.refused = false;
@@ -273,6 +272,7 @@ impl Link {
             if client.unfollow(group).is_some_and(|view| view.seq() > 0) {
                 self.notes.push(Note::ViewLost(group));
             }
+            followed.upkeep.lose();
             followed.tell(News::Changed);
         }
     }
@@ -298,7 +298,8 @@ impl Link {
         if let Some(followed) = self.groups.get_mut(&group)
             && client.view(group).and_then(View::core).is_none()
         {
-            (followed.reader, followed.unsaved, followed.reshaped) = (None, true, true);
+            followed.reader = None;
+            followed.upkeep.reshape();
             // Only the other server says which entries that view has skipped.
             for member in self.seated(group) {
                 self.shut_out(group, member);

@@ -29,9 +29,21 @@ pub(crate) enum News {
     Changed,
 }
 
+impl News {
+    fn size_bytes(&self) -> usize {
+        let of = |it: &Applied| size_of::<Applied>() + it.body.as_ref().map_or(0, |it| it.len());
+        match self {
+            Self::Entries(entries, ..) => entries.iter().map(of).sum(),
+            _ => 0,
+        }
+    }
+}
+
 /// A group's listeners. It lasts only while there are any.
 pub(crate) struct Audience {
     sender: broadcast::Sender<News>,
+    /// The memory of each of the latest pieces of news, oldest first.
+    sizes: VecDeque<usize>,
     /// Each with its entry's number, and whether that made it or lifted it, oldest first.
     withdrawals: VecDeque<(Seq, (Withdrawal, bool))>,
     /// The posts that were erased here, each with the first entry that can have no text of it.
@@ -45,6 +57,7 @@ impl Audience {
     pub(crate) fn new(seq: Seq) -> Self {
         Self {
             sender: broadcast::Sender::new(FRAMES),
+            sizes: VecDeque::new(),
             withdrawals: VecDeque::new(),
             erased: VecDeque::new(),
             listed_after: seq,
@@ -73,7 +86,23 @@ impl Audience {
             }
             News::Changed => {}
         }
+        if self.sizes.len() == FRAMES {
+            self.sizes.pop_front();
+        }
+        self.sizes.push_back(news.size_bytes());
         self.sender.send(news).is_ok()
+    }
+
+    /// The memory of the news that the slowest listener has yet to take.
+    pub(crate) fn waiting_bytes(&self) -> usize {
+        self.sizes.iter().rev().take(self.sender.len()).sum()
+    }
+
+    /// Has slow listeners skip the oldest news until `max_bytes` wait, as if more frames had come. Returns
+    /// what waits then.
+    pub(crate) fn shrink(&mut self, max_bytes: usize) -> usize {
+        while self.waiting_bytes() > max_bytes && self.tell(News::Changed) {}
+        self.waiting_bytes().min(max_bytes)
     }
 
     /// The view began anew at `seq`, and nothing is known of the entries on the way there.

@@ -1,4 +1,4 @@
-//! The groups that the members here have to do with, and the saved views of them.
+//! The groups that the members here have to do with.
 
 use std::collections::HashMap;
 
@@ -6,10 +6,8 @@ use hearth_core::page::Channel;
 use hearth_core::{Did, EditId, GroupId, Place, Seq, Standing, cbor};
 use rusqlite::{Connection, Row};
 
-use super::{damaged, did, execute, rows, slots};
+use super::{damaged, did, execute, rows};
 use crate::Error;
-
-const DELETE_VIEW: &str = "DELETE FROM views WHERE grp = ? RETURNING slot, size";
 
 /// Where a member here stands with a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -153,24 +151,6 @@ pub(crate) fn last_names(db: &Connection, member: &Did) -> Result<HashMap<GroupI
         Ok((GroupId(row.get(0)?), row.get(1)?))
     })?;
     Ok(names.into_iter().collect())
-}
-
-/// A group's saved view.
-pub(crate) fn view(db: &Connection, group: GroupId) -> Result<Option<Vec<u8>>, Error> {
-    let sql = "SELECT substr(bytes, 1, size) FROM views JOIN slots USING (slot) WHERE grp = ?";
-    Ok(rows(db, sql, [group.0], |row| Ok(row.get(0)?))?.pop())
-}
-
-/// Saves a group's view in place of the one before, of which the journal may keep a copy.
-pub(crate) fn put_view(db: &Connection, group: GroupId, state: &[u8]) -> Result<(), Error> {
-    slots::vacate(db, DELETE_VIEW, [group.0])?;
-    let row = (group.0, slots::fill(db, state)?, state.len());
-    execute(db, "INSERT INTO views VALUES (?, ?, ?)", row).map(drop)
-}
-
-/// Erases a group's view, and the bodies in it.
-pub(crate) fn erase_view(db: &Connection, group: GroupId) -> Result<(), Error> {
-    slots::erase(db, DELETE_VIEW, [group.0])
 }
 
 fn membership(row: &Row) -> Result<Membership, Error> {

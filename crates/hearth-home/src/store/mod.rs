@@ -41,6 +41,7 @@ pub(crate) mod sweeps;
 #[cfg(test)]
 mod tests;
 pub(crate) mod uploads;
+pub(crate) mod views;
 pub(crate) mod web;
 pub(crate) mod witnessed;
 

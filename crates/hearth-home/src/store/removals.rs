@@ -6,7 +6,7 @@
 use hearth_core::{Did, GroupId, PublicKey};
 use rusqlite::Connection;
 
-use super::{did, execute, groups, rows, slots, witnessed};
+use super::{did, execute, rows, slots, views, witnessed};
 use crate::Error;
 
 /// The tables with a row for an edit's `id`.
@@ -96,7 +96,7 @@ fn erase(db: &Connection, member: &Did) -> Result<(), Error> {
         }
     }
     theirs_alone.into_iter().try_for_each(|group| {
-        groups::erase_view(db, group)?;
+        views::erase(db, group)?;
         witnessed::forget(db, group)
     })
 }

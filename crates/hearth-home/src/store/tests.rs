@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{Database, groups, journal, records};
+use super::{Database, records, views};
 use crate::Error;
 
 const GROUP: GroupId = GroupId([1; 20]);
@@ -125,11 +125,12 @@ async fn a_record_is_not_found_under_another_group_owner_or_post() {
 async fn saving_a_view_erases_the_one_before() {
     let (folder, db) = open();
     for (number, padding) in [(1, 10), (2, 100_000), (3, 90_000), (4, 10)] {
-        let view = record(number, padding).bytes;
-        let saved = db.write(move |db| {
-            groups::put_view(db, GROUP, &view)?;
-            journal::wipe_after_commit(db)
-        });
+        let changes = hearth_client::Changes {
+            is_whole: number % 2 == 0,
+            erases: true,
+            parts: [(vec![1], Some(record(number, padding).bytes.to_vec()))].into(),
+        };
+        let saved = db.write(move |db| views::change(db, GROUP, &changes));
         saved.await.unwrap();
         assert_eq!(marks_in(folder.path()), [number].into());
     }

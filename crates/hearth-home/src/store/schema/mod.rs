@@ -88,6 +88,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("11-pushes.sql"),
             // Programs that act for one member.
             include_str!("11-apps.sql"),
+            // Views that are stored in parts.
+            include_str!("11-view-parts.sql"),
         ],
     ),
 ];
