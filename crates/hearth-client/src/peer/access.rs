@@ -21,7 +21,7 @@ use crate::{Client, View};
 /// How long the host's word on a peer is relied on.
 const WORD_MS: u64 = 2_000;
 /// Questions to the host at once.
-const CALLS: usize = 16;
+const CALLS: usize = 64;
 /// The pages of members that every view holds, so that peers are known when the host is away.
 const WARM_PAGES: u32 = 32;
 /// The most groups that one side names.
@@ -122,16 +122,17 @@ impl<S: Site> Access<'_, S> {
 
     /// Where the peer stands with a group now.
     pub(super) async fn clearance(&mut self, group: GroupId) -> Clearance {
-        if !self.shared.contains(&group) {
+        let Some(place) = self.shared.iter().position(|it| *it == group) else {
             return Clearance::Outsider;
-        }
+        };
         let now_ms = self.site.with(|client, _| client.now_ms());
-        if self
-            .words
-            .get(&group)
-            .is_none_or(|(_, asked_ms)| asked_ms + WORD_MS < now_ms)
-        {
-            self.ask_host(&[group]).await;
+        let is_old = |group: &GroupId| {
+            (self.words.get(group)).is_none_or(|(_, asked_ms)| asked_ms + WORD_MS < now_ms)
+        };
+        if is_old(&group) {
+            // Groups are gone through in order, so the next ones share this round trip.
+            let next = self.shared[place..].iter().take(CALLS).copied();
+            self.ask_host(&Vec::from_iter(next.filter(is_old))).await;
         }
         // The view may be shared, and go on after the member here is shut out. So no more is given
         // than it held while they could still read it.

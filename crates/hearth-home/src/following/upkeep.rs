@@ -4,6 +4,8 @@
 //! else can be fetched again after a crash, so it waits until the disk has had a rest. All views share
 //! one rate of writing and one bound on memory. See `journal/view-parts.md`.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hearth_client::Changes;
@@ -27,6 +29,9 @@ const MEMORY_BYTES: usize = 80 << 20;
 /// For this long after a member has looked at a view, it gets as large a share as so many others.
 const LOOKED_AT: (Duration, usize) = (Duration::from_secs(10), 256);
 
+/// Counts the changes of all views, so that a group which is forgotten and followed again repeats no version.
+static CHANGES: AtomicU64 = AtomicU64::new(0);
+
 /// How one view stands with the disk and with memory.
 #[derive(Default)]
 pub(crate) struct Upkeep {
@@ -48,7 +53,7 @@ impl Upkeep {
     /// The view has changed.
     pub(crate) fn change(&mut self) {
         (self.unsaved, self.size_bytes) = (true, None);
-        self.version += 1;
+        self.version = CHANGES.fetch_add(1, Relaxed) + 1;
     }
 
     /// It has changed so that it must be written with the next verdict.

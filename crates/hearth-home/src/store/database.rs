@@ -54,6 +54,7 @@ impl Database {
         schema::upgrade(&mut db, format)?;
         db.execute_batch(&super::records::watch())?;
         db.execute_batch(super::stamps::WATCH)?;
+        db.execute_batch(super::searching::WATCH)?;
         db.execute_batch(journal::WATCH)?;
         let mut writer = Writer {
             db,

@@ -363,6 +363,22 @@ pub(crate) fn pending_in(
     select(db, sql, (author.as_str(), group.0))
 }
 
+/// The newest of those, or the newest before the one at a place, with its own place.
+pub(crate) fn pending_before(
+    db: &Connection,
+    author: &Did,
+    group: GroupId,
+    place: Option<i64>,
+) -> Result<Option<(i64, Stored)>, Error> {
+    let sql = format!(
+        "SELECT run, seq, reason, cause, refusal, place, unchaining, private, guards, {WITHHELD}
+         FROM edits INDEXED BY pending_edits
+         WHERE pending AND author = ? AND grp = ? AND place < ? ORDER BY place DESC LIMIT 1"
+    );
+    let params = (author.as_str(), group.0, place.unwrap_or(i64::MAX));
+    Ok(rows(db, &sql, params, |row| Ok((row.get(5)?, stored(row)?)))?.pop())
+}
+
 /// How many of a member's edits are pending.
 pub(crate) fn count_pending(db: &Connection, author: &Did) -> Result<u64, Error> {
     let sql = "SELECT count(*) FROM edits INDEXED BY pending_edits WHERE pending AND author = ?";

@@ -1,10 +1,28 @@
 //! Searching a member's own records. SQLite folds only ASCII, so it just hands them over in order.
 
-use hearth_core::{Did, GroupId};
+use hearth_core::{Did, EditId, GroupId};
 use rusqlite::Connection;
 
-use super::edits::{self, Stored};
+use super::edits;
 use crate::Error;
+
+/// Run at every start. The count is never on disk.
+pub(super) const WATCH: &str = "
+    CREATE TEMP TABLE searchable (version INTEGER);
+    INSERT INTO searchable VALUES (0);
+    CREATE TEMP TRIGGER pinned AFTER INSERT ON edits WHEN new.post NOT NULL
+        BEGIN UPDATE searchable SET version = version + 1; END;
+    CREATE TEMP TRIGGER recorded AFTER INSERT ON records
+        BEGIN UPDATE searchable SET version = version + 1; END;
+    CREATE TEMP TRIGGER unrecorded AFTER DELETE ON records
+        BEGIN UPDATE searchable SET version = version + 1; END;
+";
+
+/// A number that rises whenever a search might find something else.
+pub(crate) fn version(db: &Connection) -> Result<u64, Error> {
+    let mut statement = db.prepare_cached("SELECT version FROM searchable")?;
+    Ok(statement.query_row([], |row| row.get(0))?)
+}
 
 /// A member's newest edits whose records `fit`, newest first, after skipping some.
 pub(crate) fn with_records(
@@ -13,7 +31,7 @@ pub(crate) fn with_records(
     group: Option<GroupId>,
     fit: impl Fn(&[u8]) -> bool,
     (skip, limit): (u32, usize),
-) -> Result<Vec<Stored>, Error> {
+) -> Result<Vec<EditId>, Error> {
     let sql = "SELECT place, substr(bytes, 1, size) FROM edits INDEXED BY edits_by_author
                CROSS JOIN records AS r CROSS JOIN slots USING (slot)
                WHERE author = ?1 AND (?2 IS NULL OR edits.grp = ?2)
@@ -34,7 +52,7 @@ pub(crate) fn with_records(
             let own = stored.record(db)?;
             match own.is_some_and(|own| *own.bytes == version || fit(&own.bytes)) {
                 true if skipped < skip => skipped += 1,
-                true => found.push(stored),
+                true => found.push(stored.id()),
                 false => {}
             }
         }

@@ -5,7 +5,9 @@ use std::collections::HashSet;
 use hearth_client::View;
 use hearth_core::wire::call::BodyRef;
 use hearth_core::wire::{PostStatus, PostView};
-use hearth_core::{Action, Blob, ChannelNo, Did, GroupId, PageKey, PostAt, Record, cbor, limits};
+use hearth_core::{
+    Action, Blob, ChannelNo, Did, EditId, GroupId, PageKey, PostAt, Record, cbor, limits,
+};
 use rusqlite::Connection;
 
 use super::CONFIRM_PATIENCE;
@@ -39,16 +41,20 @@ impl Home {
         let limit = limit.min(PAGE_ITEMS as u32);
         let group = self.group_named(member, &request.group).await?;
         // The outbox is read first, so a post that is saved meanwhile is in one list or the other.
+        let known = self.outlook(member, group).await?;
+        let likely = known.and_then(|it| Some(channel_in(&it, &request.channel).ok()?.id));
         let did = member.did;
-        let mut own = self
-            .db
-            .read(move |db| pending_posts(db, &did, group))
-            .await?;
+        let pending_in =
+            |channel| (self.db).read(move |db| pending_posts(db, (&did, group), channel, limit));
+        let mut own = pending_in(likely).await?;
         let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
         let Some(outlook) = self.outlook(member, group).await? else {
             return Err(self.unseen(visit));
         };
         let channel = channel_in(&outlook, &request.channel)?.id;
+        if likely != Some(channel) {
+            own = pending_in(Some(channel)).await?;
+        }
         let number = {
             let mut link = self.link.lock();
             let core = link.view_for(group, &member.did).and_then(View::core);
@@ -72,13 +78,8 @@ impl Home {
             },
         };
         let shown: HashSet<_> = posts.iter().map(|post| post.uri.post).collect();
-        own.retain(|(stored, _)| {
-            let here =
-                matches!(stored.edit.action, Action::Post { channel: to, .. } if to == channel);
-            here && !shown.contains(&stored.id())
-        });
-        let newest = own.drain(own.len().saturating_sub(limit as usize)..);
-        let pending = newest.map(|(stored, body)| PendingPost {
+        own.retain(|(stored, _)| !shown.contains(&stored.id()));
+        let pending = own.into_iter().rev().map(|(stored, body)| PendingPost {
             edit: self.link.lock().state_of(&stored),
             text: text_of(&body).unwrap_or_default(),
             attachments: FileInfo::all_of(Some(&body)),
@@ -188,15 +189,21 @@ impl Home {
     }
 }
 
-/// A member's posts to a group that have no verdict, each with its newest record.
+/// A member's newest posts to a channel that have no verdict, newest first, each with its newest record.
 fn pending_posts(
     db: &Connection,
-    author: &Did,
-    group: GroupId,
+    (author, group): (&Did, GroupId),
+    channel: Option<EditId>,
+    limit: u32,
 ) -> Result<Vec<(Stored, Blob)>, Error> {
-    let mut found = Vec::new();
-    for stored in edits::pending_in(db, author, group)? {
-        if let (Action::Post { .. }, Some(uri)) = (&stored.edit.action, stored.uri()) {
+    let (mut found, mut before) = (Vec::new(), None);
+    while let Some(channel) = channel.filter(|_| found.len() < limit as usize)
+        && let Some((place, stored)) = edits::pending_before(db, author, group, before)?
+    {
+        before = Some(place);
+        let is_here =
+            matches!(stored.edit.action, Action::Post { channel: to, .. } if to == channel);
+        if let Some(uri) = stored.uri().filter(|_| is_here) {
             let newest = edits::of_post(db, &uri)?.into_iter().rfind(Stored::stands);
             let record = newest
                 .map(|newest| newest.record(db))

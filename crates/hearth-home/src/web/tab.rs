@@ -5,11 +5,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hearth_core::{Did, GroupId};
+use hearth_core::{Did, EditId, GroupId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::gather::{Found, Reading, Sweep};
+use super::gather::{Found, Matches, Query, Reading, Sweep};
 use crate::Error;
 use crate::connection::Link;
 use crate::home::Home;
@@ -24,10 +24,33 @@ pub(super) struct Tab {
     pub(super) reading: Reading,
     pub(super) mentions: Mutex<HashMap<GroupId, Found>>,
     pub(super) sweep: Mutex<Sweep>,
+    /// What a search found in one version of a group's view.
+    pub(super) view_matches: Latest<(GroupId, Query, Option<u64>), Matches>,
+    /// What it found in one version of the member's records, after skipping some.
+    pub(super) own_matches: Latest<(Option<GroupId>, Query, u32, u64), Vec<EditId>>,
     /// The group that is open, if the member has had a lasting tie to it meanwhile.
     kept: Mutex<Option<GroupId>>,
     fetches: Mutex<HashMap<String, Fetch>>,
     fetched: Arc<Notify>,
+}
+
+/// The answer to the latest question of one kind.
+pub(super) struct Latest<Q, A>(Mutex<Option<(Q, A)>>);
+
+impl<Q: PartialEq, A: Clone> Latest<Q, A> {
+    /// The answer to `question`, which is worked out `anew` only if the last one was another.
+    pub(super) async fn of(
+        &self,
+        question: Q,
+        anew: impl Future<Output = Result<A, Error>>,
+    ) -> Result<A, Error> {
+        if let Some((_, answer)) = self.0.lock().as_ref().filter(|it| it.0 == question) {
+            return Ok(answer.clone());
+        }
+        let answer = anew.await?;
+        *self.0.lock() = Some((question, answer.clone()));
+        Ok(answer)
+    }
 }
 
 /// The latest result of something that takes the network.
@@ -45,6 +68,8 @@ impl Tab {
             reading: Reading::new(home, did),
             mentions: Mutex::default(),
             sweep: Mutex::default(),
+            view_matches: Latest(Mutex::default()),
+            own_matches: Latest(Mutex::default()),
             kept: Mutex::default(),
             fetches: Mutex::default(),
             fetched: Arc::default(),

@@ -187,10 +187,22 @@ impl Look<'_> {
         query: &Query,
         skip: u32,
     ) -> Result<(Vec<OwnEdit>, Option<u32>), Error> {
-        let (did, query) = (self.me.did, query.clone());
-        let fit = move |body: &[u8]| query.matches(body);
+        let version = self.home.db.read(searching::version).await?;
+        let (did, words) = (self.me.did, query.clone());
+        let fit = move |body: &[u8]| words.matches(body);
         let page = move |db: &_| searching::with_records(db, &did, group, fit, (skip, FOUND));
-        let found = self.own(page).await?;
+        let asked = (group, query.clone(), skip, version);
+        let ids = self
+            .tab
+            .own_matches
+            .of(asked, self.home.db.read(page))
+            .await?;
+        let get = move |db: &_| {
+            ids.iter()
+                .filter_map(|id| edits::get(db, *id).transpose())
+                .collect()
+        };
+        let found = self.own(get).await?;
         let next = (found.len() == FOUND).then_some(skip.saturating_add(FOUND as u32));
         Ok((found, next))
     }

@@ -1,5 +1,5 @@
-//! Searching a view. It holds a few megabytes of text, so they are read through each time: an index
-//! would be one more copy for a retraction to erase.
+//! Searching a view. It holds a few megabytes of text, so they are read through whenever it has changed:
+//! an index would be one more copy for a retraction to erase.
 //!
 //! A [`Sweep`] goes through each channel's newest posts, and on request through older ones. They pass through
 //! the view, and the tab keeps only the places of those that match.
@@ -81,8 +81,8 @@ pub(in crate::web) struct Sweep {
     matches: Matches,
 }
 
-#[derive(Default)]
-struct Matches {
+#[derive(Clone, Default)]
+pub(in crate::web) struct Matches {
     places: BTreeMap<Reverse<Seq>, PostAt>,
     /// How many posts had their text at hand, or have none to show.
     searched: u64,
@@ -129,7 +129,14 @@ impl Group<'_> {
         let extents = Vec::from_iter(channels.iter().flatten().map(|it| self.extent(it.id)));
         let total = extents.iter().map(|it| Some(u64::from((*it)?.1))).sum();
         let extents = Vec::from_iter(extents.into_iter().flatten());
-        let mut matches = self.search_view(query).await;
+        let version = (self.look.home.link.lock().followed(self.id)).map(|it| it.upkeep.version());
+        let asked = (
+            self.id,
+            query.clone(),
+            version.filter(|_| channels.is_some()),
+        );
+        let anew = async { Ok(self.search_view(query).await) };
+        let mut matches = self.look.tab.view_matches.of(asked, anew).await?;
         let (is_sweeping, has_further) = {
             let sweep = &mut *self.look.tab.sweep.lock();
             let is_sweeping = self.sweep(sweep, query, &extents);
