@@ -1,6 +1,6 @@
 //! The running server: what every request shares.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures_util::future::try_join_all;
@@ -22,6 +22,8 @@ use crate::web::Site;
 
 /// A personal server.
 pub(crate) struct Home {
+    /// For work that must outlast its caller.
+    pub(crate) itself: Weak<Self>,
     pub(crate) db: Database,
     pub(crate) keys: KeyFiles,
     pub(crate) members: RwLock<Members>,
@@ -80,6 +82,7 @@ impl Home {
         }
         for group in link.group_ids() {
             link.follow(group, db.read(move |db| views::load(db, group)).await?);
+            link.bound_memory();
         }
         for (group, uri) in db.read(retractions::all).await? {
             link.erase(group, uri);
@@ -101,7 +104,8 @@ impl Home {
         for (record, stored) in pending.await? {
             link.send(&stored, record, true)?;
         }
-        Ok(Arc::new(Self {
+        Ok(Arc::new_cyclic(|itself| Self {
+            itself: itself.clone(),
             db,
             keys,
             members: RwLock::new(members),

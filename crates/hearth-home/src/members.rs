@@ -9,6 +9,7 @@ use crate::Error;
 use crate::api::{AddMember, Identity, Origin, Residents};
 use crate::home::Home;
 use crate::keys::{KeyFiles, Seed};
+use crate::store::prepared::Prepared;
 use crate::store::{Database, members};
 
 /// Members on one server.
@@ -24,12 +25,19 @@ pub(crate) struct Member {
     name: String,
     /// What this server signs with.
     pub(crate) device: Device,
-    /// Held from choosing what an edit builds on until it is in the outbox.
-    pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
+    /// Held from choosing what an edit builds on until it is in the outbox, or is staged here.
+    pub(crate) turn: Arc<tokio::sync::Mutex<Vec<Staged>>>,
     /// Held while their edits are fetched from another of their servers.
     pub(crate) intake: tokio::sync::Mutex<()>,
     /// Says that they have had a new edit or verdict.
     pub(crate) news: tokio::sync::watch::Sender<()>,
+}
+
+/// An edit that waits to share a sync with its member's next ones.
+pub(crate) struct Staged {
+    pub(crate) edit: Prepared,
+    /// Told whether it could be sent once it is stored, or `None` if it was not stored.
+    pub(crate) is_stored: tokio::sync::oneshot::Sender<Option<Result<(), Error>>>,
 }
 
 impl Member {

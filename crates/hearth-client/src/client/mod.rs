@@ -146,6 +146,14 @@ impl Client {
         (self.session.outbox).push(self.session.now_ms, device, queued, core)
     }
 
+    /// Gives an edit that `device` has drafted its place in its member's order, so that later drafts can follow
+    /// it while it is being stored. It must then be pushed before those are, or be [settled](Client::settle).
+    pub fn reserve(&mut self, device: &Device, group: GroupId, id: EditId, edit: &Edit) {
+        let (pair, signer) = ((group, device.author), (device.key.public(), true));
+        let core = core_of(&self.followers, Some(group));
+        self.session.outbox.expect(pair, (id, edit), signer, core);
+    }
+
     /// Says that a member has a pending edit which is yet to be pushed or carried here, such as one
     /// that another of their devices signed with `key`. It takes its place in the order of their
     /// edits now, and keeps it until this client hears its verdict or is told to

@@ -95,7 +95,7 @@ impl Home {
         let (did, is_last) = (member.did, matches!(items.last(), Some(Item::End {})));
         let checked = tokio::task::spawn_blocking(move || Checked::of(did, items)).await;
         let checked = checked.map_err(std::io::Error::other)??;
-        let _turn = member.turn.lock().await;
+        let _turn = self.turn(member).await;
         self.link.lock().assume_epoch(checked.epoch);
         self.save(false).await?;
         let edits = checked.edits.iter().map(|it| &it.stored);

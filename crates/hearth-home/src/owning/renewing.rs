@@ -35,7 +35,7 @@ impl Home {
     }
 
     async fn retract_again(&self, member: &Member, old: Stored) -> Result<(), Error> {
-        let _turn = member.turn.lock().await;
+        let _turn = self.turn(member).await;
         let uri = old.uri().expect("a retraction names a post");
         let all = self.db.read(move |db| edits::of_post(db, &uri)).await?;
         if !(all.iter()).any(|it| it.group == old.group && it.retracts().is_some()) {

@@ -120,7 +120,7 @@ impl Home {
         found: Vec<(GroupId, Traces)>,
     ) -> Result<Vec<EditState>, Error> {
         let (did, this) = (member.did, member.device.key.public());
-        let turn = member.turn.lock().await;
+        let turn = self.turn(member).await;
         let own = self.db.read(move |db| {
             Ok((
                 edits::newest(db, &did, None, None)?,
@@ -201,7 +201,7 @@ impl Home {
         member: &Member,
         DecideRetractions { sign, only }: DecideRetractions,
     ) -> Result<Outbox, Error> {
-        let (did, _turn) = (member.did, member.turn.lock().await);
+        let (did, _turn) = (member.did, self.turn(member).await);
         if !sign {
             self.db
                 .write(move |db| edits::dismiss_retractions(db, &did))

@@ -42,7 +42,7 @@ impl Home {
         let (did, key) = (member.did, request.key);
         let root = Device::root(self.root(member, request.phrase.as_deref())?.key());
         let sig = Device::revocation(&root.key, key);
-        let _turn = member.turn.lock().await;
+        let _turn = self.turn(member).await;
         let memberships = self.link.lock().memberships(&did);
         let mut made = self.revocations_made(member).await?;
         let done = reached(&made, &memberships);
@@ -103,7 +103,7 @@ impl Home {
 
     /// Repeats revocations in the groups that lack them. Returns whether all have their verdicts.
     pub(crate) async fn spread_revocations(&self, member: &Member) -> Result<bool, Error> {
-        let _turn = member.turn.lock().await;
+        let _turn = self.turn(member).await;
         let memberships = self.link.lock().memberships(&member.did);
         let joined = memberships.iter().filter(|it| it.standing.is_some());
         let groups: Vec<_> = joined.map(|it| it.group).collect();

@@ -235,7 +235,7 @@ impl Archive for Resident {
         epoch: Option<u32>,
         open: &BTreeSet<EditId>,
     ) -> io::Result<()> {
-        let (did, _turn) = (self.member.did, self.member.turn.lock().await);
+        let (did, _turn) = (self.member.did, self.home.turn(&self.member).await);
         self.home.link.lock().assume_epoch(epoch);
         let takes_back = |it: &Genuine| it.item.erased || it.action.class() == Class::Withdrawal;
         let is_urgent = edits.iter().all(takes_back);

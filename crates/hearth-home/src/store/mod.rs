@@ -23,6 +23,7 @@ pub(crate) mod offers;
 pub(crate) mod parcels;
 pub(crate) mod passkeys;
 pub(crate) mod peers;
+pub(crate) mod prepared;
 pub(crate) mod pushes;
 pub(crate) mod read_marks;
 pub(crate) mod records;

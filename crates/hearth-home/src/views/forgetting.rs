@@ -21,7 +21,7 @@ use crate::store::forgotten::{self, NO_SUCH_GROUP};
 impl Home {
     pub(crate) async fn forget_group(&self, member: &Member, group: &str) -> Result<Groups, Error> {
         let (group, did) = (self.group_named(member, group).await?, member.did);
-        let _turn = member.turn.lock().await;
+        let _turn = self.turn(member).await;
         self.visit(member, group, CONFIRM_PATIENCE).await?;
         let pending = self.db.read(move |db| edits::pending_in(db, &did, group));
         let pending = pending.await?;
@@ -87,7 +87,7 @@ impl Home {
             groups.entry(group).or_default().insert(id);
         }
         for (group, ids) in groups {
-            let _turn = member.turn.lock().await;
+            let _turn = self.turn(member).await;
             let is_unseen = {
                 let mut link = self.link.lock();
                 link.seat(group, &did)

@@ -57,18 +57,25 @@ impl Home {
 
     async fn write_in_turn(&self, member: &Member, request: WriteOnce) -> Result<Written, Error> {
         let fetched = self.fetch_for(member, &request).await;
-        let _turn = member.turn.lock().await;
         let WriteOnce {
             group,
             change,
             once,
         } = request;
+        let nonce = once.as_deref().map(resends::nonce_for);
+        let is_staged = match &change {
+            Change::Post { files, .. } => files.is_empty(),
+            change => matches!(change, Change::React { .. }),
+        };
+        let turn = match is_staged {
+            true => self.turn_to_stage(member, nonce).await,
+            false => self.turn(member).await,
+        };
         if let Some(once) = &once
             && let Some(written) = self.written_for(member, once).await?
         {
             return Ok(written);
         }
-        let nonce = once.as_deref().map(resends::nonce_for);
         let (mut secret, mut invitation, mut is_guess) = (None, None, false);
         let group = match (&change, group) {
             (Change::Found { profile }, _) => {
@@ -153,6 +160,10 @@ impl Home {
             true => {
                 let edit = self.prepare(&member.device, Some(group), composed.0)?;
                 self.accept(vec![Prepared { is_guess, ..edit }]).await?
+            }
+            false if is_staged => {
+                is_visible(&composed.0.action)?;
+                self.stage((member, turn), group, composed.0).await?
             }
             false => self.submit(member, group, composed).await?,
         };

@@ -88,7 +88,7 @@ impl Home {
             }
             return Ok(());
         };
-        let _turn = member.turn.lock().await;
+        let _turn = self.turn(&member).await;
         if !self.db.read(guesses::due).await?.contains(&id) {
             return Ok(());
         }
@@ -114,7 +114,7 @@ impl Home {
     ) -> Result<bool, Error> {
         let (copies, is_done) = self.copies_to_retract(member, group, uri).await?;
         for post in copies {
-            let _turn = member.turn.lock().await;
+            let _turn = self.turn(member).await;
             let retraction = writing(Action::Retract { post });
             self.submit(member, group, (retraction, Vec::new())).await?;
         }

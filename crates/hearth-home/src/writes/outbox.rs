@@ -121,7 +121,7 @@ impl Home {
     /// Stops showing a rejected edit as one that needs attention. Its text is kept. A lost one is
     /// abandoned first, since another device or a carrier could still deliver it.
     pub(crate) async fn dismiss(&self, member: &Member, id: EditId) -> Result<Done, Error> {
-        let (did, _turn) = (member.did, member.turn.lock().await);
+        let (did, _turn) = (member.did, self.turn(member).await);
         let found = self.db.read(move |db| {
             let is_new = !web::is_dismissed(db, id)?;
             Ok(edits::get(db, id)?.filter(|it| is_new && it.author == did && it.is_stranded()))

@@ -64,7 +64,7 @@ impl Home {
         {
             self.check_undelivered(member, stored.group, post).await?;
         }
-        let _turn = member.turn.lock().await;
+        let _turn = self.turn(member).await;
         let again = self.again_with(member, request, fetched).await?;
         if let Action::Found { profile, .. } = again.action() {
             let nonce = again.composed.0.resends.map(Nonce::of_copies);

@@ -60,6 +60,7 @@ mod status_page;
 mod stranded;
 mod thieves;
 mod thin_lines;
+mod thrift;
 mod undone;
 mod upgrading;
 mod whole_reads;
