@@ -2,18 +2,23 @@
 //!
 //! Only the time and size of each arrival are noted. Thousands of readers take gigabytes a second
 //! between them, and carrying that through a queue of the tool's own would cost two more copies.
+//! A task of its own notes them, so a delay begins when the bytes arrive, however busy their client is.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
-use tokio::time::{Instant, Sleep};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, Sleep, sleep};
 
 /// The bytes in flight, as far as the system allows. Thousands of readers share this machine's
 /// memory for sockets with the servers, as they would not in life, so it is no more than they need.
@@ -26,25 +31,68 @@ pub(super) fn set_window(socket: &TcpStream) {
 
 /// The receiving half of a link with a delay and no limit on its speed.
 pub(super) struct Held {
+    line: Arc<Mutex<Line>>,
+    watcher: AbortHandle,
+}
+
+struct Line {
     socket: OwnedReadHalf,
     one_way: Duration,
     /// When each arrival is due, and its unread bytes. An empty one marks the end of the stream.
     arrivals: VecDeque<(Instant, usize)>,
     noted_bytes: usize,
     ended: bool,
-    timer: Pin<Box<Sleep>>,
+    /// Whoever waits for the first to be due.
+    reader: Option<Waker>,
 }
 
 impl Held {
     pub(super) fn new(socket: OwnedReadHalf, one_way: Duration) -> Self {
         set_window(socket.as_ref());
-        Self {
+        let line = Arc::new(Mutex::new(Line {
             socket,
             one_way,
             arrivals: VecDeque::new(),
             noted_bytes: 0,
             ended: false,
-            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            reader: None,
+        }));
+        let watched = Arc::clone(&line);
+        let watch = async move {
+            let mut timer = pin!(sleep(Duration::ZERO));
+            poll_fn(|cx| watched.lock().watch(timer.as_mut(), cx)).await
+        };
+        let watcher = tokio::spawn(watch).abort_handle();
+        Self { line, watcher }
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.watcher.abort();
+    }
+}
+
+impl Line {
+    /// Wakes the reader whenever an arrival falls due. It never ends.
+    fn watch(&mut self, mut timer: Pin<&mut Sleep>, cx: &mut Context<'_>) -> Poll<()> {
+        if self.note_arrivals(cx).is_err() {
+            self.ended = true;
+            self.arrivals.push_back((Instant::now() + self.one_way, 0));
+        }
+        loop {
+            let now = Instant::now();
+            let due_count = self.arrivals.partition_point(|(due, _)| *due <= now);
+            if let Some(reader) = self.reader.take_if(|_| due_count > 0) {
+                reader.wake();
+            }
+            let Some(&(due, _)) = self.arrivals.get(due_count) else {
+                return Poll::Pending;
+            };
+            if timer.deadline() != due {
+                timer.as_mut().reset(due);
+            }
+            ready!(timer.as_mut().poll(cx));
         }
     }
 
@@ -78,17 +126,12 @@ impl AsyncRead for Held {
         cx: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let this = self.get_mut();
-        this.note_arrivals(cx)?;
-        let Some((due, unread_bytes)) = this.arrivals.front_mut() else {
+        let this = &mut *self.line.lock();
+        let first = this.arrivals.front_mut();
+        let Some((_, unread_bytes)) = first.filter(|(due, _)| *due <= Instant::now()) else {
+            this.reader = Some(cx.waker().clone());
             return Poll::Pending;
         };
-        if *due > Instant::now() {
-            if this.timer.deadline() != *due {
-                this.timer.as_mut().reset(*due);
-            }
-            ready!(this.timer.as_mut().poll(cx));
-        }
         let wanted_bytes = into.remaining().min(*unread_bytes);
         if wanted_bytes > 0 {
             let room = into.initialize_unfilled_to(wanted_bytes);

@@ -9,6 +9,7 @@ use hearth_core::Seq;
 
 use super::POLL;
 use super::home::{Heads, PersonalServer, SealedCopy};
+use super::lanes::Lanes;
 use super::shared::{Caller, Shared};
 use crate::clock::Micros;
 use crate::control::{Clients, Notice, Order, Residence};
@@ -25,6 +26,7 @@ type Handle = Rc<RefCell<PersonalServer>>;
 pub(super) struct Homes {
     shared: Rc<Shared>,
     people: Rc<People>,
+    lanes: Rc<Lanes>,
     homes: HashMap<Home, Handle>,
     porters: Vec<Handle>,
     /// The connected servers that wait to get their first views, and those that are getting them.
@@ -39,11 +41,13 @@ impl Homes {
             shared.briefing.seed,
             &shared.briefing.population,
         ));
-        let porter = |place| PersonalServer::start(shared, &people, Caller::Porter(place));
+        let lanes = Lanes::start();
+        let porter = |place| PersonalServer::start(shared, &people, &lanes, Caller::Porter(place));
         let porters = (0..PORTERS).map(porter).collect();
         Self {
             shared: Rc::clone(shared),
             people,
+            lanes,
             homes: HashMap::default(),
             porters,
             newcomers: Vec::new(),
@@ -145,7 +149,8 @@ impl Homes {
     }
 
     fn home(&mut self, home: Home) -> &Handle {
-        let start = || PersonalServer::start(&self.shared, &self.people, Caller::Home(home));
+        let start =
+            || PersonalServer::start(&self.shared, &self.people, &self.lanes, Caller::Home(home));
         self.homes.entry(home).or_insert_with(start)
     }
 

@@ -9,6 +9,7 @@ mod first_view;
 mod held;
 mod home;
 mod homes;
+mod lanes;
 mod pacer;
 mod reader;
 mod records;

@@ -63,7 +63,9 @@ impl PersonalServer {
     /// Submits another server's edit, unchanged.
     pub(in crate::worker) fn carry(&mut self, copy: SealedCopy) -> Result<()> {
         let (op, carrier) = (copy.op, Some(copy.duplicate.carrier));
+        let is_live = !copy.submission.backlog;
         for id in self.connection.client().carry(copy.submission)? {
+            self.live.extend(is_live.then_some(id));
             self.awaited.insert(
                 id,
                 Awaited {
@@ -125,6 +127,7 @@ impl PersonalServer {
             submission: seal_alone(&device, &queued),
         });
         client.push(&device, queued)?;
+        self.live.extend((!setting.backlog).then_some(id));
 
         // A revision of one that is then dropped would wait for it for ever.
         if let Some((post, _)) = revises.filter(|_| !op.may_refuse) {
@@ -221,6 +224,7 @@ impl PersonalServer {
         let Some(awaited) = self.awaited.remove(&id) else {
             return;
         };
+        self.live.remove(&id);
         if let Some((post, replaces)) = awaited.revises {
             let mut records = self.shared.records.borrow_mut();
             match fate {

@@ -12,12 +12,11 @@ mod storm;
 mod watcher;
 
 use std::cell::RefCell;
-use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use hearth_client::{Connection, Event, Reload, count};
 use hearth_core::wire::Want;
 use hearth_core::wire::call::{Body, BodyRef};
@@ -30,6 +29,7 @@ pub(super) use self::edits::SealedCopy;
 use self::resident::Resident;
 use self::storm::Storm;
 use super::dial::Meter;
+use super::lanes::{Lane, Lanes, Worker};
 use super::shared::{Caller, Shared};
 use crate::check::Record;
 use crate::clock::{self, Micros, SECOND};
@@ -59,6 +59,8 @@ pub(super) struct PersonalServer {
     /// The members whose bodies it offers, and whether each forbids caching.
     held: HashMap<Did, bool>,
     awaited: HashMap<EditId, Awaited>,
+    /// Those of them that are not backlog.
+    live: HashSet<EditId>,
     storm: Storm,
     resident: Option<Box<Resident>>,
     /// Whether the coordinator was last told that it has a connection.
@@ -72,6 +74,7 @@ impl PersonalServer {
     pub(super) fn start(
         shared: &Rc<Shared>,
         people: &Rc<People>,
+        lanes: &Rc<Lanes>,
         caller: Caller,
     ) -> Rc<RefCell<Self>> {
         let home = match caller {
@@ -91,6 +94,7 @@ impl PersonalServer {
             timer: Box::pin(tokio::time::sleep_until(Instant::now())),
             held: HashMap::default(),
             awaited: HashMap::default(),
+            live: HashSet::default(),
             storm: Storm::default(),
             resident: None,
             told_up: false,
@@ -104,8 +108,7 @@ impl PersonalServer {
             }
         }
         let server = Rc::new(RefCell::new(server));
-        let driven = Rc::clone(&server);
-        tokio::task::spawn_local(poll_fn(move |cx| driven.borrow_mut().poll(cx)));
+        lanes.spawn(server.clone());
         server
     }
 
@@ -192,24 +195,6 @@ impl PersonalServer {
         self.connection.client();
     }
 
-    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        while let Poll::Ready(event) = self.connection.poll_event(cx) {
-            self.on_event(event);
-        }
-        self.tend_sweeps(cx);
-        if let Err(error) = self.tend_cut(cx) {
-            self.shared.tell(&Notice::Unable(format!("{error:#}")));
-        }
-        if self.idle && self.timer.as_mut().poll(cx).is_ready() {
-            if self.texts_owed() == 0 {
-                self.link(false);
-            } else if !std::mem::replace(&mut self.is_paying, true) {
-                self.pay_now();
-            }
-        }
-        Poll::Pending
-    }
-
     fn on_event(&mut self, event: Event) {
         self.tell_link();
         if let (Event::Connected { .. }, Some(epoch)) = (&event, self.connection.peek().epoch()) {
@@ -261,5 +246,32 @@ impl PersonalServer {
         };
         let bodies = want.refs.iter().filter_map(find).collect();
         self.connection.client().supply(want.token, bodies);
+    }
+}
+
+impl Worker for PersonalServer {
+    fn lane(&self) -> Option<Lane> {
+        match self.linked && self.home.is_some() && self.live.is_empty() {
+            true if !self.connection.peek().is_connected() => Some(Lane::Connecting),
+            true if self.has_work() => Some(Lane::Bulk),
+            _ => None,
+        }
+    }
+
+    fn work(&mut self, cx: &mut Context<'_>) {
+        while let Poll::Ready(event) = self.connection.poll_event(cx) {
+            self.on_event(event);
+        }
+        self.tend_sweeps(cx);
+        if let Err(error) = self.tend_cut(cx) {
+            self.shared.tell(&Notice::Unable(format!("{error:#}")));
+        }
+        if self.idle && self.timer.as_mut().poll(cx).is_ready() {
+            if self.texts_owed() == 0 {
+                self.link(false);
+            } else if !std::mem::replace(&mut self.is_paying, true) {
+                self.pay_now();
+            }
+        }
     }
 }
