@@ -28,9 +28,10 @@ pub(crate) struct Session {
 
 impl Tls {
     pub(crate) fn new(resumption: Resumption) -> Result<Self> {
-        let own = rcgen::generate_simple_self_signed([NAME.to_owned()])?;
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let certificate = rcgen::CertificateParams::new([NAME.to_owned()])?.self_signed(&key)?;
         let mut roots = RootCertStore::empty();
-        roots.add(own.cert.der().clone())?;
+        roots.add(certificate.der().clone())?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let client = ClientConfig::builder_with_provider(provider.clone());
         let client = client
@@ -42,7 +43,7 @@ impl Tls {
         let server = server
             .with_safe_default_protocol_versions()?
             .with_no_client_auth();
-        let server = server.with_single_cert(vec![own.cert.into()], own.signing_key.into())?;
+        let server = server.with_single_cert(vec![certificate.into()], key.into())?;
         Ok(Self {
             server: server.into(),
             client: client.into(),

@@ -121,13 +121,12 @@ impl Layout {
 
 /// Writes one certificate for all these addresses into `folder`, with its key.
 pub(crate) fn certify(folder: &Path, ips: impl Iterator<Item = IpAddr>) -> Result<()> {
-    let made =
-        rcgen::generate_simple_self_signed(ips.map(|ip| ip.to_string()).collect::<Vec<_>>())?;
-    fs::write(folder.join(CERTIFICATE), made.cert.pem())?;
-    Ok(fs::write(
-        folder.join(KEY),
-        made.signing_key.serialize_pem(),
-    )?)
+    // The library's own choice is P-384, which costs a client several times as much to check.
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+    let names = Vec::from_iter(ips.map(|ip| ip.to_string()));
+    let certificate = rcgen::CertificateParams::new(names)?.self_signed(&key)?;
+    fs::write(folder.join(CERTIFICATE), certificate.pem())?;
+    Ok(fs::write(folder.join(KEY), key.serialize_pem())?)
 }
 
 /// What makes a node or a relay show the cluster's certificate.
