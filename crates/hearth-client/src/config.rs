@@ -11,7 +11,7 @@ pub struct Config {
     pub host: Option<PublicKey>,
     /// What [`Client::serial`](crate::Client::serial) last was. No older signing key is believed.
     pub serial: u32,
-    /// The server to try first. If absent, one is drawn.
+    /// The server to try first, before the others in their order. If absent, an order is drawn.
     pub first_server: Option<usize>,
     /// The most edits under one signature.
     pub run_edits: usize,

@@ -62,14 +62,13 @@ pub(crate) struct Session {
 impl Session {
     pub(crate) fn new(servers: usize, config: &Config) -> Self {
         let mut rng = SmallRng::seed_from_u64(config.seed);
-        let drawn = rng.random_range(0..servers.max(1));
         Self {
             now_ms: 0,
             host: config.host,
             signers: Signers::new(config.serial),
             hello: None,
             host_lacks_seals: false,
-            link: Link::new(servers, config.first_server.unwrap_or(drawn)),
+            link: Link::new(servers, config.first_server, &mut rng),
             flow: Flow::default(),
             outbox: Outbox::new(config),
             uplink: Uplink::new(false),

@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 
 use hearth_core::backoff::{Backoff, RetryBudget};
 use hearth_core::wire::{Beat, ClientMessage};
-use rand::{Rng, rngs::SmallRng};
+use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
 
 use self::attempt::Attempt;
 pub(crate) use self::current::Owed;
@@ -39,7 +39,7 @@ const HEDGE_REACHED: Backoff = Backoff::new(700, 8_000);
 const HEDGE_AFTER_TROUBLE: Backoff = Backoff::new(2_000, 8_000);
 /// The same, if it told that server that nobody waits for it.
 const HEDGE_PATIENT: Backoff = Backoff::new(10_000, 30_000);
-/// Up to this many servers are tried in their order.
+/// Up to this many servers are tried in turn.
 const FEW_SERVERS: usize = 5;
 /// The pause between rounds of attempts, which doubles twice with each. Within a round it is the first.
 const ROUND: Backoff = Backoff::new(20, 3_000);
@@ -82,6 +82,9 @@ pub(crate) struct Link {
     next_advice_ms: u64,
     escape: Escape,
     next_server: usize,
+    /// The step by which this client goes through the list. If all took the same, a lost server's crowd
+    /// would all go to its neighbour.
+    stride: usize,
     /// The servers that were dialled in this round. The others come first.
     tried: Vec<usize>,
     next_dial_ms: u64,
@@ -97,7 +100,9 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(servers: usize, first_server: usize) -> Self {
+    /// Given a `first_server`, it goes on from there in the list's order. Otherwise it draws its own.
+    pub(crate) fn new(servers: usize, first_server: Option<usize>, rng: &mut SmallRng) -> Self {
+        let drawn = rng.random_range(0..servers.max(1));
         Self {
             servers,
             wanted: false,
@@ -106,7 +111,8 @@ impl Link {
             advised: None,
             next_advice_ms: 0,
             escape: Escape::default(),
-            next_server: first_server,
+            next_server: first_server.unwrap_or(drawn),
+            stride: first_server.map_or_else(|| draw_stride(servers, rng), |_| 1),
             tried: Vec::new(),
             next_dial_ms: 0,
             failures: 0,
@@ -135,6 +141,7 @@ impl Link {
         self.drop_attempts();
         self.drop_advice();
         (self.servers, self.next_server) = (servers, rng.random_range(0..servers));
+        self.stride = draw_stride(servers, rng);
         if let Some(current) = &mut self.current {
             current.server = place;
         }
@@ -283,7 +290,7 @@ impl Link {
                 }
             }
         }
-        (self.next_server, self.next_dial_ms) = (attempt.server + 1, now_ms);
+        (self.next_server, self.next_dial_ms) = (attempt.server + self.stride, now_ms);
         self.current = Some(Current::new(now_ms, &attempt));
         Some(attempt.server)
     }
@@ -450,7 +457,7 @@ impl Link {
             // Neighbours in a long list may share a zone, and so fail together.
             self.next_server = match self.servers > FEW_SERVERS {
                 true => rng.random_range(0..self.servers),
-                false => server + 1,
+                false => server + self.stride,
             };
             self.next_dial_ms = now_ms + HEDGE.ms(self.hedge_doublings());
         }
@@ -513,7 +520,8 @@ impl Link {
     fn candidate(&self) -> Option<usize> {
         let spared = self.current.as_ref();
         let spared = spared.filter(|it| self.servers > 1 && !it.is_pinged);
-        let order = (0..self.servers).map(|step| (self.next_server + step) % self.servers);
+        let order =
+            (0..self.servers).map(|step| (self.next_server + step * self.stride) % self.servers);
         let mut free = order.filter(|&server| {
             spared.is_none_or(|it| it.server != server)
                 && self.hopeful_attempts().all(|it| it.server != server)
@@ -554,17 +562,51 @@ impl Link {
     }
 }
 
+/// A step that comes to each of so many servers before it comes to any again.
+fn draw_stride(servers: usize, rng: &mut SmallRng) -> usize {
+    let visits_all =
+        |stride: &usize| (1..servers).all(|steps| !(steps * stride).is_multiple_of(servers));
+    (1..servers).filter(visits_all).choose(rng).unwrap_or(1)
+}
+
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;
 
     use super::*;
 
+    fn in_order(servers: usize, seed: u64) -> (Link, SmallRng) {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        (Link::new(servers, Some(0), &mut rng), rng)
+    }
+
+    #[test]
+    fn a_lost_servers_clients_spread_over_the_others() {
+        let mut moves = [[0; 3]; 3];
+        for seed in 0..600 {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            let mut link = Link::new(3, None, &mut rng);
+            link.start();
+            let [from, to] = [0, 10_000].map(|now_ms| {
+                link.watch(now_ms, Owed::Nothing, true, &mut rng);
+                let socket = Socket(link.sockets);
+                let server = link.greeted(now_ms, socket).unwrap();
+                link.closed(now_ms + 6_000, socket, &mut rng);
+                server
+            });
+            moves[from][to] += 1;
+        }
+        for (from, to) in (0..9).map(|it| (it / 3, it % 3)) {
+            let expected = if from == to { 0..=0 } else { 70..=130 };
+            assert!(expected.contains(&moves[from][to]), "{moves:?}");
+        }
+    }
+
     #[test]
     fn a_silent_zone_of_a_long_list_is_not_tried_from_end_to_end() {
         let (servers, zone) = (30, 0..10);
         let dials_in_zone = |seed| {
-            let (mut link, mut rng) = (Link::new(servers, 0), SmallRng::seed_from_u64(seed));
+            let (mut link, mut rng) = in_order(servers, seed);
             link.start();
             let dialled = (0..).filter_map(|step| {
                 link.watch(step * HEDGE.first_ms, Owed::Nothing, true, &mut rng);
@@ -581,7 +623,7 @@ mod tests {
     #[test]
     fn the_one_working_server_is_found_among_frozen_and_dead_ones() {
         for seed in 0..200 {
-            let (mut link, mut rng) = (Link::new(7, 0), SmallRng::seed_from_u64(seed));
+            let (mut link, mut rng) = in_order(7, seed);
             link.start();
             let is_found = (0..15_000).step_by(20).any(|now_ms| {
                 link.watch(now_ms, Owed::Nothing, true, &mut rng);
@@ -604,7 +646,7 @@ mod tests {
     #[test]
     fn a_full_network_gets_one_handshake_from_a_client_that_waits() {
         const REACH_MS: u64 = 1_500;
-        let (mut link, mut rng) = (Link::new(3, 0), SmallRng::seed_from_u64(1));
+        let (mut link, mut rng) = in_order(3, 1);
         link.start();
         let (mut dialled, mut handshakes) = (Vec::new(), 0);
         for now_ms in (0..10_000).step_by(10) {
@@ -626,7 +668,7 @@ mod tests {
 
     #[test]
     fn a_long_list_that_is_all_silent_is_dialled_ever_less_often() {
-        let (mut link, mut rng) = (Link::new(30, 0), SmallRng::seed_from_u64(1));
+        let (mut link, mut rng) = in_order(30, 1);
         link.start();
         for now_ms in (0..60_000).step_by(100) {
             link.watch(now_ms, Owed::Nothing, true, &mut rng);
