@@ -6,7 +6,7 @@ use hearth_core::backoff::RetryBudget;
 
 use super::config::{CALM_MS, SILENCE_MS, SUSPICION};
 use super::packet::{Ailment, Fitness, Message};
-use super::trips::{RIVAL_SPEEDUP, SLOW_MS, Trip};
+use super::trips::{Trip, rival_ms};
 use crate::{NodeId, ShardId};
 
 /// The most messages that wait for a stalled disk. Further ones are dropped, as a link might.
@@ -125,7 +125,7 @@ impl Peers {
         let trips =
             || (self.all.keys()).filter_map(|node| Some((*node, self.trip(*node, now_ms)?)));
         let is_near_another = |trip: &Trip| {
-            let within_ms = (trip.took_ms / RIVAL_SPEEDUP).min(SLOW_MS - 1);
+            let within_ms = rival_ms(trip.took_ms);
             trips().any(|(other, _)| trip.reaches(other, within_ms))
         };
         trips().all(|(_, trip)| trip.is_slow() && trip.was_slow(now_ms))

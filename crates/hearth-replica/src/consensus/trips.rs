@@ -9,12 +9,16 @@ use serde::{Deserialize, Serialize};
 use super::config::BEAT_MS;
 use crate::NodeId;
 
-/// A trip that takes this long is slow. A follower's read takes two, and is then refused.
-pub(super) const SLOW_MS: u64 = 1_000;
-/// A node gives way only to nodes whose trips are this many times shorter, and not slow themselves. So an
-/// overload, which slows all lines, is no cause.
-pub(super) const RIVAL_SPEEDUP: u64 = 5;
-/// A line that has been slow for that long is remembered so for this long.
+/// A trip that takes this long is slow. A follower's read takes two, and may first wait for two others
+/// to end, so from about twice this it is refused.
+pub(super) const SLOW_MS: u64 = 400;
+/// A node gives way only to nodes whose lines are this many times quicker. So an overload, which slows
+/// all lines, is no cause.
+const RIVAL_SPEEDUP: u64 = 5;
+/// Their trips must also be shorter than this, or an election would take too long.
+const RIVAL_TRIP_MS: u64 = 1_000;
+/// A line that has been slow for this long is remembered so for the next.
+const SPELL_MS: u64 = 1_000;
 const MEMORY_MS: u64 = 10_000;
 /// No answer is awaited longer for a line's sake. A longer trip may show that the peer hears nothing.
 const LONGEST_MS: u64 = 10_000;
@@ -23,6 +27,11 @@ const LONGEST_MS: u64 = 10_000;
 /// waiting for a heartbeat, and adds nothing.
 pub(super) fn delay_ms(trip_ms: u64) -> u64 {
     trip_ms.saturating_sub(BEAT_MS).min(LONGEST_MS)
+}
+
+/// The longest trip between others for which a node with this trip gives way to them.
+pub(super) fn rival_ms(trip_ms: u64) -> u64 {
+    (BEAT_MS + delay_ms(trip_ms) / RIVAL_SPEEDUP).min(RIVAL_TRIP_MS - 1)
 }
 
 /// A packet's part in measuring.
@@ -54,7 +63,7 @@ impl Trip {
         self.took_ms = timing.echo_ms.map_or(0, |at| now_ms.saturating_sub(at));
         if !self.is_slow() {
             self.slow_since_ms = None;
-        } else if now_ms - *self.slow_since_ms.get_or_insert(now_ms) >= SLOW_MS {
+        } else if now_ms - *self.slow_since_ms.get_or_insert(now_ms) >= SPELL_MS {
             // One late packet shows only that a freeze or a cut has ended.
             self.remembered_until_ms = now_ms + MEMORY_MS;
         }

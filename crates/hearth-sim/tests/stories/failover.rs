@@ -187,7 +187,13 @@ fn slow_down_from(
 
 #[test]
 fn a_leader_behind_a_slow_line_gives_way_once_and_leads_again_when_that_is_mended() {
-    for (out_ms, in_ms) in [(600, 600), (3_000, 3_000), (0, 7_000), (7_000, 0)] {
+    for (out_ms, in_ms) in [
+        (250, 250),
+        (600, 600),
+        (3_000, 3_000),
+        (0, 7_000),
+        (7_000, 0),
+    ] {
         with_3_and_5(|cluster| {
             cluster.wait(3_000);
             // Of five, the next in line is as far away.

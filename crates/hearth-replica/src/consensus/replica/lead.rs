@@ -13,7 +13,7 @@ use crate::NodeId;
 use crate::consensus::host::Host;
 use crate::consensus::members::{ReplicaId, wanted_nodes};
 use crate::consensus::packet::{Ailment, Body, Fitness, Need, Notice, Standing};
-use crate::consensus::trips::{RIVAL_SPEEDUP, SLOW_MS, Trip};
+use crate::consensus::trips::{SLOW_MS, Trip, rival_ms};
 
 /// A hand-over, during which proposals wait, is called off after this long.
 const HAND_OVER_MS: u64 = 400;
@@ -220,7 +220,7 @@ impl Replica {
         let Some(own_ms) = self.majority_trip_ms(host).filter(|ms| *ms >= SLOW_MS) else {
             return false;
         };
-        let within_ms = (own_ms / RIVAL_SPEEDUP).min(SLOW_MS - 1);
+        let within_ms = rival_ms(own_ms);
         let is_fit = |id: ReplicaId| host.peers.fitness(id.node(), host.now_ms) > Fitness::Unfit;
         // A rival tells only of fit peers, and its word stands for one that is not heard here.
         let can_follow = |id: ReplicaId| {
