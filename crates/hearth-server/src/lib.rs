@@ -21,6 +21,7 @@ mod pass;
 mod priority;
 mod read;
 pub mod relay;
+mod schedule;
 mod server;
 mod session;
 mod spare;

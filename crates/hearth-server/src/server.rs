@@ -23,6 +23,7 @@ use crate::ops::cluster::{Guide, Steward};
 use crate::pass::Passes;
 use crate::priority::Priority;
 use crate::read::{Caller, Origin, Reads, Replicas, Source};
+use crate::schedule::Scheduler;
 use crate::session::{ForNodes, Guests, KeyWatch, LeapWatch, Session, UnservedWatch, xrpc};
 use crate::turns::Turns;
 
@@ -129,10 +130,11 @@ impl Running {
             config.behind_proxy,
         )?;
         listener.name_proxies(&config.proxy_urls, config.behind_proxy)?;
-        listener.spare = Some(node.spare.clone());
         let admin_listener = AdminListener::bind(config)?;
         let send_threads = SendThreads::start()?;
-        let turns = Turns::new(send_threads.handle().clone());
+        let scheduler = Scheduler::new(send_threads.handle().clone(), Some(node.spare.clone()));
+        listener.scheduler = Some(scheduler.clone());
+        let turns = Turns::new(scheduler);
         let bodies = Bodies::start(&node, config, turns.clone())?;
         let lookout = Lookout::start(&node);
         crate::ops::moved::listen(&node);

@@ -1,320 +1,195 @@
-//! One budget for all the work that can wait.
+//! What live edits leave for work that can wait.
 //!
-//! Heartbeats, live edits and frames take what they need. Everything else that can come by the
-//! thousand is a [`Chore`], and begins only against this budget. Nothing here knows how fast the
-//! machine, its disks or its network are. The budget grows while live work is on time and shrinks
-//! while it is late, wherever the shortage lies, so a wrong guess at a chore's cost changes only
-//! its share.
+//! Backlog is checked, replicated and applied by the same threads as live edits, so no priority can hold
+//! it back once it is let in. It is therefore paid for with time in which the node's cores were idle. The
+//! more it uses, the less is earned, so some is always left, whatever an edit costs on this machine. The
+//! idle time of calm is known before a storm begins, and so there is nothing to learn.
 //!
-//! Lateness is felt in three places: by a timer on the socket threads, by live commands that wait to
-//! be applied, and by live edits on their way through the replicas. `journal/one-budget.md` has the
-//! designs that lost.
+//! A thin network or a slow disk leaves the cores idle. It shows only in live edits that are late, and
+//! while they are, backlog keeps to its least share, and views and patient handshakes rest.
 
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hearth_client::count;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use rustix::time::{ClockId, clock_gettime};
 
-const TICK: Duration = Duration::from_millis(10);
-/// A chore can save up the whole budget of this many ticks.
-const SAVED_TICKS: f64 = 2.0;
-/// A wait is foretold from the budget of about this many.
-const USUAL_TICKS: f64 = 200.0;
-/// The budget at first and at most, and what an easy tick adds, for each core.
-const FIRST_RATE: f64 = 0.15;
-const MOST_RATE: f64 = 4.0;
-const RISE: f64 = 0.005;
-/// What is left of the budget after each tick's time of lateness.
-const FALL: f64 = 0.9;
-/// The least budget for each core while live work is at most `BORNE_TIMES` as late as allowed, which
-/// on a noisy machine it is without any chores. Beyond that it falls steeply, since a shortage that
-/// a small share still deepens is one of the network.
-const LEAST_RATE: f64 = 0.2;
-const BORNE_TIMES: f64 = 2.0;
-/// The least budget of all, in cores.
-const LAST_RATE: f64 = 0.01;
+/// The idle time that pays for one edit of a backlog, on all its replicas.
+const EDIT_US: f64 = 50.0;
+/// This part of the cores' time counts as idle, however busy they are.
+const LEAST_SHARE: f64 = 0.05;
+/// What can be saved up, for each core.
+const SAVED_US: f64 = 6_000.0;
 /// Retractions count as backlog and never wait. Without this bound, a storm's would shut out the rest.
-const MOST_DEBT_US: f64 = 8_000.0;
+const MOST_DEBT_US: f64 = 20_000.0;
+/// The system adds up other threads' time only about this often.
+const READING: Duration = Duration::from_millis(4);
+/// Idle time is averaged over about this long, or backlog would come in bursts.
+const MEMORY: Duration = Duration::from_millis(60);
+/// Backlog is free once no live edit has been applied for this long.
+const LULL: Duration = Duration::from_secs(1);
+/// Live edits are late once the replicas need this much longer than usual.
+const LATE: Duration = Duration::from_millis(50);
+/// A rest is this part of their lateness, up to a limit.
+const REST_PART: u32 = 16;
+const LONGEST_REST: Duration = Duration::from_millis(20);
 
-/// Work that can wait.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Chore {
-    /// A TLS handshake for which no member waits, with what the new connection sends first.
-    Handshake,
-    /// A view for a relay or another node, which stands for many clients.
-    RelayedView,
-    /// A connection's first view. Its reader has nothing to look at yet.
-    FirstView,
-    /// Any other view.
-    View,
-    /// One edit of a backlog, on all its replicas.
-    Backlog,
-}
-
-const CHORES: usize = 5;
-/// About what each chore costs, in microseconds of a core.
-const COSTS_US: [f64; CHORES] = [600.0, 300.0, 300.0, 300.0, 30.0];
-/// How chores share the budget while each has some waiting. None of them is ever shut out.
-const WEIGHTS: [f64; CHORES] = [12.0, 4.0, 4.0, 2.0, 1.0];
-
-/// Where live work can be late.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Stage {
-    Sockets,
-    Applying,
-    Replicating,
-}
-
-const STAGES: usize = 3;
-/// The delay that each stage may add.
-const ALLOWED_MS: [f64; STAGES] = [10.0, 20.0, 25.0];
-
-/// A process's budget.
-pub(crate) struct Spare {
-    ledger: Mutex<Ledger>,
-    /// Those who wait for each chore, in the order that they came, and how many they are.
-    lines: [(tokio::sync::Mutex<()>, AtomicUsize); CHORES],
-    refilled: Notify,
-    /// Starts the ticks, which stop whenever nothing is spent.
-    spent: Arc<Notify>,
-}
+/// A node's account of that.
+pub(crate) struct Spare(Mutex<Ledger>);
 
 struct Ledger {
     cores: f64,
-    /// The budget, in cores.
-    rate: f64,
-    /// Its mean over the last few seconds.
-    usual_rate: f64,
-    /// What each chore may spend. It may overdraw once.
-    credits_us: [f64; CHORES],
-    /// The sum and number of each stage's delays since the last tick.
-    delays: [(Duration, u32); STAGES],
-    /// The last delay that was too long, as a multiple of what is allowed, and until when it counts.
-    /// It counts for as long as it took, since answers that are very late are also far apart.
-    late: Option<(f64, Instant)>,
+    /// How many have lately been idle.
+    idle_cores: f64,
+    /// What backlog may spend. It may overdraw once.
+    credit_us: f64,
+    /// When the processor time was last read, and what it was.
+    reading: (Instant, Duration),
+    /// When a live edit was last applied.
+    live: Option<Instant>,
+    /// How late live edits have lately been, and until when that counts.
+    late: (Duration, Instant),
+}
+
+impl Default for Spare {
+    fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self(Mutex::new(Ledger::new(
+            cores as f64,
+            Instant::now(),
+            processor_time(),
+        )))
+    }
 }
 
 impl Spare {
-    /// It must be called inside the runtime that serves clients' sockets.
-    pub(crate) fn start() -> Arc<Self> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let spare = Arc::new(Self {
-            ledger: Mutex::new(Ledger::new(cores as f64)),
-            lines: Default::default(),
-            refilled: Notify::new(),
-            spent: Arc::default(),
-        });
-        tokio::spawn(keep_ticking(Arc::downgrade(&spare), spare.spent.clone()));
-        spare
+    /// Whether more backlog may be let in now.
+    pub(crate) fn allows_backlog(&self) -> bool {
+        self.0.lock().allows(Instant::now(), processor_time)
     }
 
-    /// Whether one more of this chore may begin now.
-    pub(crate) fn allows(&self, chore: Chore) -> bool {
-        self.ledger.lock().credits_us[chore as usize] > 0.0
+    /// Counts this many edits of backlog as let in.
+    pub(crate) fn charge(&self, edits: usize) {
+        self.0.lock().charge(edits);
     }
 
-    /// Counts this many of a chore as begun.
-    pub(crate) fn charge(&self, chore: Chore, count: usize) {
-        self.ledger.lock().charge(chore as usize, count);
-        self.spent.notify_one();
+    /// The node is applying a live edit.
+    pub(crate) fn note_live(&self) {
+        self.0.lock().live = Some(Instant::now());
     }
 
-    /// Waits until one of this chore may begin, and counts it.
-    pub(crate) async fn wait(&self, chore: Chore) {
-        struct Waiting<'a>(&'a AtomicUsize);
-        impl Drop for Waiting<'_> {
-            fn drop(&mut self) {
-                self.0.fetch_sub(1, Relaxed);
-            }
-        }
-
-        let (line, length) = &self.lines[chore as usize];
-        length.fetch_add(1, Relaxed);
-        let _waiting = Waiting(length);
-        let _first = line.lock().await;
-        loop {
-            let refilled = self.refilled.notified();
-            if self.allows(chore) {
-                return self.charge(chore, 1);
-            }
-            refilled.await;
-        }
+    /// Takes how much longer than usual the replicas have needed for a live edit.
+    pub(crate) fn note_lateness(&self, late: Duration) {
+        self.0.lock().note_lateness(late, Instant::now());
     }
 
-    /// About how long one more of this chore would wait.
-    pub(crate) fn expected_wait(&self, chore: Chore) -> Duration {
-        let (ledger, chore) = (self.ledger.lock(), chore as usize);
-        let shares = ledger.weight_of(|other| other == chore || ledger.credits_us[other] <= 0.0);
-        let work_us = self.lines[chore].1.load(Relaxed) as f64 * COSTS_US[chore];
-        Duration::from_micros((work_us * shares / WEIGHTS[chore] / ledger.usual_rate) as u64)
-    }
-
-    /// Takes the time that one stage added to some live work.
-    pub(crate) fn note(&self, stage: Stage, delay: Duration) {
-        self.ledger.lock().note(stage, delay);
-    }
-}
-
-async fn keep_ticking(spare: Weak<Spare>, spent: Arc<Notify>) -> Option<()> {
-    loop {
-        spent.notified().await;
-        spare.upgrade()?.ledger.lock().delays = Default::default();
-        let (mut last, mut is_spent) = (Instant::now(), true);
-        while is_spent {
-            sleep_until(last + TICK).await;
-            let (spare, now) = (spare.upgrade()?, Instant::now());
-            let mut ledger = spare.ledger.lock();
-            ledger.note(Stage::Sockets, (now - last).saturating_sub(TICK));
-            is_spent = ledger.tick(now - last, now);
-            drop(ledger);
-            spare.refilled.notify_waiters();
-            last = now;
-        }
+    /// How long to pause after a view or a patient handshake, if live edits are late.
+    pub(crate) fn rest(&self) -> Option<Duration> {
+        let late = self.0.lock().lateness(Instant::now())?;
+        Some((late / REST_PART).min(LONGEST_REST))
     }
 }
 
 impl Ledger {
-    fn new(cores: f64) -> Self {
-        let mut ledger = Self {
+    fn new(cores: f64, now: Instant, used: Duration) -> Self {
+        Self {
             cores,
-            rate: FIRST_RATE * cores,
-            usual_rate: FIRST_RATE * cores,
-            credits_us: [0.0; CHORES],
-            delays: Default::default(),
-            late: None,
-        };
-        ledger.credits_us = [ledger.most_credit_us(); CHORES];
-        ledger
-    }
-
-    fn note(&mut self, stage: Stage, delay: Duration) {
-        let (sum, count) = &mut self.delays[stage as usize];
-        (*sum, *count) = (sum.saturating_add(delay), count.saturating_add(1));
-    }
-
-    fn charge(&mut self, chore: usize, count: usize) {
-        let credit_us = &mut self.credits_us[chore];
-        *credit_us = (*credit_us - COSTS_US[chore] * count as f64).max(-MOST_DEBT_US);
-    }
-
-    fn most_credit_us(&self) -> f64 {
-        self.rate * SAVED_TICKS * TICK.as_micros() as f64
-    }
-
-    fn weight_of(&self, is_counted: impl Fn(usize) -> bool) -> f64 {
-        let counted = (0..CHORES).filter(|chore| is_counted(*chore));
-        counted.map(|chore| WEIGHTS[chore]).sum()
-    }
-
-    /// Sets the budget, and shares out what `elapsed` has brought. Returns whether to tick again.
-    fn tick(&mut self, elapsed: Duration, now: Instant) -> bool {
-        let is_short = self.credits_us.iter().any(|credit| *credit <= 0.0);
-        match self.lateness(now) {
-            Some(times) => {
-                count!("budget_ticks.late");
-                let excess = (times / BORNE_TIMES).max(1.0);
-                let least = (LEAST_RATE * self.cores / excess.powi(3)).max(LAST_RATE);
-                let left = FALL.powf(elapsed.div_duration_f64(TICK));
-                self.rate = (self.rate * left).max(least.min(self.rate + RISE * self.cores));
-            }
-            None if is_short || self.rate < FIRST_RATE * self.cores => {
-                count!("budget_ticks.on_time");
-                self.rate = (self.rate + RISE * self.cores).min(MOST_RATE * self.cores);
-            }
-            None => {}
+            idle_cores: 0.0,
+            credit_us: 0.0,
+            reading: (now, used),
+            live: None,
+            late: (Duration::ZERO, now),
         }
-        self.usual_rate += (self.rate - self.usual_rate) / USUAL_TICKS;
-        let (most_us, brought_us) = (
-            self.most_credit_us(),
-            self.rate * elapsed.as_micros() as f64,
-        );
-        // What a chore cannot take is left for those after it.
-        let mut order: [usize; CHORES] = std::array::from_fn(|chore| chore);
-        let need = |chore: &usize| (most_us - self.credits_us[*chore]) / WEIGHTS[*chore];
-        order.sort_by(|a, b| need(a).total_cmp(&need(b)));
-        let (mut left_us, mut shares) = (brought_us, self.weight_of(|_| true));
-        for chore in order {
-            let credit_us = &mut self.credits_us[chore];
-            let given_us = (left_us * WEIGHTS[chore] / shares).min((most_us - *credit_us).max(0.0));
-            *credit_us = (*credit_us + given_us).min(most_us);
-            (left_us, shares) = (left_us - given_us, shares - WEIGHTS[chore]);
-        }
-        left_us < brought_us || self.late.is_some()
     }
 
-    /// How many times later than allowed live work is, if it is late.
-    fn lateness(&mut self, now: Instant) -> Option<f64> {
-        self.late.take_if(|(_, until)| *until < now);
-        let delays = std::mem::take(&mut self.delays);
-        for ((sum, count), allowed_ms) in delays.into_iter().zip(ALLOWED_MS) {
-            let mean = sum / count.max(1);
-            let times = mean.as_secs_f64() * 1000.0 / allowed_ms;
-            if times > self.late.map_or(1.0, |(worst, _)| worst) {
-                self.late = Some((times, now + mean.min(Duration::from_secs(1))));
-            }
+    fn allows(&mut self, now: Instant, used: impl FnOnce() -> Duration) -> bool {
+        let is_late = self.lateness(now).is_some();
+        let (then, used_then) = self.reading;
+        if now - then >= READING {
+            self.reading = (now, used());
+            let (span, used) = (now - then, self.reading.1.saturating_sub(used_then));
+            let (idle_cores, weight) = (
+                self.cores - used.div_duration_f64(span),
+                span.div_duration_f64(MEMORY),
+            );
+            self.idle_cores += (idle_cores - self.idle_cores) * weight.min(1.0);
+            let earning_cores = if is_late { 0.0 } else { self.idle_cores };
+            let earned_us = earning_cores.max(LEAST_SHARE * self.cores) * span.as_micros() as f64;
+            self.credit_us = (self.credit_us + earned_us).min(self.cores * SAVED_US);
         }
-        self.late.map(|(times, _)| times)
+        self.credit_us > 0.0 || !is_late && self.live.is_none_or(|at| now - at > LULL)
     }
+
+    fn charge(&mut self, edits: usize) {
+        self.credit_us = (self.credit_us - EDIT_US * edits as f64).max(-MOST_DEBT_US);
+    }
+
+    /// It counts for as long as it took, since answers that are very late are also far apart.
+    fn note_lateness(&mut self, late: Duration, now: Instant) {
+        let mean = (7 * self.late.0 + late) / 8;
+        self.late = (mean, now + mean.min(LULL));
+    }
+
+    fn lateness(&self, now: Instant) -> Option<Duration> {
+        let (late, until) = self.late;
+        (late > LATE && now < until).then_some(late)
+    }
+}
+
+fn processor_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// What each of `chores` begins in a second, after some seconds in which all of them had more
-    /// waiting. `delay` is what the replicas add at a budget of so many cores.
-    fn settled(chores: &[Chore], delay: impl Fn(f64) -> Duration) -> Vec<f64> {
-        let (mut ledger, mut now) = (Ledger::new(1.0), Instant::now());
-        let mut begun = vec![0.0; chores.len()];
-        for tick in 0..1000 {
-            now += TICK;
-            ledger.note(Stage::Replicating, delay(ledger.rate));
-            ledger.tick(TICK, now);
-            for (chore, begun) in chores.iter().map(|it| *it as usize).zip(&mut begun) {
-                while ledger.credits_us[chore] > 0.0 {
-                    ledger.charge(chore, 1);
-                    *begun += f64::from(tick >= 500) / 5.0;
-                }
+    const CORES: f64 = 4.0;
+
+    /// The cores that a storm's backlog takes in its first second, if live work takes `live_cores` and
+    /// is `late`, and an edit really costs `cost_us`.
+    fn taken(live_cores: f64, late: Duration, cost_us: f64) -> f64 {
+        let start = Instant::now();
+        let (mut ledger, mut backlog_us) = (Ledger::new(CORES, start, Duration::ZERO), 0.0);
+        for step in 1..=250 {
+            let now = start + READING * step;
+            let used = (now - start).mul_f64(live_cores) + Duration::from_micros(backlog_us as u64);
+            ledger.live = Some(now);
+            ledger.note_lateness(late, now);
+            while ledger.allows(now, || used) {
+                ledger.charge(1);
+                backlog_us += cost_us;
             }
         }
-        begun
+        backlog_us / 1e6
     }
 
     #[test]
-    fn the_budget_settles_near_what_live_work_leaves_whatever_that_is() {
-        for left in [0.3, 1.0, 3.0] {
-            let delay = |rate| Duration::from_millis(if rate > left { 30 } else { 0 });
-            let used = settled(&[Chore::Backlog], delay)[0] * 30e-6;
-            assert!((0.6 * left..1.05 * left).contains(&used), "{left}: {used}");
+    fn backlog_takes_a_good_part_of_what_live_work_leaves_and_never_all() {
+        for (live_cores, cost_us) in [(0.5, EDIT_US), (2.5, EDIT_US), (1.0, 2.0 * EDIT_US)] {
+            let part = taken(live_cores, Duration::ZERO, cost_us) / (CORES - live_cores);
+            assert!(
+                (0.4..0.9).contains(&part),
+                "{live_cores}, {cost_us}: {part}"
+            );
         }
     }
 
     #[test]
-    fn every_chore_keeps_a_share_however_late_live_work_is() {
-        let chores = [Chore::Handshake, Chore::View, Chore::Backlog];
-        let begun = settled(&chores, |_| Duration::from_secs(5));
-        assert_eq!(
-            Vec::from_iter(begun.iter().map(|it| it.round())),
-            [13.0, 4.0, 22.0]
-        );
+    fn backlog_keeps_its_least_share_however_busy_or_late_live_work_is() {
+        for (live_cores, late) in [(CORES, Duration::ZERO), (0.0, Duration::from_secs(5))] {
+            let share = taken(live_cores, late, EDIT_US) / CORES;
+            assert!((share - LEAST_SHARE).abs() < 0.005, "{share}");
+        }
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_relays_view_does_not_wait_behind_a_crowds() {
-        let spare = Spare::start();
-        for _ in 0..100_000 {
-            let spare = spare.clone();
-            tokio::spawn(async move { spare.wait(Chore::View).await });
-        }
-        tokio::time::sleep(TICK).await;
-        let began = Instant::now();
-        spare.wait(Chore::RelayedView).await;
-        assert_eq!(began.elapsed(), Duration::ZERO);
-        assert!(spare.expected_wait(Chore::View) > 10 * TICK);
+    #[test]
+    fn backlog_is_free_where_there_is_no_live_work_and_one_late_answer_is_soon_forgotten() {
+        let now = Instant::now();
+        let mut ledger = Ledger::new(CORES, now, Duration::ZERO);
+        ledger.charge(1_000_000);
+        assert!(ledger.allows(now, Duration::default));
+        ledger.note_lateness(Duration::from_secs(60), now);
+        assert!(!ledger.allows(now, Duration::default));
+        assert!(ledger.allows(now + LULL, Duration::default));
     }
 }

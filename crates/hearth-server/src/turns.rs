@@ -1,24 +1,23 @@
 //! Whose read is done next.
 //!
-//! A read may wait for the disk, so it gets a thread, and that thread gives way to those that
-//! edits wait for. Only a few run at once. Feeds, readers who are behind, relays and other clients
-//! each have a line of their own, and a client stands in its line once, however much it has asked
-//! for. So thousands who load their views at once take turns, and hold up neither writes nor live
-//! readers.
+//! A read may wait for the disk, so the [`Scheduler`] gives it a thread, by who it is for. A client
+//! stands in its line once, however much it has asked for. Views come by the thousand and go stale, so
+//! only a few are under way at once, and the others wait before their shards are confirmed.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::limits;
 use hearth_core::wire::{Problem, ProblemCode};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, timeout};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::spare::{Chore, Spare};
+use crate::schedule::{Class, Scheduler, Undone};
 
-/// Reads at once from each line.
-const AT_ONCE: usize = 3;
+/// The views of each kind that may be under way at once. Most of their time goes on the confirmation.
+const VIEWS_AT_ONCE: usize = 48;
 /// One client's calls that may be upstream at once.
 const CALLS_UPSTREAM: usize = 16;
 /// A read that has waited this long is refused, while its client is still waiting for the reply.
@@ -27,8 +26,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 const LONGEST_VIEW_WAIT: Duration = Duration::from_secs(45);
 /// A view is fresh only for a time after it was asked for, and one without frames is then asked for
 /// again. If views that had waited that long were built, none would be of use, and the line would
-/// never get shorter. So after this long a client is told to ask again, and keeps its turn.
+/// never get shorter. So after this long a client is told to ask again, and keeps its turn for a while.
 const OUTDATED: Duration = Duration::from_millis(limits::FRESH_MS / 2);
+const TURN_KEPT: Duration = Duration::from_secs(2);
 const ASK_AGAIN: Duration = Duration::from_millis(5);
 
 /// Who a read is for.
@@ -48,11 +48,13 @@ pub(crate) enum Line<'a> {
     Bodies,
     /// Sweeping and mending the body cache, here or for another node. No reader waits for it.
     Upkeep,
-    /// A first view that one of those asks for. A storm brings so many that they must wait with
-    /// the clients', or readers' bodies would wait behind them.
+    /// A view that one of those asks for. A storm brings so many that readers' bodies must not wait
+    /// behind them.
     Views,
     /// One client, and what it has under way.
     Client(&'a Share),
+    /// The same, for a view.
+    ClientView(&'a Share),
 }
 
 /// What one client may have under way.
@@ -60,19 +62,28 @@ pub(crate) struct Share {
     /// Its one place in the line. A call upstream may take seconds, so it does not hold that.
     place: Semaphore,
     calls: Semaphore,
-    /// Only one of its views waits for the budget at a time.
+    /// Only one of its views waits to begin at a time.
     views: tokio::sync::Mutex<Views>,
 }
 
 /// How a client stands in the line for views.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Views {
-    /// It has had none. Its first is built however late, since it may have only the one call.
-    #[default]
-    First,
-    Further,
-    /// Its turn has come, and has not been used.
-    Due,
+#[derive(Default)]
+struct Views {
+    /// Its first is built however late, since it may have only the one call.
+    has_had_one: bool,
+    /// The turn that has come, and has not been used.
+    kept: Arc<Mutex<Option<OwnedSemaphorePermit>>>,
+}
+
+impl Views {
+    fn keep(&mut self, place: OwnedSemaphorePermit) {
+        self.kept = Arc::new(Mutex::new(Some(place)));
+        let kept = Arc::downgrade(&self.kept);
+        tokio::spawn(async move {
+            sleep(TURN_KEPT).await;
+            kept.upgrade()?.lock().take().map(drop)
+        });
+    }
 }
 
 impl Default for Share {
@@ -86,39 +97,6 @@ impl Default for Share {
 }
 
 impl<'a> Line<'a> {
-    /// Waits until there is time to build a view. One that would wait long is refused at once.
-    pub(crate) async fn await_view(self, spare: &Spare) -> Result<(), Problem> {
-        let wait_for = async |chore, most: Duration| {
-            let wait = spare.expected_wait(chore);
-            if wait > most / 2 {
-                hearth_client::count!("views_refused_on_arrival");
-                return Err(too_much(wait));
-            }
-            spare.wait(chore).await;
-            Ok(())
-        };
-        let Self::Client(share) = self else {
-            return patiently(wait_for(Chore::RelayedView, LONGEST_WAIT)).await;
-        };
-        let asked = Instant::now();
-        let wait = async {
-            let mut views = share.views.lock().await;
-            match *views {
-                Views::First => wait_for(Chore::FirstView, LONGEST_VIEW_WAIT).await?,
-                Views::Further => wait_for(Chore::View, LONGEST_VIEW_WAIT).await?,
-                Views::Due => {}
-            }
-            if *views != Views::First && asked.elapsed() > OUTDATED {
-                hearth_client::count!("views_outdated");
-                *views = Views::Due;
-                return Err(too_much(ASK_AGAIN));
-            }
-            *views = Views::Further;
-            Ok(())
-        };
-        within(LONGEST_VIEW_WAIT, wait).await
-    }
-
     /// Waits until the client may have one more call upstream.
     pub(crate) async fn upstream(self) -> Result<Option<SemaphorePermit<'a>>, Problem> {
         patiently(self.share(|it| &it.calls)).await
@@ -128,30 +106,86 @@ impl<'a> Line<'a> {
         self,
         part: fn(&Share) -> &Semaphore,
     ) -> Result<Option<SemaphorePermit<'a>>, Problem> {
-        let Self::Client(share) = self else {
+        let (Self::Client(share) | Self::ClientView(share)) = self else {
             return Ok(None);
         };
         part(share).acquire().await.map(Some).map_err(stopping)
     }
 }
 
+/// Where views of one kind wait to begin.
+struct ViewLine {
+    places: Arc<Semaphore>,
+    /// How long the last to begin had waited.
+    waited: Mutex<Duration>,
+}
+
+impl ViewLine {
+    /// One that would wait for much of its `patience` is refused at once.
+    async fn enter(&self, patience: Duration) -> Result<OwnedSemaphorePermit, Problem> {
+        let (came, waited) = (Instant::now(), *self.waited.lock());
+        if waited > patience / 2 && self.places.available_permits() == 0 {
+            hearth_client::count!("views_refused_on_arrival");
+            return Err(too_much(waited));
+        }
+        let place = self
+            .places
+            .clone()
+            .acquire_owned()
+            .await
+            .map_err(stopping)?;
+        *self.waited.lock() = came.elapsed();
+        Ok(place)
+    }
+}
+
 /// A node's lines. Clones share them.
 #[derive(Clone)]
 pub(crate) struct Turns {
-    lines: [Arc<Semaphore>; 7],
-    threads: Handle,
-    urgent_threads: Handle,
+    scheduler: Arc<Scheduler>,
+    /// For the reads that do not give way to edits.
+    urgent: Arc<Scheduler>,
+    /// Views for other servers, clients' first views, and their further ones.
+    views: Arc<[ViewLine; 3]>,
 }
 
 impl Turns {
-    /// Reads will run on the blocking threads of this runtime, and urgent ones on the current one's.
-    pub(crate) fn new(threads: Handle) -> Self {
-        let lines = std::array::from_fn(|_| Arc::new(Semaphore::new(AT_ONCE)));
+    /// Urgent reads will run on the blocking threads of the current runtime.
+    pub(crate) fn new(scheduler: Arc<Scheduler>) -> Self {
+        let line = |_| ViewLine {
+            places: Arc::new(Semaphore::new(VIEWS_AT_ONCE)),
+            waited: Mutex::default(),
+        };
         Self {
-            lines,
-            threads,
-            urgent_threads: Handle::current(),
+            scheduler,
+            urgent: Scheduler::new(Handle::current(), None),
+            views: Arc::new(std::array::from_fn(line)),
         }
+    }
+
+    /// Waits until a view may begin. It is under way until the permit is dropped.
+    pub(crate) async fn begin_view(&self, line: Line<'_>) -> Result<OwnedSemaphorePermit, Problem> {
+        let [for_servers, first, further] = &*self.views;
+        let Line::ClientView(share) = line else {
+            return patiently(for_servers.enter(LONGEST_WAIT)).await;
+        };
+        let asked = Instant::now();
+        let wait = async {
+            let mut views = share.views.lock().await;
+            let kept = views.kept.lock().take();
+            let place = match kept {
+                Some(place) => place,
+                None if views.has_had_one => further.enter(LONGEST_VIEW_WAIT).await?,
+                None => first.enter(LONGEST_VIEW_WAIT).await?,
+            };
+            if std::mem::replace(&mut views.has_had_one, true) && asked.elapsed() > OUTDATED {
+                hearth_client::count!("views_outdated");
+                views.keep(place);
+                return Err(too_much(ASK_AGAIN));
+            }
+            Ok(place)
+        };
+        within(LONGEST_VIEW_WAIT, wait).await
     }
 
     /// Does `work` when its turn comes.
@@ -160,31 +194,24 @@ impl Turns {
         line: Line<'_>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Problem> {
-        let (places, threads) = match line {
-            Line::Feeds => (&self.lines[0], &self.threads),
-            Line::Relays => (&self.lines[1], &self.threads),
-            Line::Views | Line::Client(_) => (&self.lines[2], &self.threads),
-            Line::Bodies => (&self.lines[5], &self.threads),
-            Line::Upkeep => (&self.lines[6], &self.threads),
-            Line::Behind => (&self.lines[3], &self.threads),
-            Line::ServerBehind => (&self.lines[4], &self.urgent_threads),
+        let (scheduler, class) = match line {
+            Line::Feeds => (&self.scheduler, Class::Feed),
+            Line::Relays => (&self.scheduler, Class::Server),
+            Line::Bodies => (&self.scheduler, Class::Bodies),
+            Line::Client(_) => (&self.scheduler, Class::Call),
+            Line::Views | Line::ClientView(_) => (&self.scheduler, Class::View),
+            Line::Behind => (&self.scheduler, Class::Behind),
+            Line::Upkeep => (&self.scheduler, Class::Upkeep),
+            Line::ServerBehind => (&self.urgent, Class::Behind),
         };
-        let wait = async {
-            let share = line.share(|it| &it.place).await?;
-            let turn = places.clone().acquire_owned().await.map_err(stopping)?;
-            Ok((share, turn))
-        };
-        let (_share, turn) = patiently(wait).await?;
-        let done = threads.spawn_blocking(move || {
-            let _turn = turn;
-            work()
-        });
-        done.await.map_err(stopping)
+        let came = Instant::now();
+        let _place = patiently(line.share(|it| &it.place)).await?;
+        let patience = LONGEST_WAIT.saturating_sub(came.elapsed());
+        (scheduler.run(class, patience, work).await).map_err(|why| match why {
+            Undone::Late => waited_too_long(),
+            Undone::Stopping => stopping(why),
+        })
     }
-}
-
-pub(crate) fn stopping(_: impl std::error::Error) -> Problem {
-    ProblemCode::Unavailable.because("this server is stopping; try another")
 }
 
 pub(crate) async fn patiently<T>(
@@ -197,11 +224,16 @@ async fn within<T>(
     most: Duration,
     wait: impl Future<Output = Result<T, Problem>>,
 ) -> Result<T, Problem> {
-    let busy = |_| {
-        hearth_client::count!("reads_waited_too_long");
-        too_much(LONGEST_WAIT / 2)
-    };
-    timeout(most, wait).await.map_err(busy)?
+    timeout(most, wait).await.map_err(|_| waited_too_long())?
+}
+
+fn waited_too_long() -> Problem {
+    hearth_client::count!("reads_waited_too_long");
+    too_much(LONGEST_WAIT / 2)
+}
+
+pub(crate) fn stopping(_: impl std::error::Error) -> Problem {
+    ProblemCode::Unavailable.because("this server is stopping; try another")
 }
 
 /// Refuses a read, and says to ask again after `wait`.
@@ -218,37 +250,36 @@ mod tests {
     use std::sync::mpsc;
 
     use futures_util::future::join_all;
-    use parking_lot::Mutex;
-    use tokio::time::sleep;
 
     use super::*;
-    use crate::spare::Stage;
+
+    fn turns() -> Turns {
+        Turns::new(Scheduler::new(Handle::current(), None))
+    }
 
     /// Fills the clients' line with reads that end when the sender is dropped.
     async fn jam(turns: &Turns) -> mpsc::Sender<()> {
         let (release, held) = mpsc::channel();
         let held = Arc::new(Mutex::new(held));
-        for _ in 0..AT_ONCE {
+        for _ in 0..10 {
             let (turns, held) = (turns.clone(), held.clone());
             let wait = move || held.lock().recv().ok();
             tokio::spawn(async move { turns.run(Line::Client(&Share::default()), wait).await });
         }
-        while turns.lines[2].available_permits() > 0 {
-            tokio::task::yield_now().await;
-        }
+        tokio::task::yield_now().await;
         release
     }
 
     #[tokio::test]
     async fn a_client_that_asks_for_much_stands_in_line_once() {
-        let (turns, greedy) = (Turns::new(Handle::current()), Share::default());
+        let (turns, greedy) = (turns(), Share::default());
         let release = jam(&turns).await;
         let mut many = Box::pin(join_all(
             (0..100).map(|_| turns.run(Line::Client(&greedy), || ())),
         ));
         assert!(futures_util::poll!(&mut many).is_pending());
         drop(release);
-        // The hundred are not polled, so whatever turns they were given stay taken.
+        // The hundred are not polled, so only one of them is in the line.
         let modest = turns.run(Line::Client(&Share::default()), || 7).await;
         assert_eq!(modest, Ok(7));
         assert!(many.await.iter().all(Result::is_ok));
@@ -256,17 +287,24 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_clients_reads_do_not_wait_for_its_calls_upstream() {
-        let (turns, share) = (Turns::new(Handle::current()), Share::default());
+        let (turns, share) = (turns(), Share::default());
         let _under_way = Line::Client(&share).upstream().await.unwrap();
         assert_eq!(turns.run(Line::Client(&share), || 7).await, Ok(7));
     }
 
+    /// Builds a view on a node that has time for about 33 a second.
+    async fn slow_view(turns: &Turns, line: Line<'_>) -> Result<(), Problem> {
+        let _place = turns.begin_view(line).await?;
+        sleep(Duration::from_millis(30) * VIEWS_AT_ONCE as u32).await;
+        Ok(())
+    }
+
     /// Asks as a client without frames does, until a view comes fresh. Returns how many were built.
-    async fn views_until_fresh(share: &Share, spare: &Spare) -> usize {
+    async fn views_until_fresh(turns: &Turns, share: &Share) -> usize {
         let mut built = 0;
         while built < 3 {
             let asked = Instant::now();
-            match Line::Client(share).await_view(spare).await {
+            match slow_view(turns, Line::ClientView(share)).await {
                 Ok(()) if asked.elapsed() < Duration::from_millis(limits::FRESH_MS) => break,
                 Ok(()) => built += 1,
                 Err(busy) => sleep(Duration::from_millis(busy.retry_ms.unwrap().into())).await,
@@ -277,34 +315,44 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_long_line_builds_no_further_view_that_is_stale_when_it_comes() {
-        let spare = Spare::start();
-        // Live work is very late, so there is time for about 33 views a second.
-        let late = spare.clone();
-        tokio::spawn(async move {
-            loop {
-                late.note(Stage::Replicating, Duration::from_secs(5));
-                sleep(Duration::from_millis(10)).await;
-            }
-        });
-        // The budget starts higher on a machine with more cores, and must have fallen first.
-        spare.charge(Chore::Backlog, 1);
-        sleep(Duration::from_secs(30)).await;
+        let turns = turns();
         let crowd = (0..500).map(|_| async {
             let (share, mut further) = (Share::default(), 0);
-            Line::Client(&share).await_view(&spare).await.unwrap();
+            slow_view(&turns, Line::ClientView(&share)).await.unwrap();
             for _ in 0..3 {
-                further += views_until_fresh(&share, &spare).await;
+                further += views_until_fresh(&turns, &share).await;
             }
             further
         });
         assert_eq!(join_all(crowd).await.iter().sum::<usize>(), 500 * 3);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_relays_view_does_not_wait_behind_a_crowds() {
+        let turns = turns();
+        for _ in 0..1_000 {
+            let turns = turns.clone();
+            tokio::spawn(
+                async move { slow_view(&turns, Line::ClientView(&Share::default())).await },
+            );
+        }
+        sleep(Duration::from_millis(10)).await;
+        let began = Instant::now();
+        drop(turns.begin_view(Line::Views).await.unwrap());
+        assert_eq!(began.elapsed(), Duration::ZERO);
+    }
+
     #[tokio::test]
     async fn feeds_and_relays_do_not_wait_for_clients() {
-        let turns = Turns::new(Handle::current());
+        let turns = turns();
         let _release = jam(&turns).await;
-        for line in [Line::Feeds, Line::Behind, Line::ServerBehind, Line::Relays] {
+        for line in [
+            Line::Feeds,
+            Line::Behind,
+            Line::ServerBehind,
+            Line::Relays,
+            Line::Views,
+        ] {
             assert_eq!(turns.run(line, || 7).await, Ok(7));
         }
     }

@@ -27,7 +27,6 @@ use super::undecided::Undecided;
 use super::window::Window;
 use crate::node::Node;
 use crate::node::proposal::{Addition, Fate, Proposal, Proposals};
-use crate::spare::Stage;
 
 /// How long a shard may have no leader before its runs are handed back, so that their senders can
 /// try another node.
@@ -253,7 +252,7 @@ impl<'a> Forwarder<'a> {
 
     fn note_late(&self, late: Duration) {
         let slack = self.node.pressure.slack();
-        (self.node.spare).note(Stage::Replicating, late.saturating_sub(slack));
+        (self.node.spare).note_lateness(late.saturating_sub(slack));
     }
 
     /// Takes a node's word on a batch. Returns the batch's tempo.

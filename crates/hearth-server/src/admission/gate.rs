@@ -24,7 +24,6 @@ use super::shipping::{Shipped, Shipper};
 use super::ticket::{Courier, Size, Tempo, Ticket, busy, retry};
 use super::{Admission, attest};
 use crate::bodies::Shipment;
-use crate::spare::Chore;
 
 /// A round ends at any of these sizes, so that it takes only a few milliseconds.
 const ROUND_RUNS: usize = 128;
@@ -256,7 +255,7 @@ impl<'a> Gate<'a> {
                     .unwrap_or(most_edits)
             };
             let (has_room, is_due) = (|key| room(key) > 0, |group| !ahead.contains(&group));
-            let is_spare = node.spare.allows(Chore::Backlog);
+            let is_spare = node.spare.allows_backlog();
             if is_spare {
                 self.admit(rooms.len(), has_room, is_due, now);
             }
@@ -279,7 +278,7 @@ impl<'a> Gate<'a> {
                 }
                 round.extend(self.place(ticket, &catalog));
             }
-            node.spare.charge(Chore::Backlog, size.edits - before);
+            node.spare.charge(size.edits - before);
             if let Some(room) = key.and_then(|shard| rooms.get_mut(&shard)) {
                 *room = room.saturating_sub(size.edits - before);
             }

@@ -36,7 +36,7 @@ use super::places::{Limits, Place, Places};
 use super::xrpc::{self, Failure};
 use super::{Service, connection};
 use crate::Tls;
-use crate::spare::{Chore, Spare};
+use crate::schedule::{Class, Scheduler};
 
 /// Room for a region's personal servers to return in the same second.
 const BACKLOG: u32 = 16_384;
@@ -62,8 +62,8 @@ pub struct Listener {
     tls: Option<TlsAcceptor>,
     proxy_urls: Vec<String>,
     pub(crate) places: Arc<Places>,
-    /// The budget that patient handshakes wait for. Without one, none waits.
-    pub(crate) spare: Option<Arc<Spare>>,
+    /// Where handshakes wait for their turns. Without one, none waits.
+    pub(crate) scheduler: Option<Arc<Scheduler>>,
 }
 
 impl Listener {
@@ -83,7 +83,7 @@ impl Listener {
             tls: tls.map(acceptor).transpose()?,
             places: Places::new(limits, behind_proxy),
             proxy_urls: Vec::new(),
-            spare: None,
+            scheduler: None,
             socket,
         })
     }
@@ -135,7 +135,7 @@ impl Listener {
             match self.tls.clone() {
                 None => tokio::spawn(serve_http(stream, router, place, approach)),
                 Some(tls) => {
-                    let handshake = shake_hands(tls, stream, self.spare.clone());
+                    let handshake = shake_hands(tls, stream, self.scheduler.clone());
                     tokio::spawn(async move {
                         if let Ok(stream) = Box::pin(handshake).await {
                             let (_, tls) = stream.get_ref();
@@ -164,32 +164,38 @@ pub(crate) fn proxy_urls(urls: &[String]) -> Result<Vec<String>> {
     urls.iter().map(spell).collect()
 }
 
-/// A caller who says that nobody waits is put off until there is time, and costs nothing if it leaves.
+/// The dear part is the answer to the caller's first message. That is made in its turn, which comes
+/// later if the caller says that nobody waits, and costs nothing if the caller has left by then.
 async fn shake_hands(
     tls: TlsAcceptor,
     stream: Metered,
-    spare: Option<Arc<Spare>>,
+    scheduler: Option<Arc<Scheduler>>,
 ) -> io::Result<TlsStream<Metered>> {
     let start = LazyConfigAcceptor::new(Default::default(), stream);
     let start = timeout(HANDSHAKE_WAIT, start).await??;
     let is_patient =
         (start.client_hello().alpn()).is_some_and(|mut all| all.any(|it| it == PATIENT_ALPN));
-    match spare.filter(|_| is_patient) {
-        None => count!("handshakes.at_once"),
-        // It sends nothing more until it is answered, so anything to read is its leaving.
-        Some(spare) => tokio::select! {
-            biased;
-            _ = async { start.io.tcp.peek(&mut [0]).await } => {
-                count!("handshakes.caller_gone");
-                return Err(io::ErrorKind::ConnectionAborted.into());
-            }
-            turn = timeout(PATIENT_WAIT, spare.wait(Chore::Handshake)) => {
-                turn?;
-                count!("handshakes.patient");
-            }
-        },
-    }
-    timeout(HANDSHAKE_WAIT, start.into_stream(tls.config().clone())).await?
+    let answer = move || {
+        let peeked = start.io.tcp.peek(&mut [0]).now_or_never();
+        if peeked.is_some_and(|it| !matches!(it, Ok(1))) {
+            count!("handshakes.caller_gone");
+            return Err(io::Error::from(io::ErrorKind::ConnectionAborted));
+        }
+        match is_patient {
+            true => count!("handshakes.patient"),
+            false => count!("handshakes.at_once"),
+        }
+        Ok(start.into_stream(tls.config().clone()))
+    };
+    let (class, patience) = match is_patient {
+        true => (Class::PatientHandshake, PATIENT_WAIT),
+        false => (Class::Handshake, HANDSHAKE_WAIT),
+    };
+    let rest = match scheduler {
+        Some(it) => (it.run(class, patience, answer).await).map_err(io::Error::other)?,
+        None => answer(),
+    };
+    timeout(HANDSHAKE_WAIT, rest?).await?
 }
 
 fn router(service: Arc<dyn Service>) -> Router {

@@ -17,7 +17,6 @@ use super::pressure::Gauge;
 use super::proposal::{Addition, Fate, Replies};
 use super::strangers::Strangers;
 use crate::node::attest;
-use crate::spare::Stage;
 
 /// While there is more to apply, answers to backlog are gathered for this long.
 const GATHER: Duration = Duration::from_millis(3);
@@ -67,7 +66,7 @@ impl Applier {
             if let Task::Apply { command, .. } = &next.task {
                 unreported_bytes += command.len();
                 if was_live {
-                    (self.node.spare).note(Stage::Applying, next.handed_out.elapsed());
+                    self.node.spare.note_live();
                 }
             }
             self.perform(next, &mut replies)?;

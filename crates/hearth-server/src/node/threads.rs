@@ -25,7 +25,6 @@ use crate::credentials::Credentials;
 use crate::node::Restored;
 use crate::node::orders::Orders;
 use crate::priority::Priority;
-use crate::spare::Spare;
 use crate::{Config, api};
 
 /// A node that has recovered its files, and does nothing yet. This is the time to register
@@ -100,7 +99,7 @@ impl Opened {
             credentials,
             machine,
             pressure: Pressure::default(),
-            spare: Spare::start(),
+            spare: Arc::default(),
             is_slow: false.into(),
             clock: Default::default(),
             inputs: sender,

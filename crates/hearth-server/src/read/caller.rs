@@ -106,6 +106,7 @@ impl Caller {
             true if matches!(call, Call::GetView(_)) => Line::Views,
             true if matches!(call, Call::GetBodies(_)) => Line::Bodies,
             true => Line::Relays,
+            false if matches!(call, Call::GetView(_)) => Line::ClientView(&self.share),
             false => Line::Client(&self.share),
         }
     }
@@ -196,9 +197,14 @@ impl Caller {
     ) -> Result<Cleared<Reply>, Problem> {
         let (line, is_view) = (self.line(&call), matches!(call, Call::GetView(_)));
         limits::check(&call)?;
-        if is_view && let Some(spare) = self.reads.source.spare_for(call.group()) {
-            line.await_view(spare).await?;
-        }
+        let _under_way = match self
+            .reads
+            .source
+            .turns_for(call.group().filter(|_| is_view))
+        {
+            Some(turns) => Some(turns.begin_view(line).await?),
+            None => None,
+        };
         let asked = Asked::now();
         let Some(group) = call.group() else {
             return self.reads.source.call(call, &Asker::Anyone, line).await;

@@ -25,7 +25,6 @@ use crate::door::access::unreadable;
 use crate::door::{Answer, Cleared, Fetched, Unsealed};
 use crate::node::{Dialer, Node};
 use crate::pass::{Asker, Passes};
-use crate::spare::Spare;
 use crate::turns::{Line, Turns};
 use crate::upstream::{Confirmed, Upstream};
 
@@ -41,7 +40,7 @@ pub(crate) struct Replicas {
     dialer: Dialer,
     confirmations: Mutex<HashMap<ShardId, Arc<Confirmations>>>,
     peers: Mutex<HashMap<NodeId, Arc<Upstream>>>,
-    turns: Turns,
+    pub(super) turns: Turns,
     pub(super) stranded: Arc<Stranded>,
     /// Where confirmations run.
     runtime: Handle,
@@ -96,8 +95,13 @@ impl Replicas {
         }
     }
 
-    pub(super) fn spare(&self) -> &Spare {
-        &self.node.spare
+    /// Whether this node answers for `group`, and knows its leader.
+    pub(super) fn may_confirm(&self, group: &GroupId) -> bool {
+        let route = self
+            .node
+            .shard_of(group)
+            .map(|shard| self.node.route(shard));
+        route.is_some_and(|it| it.serves() && it.leader.is_some())
     }
 
     pub(super) fn answers_for(&self, group: &GroupId) -> bool {

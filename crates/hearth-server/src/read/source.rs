@@ -10,8 +10,7 @@ use hearth_core::{Frame, GroupId};
 use super::replica::{Replica, Replicas};
 use crate::door::{self, Attachments, Cleared};
 use crate::pass::Asker;
-use crate::spare::Spare;
-use crate::turns::Line;
+use crate::turns::{Line, Turns};
 use crate::upstream::{Routes, Upstream};
 
 /// Where this process gets what it serves.
@@ -97,10 +96,11 @@ impl Source {
         }
     }
 
-    /// The budget that a read of `group` spends, if this process is the one to do it.
-    pub(super) fn spare_for(&self, group: Option<GroupId>) -> Option<&Spare> {
+    /// The lines that a view of `group` waits in, if this process is the one to build it. One whose shard
+    /// has no leader takes no place there, where it would wait in vain and hold up other shards' views.
+    pub(super) fn turns_for(&self, group: Option<GroupId>) -> Option<&Turns> {
         match self {
-            Self::Node(replicas) if replicas.answers_for(&group?) => Some(replicas.spare()),
+            Self::Node(replicas) if replicas.may_confirm(&group?) => Some(&replicas.turns),
             _ => None,
         }
     }

@@ -32,8 +32,8 @@ use crate::door::Attachments;
 use crate::feed::{Feeds, SendThreads};
 use crate::priority::Priority;
 use crate::read::{Caller, Origin, Reads, Source};
+use crate::schedule::Scheduler;
 use crate::session::{Guests, KeyWatch, Session, UnservedWatch, xrpc};
-use crate::spare::Spare;
 use crate::upstream::{Carriers, Routes, Upstream};
 
 /// A relay's settings.
@@ -113,7 +113,7 @@ impl Relay {
             config.behind_proxy,
         )?;
         listener.name_proxies(&config.proxy_urls, config.behind_proxy)?;
-        listener.spare = Some(Spare::start());
+        listener.scheduler = Some(Scheduler::new(clients.clone(), None));
         let front = Front {
             reads,
             feeds: Feeds::start()?,
