@@ -1,6 +1,5 @@
 //! Members, their keys and their devices.
 
-pub use crate::store::members::KnownDevice;
 use hearth_core::{Did, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -115,6 +114,24 @@ pub struct Devices {
     pub this: PublicKey,
     /// Oldest first.
     pub devices: Vec<KnownDevice>,
+}
+
+/// One device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownDevice {
+    /// Its key.
+    pub key: PublicKey,
+    /// What the member calls it; it may be empty.
+    pub name: String,
+    /// Whether the member has revoked it.
+    pub revoked: bool,
+}
+
+impl KnownDevice {
+    pub(crate) fn revoked(key: PublicKey) -> Self {
+        let (name, revoked) = (String::new(), true);
+        Self { key, name, revoked }
+    }
 }
 
 /// Revokes a device key in every group that the member has had to do with.

@@ -1,6 +1,6 @@
 //! Letting people who have only a browser become members of this server.
 
-pub use crate::store::sign_ups::SignUpTerms;
+use hearth_core::{Did, GroupId};
 use serde::{Deserialize, Serialize};
 
 /// Sets the terms on which a group's invites let newcomers sign up. What is left out stays as it was.
@@ -33,4 +33,19 @@ pub struct ListSignUps {}
 pub struct SignUps {
     /// Each one's terms.
     pub groups: Vec<SignUpTerms>,
+}
+
+/// One group's terms.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignUpTerms {
+    /// The group.
+    pub group: GroupId,
+    /// The member here whose view of the group tells which invites are in force.
+    pub sponsor: Did,
+    /// How many may sign up in all.
+    pub people: u32,
+    /// How many have.
+    pub signed_up: u32,
+    /// The room that each of them has.
+    pub disk_bytes: u64,
 }

@@ -6,7 +6,6 @@ use serde_json::Value;
 
 use super::strict::strictly;
 use super::{Resend, Write};
-pub use crate::store::pushes::Subscription;
 
 /// Makes a link that opens the web app as the member.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +39,17 @@ pub struct SetPush {
     pub token: String,
     /// Where to push to, if anywhere.
     pub subscription: Option<Subscription>,
+}
+
+/// A browser's address at its push service, with its keys in URL-safe base64.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Subscription {
+    /// An `https` address.
+    pub endpoint: String,
+    /// The browser's public key.
+    pub p256dh: String,
+    /// Its authentication secret.
+    pub auth: String,
 }
 
 /// Lets a passkey sign in as the member.

@@ -7,7 +7,6 @@ use hearth_core::{Did, EditId, GroupId, Permission, PostUri, Profile, RoleSpec, 
 use serde::{Deserialize, Serialize};
 
 use super::File;
-pub use crate::store::edits::Status;
 
 /// Makes an edit. The reply comes once it is synced to the server's disk, with or without a network.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -173,6 +172,20 @@ impl From<Vec<EditState>> for Written {
             link: None,
         }
     }
+}
+
+/// Where an edit stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    /// It is in the group's log, for good.
+    Saved,
+    /// It is in the outbox, and will be sent until it has a verdict.
+    Pending,
+    /// It has no verdict, and waits for an edit that the host lost. It is sent again if that returns.
+    Lost,
+    /// It will never be in the log.
+    Rejected,
 }
 
 /// One edit in the outbox.

@@ -20,7 +20,7 @@ use hearth_core::{Device, Did, EditId, GroupId, PublicKey, Retry, Standing};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
-pub(crate) use self::saving::Note;
+pub(crate) use self::saving::{Note, Wanted};
 use crate::Error;
 use crate::following::{Files, Followed, Sweeps};
 use crate::home::{Home, now_us};

@@ -25,7 +25,6 @@ use rusqlite::Connection;
 use super::Link;
 use crate::Error;
 use crate::api::KnownDevice;
-use crate::following::Wanted;
 use crate::home::Home;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
@@ -100,6 +99,29 @@ pub(crate) enum Note {
     NoSuchGroup(GroupId, Did, String),
     /// A member's attempt to found this group may have been refused, here or on another device.
     MaybeUnfounded(GroupId, Did),
+}
+
+/// Which views to write, beside those that must not wait.
+pub(crate) enum Wanted<'a> {
+    /// Those that have rested, and every erasure.
+    Due,
+    /// These, which are sorted.
+    These(&'a [GroupId]),
+    All,
+}
+
+impl Wanted<'_> {
+    pub(crate) fn all_if(all: bool) -> Self {
+        if all { Self::All } else { Self::These(&[]) }
+    }
+
+    pub(crate) fn names(&self, group: GroupId) -> bool {
+        match self {
+            Self::Due => false,
+            Self::These(groups) => groups.binary_search(&group).is_ok(),
+            Self::All => true,
+        }
+    }
 }
 
 /// What one transaction writes.

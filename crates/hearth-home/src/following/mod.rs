@@ -21,7 +21,7 @@ pub(crate) use self::erasing::Sweeps;
 pub(crate) use self::files::{Download, Files, Parts};
 use self::news::Audience;
 pub(crate) use self::news::News;
-pub(crate) use self::upkeep::{Upkeep, Wanted};
+pub(crate) use self::upkeep::Upkeep;
 use crate::api::Withdrawals;
 use crate::connection::{Link, Note};
 use crate::store::groups::Membership;

@@ -12,7 +12,7 @@ use hearth_client::Changes;
 use hearth_core::GroupId;
 use tokio::time::Instant;
 
-use crate::connection::Link;
+use crate::connection::{Link, Wanted};
 
 /// What all views that nobody looks at may write in a second.
 const QUIET_BYTES_S: f64 = 24_000.0;
@@ -84,29 +84,6 @@ impl Upkeep {
         let rest = Duration::from_secs_f64(cost as f64 / QUIET_BYTES_S).min(LONGEST_REST);
         let since = self.rests_until.max(now.checked_sub(BURST));
         self.rests_until = Some(since.unwrap_or(now) + rest);
-    }
-}
-
-/// Which views to write, beside those that must not wait.
-pub(crate) enum Wanted<'a> {
-    /// Those that have rested, and every erasure.
-    Due,
-    /// These, which are sorted.
-    These(&'a [GroupId]),
-    All,
-}
-
-impl Wanted<'_> {
-    pub(crate) fn all_if(all: bool) -> Self {
-        if all { Self::All } else { Self::These(&[]) }
-    }
-
-    pub(crate) fn names(&self, group: GroupId) -> bool {
-        match self {
-            Self::Due => false,
-            Self::These(groups) => groups.binary_search(&group).is_ok(),
-            Self::All => true,
-        }
     }
 }
 

@@ -10,24 +10,10 @@ use hearth_core::{
     PublicKey, Reason, Rejection, Run, Seq, Signature, Standing, Verdict,
 };
 use rusqlite::{Connection, Params, Row};
-use serde::{Deserialize, Serialize};
 
 use super::{damaged, did, execute, guards, records, rows};
 use crate::Error;
-
-/// Where an edit stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum Status {
-    /// It is in the group's log, for good.
-    Saved,
-    /// It is in the outbox, and will be sent until it has a verdict.
-    Pending,
-    /// It has no verdict, and waits for an edit that the host lost. It is sent again if that returns.
-    Lost,
-    /// It will never be in the log.
-    Rejected,
-}
+use crate::api::Status;
 
 /// The refusal of an edit that a device told of after it was revoked.
 pub(crate) const DISOWNED: &str = "A revoked device signed it, so this server does not send it.";

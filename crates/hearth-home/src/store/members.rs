@@ -2,28 +2,10 @@
 
 use hearth_core::{Did, PublicKey, Signature};
 use rusqlite::Connection;
-use serde::{Deserialize, Serialize};
 
 use super::{did, execute, rows};
 use crate::Error;
-
-/// One device.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KnownDevice {
-    /// Its key.
-    pub key: PublicKey,
-    /// What the member calls it; it may be empty.
-    pub name: String,
-    /// Whether the member has revoked it.
-    pub revoked: bool,
-}
-
-impl KnownDevice {
-    pub(crate) fn revoked(key: PublicKey) -> Self {
-        let (name, revoked) = (String::new(), true);
-        Self { key, name, revoked }
-    }
-}
+use crate::api::KnownDevice;
 
 /// A member, without their secrets.
 #[derive(Clone, Debug)]

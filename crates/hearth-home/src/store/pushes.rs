@@ -4,21 +4,10 @@ use std::collections::HashMap;
 
 use hearth_core::{ChannelNo, Did, GroupId, Hash};
 use rusqlite::Connection;
-use serde::{Deserialize, Serialize};
 
 use super::{did, execute, rows};
 use crate::Error;
-
-/// A browser's address at its push service, with its keys in URL-safe base64.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Subscription {
-    /// An `https` address.
-    pub endpoint: String,
-    /// The browser's public key.
-    pub p256dh: String,
-    /// Its authentication secret.
-    pub auth: String,
-}
+use crate::api::Subscription;
 
 /// The browsers of one member that are notified: those that were used last.
 const BROWSERS: usize = 8;

@@ -3,25 +3,10 @@
 use hearth_core::page::Invite;
 use hearth_core::{Did, GroupId};
 use rusqlite::{Connection, Params};
-use serde::{Deserialize, Serialize};
 
 use super::{did, execute, rows};
 use crate::Error;
-
-/// One group's terms.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SignUpTerms {
-    /// The group.
-    pub group: GroupId,
-    /// The member here whose view of the group tells which invites are in force.
-    pub sponsor: Did,
-    /// How many may sign up in all.
-    pub people: u32,
-    /// How many have.
-    pub signed_up: u32,
-    /// The room that each of them has.
-    pub disk_bytes: u64,
-}
+use crate::api::SignUpTerms;
 
 /// Sign-ups in any hour, to all groups together.
 const HOURLY: u32 = 300;
