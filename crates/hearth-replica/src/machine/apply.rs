@@ -13,6 +13,11 @@ use super::{Applied, Command, Entries, Error};
 /// Takes cold posts to [read](Ahead::read) on another thread, if one is free.
 pub type Helper<'a> = &'a dyn Fn(&Arc<Ahead>);
 
+/// Is called between a command's runs, with no lock held. It may do other shards' tasks.
+pub type Pause<'a> = &'a mut dyn FnMut();
+
+/// A command pauses after this many edits, which take well under a millisecond.
+const PAUSE_EDITS: usize = 32;
 /// With a helper, this many runs are opened at a time.
 const AHEAD_RUNS: usize = 1024;
 
@@ -22,6 +27,7 @@ pub(super) fn apply(
     shard: &Arc<Shard>,
     command: &[u8],
     helper: Option<Helper>,
+    pause: Pause,
 ) -> Result<Applied, Error> {
     let mut applied = Applied::default();
     let Some(command) = Command::decode(command) else {
@@ -34,7 +40,7 @@ pub(super) fn apply(
             admission.rules
         ))));
     }
-    let mut places = HashMap::default();
+    let (mut places, mut unpaused_edits) = (HashMap::default(), 0);
     let (mut runs, mut opened) = (command.runs().map(Run::open_admitted), Vec::new());
     loop {
         opened.extend(runs.by_ref().take(helper.map_or(1, |_| AHEAD_RUNS)));
@@ -52,6 +58,11 @@ pub(super) fn apply(
                 applied.answers.push(Vec::new());
                 continue;
             };
+            if unpaused_edits >= PAUSE_EDITS {
+                pause();
+                unpaused_edits = 0;
+            }
+            unpaused_edits += run.edits.len();
             if let Some(ahead) = &ahead {
                 ahead.deliver(turn);
                 turn += 1;

@@ -27,7 +27,7 @@ pub use hearth_store::state::{
 use hearth_store::state::{Import, Shard, Store};
 use parking_lot::{Mutex, RwLock};
 
-pub use self::apply::Helper;
+pub use self::apply::{Helper, Pause};
 pub use self::command::Command;
 pub use self::io::{Applied, Budget, Digest, Listener, Outcome};
 use self::replica::Replica;
@@ -96,11 +96,18 @@ impl Machine {
     ///
     /// It waits for the disk only to discard a shard or end an import, and to read cold state.
     pub fn run(&self, id: ShardId, task: Task) -> Result<Outcome, Error> {
-        self.run_helped(id, task, &|_| {})
+        self.run_helped(id, task, &|_| {}, &mut || {})
     }
 
-    /// The same, and has `helper` read the cold state that a command is about to need.
-    pub fn run_helped(&self, id: ShardId, task: Task, helper: Helper) -> Result<Outcome, Error> {
+    /// The same, and has `helper` read the cold state that a command is about to need. A long
+    /// command calls `pause` now and then.
+    pub fn run_helped(
+        &self,
+        id: ShardId,
+        task: Task,
+        helper: Helper,
+        pause: Pause,
+    ) -> Result<Outcome, Error> {
         let replica = self.replica(id);
         let shard = replica.lock().shard.clone();
         let token = match task {
@@ -108,7 +115,7 @@ impl Machine {
             Task::Read(token) => Some(token),
             _ => None,
         };
-        match self.attempt(id, &replica, &shard, task, helper) {
+        match self.attempt(id, &replica, &shard, task, helper, pause) {
             Err(Error::Damaged(_)) => {
                 replica.lock().report_damage(&*self.listener);
                 Ok(token.map_or(Outcome::Done, Outcome::Refused))
@@ -124,6 +131,7 @@ impl Machine {
         shard: &Arc<Shard>,
         task: Task,
         helper: Helper,
+        pause: Pause,
     ) -> Result<Outcome, Error> {
         let job = match task {
             Task::Apply {
@@ -133,7 +141,7 @@ impl Machine {
             } => {
                 // A short log's posts are mostly in memory.
                 let is_long = shard.log_bytes() >= self.budget.cache_bytes as u64 / 8;
-                let applied = apply::apply(shard, &command, is_long.then_some(helper))?;
+                let applied = apply::apply(shard, &command, is_long.then_some(helper), pause)?;
                 let mut replica = replica.lock();
                 replica.unreported = Some(index);
                 // Otherwise a flush is waiting, and the one that ends the pressure reports this.

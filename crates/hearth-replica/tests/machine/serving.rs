@@ -17,6 +17,29 @@ use crate::model::Model;
 use crate::node::{Node, SHARD, TIGHT};
 
 #[test]
+fn a_long_command_pauses_for_other_shards_and_decides_the_same() {
+    let (mut model, mut node) = (Model::new(3), Node::new(TIGHT));
+    node.catch_up(&model);
+    let runs = Vec::from_iter((0..20).map(|_| model.traffic.run(16).1));
+    model.command(runs);
+    let apply = |step: usize| Task::Apply {
+        index: 2 * step as u64 + 1,
+        command: model.commands[step].0.clone(),
+        token: None,
+    };
+    let (other, mut pauses) = (hearth_replica::ShardId(0), 0);
+    let mut pause = || {
+        let outcome = node.machine.run(other, apply(0)).unwrap();
+        assert!(matches!(outcome, Outcome::Applied(it) if !it.answers.is_empty()));
+        pauses += 1;
+    };
+    let (task, answers) = (apply(node.applied), &model.commands[node.applied].1);
+    let outcome = node.machine.run_helped(SHARD, task, &|_| {}, &mut pause);
+    assert!(matches!(outcome, Ok(Outcome::Applied(it)) if it.answers == *answers));
+    assert_eq!(pauses, 9);
+}
+
+#[test]
 fn answers_and_roots_do_not_depend_on_what_is_cached_or_when_flushes_end() {
     for seed in 0..4 {
         let mut model = Model::new(seed);
@@ -68,7 +91,10 @@ fn what_was_read_ahead_is_never_used_once_a_later_flush_has_changed_it() {
             command,
             token,
         };
-        let outcome = node.machine.run_helped(SHARD, task, &helper).unwrap();
+        let outcome = node
+            .machine
+            .run_helped(SHARD, task, &helper, &mut || {})
+            .unwrap();
         assert!(matches!(outcome, Outcome::Applied(it) if it.answers == answers));
         let index = index + 1;
         node.machine

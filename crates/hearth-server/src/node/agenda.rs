@@ -6,6 +6,8 @@
 //!
 //! In a storm of reads every shard has a live task, and a turn among so many is too little for a hot
 //! group. So the shard with the most live commands waiting gets as much as all the turns together.
+//!
+//! A command of backlog takes milliseconds, so other shards' live commands also pass it while it runs.
 
 use std::collections::VecDeque;
 
@@ -22,6 +24,8 @@ const LIVE_LEAD_BYTES: usize = 256 << 10;
 const LIVE_SHARES: usize = 3;
 /// A shard with this many live commands waiting is hot.
 const HOT_COMMANDS: usize = 4;
+/// Backlog of up to this size passes a running command, if a live one waits behind it.
+const SHORT_BYTES: usize = 16 << 10;
 /// What a task counts for, beside its command.
 const TASK_BYTES: usize = 256;
 
@@ -52,8 +56,7 @@ struct Tasks {
 
 impl Agenda {
     pub(super) fn push(&mut self, work: Work) {
-        let is_live_command = matches!(&work.task, Task::Apply { command, .. }
-            if Command::decode(command).is_some_and(|it| it.live));
+        let is_live_command = is_live_command(&work);
         let is_live = is_live_command || matches!(work.task, Task::Read(_));
         let tasks = self.shards.entry(work.shard).or_default();
         let place = (work.shard, tasks.taken + tasks.left.len() as u64);
@@ -73,33 +76,44 @@ impl Agenda {
         let is_live = self.is_live_next();
         let hottest = self.hottest().filter(|_| is_live);
         let line = if is_live { &self.live } else { &self.patient };
-        let tasks = self
-            .shards
-            .get_mut(&hottest.or(line.front().map(|it| it.0))?)?;
+        let shard = hottest.or(line.front().map(|it| it.0))?;
+        if is_live && hottest.is_none() {
+            self.live.rotate_left(1);
+        }
+        let work = self.take(shard, is_live)?;
+        self.owed_bytes = match hottest {
+            Some(_) => self.owed_bytes.saturating_sub(size_bytes(&work)),
+            None => size_bytes(&work),
+        };
+        Some((work, is_live))
+    }
+
+    /// The next task that should not wait for a command of backlog, which is running in `busy`.
+    pub(super) fn pop_past(&mut self, busy: ShardId) -> Option<Work> {
+        let may_pass = |(shard, _): &&Place| {
+            let tasks = &self.shards[shard];
+            let is_quick =
+                |(work, is_live): &(_, bool)| *is_live || size_bytes(work) <= SHORT_BYTES;
+            *shard != busy && tasks.live_commands > 0 && tasks.left.front().is_some_and(is_quick)
+        };
+        let (shard, _) = *self.live.iter().find(may_pass)?;
+        self.is_live_next().then(|| self.take(shard, true))?
+    }
+
+    fn take(&mut self, shard: ShardId, is_live: bool) -> Option<Work> {
+        let tasks = self.shards.get_mut(&shard)?;
         let (work, is_live_command) = tasks.left.pop_front()?;
         tasks.taken += 1;
         tasks.live_commands -= usize::from(is_live_command);
         let is_taken = |(shard, number): &mut Place| *number < self.shards[shard].taken;
-        if is_live && hottest.is_none() {
-            self.live.rotate_left(1);
-        }
         self.live.retain_mut(|place| !is_taken(place));
         while self.patient.pop_front_if(is_taken).is_some() {}
-
-        let size_bytes = match &work.task {
-            Task::Apply { command, .. } => TASK_BYTES + command.len(),
-            _ => TASK_BYTES,
-        };
-        self.owed_bytes = match hottest {
-            Some(_) => self.owed_bytes.saturating_sub(size_bytes),
-            None => size_bytes,
-        };
         self.live_lead_bytes = match is_live {
             _ if self.patient.is_empty() => 0,
-            true => self.live_lead_bytes + size_bytes,
-            false => (self.live_lead_bytes).saturating_sub(LIVE_SHARES * size_bytes),
+            true => self.live_lead_bytes + size_bytes(&work),
+            false => (self.live_lead_bytes).saturating_sub(LIVE_SHARES * size_bytes(&work)),
         };
-        Some((work, is_live))
+        Some(work)
     }
 
     /// The hottest shard, if it is owed anything.
@@ -119,17 +133,28 @@ impl Agenda {
     }
 }
 
+pub(super) fn is_live_command(work: &Work) -> bool {
+    matches!(&work.task, Task::Apply { command, .. } if Command::decode(command).is_some_and(|it| it.live))
+}
+
+fn size_bytes(work: &Work) -> usize {
+    match &work.task {
+        Task::Apply { command, .. } => TASK_BYTES + command.len(),
+        _ => TASK_BYTES,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Gives commands of (shard, live) the indexes 0, 1 and so on, and takes them out.
-    fn order(commands: &[(u16, bool)]) -> Vec<u64> {
+    /// Gives commands of (shard, live) the indexes 0, 1 and so on.
+    fn agenda_of(commands: &[(u16, bool)], size_bytes: usize) -> Agenda {
         let mut agenda = Agenda::default();
         for (index, &(shard, live)) in (0..).zip(commands) {
             let task = Task::Apply {
                 index,
-                command: Command::encode(0, 0, live, [&[0; 4000][..]]),
+                command: Command::encode(0, 0, live, [&vec![0; size_bytes][..]]),
                 token: None,
             };
             agenda.push(Work {
@@ -139,13 +164,38 @@ mod tests {
                 handed_out: std::time::Instant::now(),
             });
         }
-        let index_of = |(work, _): (Work, bool)| match work.task {
+        agenda
+    }
+
+    fn index_of(work: Work) -> u64 {
+        match work.task {
             Task::Apply { index, .. } => index,
             _ => unreachable!(),
-        };
-        let order = std::iter::from_fn(|| agenda.pop()).map(index_of).collect();
+        }
+    }
+
+    fn drain(mut agenda: Agenda) -> Vec<u64> {
+        let order = std::iter::from_fn(|| Some(index_of(agenda.pop()?.0))).collect();
         assert!(agenda.is_empty());
         order
+    }
+
+    fn order(commands: &[(u16, bool)]) -> Vec<u64> {
+        drain(agenda_of(commands, 4000))
+    }
+
+    #[test]
+    fn a_running_command_is_passed_by_live_ones_of_other_shards_and_by_no_long_backlog() {
+        let commands = [(1, true), (2, false), (2, true), (3, false), (4, true)];
+        for (size_bytes, passed, left) in [
+            (4000, vec![1, 2, 4], vec![0, 3]),
+            (SHORT_BYTES, vec![4], vec![0, 1, 2, 3]),
+        ] {
+            let mut agenda = agenda_of(&commands, size_bytes);
+            let passing = std::iter::from_fn(|| agenda.pop_past(ShardId(1)));
+            assert_eq!(Vec::from_iter(passing.map(index_of)), passed);
+            assert_eq!(drain(agenda), left);
+        }
     }
 
     #[test]

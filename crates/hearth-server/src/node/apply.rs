@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use hearth_core::GroupId;
 use hearth_replica::ShardId;
 use hearth_replica::consensus::Task;
-use hearth_replica::machine::{Ahead, Entries, Outcome};
+use hearth_replica::machine::{Ahead, Entries, Outcome, Pause};
 
 use super::Node;
-use super::agenda::Agenda;
+use super::agenda::{Agenda, is_live_command};
 use super::driver::{Waiter, Work};
 use super::herald::Herald;
 use super::pressure::Gauge;
@@ -69,7 +69,14 @@ impl Applier {
                     self.node.spare.note_live();
                 }
             }
-            self.perform(next, &mut replies)?;
+            let (shard, gives_way, mut passed) = (next.shard, !is_live_command(&next), Ok(()));
+            self.perform(next, &mut replies, &mut || {
+                if gives_way && passed.is_ok() {
+                    work.try_iter().flatten().for_each(|work| agenda.push(work));
+                    passed = self.let_pass(&mut agenda, shard);
+                }
+            })?;
+            passed?;
             gauge.note_task(now);
 
             let ends_live = was_live && !agenda.is_live_next();
@@ -84,7 +91,18 @@ impl Applier {
         }
     }
 
-    fn perform(&self, work: Work, replies: &mut Replies) -> anyhow::Result<()> {
+    /// Does what should not wait for the command that has paused in `busy`.
+    fn let_pass(&self, agenda: &mut Agenda, busy: ShardId) -> anyhow::Result<()> {
+        let mut replies = Replies::default();
+        while let Some(next) = agenda.pop_past(busy) {
+            self.node.spare.note_live();
+            self.perform(next, &mut replies, &mut || {})?;
+        }
+        replies.send(&self.node.peers);
+        Ok(())
+    }
+
+    fn perform(&self, work: Work, replies: &mut Replies, pause: Pause) -> anyhow::Result<()> {
         let Work {
             shard,
             task,
@@ -97,7 +115,8 @@ impl Applier {
                 self.ahead.try_send(ahead.clone()).ok();
             }
         };
-        match (self.node.machine.run_helped(shard, task, &helper)?, waiter) {
+        let outcome = (self.node.machine).run_helped(shard, task, &helper, pause)?;
+        match (outcome, waiter) {
             (Outcome::Applied(applied), waiter) => {
                 self.herald
                     .announce(|observer| observer.applied(shard, &applied));

@@ -61,9 +61,9 @@ impl crate::Machine for Server {
     }
 
     fn run(&mut self, shard: ShardId, task: Task) -> anyhow::Result<()> {
-        if let Outcome::Applied(applied) = self
-            .machine
-            .run_helped(shard, task, &|ahead| ahead.read())?
+        if let Outcome::Applied(applied) =
+            self.machine
+                .run_helped(shard, task, &|ahead| ahead.read(), &mut || {})?
         {
             self.applied.push(applied);
         }
