@@ -29,8 +29,8 @@ pub(super) enum Lane {
 
 /// Something that works whenever it is woken, and never ends.
 pub(super) trait Worker: 'static {
-    /// None, if it must not wait for others.
-    fn lane(&self) -> Option<Lane>;
+    /// None, if it must not wait for others. It must wake `waker` if that comes to be so.
+    fn lane(&mut self, waker: &Waker) -> Option<Lane>;
     fn work(&mut self, cx: &mut Context<'_>);
 }
 
@@ -59,7 +59,7 @@ impl Lanes {
         let (lanes, waiting) = (Rc::clone(self), RefCell::default());
         let seat = Rc::new(Seat { worker, waiting });
         spawn_local(poll_fn(move |cx| {
-            let lane = seat.worker.borrow().lane();
+            let lane = seat.worker.borrow_mut().lane(cx.waker());
             let before = seat
                 .waiting
                 .replace(lane.map(|it| (it, cx.waker().clone())));
@@ -105,7 +105,7 @@ mod tests {
     struct Busy(Option<Lane>, Log);
 
     impl Worker for Busy {
-        fn lane(&self) -> Option<Lane> {
+        fn lane(&mut self, _: &Waker) -> Option<Lane> {
             self.0
         }
 

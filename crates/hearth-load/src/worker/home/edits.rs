@@ -65,7 +65,9 @@ impl PersonalServer {
         let (op, carrier) = (copy.op, Some(copy.duplicate.carrier));
         let is_live = !copy.submission.backlog;
         for id in self.connection.client().carry(copy.submission)? {
-            self.live.extend(is_live.then_some(id));
+            if is_live {
+                self.await_live(id);
+            }
             self.awaited.insert(
                 id,
                 Awaited {
@@ -127,7 +129,9 @@ impl PersonalServer {
             submission: seal_alone(&device, &queued),
         });
         client.push(&device, queued)?;
-        self.live.extend((!setting.backlog).then_some(id));
+        if !setting.backlog {
+            self.await_live(id);
+        }
 
         // A revision of one that is then dropped would wait for it for ever.
         if let Some((post, _)) = revises.filter(|_| !op.may_refuse) {

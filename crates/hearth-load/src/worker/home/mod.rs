@@ -14,7 +14,7 @@ mod watcher;
 use std::cell::RefCell;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 use foldhash::{HashMap, HashSet};
 use hearth_client::{Connection, Event, Reload, count};
@@ -61,6 +61,7 @@ pub(super) struct PersonalServer {
     awaited: HashMap<EditId, Awaited>,
     /// Those of them that are not backlog.
     live: HashSet<EditId>,
+    waker: Waker,
     storm: Storm,
     resident: Option<Box<Resident>>,
     /// Whether the coordinator was last told that it has a connection.
@@ -95,6 +96,7 @@ impl PersonalServer {
             held: HashMap::default(),
             awaited: HashMap::default(),
             live: HashSet::default(),
+            waker: Waker::noop().clone(),
             storm: Storm::default(),
             resident: None,
             told_up: false,
@@ -144,6 +146,12 @@ impl PersonalServer {
         if self.texts_owed() > 0 {
             self.connection.client().pay_now();
         }
+    }
+
+    /// Takes the server out of its lane, until this edit has its answer.
+    fn await_live(&mut self, edit: EditId) {
+        self.live.insert(edit);
+        self.waker.wake_by_ref();
     }
 
     fn has_work(&self) -> bool {
@@ -250,7 +258,8 @@ impl PersonalServer {
 }
 
 impl Worker for PersonalServer {
-    fn lane(&self) -> Option<Lane> {
+    fn lane(&mut self, waker: &Waker) -> Option<Lane> {
+        self.waker.clone_from(waker);
         match self.linked && self.home.is_some() && self.live.is_empty() {
             true if !self.connection.peek().is_connected() => Some(Lane::Connecting),
             true if self.has_work() => Some(Lane::Bulk),
