@@ -131,7 +131,7 @@ impl Running {
         )?;
         listener.name_proxies(&config.proxy_urls, config.behind_proxy)?;
         let admin_listener = AdminListener::bind(config)?;
-        let send_threads = SendThreads::start()?;
+        let send_threads = SendThreads::start(Priority::Answering)?;
         let scheduler = Scheduler::new(send_threads.handle().clone(), Some(node.spare.clone()));
         listener.scheduler = Some(scheduler.clone());
         let turns = Turns::new(scheduler);

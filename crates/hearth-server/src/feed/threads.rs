@@ -15,10 +15,10 @@ use crate::priority::Priority;
 pub(crate) struct SendThreads(Option<Runtime>);
 
 impl SendThreads {
-    pub(crate) fn start() -> io::Result<Self> {
+    pub(crate) fn start(priority: Priority) -> io::Result<Self> {
         let runtime = Builder::new_multi_thread()
             .thread_name("send")
-            .on_thread_start(|| Priority::Sending.take())
+            .on_thread_start(move || priority.take())
             .enable_all()
             .build()?;
         Ok(Self(Some(runtime)))

@@ -90,7 +90,7 @@ impl Relay {
         let routes = Routes::new(network.servers().iter().cloned().map(upstream).collect());
 
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let mut threads = Threads(None, SendThreads::start()?);
+        let mut threads = Threads(None, SendThreads::start(Priority::Sending)?);
         // Every frame passes through these threads, and must not wait out a walker's time slice.
         builder.on_thread_start(|| Priority::Relaying.take());
         let runtime = builder.thread_name("relay").enable_all().build()?;
