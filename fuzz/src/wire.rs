@@ -63,6 +63,7 @@ fn hello() -> ServerMessage {
         revoked: Vec::new(),
         node: None,
         pieces: false,
+        polls: false,
         rules: Some(hearth_core::rules::RULES_VERSION),
         identity: None,
         revocations: None,

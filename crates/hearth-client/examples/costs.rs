@@ -66,6 +66,7 @@ fn connected(config: Config) -> (Client, Socket) {
         revoked: Vec::new(),
         node: None,
         pieces: false,
+        polls: false,
         rules: Some(hearth_core::rules::RULES_VERSION),
         identity: None,
         revocations: None,

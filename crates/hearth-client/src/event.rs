@@ -61,6 +61,19 @@ pub enum Event {
         seq: Seq,
         why: Reload,
     },
+    /// A busy group that nobody is looking at is no longer sent. Its view has only the core, and is stale.
+    /// The bodies that it held must be erased, since nothing will tell of their withdrawal.
+    SetAside { group: GroupId },
+    /// News of such a group, which moves no view. `entries` are the host's signed ones that concern the
+    /// members who are [held](crate::Client::hold) here.
+    Summary {
+        group: GroupId,
+        entries: Vec<Applied>,
+        hints: Box<Hints>,
+    },
+    /// It is time to review which rationed groups are [required](crate::Client::require). This comes
+    /// every few seconds while there are any.
+    Polling,
     /// Pages that were asked for are now in the view.
     Loaded { group: GroupId },
     /// A request for bodies ended, and these came.
@@ -95,6 +108,21 @@ pub struct Applied {
     pub body: Option<Blob>,
 }
 
+/// What a summary says. The host has not signed it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Hints {
+    /// The last entry that the channels' [counts](crate::Client::count) cover, or 0 if that has not moved.
+    pub last: Seq,
+    /// Whether some entries were in no summary.
+    pub has_gap: bool,
+    /// The retractions that this client is to witness.
+    pub witness: Vec<Seq>,
+    /// The posts that are no longer hidden.
+    pub reshown: Vec<EditId>,
+    /// The last entry that took reading from someone.
+    pub closing: Option<Seq>,
+}
+
 /// Why a view began anew.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reload {
@@ -102,6 +130,8 @@ pub enum Reload {
     Start,
     /// It was too far behind to catch up.
     Behind,
+    /// Its group was set aside.
+    Skipped,
     /// What it held differed from a checkpoint that the host signed.
     Drift,
     /// The operator went on after losing data. Only then can a view's number fall.

@@ -65,8 +65,8 @@ mod view;
 
 pub use self::client::Client;
 pub use self::config::Config;
-pub use self::event::{Applied, Event, Reload};
-pub use self::follow::{Following, Start, Status, Window};
+pub use self::event::{Applied, Event, Hints, Reload};
+pub use self::follow::{Following, Start, Status, Unattended, Window};
 pub use self::link::{Output, Socket};
 pub use self::net::{
     Address, Connection, Dial, Network, Stream, Tcp, Vetting, Watched, WebSocket, addresses_of,

@@ -55,6 +55,9 @@ pub(crate) struct Session {
     pub(crate) views: ViewLine,
     /// The attestation that reaches furthest in each group, with its epoch and last number.
     pub(crate) attested: BTreeMap<GroupId, ((u32, Seq), Seen)>,
+    /// When the next poll is due, while any group is rationed, and when the last one was.
+    pub(crate) poll_ms: Option<u64>,
+    pub(crate) polled_ms: u64,
     pub(crate) rng: SmallRng,
     tokens: u64,
 }
@@ -76,6 +79,8 @@ impl Session {
             calls: BTreeMap::new(),
             views: ViewLine::default(),
             attested: BTreeMap::new(),
+            poll_ms: None,
+            polled_ms: 0,
             rng,
             tokens: 0,
         }
@@ -85,6 +90,13 @@ impl Session {
     pub(crate) fn token(&mut self) -> u64 {
         self.tokens += 1;
         self.tokens
+    }
+
+    /// Has the next poll sent at once, or else when the last one has had time for its answer.
+    pub(crate) fn poll_soon(&mut self) {
+        const ANSWER_MS: u64 = 1_600;
+        let soon_ms = self.polled_ms + ANSWER_MS;
+        self.poll_ms = Some(self.poll_ms.map_or(soon_ms, |at_ms| at_ms.min(soon_ms)));
     }
 
     /// Between half of `ms` and all of it.

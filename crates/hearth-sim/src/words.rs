@@ -17,6 +17,7 @@ pub(crate) fn hello(host: &SecretKey) -> ServerMessage {
         revoked: Vec::new(),
         node: None,
         pieces: false,
+        polls: false,
         rules: Some(hearth_core::rules::RULES_VERSION),
         identity: None,
         revocations: None,

@@ -34,6 +34,7 @@ impl Client {
             session.outbox.deadline_ms(&session.flow),
             session.oldest_call().map(|(_, at_ms)| at_ms),
             self.next_payment_ms(),
+            session.poll_ms,
             self.due.first().map(|(at_ms, _)| *at_ms),
             Some(session.views.paused_ms).filter(|at_ms| *at_ms > session.now_ms),
         ];
@@ -256,7 +257,7 @@ impl Client {
         // The last server may have crashed with the only copies.
         self.pay_now();
         for group in self.followers.keys().copied().collect::<Vec<_>>() {
-            self.with_follower(group, |it, session| it.reconnected(session.now_ms));
+            self.with_follower(group, |it, session| it.reconnected(session));
         }
     }
 
@@ -295,6 +296,7 @@ impl Client {
             ServerMessage::Head(head) => {
                 self.with_follower(head.group, |it, session| it.head(session, head));
             }
+            ServerMessage::Heads(answer) => self.take_heads(answer),
             ServerMessage::Ended(ended) => {
                 self.with_follower(ended.group, |it, session| it.ended(session, ended.problem));
             }
@@ -355,6 +357,7 @@ impl Client {
         {
             self.with_follower(group, |_, _| {});
         }
+        self.poll();
         self.pay();
         while let Some(group) = self.session.views.next(now_ms) {
             self.with_follower(group, |follower, _| follower.take_turn());

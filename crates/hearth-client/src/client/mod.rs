@@ -4,6 +4,7 @@ mod barring;
 mod io;
 mod owing;
 mod peer;
+mod polling;
 mod seeking;
 mod showing;
 
@@ -322,7 +323,11 @@ impl Client {
         self.unfollow(group);
         following.compact &= self.compact_group(tag_of(&group)).is_none();
         self.skims |= following.light;
-        let mut follower = Box::new(Follower::new(group, following));
+        let now_ms = self.session.now_ms;
+        let mut follower = Box::new(Follower::new(group, following, now_ms));
+        if follower.attention.is_rationed() && self.session.poll_ms.is_none() {
+            self.session.poll_soon();
+        }
         (follower.view).set_barred(self.barred.remove(&group).unwrap_or_default());
         self.followers.insert(group, follower);
         self.with_follower(group, |_, _| {});
@@ -422,7 +427,7 @@ impl Client {
 
     /// Whether the view holds all these pages. If not, they are asked for, as by [`Client::posts`].
     pub fn load(&mut self, group: GroupId, keys: &[PageKey]) -> bool {
-        self.with_follower(group, |follower, _| follower.load(keys)) == Some(true)
+        self.with_follower(group, |it, session| it.load(session.now_ms, keys)) == Some(true)
     }
 
     /// Gives a view a body that [`Client::posts`] found missing. Returns whether it was taken.
@@ -439,7 +444,7 @@ impl Client {
     /// that has been saved by now. Returns the ticket.
     pub fn sync(&mut self, group: GroupId) -> u64 {
         let ticket = self.session.token();
-        self.with_follower(group, |follower, _| follower.sync(ticket));
+        self.with_follower(group, |it, session| it.sync(session.now_ms, ticket));
         ticket
     }
 
@@ -467,7 +472,15 @@ impl Client {
                 ..Hold::default()
             }));
         }
-        self.session.outbox.held.insert(member.author, member);
+        if self
+            .session
+            .outbox
+            .held
+            .insert(member.author, member)
+            .is_none()
+        {
+            self.renew_terms();
+        }
     }
 
     /// Says that some of the bodies on offer may not be cached. Even an idle client then leaves a
@@ -520,7 +533,7 @@ impl Client {
         follower.drive(&mut self.session);
         let is_stale = !(follower.is_light() || follower.status(self.session.now_ms).fresh);
         (self.session.outbox).review(group, follower.view.core(), is_stale);
-        let expectant = follower.owed() == Owed::Progress;
+        let expectant = follower.owed(self.session.now_ms) == Owed::Progress;
         let new = (follower.deadline_ms(&self.session), expectant);
         let old = std::mem::replace(&mut follower.noted, new);
         self.note(group, old, new);

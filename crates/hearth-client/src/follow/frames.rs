@@ -13,7 +13,6 @@ use hearth_core::{
 };
 
 use super::Follower;
-use super::freshness::PROBE_MS;
 use super::skim::{Gist, Outline};
 use crate::session::Session;
 use crate::{Applied, Event, Reload};
@@ -153,6 +152,9 @@ impl Follower {
             (self.view.recent).push(frame, self.options.max_frame_bytes);
         }
         self.view.seen = frame.map(|frame| frame.header.into());
+        if self.live_after.is_some_and(|head| first > head) {
+            self.attention.note_frame(bytes as u64);
+        }
         session.link.framed(session.now_ms);
         self.entries_taken += entries.len() as u64;
         let posts = self.track_bodies(session, &mut entries);
@@ -170,7 +172,11 @@ impl Follower {
     }
 
     /// Notes which bodies are now missing, and which no longer are. Returns the retracted posts.
-    fn track_bodies(&mut self, session: &mut Session, entries: &mut [Applied]) -> Vec<PostUri> {
+    pub(super) fn track_bodies(
+        &mut self,
+        session: &mut Session,
+        entries: &mut [Applied],
+    ) -> Vec<PostUri> {
         let mut retracted = Vec::new();
         for Applied { entry, body } in &*entries {
             let owner = entry.author;
@@ -241,10 +247,14 @@ impl Follower {
         if !self.subscribed {
             return;
         }
-        let pause_ms = PROBE_MS / 2 + session.jitter(PROBE_MS / 2);
         if let Some(sent_ms) = self.freshness.sent_ms(head.token) {
             session.link.took(session.now_ms - sent_ms);
         }
+        self.take_head(session, head);
+    }
+
+    pub(super) fn take_head(&mut self, session: &mut Session, head: Head) {
+        let pause_ms = self.probe_pause_ms(session);
         let answered = self.in_epoch(session, head.epoch).and_then(|current| {
             Ok(current && self.freshness.answered(head.token, head.seq, pause_ms)?)
         });

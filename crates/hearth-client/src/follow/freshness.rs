@@ -72,6 +72,20 @@ impl Freshness {
         self.probe_ms = now_ms + REPEAT.ms(unanswered as u32);
     }
 
+    /// Notes a poll as a probe, now that its answer is here, unless a later probe has been sent.
+    pub(super) fn polled(&mut self, token: u64, sent_ms: u64, seq: Seq) -> bool {
+        let newest = self.probes.back().map_or(self.fresh_by, |it| it.token);
+        let counts = token > newest && self.probes.len() < PROBES;
+        let head = None;
+        (self.probes).extend(counts.then_some(Probe {
+            token,
+            sent_ms,
+            seq,
+            head,
+        }));
+        counts
+    }
+
     /// The time as of which the view is known to hold all that was saved. With no majority to say,
     /// that is taken to be now.
     pub(super) fn current_ms(&self, now_ms: u64) -> u64 {

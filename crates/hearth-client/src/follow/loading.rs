@@ -10,7 +10,7 @@ use hearth_core::log::frame::follows;
 use hearth_core::proof::{PAGES_BYTES, Proven, check_pages, check_view};
 use hearth_core::wire::call::{self, GetPages, GetView};
 use hearth_core::wire::{Call, Reply};
-use hearth_core::{Invalid, Page, PageKey, Seq, limits};
+use hearth_core::{ChannelNo, Invalid, Page, PageKey, Seq, limits};
 
 use super::Follower;
 use super::regaining::Regaining;
@@ -19,6 +19,8 @@ use crate::{Event, Reload, count};
 
 /// Pages in one call.
 const CALL_PAGES: usize = 48;
+/// How many channels' newest posts a personal server fetches unasked, so that they can be read offline.
+pub(crate) const WARM_CHANNELS: usize = 16;
 /// The most pages that wait to be asked for. The oldest wishes give way.
 const WANTED_PAGES: usize = 1024;
 /// How long to wait for a server to reach a number that it has not reached yet.
@@ -85,6 +87,11 @@ impl Loading {
         matches!(self.reload, None | Some(Reload::Behind))
     }
 
+    /// Whether it has no jump to make either.
+    pub(super) fn is_settled(&self) -> bool {
+        self.reload.is_none()
+    }
+
     pub(super) fn want(&mut self, key: PageKey) {
         if !self.wanted.contains(&key) {
             if self.wanted.len() == WANTED_PAGES {
@@ -117,6 +124,13 @@ impl Follower {
             self.loading.reload.get_or_insert(why);
             return;
         }
+        if why == Reload::Skipped {
+            // A reply that is on its way may be from before the reason for this, and has no posts.
+            self.loading.restart();
+            self.loading.reload = Some(why);
+            return;
+        }
+        self.summaries = None;
         self.unsubscribe(session);
         self.freshness.revoke();
         self.view.clear();
@@ -188,9 +202,13 @@ impl Follower {
         let mut newest: Vec<_> = counts.filter_map(|key| key.channel()).collect();
         let (mut bodies, mut at_head) = (0, self.loading.checkpoint < self.view.pages.floor());
         match purpose {
+            Purpose::Place(_) if self.is_aside() => (newest, at_head) = (Vec::new(), true),
             Purpose::Place(_) => {
                 count!("views_asked");
+                let core = self.view.core().filter(|_| self.summaries.is_some());
+                let woken = 0..core.map_or(0, |it| it.channels.len().min(WARM_CHANNELS));
                 let opened = self.options.newest.iter().copied();
+                let opened = opened.chain(woken.map(|it| it as ChannelNo));
                 newest.extend(
                     opened
                         .filter(|&it| follows(channels, Some(it)))
@@ -253,6 +271,10 @@ impl Follower {
             loading.reload.is_none() && loading.arrived.is_none() && !loading.has_wishes();
         if is_idle && !self.view.to_regain.is_empty() && !self.options.light {
             self.loading.wanted = self.regain(now_ms, CALL_PAGES);
+        }
+        if self.is_aside() && !self.loading.is_settled() {
+            let channels = self.view.core().map_or(0, |it| it.channels.len());
+            self.loading.wanted = Vec::from_iter((0..channels as ChannelNo).map(PageKey::Count));
         }
         let (loading, view) = (&mut self.loading, &self.view);
         let wanted = loading.wanted.iter().copied().take(CALL_PAGES);
@@ -380,7 +402,15 @@ impl Follower {
         (proven.pages).retain(|(key, _)| !self.options.light && follows(channels, key.channel()));
         let regains = self.view.is_suspect && why == Reload::Start && self.options.frames;
         let regaining = (regains && !self.options.light).then(|| Regaining::from(&mut self.view));
+        let heard_since = self.view.heard_since;
         self.view.rebase(proven);
+        match &self.summaries {
+            Some(_) if why == Reload::Skipped => {
+                self.view.heard_since = heard_since;
+                session.poll_soon();
+            }
+            _ => self.summaries = None,
+        }
         self.view.seen = Some(reply.header.into());
         // Oldest first, since those give way first.
         for body in reply.bodies.into_iter().rev() {
@@ -399,7 +429,10 @@ impl Follower {
             ..Loading::default()
         };
         self.give_bodies_back();
-        if !reply.stale {
+        if self.is_aside() {
+            self.keep_only_counts();
+        }
+        if !reply.stale && !self.is_aside() {
             self.freshness.confirmed(asked.token, asked.sent_ms, seq);
             (self.live_after, self.unavailable) = (Some(seq), false);
             if !self.options.frames {

@@ -3,6 +3,7 @@
 //! Inputs only change what a [`Follower`] knows. [`Follower::drive`] then sends whatever is due, so
 //! a lost connection, a refusal and a timeout all end the same way: the thing is due again.
 
+mod attention;
 mod compact;
 mod frames;
 mod freshness;
@@ -11,8 +12,10 @@ mod loading;
 mod missing;
 mod offered;
 mod options;
+mod polled;
 mod regaining;
 mod skim;
+mod summary;
 
 use hearth_core::backoff::Backoff;
 use hearth_core::log::compact::Legend;
@@ -25,13 +28,18 @@ use hearth_core::{
     ChannelNo, Content, Device, GroupId, Invalid, PageKey, PostUri, PublicKey, Seq, limits,
 };
 
+pub(crate) use self::attention::Attention;
+pub use self::attention::{BUDGET_BYTES_S, ENTRY_BYTES, Unattended};
 pub(crate) use self::frames::founds;
 use self::freshness::Freshness;
 pub(crate) use self::line::ViewLine;
 use self::loading::Loading;
+pub(crate) use self::loading::WARM_CHANNELS;
 use self::missing::Missing;
 pub use self::options::{Following, Start, Status, Window};
+pub(crate) use self::polled::POLL_MS;
 pub(crate) use self::skim::Outline;
+pub use self::summary::WITNESSES;
 use crate::link::Owed;
 use crate::session::Session;
 use crate::view::Bodies;
@@ -66,6 +74,9 @@ pub(crate) struct Follower {
     /// What the caller was last told.
     told_fresh: bool,
     freshness: Freshness,
+    pub(crate) attention: Attention,
+    polled: polled::Polled,
+    summaries: Option<Box<summary::Summaries>>,
     loading: Loading,
     missing: Missing,
     /// Nothing is asked for until then.
@@ -79,7 +90,7 @@ pub(crate) struct Follower {
 }
 
 impl Follower {
-    pub(crate) fn new(group: GroupId, mut options: Following) -> Self {
+    pub(crate) fn new(group: GroupId, mut options: Following, now_ms: u64) -> Self {
         let start = std::mem::take(&mut options.start);
         let replaying = matches!(start, Start::Beginning);
         let mut view = View::new(group);
@@ -99,6 +110,9 @@ impl Follower {
         options.max_pages = options.max_pages.max(PAGES_MIN);
         options.max_body_bytes = options.max_body_bytes.max(4 * limits::BODY_BYTES);
         Self {
+            attention: Attention::new(options.unattended, now_ms),
+            polled: Default::default(),
+            summaries: None,
             options,
             view,
             entries_taken: 0,
@@ -142,7 +156,12 @@ impl Follower {
     }
 
     /// A new connection began, and knows nothing of this follower.
-    pub(crate) fn reconnected(&mut self, now_ms: u64) {
+    pub(crate) fn reconnected(&mut self, session: &mut Session) {
+        let now_ms = session.now_ms;
+        if let Some(summaries) = &mut self.summaries {
+            summaries.restart(now_ms);
+            session.poll_soon();
+        }
         (self.pass, self.subscribed, self.paused_ms) = (None, false, 0);
         // The last server's refusal says nothing of this one, which may only be slow.
         (self.unavailable, self.has_shown) = (false, false);
@@ -152,6 +171,7 @@ impl Follower {
 
     pub(crate) fn set_member(&mut self, member: Option<Device>) {
         self.options.member = member;
+        self.renew_terms();
         (self.pass, self.subscribed, self.paused_ms) = (None, false, 0);
     }
 
@@ -160,20 +180,29 @@ impl Follower {
         self.view.set_channels(channels);
     }
 
-    pub(crate) fn sync(&mut self, ticket: u64) {
+    pub(crate) fn sync(&mut self, now_ms: u64, ticket: u64) {
+        self.wake(now_ms);
         self.freshness.request(ticket);
         (self.paused_ms, self.setbacks) = (0, 0);
     }
 
+    /// The caller wants something that a group which is set aside cannot give.
+    pub(crate) fn wake(&mut self, now_ms: u64) {
+        if self.is_aside() {
+            self.attend(now_ms);
+        }
+    }
+
     /// Asks for the pages that are not held, following their channels from now on. Returns whether
     /// all are held.
-    pub(crate) fn load(&mut self, keys: &[PageKey]) -> bool {
+    pub(crate) fn load(&mut self, now_ms: u64, keys: &[PageKey]) -> bool {
         let mut held = true;
         for &key in keys {
             if self.view.pages.touch(key) {
                 continue;
             }
             held = false;
+            self.wake(now_ms);
             if key.is_possible() && !self.options.light {
                 if !follows(self.view.channels.as_deref(), key.channel()) {
                     let channels = self.view.channels.iter().flatten().copied();
@@ -198,13 +227,14 @@ impl Follower {
         limit: u32,
     ) -> Option<Window> {
         let keys = self.view.pages_for(channel, before, limit);
-        if !self.load(&keys) {
+        if !self.load(session.now_ms, &keys) {
             return None;
         }
         let limit = (self.view).room_for(channel, before, limit, self.options.max_body_bytes);
         let (_, more) = self.view.countable(channel, before, limit);
-        let mut settled =
-            more.is_empty() || self.options.light || self.load(&[keys, more].concat());
+        let mut settled = more.is_empty()
+            || self.options.light
+            || self.load(session.now_ms, &[keys, more].concat());
         let posts = self.view.posts(channel, before, limit);
         for post in &posts {
             if post.status == PostStatus::Unavailable && !self.view.barred.contains(&post.uri) {
@@ -222,6 +252,7 @@ impl Follower {
         ticket: u64,
         bodies: &[(PostUri, Content)],
     ) -> Vec<bool> {
+        self.wake(session.now_ms);
         // Otherwise the last to come would push out the first before the caller has seen them.
         let mut room = self.options.max_body_bytes / 2;
         let seek = |&(uri, Content { cid, size }): &(PostUri, Content)| {
@@ -254,6 +285,9 @@ impl Follower {
         if self.loading.awaits(token) {
             return self.loaded(session, reply);
         }
+        if self.summaries.as_ref().is_some_and(|it| it.awaits(token)) {
+            return self.fetched_own(session, token, reply);
+        }
         // A refusal, or a stale reply, says nothing of whether a body can be had.
         if matches!(&reply, Reply::GetBodies(reply) if !reply.stale) {
             self.missing.answered(token);
@@ -277,6 +311,11 @@ impl Follower {
     /// The server will send no more frames.
     pub(crate) fn ended(&mut self, session: &mut Session, problem: Problem) {
         self.subscribed = false;
+        self.renew_terms();
+        if problem.error == ProblemCode::InvalidRequest {
+            // The server will not summarise so much.
+            self.wake(session.now_ms);
+        }
         self.refused(session, problem);
     }
 
@@ -323,6 +362,7 @@ impl Follower {
     pub(crate) fn drive(&mut self, session: &mut Session) {
         let (group, now_ms) = (self.view.group, session.now_ms);
         self.install(session);
+        self.review_summaries(session);
         let ticket = self.freshness.reached(self.view.seq);
         let Status { seq, fresh } = self.status(now_ms);
         if std::mem::replace(&mut self.told_fresh, fresh) != fresh {
@@ -347,6 +387,13 @@ impl Follower {
             self.reload(session, Reload::Behind);
         }
         self.ask_for_pages(session);
+        self.ask_for_own(session);
+        if self.summaries.as_ref().is_some_and(|it| !it.has_terms) {
+            session.poll_soon();
+        }
+        if self.is_aside() {
+            return;
+        }
         if self.options.frames && !self.subscribed && self.loading.is_placed() {
             let follow = Follow {
                 group,
@@ -360,6 +407,7 @@ impl Follower {
             (self.subscribed, self.fence) = (true, Some(session.token()));
             self.legend = Legend::default();
             self.freshness.restart();
+            self.forget_poll();
         }
         let current_ms = match self.subscribed {
             true => self.freshness.current_ms(now_ms),
@@ -394,12 +442,15 @@ impl Follower {
             [probe_ms, pages_ms, self.missing.deadline_ms()]
         };
         let asks_ms = asks_ms.into_iter().filter(|_| session.hello.is_some());
-        asks_ms.chain([stale_ms]).flatten().min()
+        let overdue_ms = self.summaries.as_ref().map(|it| it.overdue_ms());
+        let overdue_ms = overdue_ms.filter(|&at_ms| at_ms > session.now_ms);
+        asks_ms.chain([stale_ms, overdue_ms]).flatten().min()
     }
 
     /// Whether it waits for something that a working server would give at once.
-    pub(crate) fn owed(&self) -> Owed {
-        if self.unavailable || self.subscribed && self.freshness.is_waiting() {
+    pub(crate) fn owed(&self, now_ms: u64) -> Owed {
+        let is_overdue = (self.summaries.as_ref()).is_some_and(|it| it.overdue_ms() <= now_ms);
+        if is_overdue || self.unavailable || self.subscribed && self.freshness.is_waiting() {
             return Owed::Progress;
         }
         Owed::Nothing

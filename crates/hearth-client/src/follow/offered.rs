@@ -21,7 +21,11 @@ impl Follower {
         reply: &call::View,
     ) -> Result<(), Invalid> {
         let (group, why) = (self.view.group, Reload::Behind);
-        let Some(host) = self.view.host.filter(|_| self.view.core().is_some()) else {
+        let Some(host) = self
+            .view
+            .host
+            .filter(|_| self.view.core().is_some() && self.summaries.is_none())
+        else {
             return Ok(());
         };
         let proven = check_view(reply, group, host)?;
@@ -66,6 +70,7 @@ impl Follower {
             self.view.seen = Some(reply.header.clone().into());
             self.view.take_bodies_from(&mut bodies);
             self.freshness.revoke();
+            self.summaries = None;
             (self.subscribed, self.live_after) = (false, None);
             (self.loading, self.missing) = Default::default();
             session.events.push_back(Event::Reset { group, seq, why });
@@ -83,6 +88,7 @@ impl Follower {
             return Err(Invalid::Mismatch("the group of a frame"));
         }
         let goes_on = self.view.core().is_some()
+            && !self.is_aside()
             && self.view.epoch == Some(header.epoch)
             && header.first <= self.view.seq + 1;
         if goes_on && frame.header.serial() < session.signers.newest {

@@ -36,6 +36,8 @@ pub struct Following {
     pub max_frame_bytes: usize,
     /// How many entries a jump to the head must save for it to be made.
     pub jump_entries: u64,
+    /// What it may cost while nobody [attends](crate::Client::attend) to it.
+    pub unattended: super::Unattended,
 }
 
 impl Default for Following {
@@ -54,6 +56,7 @@ impl Default for Following {
             max_body_bytes: 8 << 20,
             max_frame_bytes: 0,
             jump_entries: 100_000,
+            unattended: Default::default(),
         }
     }
 }

@@ -5,6 +5,7 @@
 //!
 //! - It [holds](Client::hold) every member's records, and [names](Client::set_epoch) the host's epoch.
 //! - It keeps one [`Subscription`] for each group of its members, and a [`Seat`] for each of them in it.
+//!   The group is [rationed](crate::Unattended), so one poll covers them all, and a busy one is set aside.
 //! - It makes an [`Inquiry`] for a member of a private group whom the view cannot vouch for.
 //! - It makes a [`Sweep`] for a member whose retractions the view may have skipped.
 //! - It asks whether the host has its saved texts safely, by [`Client::owe`] or from a list on its disk.
@@ -23,6 +24,7 @@ pub use self::inquiry::{Finding, INQUIRIES_AT_ONCE, Inquiry};
 pub use self::seat::{Admission, Seat, standing_after};
 pub use self::subscription::{Room, Subscription};
 pub use self::sweep::{SWEEP_PAUSE, SWEEPS_AT_ONCE, Sweep, Swept, next_sweep_pause};
+pub use crate::follow::{BUDGET_BYTES_S, ENTRY_BYTES, WITNESSES};
 use crate::{Applied, Client, Event};
 
 /// The longest that a server waits before it asks whether a saved text is safe. By then the host has
@@ -64,7 +66,12 @@ impl Duties {
                 duties.warm = Some(group);
                 duties.inquire = entries.iter().any(moves_door).then_some((group, None));
             }
-            Event::Loaded { group } | Event::Bodies { group, .. } => duties.warm = Some(group),
+            Event::Summary {
+                group, ref hints, ..
+            } if hints.has_gap => duties.doubt = Some(group),
+            Event::SetAside { group } | Event::Loaded { group } | Event::Bodies { group, .. } => {
+                duties.warm = Some(group)
+            }
             Event::Reset { group, .. } | Event::Fresh { group, .. } => {
                 if let Some(view) = client.view(group) {
                     duties = Self {

@@ -66,7 +66,7 @@ impl Seat {
     /// Whether any retraction of the member's posts from the entry `oldest` on is sure to be known.
     pub fn is_swept(&self, view: Option<&View>, oldest: Seq) -> bool {
         self.swept.zip(view).is_some_and(|(swept, view)| {
-            swept.after < oldest.max(1) && view.is_unbroken_since(Some(swept.through))
+            swept.after < oldest.max(1) && view.has_heard_since(Some(swept.through))
         })
     }
 }

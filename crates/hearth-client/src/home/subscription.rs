@@ -9,12 +9,11 @@ use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{ChannelNo, Device, Did, GroupId, Standing};
 
 use super::Seat;
+use crate::follow::WARM_CHANNELS;
 use crate::peer::warm_members;
-use crate::{Client, Following, Start, View};
+use crate::{Client, Following, Start, Unattended, View};
 
-/// How many channels' newest posts are fetched unasked, so that they can be read offline.
-const WARM_CHANNELS: usize = 16;
-/// How many posts of each.
+/// How many of a channel's newest posts are fetched unasked.
 const WARM_POSTS: u32 = 50;
 
 /// How much a view keeps of what it receives.
@@ -48,6 +47,8 @@ pub struct Subscription {
     pub problem: Option<Problem>,
     /// Whether the newest posts are still being fetched.
     pub warming: bool,
+    /// Whether the group is known to be busy before it is followed.
+    pub starts_busy: bool,
 }
 
 impl Subscription {
@@ -79,6 +80,10 @@ impl Subscription {
             max_pages: room.pages,
             max_body_bytes: room.body_bytes,
             max_frame_bytes: room.frame_bytes,
+            unattended: match self.starts_busy {
+                true => Unattended::Busy,
+                false => Unattended::Rationed,
+            },
             ..Following::default()
         };
         client.follow(group, following);
@@ -108,6 +113,7 @@ impl Subscription {
 
     /// Goes on fetching the first members and the newest posts of a view that has just begun.
     pub fn warm(&mut self, client: &mut Client, group: GroupId) {
+        self.warming &= !client.is_aside(group);
         let view = self.warming.then(|| client.view(group)).flatten();
         let Some(channels) = view.and_then(View::core).map(|core| core.channels.len()) else {
             return;

@@ -44,6 +44,8 @@ pub struct View {
     pub(crate) seq: Seq,
     /// Where it last began anew. It has applied every entry after this one.
     began: Seq,
+    /// The caller hears of every retraction by its own members after this entry, by frames or by summaries.
+    pub(crate) heard_since: Seq,
     /// The last entry that may have changed a hidden member's row in a reactors page.
     recounted: Seq,
     /// Whether an earlier release kept it, which passed over what its rules lacked. It must then be loaded anew.
@@ -73,6 +75,7 @@ impl View {
             seen: None,
             seq: 0,
             began: 0,
+            heard_since: 0,
             recounted: 0,
             is_suspect: false,
             to_regain: Vec::new(),
@@ -105,6 +108,16 @@ impl View {
     /// Whether `place` is of the view's epoch, and the view has skipped no entry after it.
     pub fn is_unbroken_since(&self, place: Option<Place>) -> bool {
         place.is_some_and(|place| Some(place.epoch) == self.epoch && place.seq >= self.began)
+    }
+
+    /// Whether `place` is of the view's epoch, and no retraction after it by a member who is
+    /// [held](crate::Client::hold) here goes untold.
+    pub fn has_heard_since(&self, place: Option<Place>) -> bool {
+        place.is_some_and(|place| Some(place.epoch) == self.epoch && place.seq >= self.heard_since)
+    }
+
+    pub(crate) fn began(&self) -> Seq {
+        self.began
     }
 
     /// Whether no reaction that a ban hides was given or taken away after `place`.
@@ -251,7 +264,7 @@ impl View {
     pub(crate) fn clear(&mut self) {
         (self.pages, self.bodies) = (Pages::at(self.seq), Bodies::default());
         (self.history, self.recent, self.began) = (None, Recent::default(), self.seq);
-        (self.is_suspect, self.stored) = (false, None);
+        (self.is_suspect, self.stored, self.heard_since) = (false, None, self.seq);
     }
 
     /// About how much memory it takes.
@@ -267,6 +280,19 @@ impl View {
         let room = max_bytes - self.recent.size_bytes();
         (self.pages).shrink(room - self.bodies.size_bytes().min(room / 2));
         (self.bodies).shrink(room - self.pages.size_bytes().min(room / 2));
+    }
+
+    /// Forgets all that is held but the core. The view has still skipped nothing.
+    pub(crate) fn keep_only_core(&mut self) {
+        let (core, marks) = (
+            self.page(PageKey::Core).cloned(),
+            (self.began, self.heard_since),
+        );
+        self.clear();
+        ((self.began, self.heard_since), self.to_regain) = (marks, Vec::new());
+        if let Some(core) = core {
+            self.pages.install(PageKey::Core, core, self.seq);
+        }
     }
 
     /// Begins anew from these pages.

@@ -49,18 +49,6 @@ pub(super) fn unhashed(bytes: &[u8]) -> Result<&[u8], Invalid> {
 }
 
 impl View {
-    /// A copy with no page but the core, and no bodies.
-    pub fn outline(&self) -> Self {
-        let mut outline = Self::new(self.group);
-        (outline.host, outline.epoch, outline.seq) = (self.host, self.epoch, self.seq);
-        outline.clear();
-        (outline.began, outline.is_suspect) = (self.began, self.is_suspect);
-        if let Some(core) = self.page(PageKey::Core) {
-            outline.pages.install(PageKey::Core, core.clone(), self.seq);
-        }
-        outline
-    }
-
     /// Everything that the view holds. That includes bodies, so a saved view must be replaced after
     /// [`Erase`](crate::Event::Erase) and [`Reset`](crate::Event::Reset).
     pub fn save(&self) -> Vec<u8> {
@@ -109,6 +97,7 @@ impl View {
             seen: saved.seen,
             seq: saved.seq,
             began: saved.began,
+            heard_since: saved.began,
             recounted: saved.seq,
             is_suspect: !saved.knows_seals,
             to_regain: saved.to_regain,

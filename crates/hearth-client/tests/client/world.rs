@@ -411,6 +411,7 @@ impl World {
                 revoked: Vec::new(),
                 node: self.is_balanced.then_some(line.server as _),
                 pieces: self.pieces,
+                polls: false,
                 rules: Some(host.rules),
                 identity: None,
                 revocations: None,

@@ -69,6 +69,8 @@ messages! {
         Unfollow(Unfollow) = "#unfollow",
         /// Asks for a head that a majority confirms.
         Probe(Probe) = "#probe",
+        /// Asks the same of every followed group, without haste, and for summaries of other groups.
+        Poll(super::Poll) = "#poll",
         /// Makes a call.
         Call(Box<Request>) = "#call",
         /// Offers to supply these members' bodies while the connection lasts.
@@ -114,6 +116,8 @@ messages! {
         Checkpoint(Signed<Checkpoint>) = "#checkpoint",
         /// Answers a `#probe`. Without a majority there is no answer.
         Head(Head) = "#head",
+        /// Answers a `#poll`.
+        Heads(super::Heads) = "#heads",
         /// The server will send no more of a group.
         Ended(Ended) = "#ended",
         /// Answers a `#call`.
@@ -167,6 +171,9 @@ pub struct Hello {
     /// Whether the server takes `#piece`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub pieces: bool,
+    /// Whether the server takes `#poll`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub polls: bool,
     /// The version of the rules that the host decides by, if the server knows it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rules: Option<u16>,

@@ -10,6 +10,7 @@ mod keep;
 mod message;
 mod own;
 mod pass;
+mod poll;
 mod post;
 mod problem;
 mod submit;
@@ -20,6 +21,7 @@ pub use self::identity::{
 };
 pub use self::message::*;
 pub use self::pass::Pass;
+pub use self::poll::{GroupHead, Heads, Poll, Summarise, Summary, Terms};
 pub use self::post::{PostStatus, PostView, ReactionCount};
 pub use self::problem::{Outsider, Problem, ProblemCode};
 pub use self::submit::{Answered, AttachedBody, Outcome, Submission};

@@ -201,6 +201,16 @@ impl Link {
                 self.waits.jumped(Instant::now(), group);
                 self.followed(group)?.reset(seq);
             }
+            Event::Polling => self.review_attention(),
+            Event::SetAside { group } => self.set_aside(group)?,
+            Event::Summary {
+                group,
+                entries,
+                hints,
+            } => {
+                self.heed_entries(group, &entries, source);
+                self.take_hints(group, *hints);
+            }
             Event::Erase { group, posts } => {
                 for uri in posts {
                     let (post, signer) = ((group, uri), None);
@@ -298,15 +308,16 @@ impl Link {
         }
     }
 
-    fn advanced(&mut self, group: GroupId, last: Seq, entries: Vec<Applied>, source: Source) {
+    /// Takes in entries that the host has signed, whether or not a view has applied them.
+    fn heed_entries(&mut self, group: GroupId, entries: &[Applied], source: Source) {
         let epoch = self.client().view(group).and_then(|view| view.epoch());
         let (epoch, now) = (epoch.unwrap_or_default(), Instant::now());
-        self.note_closings(group, Some(&entries));
+        self.note_closings(group, Some(entries));
         if entries.iter().any(|it| it.entry.seal_step().is_some()) {
             self.heed_seal(group);
         }
-        self.returns.stir(group, Some(&entries));
-        for Applied { entry, .. } in &entries {
+        self.returns.stir(group, Some(entries));
+        for Applied { entry, .. } in entries {
             let (author, seq) = (entry.author, entry.seq);
             // A carrier's copy may be saved though the edit is stopped here, or was rejected before a loss.
             if Some(epoch) == self.host.epoch
@@ -362,6 +373,10 @@ impl Link {
                 _ => {}
             }
         }
+    }
+
+    fn advanced(&mut self, group: GroupId, last: Seq, entries: Vec<Applied>, source: Source) {
+        self.heed_entries(group, &entries, source);
         if let Some(followed) = self.followed(group) {
             followed.problem = None;
             let reshapes = |it: &Applied| {

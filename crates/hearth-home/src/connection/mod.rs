@@ -72,6 +72,8 @@ pub(crate) struct Link {
     /// What is carried for other members.
     pub(crate) cargo: Cargo,
     pub(crate) files: Files,
+    /// Whether this server listens for peers, or dials any of another member's.
+    pub(crate) has_peers: bool,
     /// Whether posts have been listed to be offered again since the last round began.
     pub(crate) has_new_offers: bool,
     /// The members who have had a new edit or verdict since peers last looked.
@@ -115,6 +117,7 @@ impl Link {
             unfetched: Default::default(),
             files: Default::default(),
             cargo: Cargo::new(quota),
+            has_peers: false,
             has_new_offers: false,
             stirred: HashSet::new(),
         }

@@ -3,6 +3,7 @@
 //! When no member's pass is taken any more the view is erased, with every body in it. Since the view
 //! is shared, the [door](self::door) decides who is shown it.
 
+mod attention;
 mod door;
 mod erasing;
 mod files;
@@ -39,6 +40,10 @@ pub(crate) struct Followed {
     /// Whether a post has waited in vain for the view since it was fresh, or the host was reached.
     pub(crate) was_awaited: bool,
     pub(crate) upkeep: Upkeep,
+    /// Whether members have published addresses in it, or it has a channel for that.
+    pub(crate) has_published_peers: bool,
+    /// Whether the view lacks posts because it was set aside, which it would otherwise hold.
+    pub(crate) was_aside: bool,
     audience: Option<Audience>,
 }
 
@@ -254,6 +259,7 @@ impl Link {
             self.follow(group, None);
         }
         self.hurry();
+        self.client().attend(group);
         self.client().sync(group)
     }
 

@@ -48,13 +48,18 @@ impl Link {
     /// Fetches what a view needs to find and know its peers once the host is out of reach.
     pub(super) fn prepare_for_peers(&mut self, group: GroupId) {
         let client = self.client();
-        let channel = client
-            .view(group)
-            .and_then(View::core)
-            .and_then(card_channel);
-        if let Some((number, _)) = channel {
+        let Some(view) = client.view(group) else {
+            return;
+        };
+        let channel = view.core().and_then(card_channel);
+        let is_named = channel.is_some_and(|(_, it)| hearth_core::text::same(&it.name, CHANNEL));
+        let (number, is_used) = (channel.map(|it| it.0), is_named || !cards(view).is_empty());
+        if let Some(number) = number.filter(|_| !client.is_aside(group)) {
             client.posts(group, number, None, POSTS);
             warm_members(client, group);
+        }
+        if let Some(followed) = self.followed(group) {
+            followed.has_published_peers = is_used;
         }
     }
 }

@@ -143,6 +143,10 @@ impl Home {
             let (cut_off, lost) = lookout.look(&mut self.link.lock());
             let contacts = self.contacts(&lost).await;
             let contacts = contacts.inspect_err(|error| tracing::error!("{error}"));
+            if let Ok(contacts) = &contacts {
+                let dials = contacts.iter().any(|it| it.kind != PeerKind::Own);
+                self.link.lock().has_peers = dials || self.peers.args.peer_listen.is_some();
+            }
             let mut schedule = self.peers.schedule.lock();
             schedule
                 .0
@@ -201,7 +205,9 @@ impl Lookout {
             let problem = link.followed(group).and_then(|it| it.problem.as_ref());
             let hopeless = problem.is_some_and(|it| it.error != ProblemCode::Unavailable);
             let client = link.client();
-            if !hopeless && (offline || client.status(group).is_some_and(|it| !it.fresh)) {
+            let is_stale =
+                client.status(group).is_some_and(|it| !it.fresh) && !client.is_aside(group);
+            if !hopeless && (offline || is_stale) {
                 let since = before.get(&group).copied().unwrap_or_else(Instant::now);
                 self.stale.insert(group, since);
                 if offline || since.elapsed() > CUT_OFF {

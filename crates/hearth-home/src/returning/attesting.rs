@@ -13,7 +13,7 @@ use std::time::Duration;
 use hearth_client::Applied;
 use hearth_core::wire::call::{EditVerdict, GetAttestations, Proof};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{Did, EditId, GroupId, Receipt, Verdict, limits};
+use hearth_core::{Did, EditId, GroupId, Receipt, Seq, Verdict, limits};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
@@ -69,17 +69,23 @@ impl Link {
         entries: Option<&[Applied]>,
     ) -> Option<()> {
         self.witness(group, entries.unwrap_or_default());
-        let view = self.connection.peek().view(group)?;
-        let (core, epoch) = (view.core().filter(|it| !it.profile.public)?, view.epoch()?);
-        let seq = match entries {
-            Some(all) => {
+        let last = match entries {
+            Some(all) => Some(
                 all.iter()
                     .rfind(|it| it.entry.closes().is_some())?
                     .entry
-                    .seq
-            }
-            None => view.seq(),
+                    .seq,
+            ),
+            None => None,
         };
+        self.note_closing(group, last)
+    }
+
+    /// Notes that a private group may have closings up to an entry, or else up to its view's last.
+    pub(crate) fn note_closing(&mut self, group: GroupId, last: Option<Seq>) -> Option<()> {
+        let view = self.connection.peek().view(group)?;
+        let (core, epoch) = (view.core().filter(|it| !it.profile.public)?, view.epoch()?);
+        let seq = last.unwrap_or(view.seq());
         let due_ms = now_us() / 1000 + rand::random_range(0..=u64::from(core.active) * SPREAD_MS);
         self.notes.push(Note::Unlisted((group, epoch), seq, due_ms));
         Some(())

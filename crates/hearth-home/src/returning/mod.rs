@@ -110,6 +110,10 @@ impl Returns {
         self.reopening || self.pairs.contains_key(&pair)
     }
 
+    pub(crate) fn has_any_of(&self, group: GroupId) -> bool {
+        self.reopening || self.pairs.keys().any(|pair| pair.0 == group)
+    }
+
     /// Tells of a group whether some pair of it is in a round, or has yet to end its first.
     pub(crate) fn busy_groups(&self) -> impl Fn(GroupId) -> bool {
         let busy = (self.pairs.iter()).filter(|(_, of)| of.is_at_work || of.held.is_some());

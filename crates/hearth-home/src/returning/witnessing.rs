@@ -11,12 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_client::Applied;
+use hearth_client::home::WITNESSES;
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::Submission;
 use hearth_core::wire::call::{GetAttestations, GetLog, GetVerdicts, Log};
 use hearth_core::{
-    Action, Attestation, Blob, Device, EditId, Effect, Grounds, GroupId, PageKey, Reason, Run, Seq,
-    Signed, Standing, Verdict, limits,
+    Action, Attestation, Blob, Device, EditId, Effect, Grounds, GroupId, Reason, Run, Seq, Signed,
+    Standing, Verdict, limits,
 };
 use tokio::time::{Instant, sleep};
 
@@ -25,8 +26,6 @@ use crate::connection::Link;
 use crate::home::Home;
 use crate::store::witnessed::{self, Testimony};
 
-/// How many of a group's members witness a retraction, on average, beside the owner. Each costs the host two calls.
-const WITNESSES: u32 = 16;
 /// How many retractions of one group wait for their runs to be fetched.
 const UNFETCHED: usize = 10_000;
 /// Entries that are no further apart than this are fetched in one call.
@@ -47,19 +46,20 @@ impl Link {
         });
         let seqs = Vec::from_iter(others.map(|it| it.seq));
         seqs.first()?;
-        self.member_in(group)?;
-        let view = self.connection.peek().view(group)?;
-        let core = view.core()?;
-        let owner = (view.page(PageKey::member(core.owner))).and_then(|it| it.member(core.owner));
-        let is_owner = owner.is_some_and(|it| self.is_home_of(&it.did));
-        if is_owner || rand::random_range(0..core.active.max(1)) < WITNESSES {
-            let waiting = self.unfetched.entry(group).or_default();
-            waiting.extend(
-                seqs.into_iter()
-                    .take(UNFETCHED.saturating_sub(waiting.len())),
-            );
+        let active = self.connection.peek().view(group)?.core()?.active;
+        if self.is_home_of_owner(group) || rand::random_range(0..active.max(1)) < WITNESSES {
+            self.take_to_witness(group, seqs);
         }
         Some(())
+    }
+
+    /// Has the runs of these retractions fetched, if anyone here is in their group.
+    pub(crate) fn take_to_witness(&mut self, group: GroupId, seqs: Vec<Seq>) {
+        if !seqs.is_empty() && self.member_in(group).is_some() {
+            let waiting = self.unfetched.entry(group).or_default();
+            let room = UNFETCHED.saturating_sub(waiting.len());
+            waiting.extend(seqs.into_iter().take(room));
+        }
     }
 
     /// The device of some member of `group` who lives here.

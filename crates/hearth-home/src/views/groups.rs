@@ -42,9 +42,10 @@ impl Home {
         {
             let mut link = self.link.lock();
             for group in link.visible(&member.did) {
-                if link.trouble().is_none()
-                    && link.client().status(group).is_some_and(|it| it.fresh)
-                {
+                let client = link.client();
+                let is_well =
+                    client.is_aside(group) || client.status(group).is_some_and(|it| it.fresh);
+                if is_well && link.trouble().is_none() {
                     waiting.push((group, link.client().sync(group)));
                 }
             }

@@ -1,5 +1,6 @@
 //! Tells connected personal servers their groups, and draws those that are timed.
 
+use hearth_client::home::{BUDGET_BYTES_S, ENTRY_BYTES};
 use rand::seq::IndexedRandom;
 
 use super::World;
@@ -11,8 +12,9 @@ use crate::workload::{BlockId, Workload};
 /// How many servers are timed on each block's operations.
 const TIMED_HOMES: usize = 200;
 
-/// A group is busy with this many edits a second.
-const BUSY_RATE: f64 = 1000.0;
+/// With this many edits a second a group alone is past a connection's budget. So a server that has long
+/// been running has set it aside.
+const BUSY_RATE: f64 = BUDGET_BYTES_S as f64 / ENTRY_BYTES as f64;
 
 impl World {
     /// Orders every personal server to take up its groups. Returns, for each block of traffic and

@@ -63,6 +63,7 @@ impl Service for [Puppet; 2] {
             revoked: Vec::new(),
             node: None,
             pieces: false,
+            polls: false,
             rules: Some(hearth_core::rules::RULES_VERSION),
             identity: None,
             revocations: None,

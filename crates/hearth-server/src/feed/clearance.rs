@@ -21,6 +21,13 @@ impl Clearance {
         self.checked.borrow().is_some()
     }
 
+    /// Whether nothing in `feed` puts the reader's access in doubt at this moment.
+    pub(crate) fn holds_now(&self, feed: &Feed) -> bool {
+        futures_util::FutureExt::now_or_never(self.clone().holds(feed))
+            .flatten()
+            .is_some()
+    }
+
     /// Waits until nothing in `feed` puts the reader's access in doubt, unless the follow ends first.
     pub(crate) async fn holds(&mut self, feed: &Feed) -> Option<()> {
         loop {

@@ -10,10 +10,13 @@
 mod buffer;
 mod clearance;
 mod crowd;
+mod digest;
 mod follower;
+mod glance;
 mod lacks;
 mod pace;
 mod past;
+mod polls;
 mod pump;
 mod pushed;
 mod retry;
@@ -46,8 +49,10 @@ pub(crate) use self::clearance::Clearance;
 pub(crate) use self::crowd::Berth;
 use self::crowd::{Crowd, Party};
 pub(crate) use self::follower::Follower;
+pub(crate) use self::glance::Glance;
 pub(crate) use self::pace::Progress;
 use self::past::Past;
+pub(crate) use self::polls::Round;
 use self::pump::Supplier;
 pub(crate) use self::threads::SendThreads;
 use self::walkers::Walkers;
@@ -67,6 +72,7 @@ pub(crate) struct Feeds {
     /// The sum of the audiences of those that have had a frame in the last second.
     busy_audience: AtomicUsize,
     walkers: Walkers<Party>,
+    pub(crate) polls: polls::Polls,
 }
 
 impl Observer for Feeds {
@@ -102,6 +108,7 @@ impl Feeds {
             buffered_bytes: AtomicUsize::new(0),
             busy_audience: AtomicUsize::new(0),
             walkers: Walkers::start(cores)?,
+            polls: Default::default(),
         }))
     }
 
@@ -110,8 +117,20 @@ impl Feeds {
         self.open.read().values().map(|it| it.audience()).collect()
     }
 
-    /// Counts one more reader of `group`, and starts its feed if it has none.
+    /// Counts one more reader of `group`.
     fn join(self: &Arc<Self>, group: GroupId, reads: &Arc<Reads>, is_server: bool) -> Seat {
+        let feed = self.open_for(group, reads, |it| &it.readers);
+        feed.servers.fetch_add(is_server.into(), Relaxed);
+        Seat(feed, is_server)
+    }
+
+    /// Starts the feed of `group` if it has none, and adds one to a count that keeps it open.
+    fn open_for(
+        self: &Arc<Self>,
+        group: GroupId,
+        reads: &Arc<Reads>,
+        count: fn(&Feed) -> &AtomicUsize,
+    ) -> Arc<Feed> {
         let mut open = self.open.write();
         if open.get(&group).is_some_and(|feed| feed.lease.is_over()) {
             open.remove(&group);
@@ -124,18 +143,18 @@ impl Feeds {
                 .spawn(pump::run(feed.clone(), self.clone(), reads.clone()));
             feed
         });
-        feed.readers.fetch_add(1, Relaxed);
-        feed.servers.fetch_add(is_server.into(), Relaxed);
-        Seat(feed.clone(), is_server)
+        count(feed).fetch_add(1, Relaxed);
+        feed.clone()
     }
 
     /// Forgets `feed` if it has no reader, and says whether it did. None can join meanwhile.
     fn remove_if_unread(&self, feed: &Feed) -> bool {
-        if feed.readers.load(Relaxed) > 0 {
+        let is_read = || feed.readers.load(Relaxed) + feed.glances.load(Relaxed) > 0;
+        if is_read() {
             return false;
         }
         let mut open = self.open.write();
-        let is_unread = feed.readers.load(Relaxed) == 0;
+        let is_unread = !is_read();
         if is_unread {
             feed.leave(&mut open);
         }
@@ -160,6 +179,10 @@ pub(crate) struct Feed {
     readers: AtomicUsize,
     /// How many of those are relays or other nodes.
     servers: AtomicUsize,
+    /// How many take only summaries. They are not among the readers.
+    glances: AtomicUsize,
+    /// Present once the feed is open. Only the pump writes it.
+    digest: RwLock<Option<digest::Digest>>,
     room: Mutex<pace::Room>,
     downstream: Mutex<pace::Downstream>,
     /// Wakes the pump.
@@ -197,6 +220,8 @@ impl Feed {
             crowd: Crowd::default(),
             readers: AtomicUsize::new(0),
             servers: AtomicUsize::new(0),
+            glances: AtomicUsize::new(0),
+            digest: RwLock::default(),
             room: Mutex::default(),
             downstream: Mutex::default(),
             news: Notify::new(),

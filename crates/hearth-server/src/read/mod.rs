@@ -72,6 +72,7 @@ impl Reads {
             revoked: self.passes.revoked(),
             node: None,
             pieces: true,
+            polls: true,
             rules: Some(hearth_core::rules::RULES_VERSION),
             identity: None,
             revocations: self.passes.signed_revocations(),

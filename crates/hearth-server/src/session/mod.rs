@@ -4,6 +4,7 @@ mod calls;
 mod for_nodes;
 mod guests;
 mod leap;
+mod polling;
 mod rekeying;
 mod streams;
 mod telling;
@@ -60,6 +61,7 @@ pub(crate) struct Session {
     /// Short answers that needed no work.
     said: VecDeque<Bytes>,
     probes: FuturesUnordered<BoxFuture<'static, Option<Head>>>,
+    polling: polling::Polling,
     /// What each limit is multiplied by.
     share: usize,
     /// The threads that the connection belongs on, once that is known.
@@ -76,6 +78,8 @@ struct Followed {
     clearance: Clearance,
     progress: Progress,
     _berth: Option<Berth>,
+    /// The epoch and head that the answer to a poll last gave.
+    listed: Option<(u32, hearth_core::Seq)>,
 }
 
 impl Session {
@@ -88,6 +92,7 @@ impl Session {
             streams: Streams::new(),
             said: VecDeque::new(),
             probes: FuturesUnordered::new(),
+            polling: Default::default(),
             share: 1,
             threads: None,
             is_dismissed: false,
@@ -125,6 +130,7 @@ impl Session {
             clearance,
             progress: Progress::default(),
             _berth: berth,
+            listed: None,
         };
         self.followed.insert(group, followed);
     }
@@ -213,7 +219,11 @@ impl Session {
     fn dismiss(&mut self, problem: Problem) -> Poll<Outgoing> {
         let old = std::mem::replace(self, Self::new(self.caller.clone(), self.feeds.clone()));
         (self.is_dismissed, self.outlet) = (true, old.outlet);
-        if old.is_dismissed && old.streams.len() == 0 && old.calls.len() == 0 {
+        if old.is_dismissed
+            && old.streams.len() == 0
+            && old.calls.len() == 0
+            && old.polling.is_idle()
+        {
             return Poll::Pending;
         }
         Poll::Ready(ServerMessage::Error(problem).encode().into())
@@ -221,7 +231,8 @@ impl Session {
 
     /// Heads and replies go first: there are only as many as the client asked for.
     fn poll_message(&mut self, cx: &mut Context) -> Poll<Outgoing> {
-        if let Some(short) = self.said.pop_front().or_else(|| self.poll_head(cx)) {
+        let short = self.said.pop_front().or_else(|| self.poll_head(cx));
+        if let Some(short) = short.or_else(|| self.poll_heads(cx)) {
             return Poll::Ready(short.into());
         }
         let reply = self.calls.poll(cx);
@@ -254,6 +265,7 @@ impl Part for Session {
             ClientMessage::Follow(order) => self.follow(order),
             ClientMessage::Unfollow(order) => self.unfollow(&order.group),
             ClientMessage::Probe(probe) => self.probe(probe),
+            ClientMessage::Poll(poll) => self.take_poll(poll),
             ClientMessage::Call(request) => self.call(request),
             ClientMessage::CatchUp(ask) => self.calls.add(Question::CatchUp(ask)),
             ClientMessage::Locate(ask) => self.locate(ask),

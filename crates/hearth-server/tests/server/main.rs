@@ -33,6 +33,7 @@ mod naming;
 mod offers;
 mod overload;
 mod own_posts;
+mod polls;
 mod proofs;
 mod reader;
 mod recovery;

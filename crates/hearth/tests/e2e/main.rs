@@ -1,6 +1,7 @@
 //! Hearth as its users meet it: real processes, started by `hearth dev` and driven by the command line.
 
 mod attachments;
+mod attention;
 mod audit;
 mod backups;
 mod behind_peers;

@@ -96,7 +96,7 @@ fn a_text_is_shown_again_once_its_retraction_proves_to_be_a_revoked_devices() {
 }
 
 #[track_caller]
-fn until_witnessed(reader: &Cli) {
+pub(crate) fn until_witnessed(reader: &Cli) {
     eventually("the reader has the signed retraction", || {
         // The database is locked, so its bytes are searched for the action's encoding.
         let bytes = std::fs::read(reader.home.join("home.db")).unwrap();

@@ -153,6 +153,11 @@ impl Cargo {
         changes
     }
 
+    /// Whether anything is carried or kept for a group.
+    pub fn has_any_of(&self, group: GroupId) -> bool {
+        (self.holds.get(&group)).is_some_and(|it| !it.parcels.is_empty())
+    }
+
     /// How many edits have no verdict yet.
     pub fn open(&self) -> usize {
         self.all().filter(|(.., held)| held.is_open()).count()

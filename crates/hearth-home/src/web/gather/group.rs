@@ -59,6 +59,7 @@ impl Look<'_> {
             if self.tab.has_forgotten(&mut link, Some(id)) {
                 return None;
             }
+            link.client().attend(id);
             let as_of = visit.view(&mut link).map(|(_, as_of)| as_of);
             let seat = link.seat(id, &member.did).copied().unwrap_or_default();
             (as_of, seat, link.host_time_ms())

@@ -285,15 +285,27 @@ impl Look<'_> {
         };
         let channels = view.core().map_or(0, |core| core.channels.len());
         let channels = 0..channels.min(CHANNELS) as ChannelNo;
+        link.client().attend(group);
+        let counts = Vec::from_iter(channels.clone().map(|it| link.client().count(group, it)));
+        let was_aside = link.followed(group).is_some_and(|it| it.was_aside);
+        let view = link.view_for(group, &did).expect("it was just seen");
         let (mut state, mut pages) = (self.tab.reading.state.lock(), Vec::new());
         let gather = |channel| {
             let state = &mut *state;
-            let count = view.page(PageKey::Count(channel))?.count()?;
+            let count = counts[usize::from(channel)]?;
             let mark = state.mark(view, (group, channel), count, &mut pages);
             let unread = mark.unwrap_or(0)..count;
             let watch = state.watches.entry((group, channel)).or_default();
+            if view.page(PageKey::Count(channel)).is_none() {
+                // It is a summary's count, and there are no posts to look at yet.
+                return Some((
+                    COUNTED.min(unread.len() as u32),
+                    Vec::new(),
+                    Lacks::default(),
+                ));
+            }
             let (due, epoch) = (
-                watch.due(view, channel, names, unread.clone()),
+                watch.due(view, channel, names, unread.clone(), was_aside),
                 view.epoch()?,
             );
             let is_unseen = |index| !state.replies.contains(&((group, channel), epoch, index));

@@ -2,7 +2,7 @@
 //! once, and the post is kept in mind by its index if it is for them.
 //!
 //! A tab begins with the newest posts that are held. Of those that come while it is open it skips none,
-//! and asks for whatever it takes to tell.
+//! and asks for whatever it takes to tell. It does the same for the newest posts of a group that was set aside.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
@@ -79,11 +79,13 @@ impl Watch {
         channel: ChannelNo,
         names: u64,
         unread: Range<u32>,
+        was_aside: bool,
     ) -> Vec<u32> {
         let newest = unread.end.saturating_sub(SCANNED);
         if self.epoch != view.epoch() {
             *self = Self::default();
-            (self.epoch, self.live, self.scanned) = (view.epoch(), unread.end, newest);
+            let live = if was_aside { newest } else { unread.end };
+            (self.epoch, self.live, self.scanned) = (view.epoch(), live, newest);
         }
         if std::mem::replace(&mut self.names, names) != names || unread.start < self.from {
             self.unknown

@@ -98,6 +98,8 @@ impl Lookout {
         let mut link = home.link.lock();
         let mut groups = link.visible(&self.tab.did);
         groups.retain(|&group| {
+            // Only a text tells whom it mentions.
+            link.client().attend(group);
             let now = (
                 link.view_for(group, &self.tab.did).map_or(0, View::seq),
                 Instant::now(),

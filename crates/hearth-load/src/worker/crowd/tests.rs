@@ -97,6 +97,7 @@ async fn serve(listener: TcpListener, mut feed: Vec<Vec<u8>>) -> Option<EditId> 
         revoked: Vec::new(),
         node: None,
         pieces: true,
+        polls: false,
         identity: None,
         revocations: Default::default(),
         rules: Default::default(),

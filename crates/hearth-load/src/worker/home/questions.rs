@@ -59,7 +59,7 @@ impl Resident {
         let Some(followed) = self.groups.get(&group) else {
             return;
         };
-        let view = followed.view(client, group);
+        let view = client.view(group);
         let waiting = followed.subscription.seats.iter().filter(|(did, seat)| {
             only.is_none_or(|only| only == **did)
                 && view.is_some_and(|it| seat.awaits_admission(it))
@@ -75,7 +75,7 @@ impl Resident {
     fn next_inquiry(&mut self, client: &mut Client, group: GroupId) {
         while let Some(did) = self.questions.inquirers.get_mut(&group).and_then(Vec::pop) {
             let seat = *self.seat(group, did);
-            let view = self.groups[&group].view(client, group);
+            let view = client.view(group);
             if let Some(inquiry) =
                 view.and_then(|it| Inquiry::begin(&seat, it, &self.devices[&did]))
             {
@@ -102,7 +102,7 @@ impl Resident {
                 Some(sweep) => sweep.swept(),
                 None => seat.swept,
             };
-        } else if !seat.is_swept(self.groups[&group].view(client, group), oldest) {
+        } else if !seat.is_swept(client.view(group), oldest) {
             self.questions.due.insert((group, did));
         }
     }
@@ -110,7 +110,7 @@ impl Resident {
     fn sweep(&mut self, client: &Client, group: GroupId, did: Did) -> Option<Sweep> {
         let oldest = self.shared.records.borrow().oldest_post(group, did)?;
         let seat = *self.seat(group, did);
-        Sweep::begin(&seat, self.groups[&group].view(client, group), oldest)
+        Sweep::begin(&seat, client.view(group), oldest)
     }
 
     pub(super) fn begin_round(&mut self, client: &mut Client) {

@@ -1,20 +1,18 @@
 //! A connected personal server's groups, kept by the code that `hearth home` runs.
 //!
 //! [`hearth_client::home`] decides what is followed and asked. This stands in for the real server's
-//! disk, and keeps less of what arrives: a view has less room, and one that nobody times is dropped
-//! while its group is so busy that the frames are all but the whole of its traffic.
+//! disk, and keeps less of what arrives: a view has less room.
 
 use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
 use hearth_client::home::{Duties, Room, Seat, Subscription, standing_after};
-use hearth_client::{Client, Event, View};
+use hearth_client::{Client, Event};
 use hearth_core::wire::Problem;
 use hearth_core::{Device, Did, Effect, GroupId, Seq, Standing, Verdict};
 
 use super::questions::Questions;
 use super::watcher::Watcher;
-use crate::clock::{Micros, SECOND};
 use crate::control::{Residence, Watch};
 use crate::population::Group;
 use crate::worker::shared::Shared;
@@ -25,11 +23,6 @@ const ROOM: Room = Room {
     body_bytes: 256 << 10,
     frame_bytes: 0,
 };
-
-/// A group also turns busy once its frames bring this much in so long. Without a view, a server leaves out
-/// only its check of eight pages in about 20 s, a few hundredths of its bytes at most.
-const BUSY_BYTES: usize = 2 << 20;
-const BUSY_SPAN: Micros = 5 * SECOND;
 
 pub(super) struct Resident {
     pub(super) shared: Rc<Shared>,
@@ -45,41 +38,14 @@ pub(super) struct Resident {
 #[derive(Default)]
 pub(super) struct Followed {
     pub(super) subscription: Subscription,
-    /// What is left of the view, while the group is busy.
-    outline: Option<Box<View>>,
-    /// When the present count of its frames' bytes began, and that count.
-    traffic: (Micros, usize),
-    is_busy: bool,
+    /// The last entry that a summary has covered.
+    summarised: Seq,
     /// Whether the host has confirmed the view since the server last returned.
     current: bool,
     watcher: Option<Box<Watcher>>,
 }
 
 impl Followed {
-    pub(super) fn view<'a>(&'a self, client: &'a Client, group: GroupId) -> Option<&'a View> {
-        self.outline.as_deref().or_else(|| client.view(group))
-    }
-
-    fn weigh(&mut self, frame_bytes: usize, now: Micros) {
-        if now - self.traffic.0 > BUSY_SPAN {
-            self.traffic = (now, 0);
-        }
-        self.traffic.1 += frame_bytes;
-        self.is_busy |= self.traffic.1 > BUSY_BYTES;
-    }
-
-    /// Drops the view of a busy group, once it has all that it asks for unbidden.
-    fn lighten(&mut self, client: &mut Client, group: GroupId) {
-        if self.is_busy
-            && self.watcher.is_none()
-            && !self.subscription.warming
-            && let Some(view) = client.view(group).filter(|view| view.core().is_some())
-        {
-            self.outline = Some(Box::new(view.outline()));
-            client.lighten(group);
-        }
-    }
-
     fn is_caught_up(&self) -> bool {
         self.subscription.reader.is_none() || self.current && !self.subscription.warming
     }
@@ -108,7 +74,11 @@ impl Resident {
             followed.watcher = Some(Box::new(Watcher::new(group)));
         }
         for &group in &residence.busy {
-            groups.entry(shared.group_id(group)).or_default().is_busy = true;
+            groups
+                .entry(shared.group_id(group))
+                .or_default()
+                .subscription
+                .starts_busy = true;
         }
         let mut resident = Self {
             shared: Rc::clone(shared),
@@ -125,11 +95,14 @@ impl Resident {
         resident
     }
 
-    /// Starts to wait until every view is current. The probes that tell are sent in any case.
+    /// Starts to wait until every view is current. The probes that tell are sent in any case. A group
+    /// that is set aside is current with its next summary.
     pub(super) fn catch_up(&mut self, client: &mut Client) {
         for (&group, followed) in &mut self.groups {
             followed.current = false;
-            client.sync(group);
+            if !client.is_aside(group) {
+                client.sync(group);
+            }
         }
         let behind = self.groups.iter().filter(|(_, it)| !it.is_caught_up());
         self.behind = behind.map(|(&group, _)| group).collect();
@@ -145,8 +118,9 @@ impl Resident {
         client: &Client,
         heads: &HashMap<GroupId, (Group, Seq)>,
     ) -> Option<(Group, Seq)> {
-        self.groups.keys().find_map(|id| {
-            let ((group, head), seq) = (heads[id], client.status(*id)?.seq);
+        self.groups.iter().find_map(|(id, followed)| {
+            let (group, head) = heads[id];
+            let seq = client.status(*id)?.seq.max(followed.summarised);
             (seq < head).then_some((group, seq))
         })
     }
@@ -172,12 +146,10 @@ impl Resident {
             self.inquire(client, group, only);
         }
         if let Some(group) = group
-            && let Some(followed) = self.groups.get_mut(&group)
+            && let Some(followed) = self.groups.get(&group)
+            && followed.is_caught_up()
         {
-            followed.lighten(client, group);
-            if followed.is_caught_up() {
-                self.behind.remove(&group);
-            }
+            self.behind.remove(&group);
         }
     }
 
@@ -205,6 +177,8 @@ impl Resident {
         let group = match *event {
             Event::Advanced { group, .. }
             | Event::Reset { group, .. }
+            | Event::SetAside { group }
+            | Event::Summary { group, .. }
             | Event::Loaded { group }
             | Event::Bodies { group, .. }
             | Event::Fresh { group, .. }
@@ -221,9 +195,12 @@ impl Resident {
             watcher.observe(event, now);
         }
         match event {
-            Event::Advanced { bytes, entries, .. } => {
+            Event::Advanced { entries, .. } | Event::Summary { entries, .. } => {
                 followed.subscription.problem = None;
-                followed.weigh(*bytes, now);
+                if let Event::Summary { hints, .. } = event {
+                    followed.summarised = followed.summarised.max(hints.last);
+                    followed.current |= hints.last > 0;
+                }
                 for entry in entries.iter().map(|it| &it.entry) {
                     if let Effect::Standing { did, to, .. } = entry.effect
                         && self.devices.contains_key(&did)
@@ -231,13 +208,6 @@ impl Resident {
                         self.learn_standing(client, group, did, to, entry.seq);
                     }
                 }
-            }
-            // After a jump the real server fetches pages and asks questions, which takes a view.
-            Event::Reset { .. } if followed.outline.take().is_some() => {
-                followed.subscription.began_anew();
-                followed.subscription.reader = None;
-                self.follow(client, group);
-                client.sync(group);
             }
             Event::Reset { .. } => followed.subscription.began_anew(),
             Event::Fresh { .. } => followed.subscription.problem = None,
@@ -253,7 +223,6 @@ impl Resident {
         let device_of = |did: &Did| self.devices.get(did).cloned();
         if !(followed.subscription).follow(client, group, None, ROOM, device_of) {
             client.unfollow(group);
-            followed.outline = None;
             self.behind.remove(&group);
             if let Some(watcher) = &mut followed.watcher {
                 (watcher.watch.shut_out).get_or_insert(self.shared.clock.now());

@@ -49,6 +49,9 @@ impl Watcher {
                 (self.held, self.recent_bytes) = Default::default();
                 self.step(*seq, now, true);
             }
+            // It is timed on retractions too, though it holds no body by then.
+            Event::Summary { hints, .. } if hints.last > 0 => self.step(hints.last, now, false),
+            Event::SetAside { .. } => (self.held, self.recent_bytes) = Default::default(),
             _ => {}
         }
     }

@@ -29,6 +29,12 @@ impl Dev {
         process.unwrap().command.push(option.into());
     }
 
+    /// Takes one away.
+    pub(crate) fn drop_option(&mut self, name: &str, option: &str) {
+        let process = self.processes.iter_mut().find(|it| it.name == name);
+        (process.unwrap().command).retain(|it| !it.starts_with(option));
+    }
+
     /// Sets a personal server's clock off by so many seconds, and restarts it.
     pub(crate) fn shift_clock(&mut self, name: &str, seconds: i64) {
         self.preload(name, include_str!("clock.c"), &format!("-DSHIFT={seconds}"));

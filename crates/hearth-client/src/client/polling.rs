@@ -1,0 +1,89 @@
+//! One poll for all the groups that nobody is looking at.
+//!
+//! A poll stands in for their probes. It is not waited for: a group that it fails to confirm is soon due
+//! for a probe of its own, and that finds out what is wrong with the server.
+
+use hearth_core::wire::{ClientMessage, Heads, Poll};
+use hearth_core::{ChannelNo, GroupId};
+
+use super::Client;
+use crate::Event;
+use crate::follow::{Attention, POLL_MS};
+
+impl Client {
+    /// Says that someone is looking at a [rationed](crate::Unattended) group, for the next 15 seconds. One
+    /// that was set aside is loaded anew. So it is when something that it lacks is asked for.
+    pub fn attend(&mut self, group: GroupId) {
+        self.with_follower(group, |it, session| it.attend(session.now_ms));
+    }
+
+    /// Says whether the caller needs every entry of such a group, though nobody may be looking.
+    pub fn require(&mut self, group: GroupId, is_required: bool) {
+        self.with_follower(group, |it, session| it.require(session.now_ms, is_required));
+    }
+
+    /// Whether a group is [set aside](Event::SetAside).
+    pub fn is_aside(&self, group: GroupId) -> bool {
+        self.followers.get(&group).is_some_and(|it| it.is_aside())
+    }
+
+    /// How many posts a channel is known to have, even if its group is set aside.
+    pub fn count(&self, group: GroupId, channel: ChannelNo) -> Option<u32> {
+        self.followers.get(&group)?.count(channel)
+    }
+
+    /// The server's terms for the summaries no longer name the right members.
+    pub(super) fn renew_terms(&mut self) {
+        self.followers.values_mut().for_each(|it| it.renew_terms());
+    }
+
+    /// Polls, if that is due.
+    pub(super) fn poll(&mut self) {
+        let (now_ms, session) = (self.session.now_ms, &mut self.session);
+        if session.poll_ms.is_none_or(|at_ms| at_ms > now_ms) {
+            return;
+        }
+        let elapsed_ms = now_ms - std::mem::replace(&mut session.polled_ms, now_ms);
+        let rationed = self.followers.values_mut().map(|it| &mut it.attention);
+        let rationed = Vec::from_iter(rationed.filter(|it| it.is_rationed()));
+        let pause_ms = POLL_MS - POLL_MS / 5 + session.jitter(POLL_MS / 5);
+        session.poll_ms = (!rationed.is_empty()).then_some(now_ms + pause_ms);
+        // Time asleep, or before the first poll, drains nothing.
+        Attention::drain(rationed, elapsed_ms.min(POLL_MS));
+        session.events.push_back(Event::Polling);
+        if !session.hello.as_ref().is_some_and(|it| it.polls) {
+            return;
+        }
+        let summaries = Vec::from_iter(
+            self.followers
+                .values_mut()
+                .filter_map(|it| it.wish(session)),
+        );
+        if !summaries.is_empty() || self.followers.values().any(|it| it.is_polled(session)) {
+            let token = session.token();
+            (self.followers.values_mut()).for_each(|it| it.polled(token, now_ms));
+            session.send(ClientMessage::Poll(Poll { token, summaries }));
+        }
+    }
+
+    pub(super) fn take_heads(&mut self, answer: Heads) {
+        for head in answer.heads {
+            if let Some(it) = self.followers.get_mut(&head.group) {
+                it.listed(head);
+            }
+        }
+        for group in &answer.unconfirmed {
+            if let Some(it) = self.followers.get_mut(group) {
+                it.forget_poll();
+            }
+        }
+        for summary in answer.summaries {
+            self.with_follower(summary.head.group, |it, session| {
+                it.summary(session, summary)
+            });
+        }
+        for group in Vec::from_iter(self.followers.keys().copied()) {
+            self.with_follower(group, |it, session| it.heads(session, answer.token));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Whether anyone is looking at a group, and whether it costs too much while nobody is.
+//!
+//! Each group has a leaky bucket. Its live frames fill that, and it drains by the group's share of one
+//! budget for the connection. A group whose bucket is full is *busy*.
+
+/// How long a group counts as looked at after the last sign of that.
+const LOOK_MS: u64 = 15_000;
+/// What a connection's groups may bring in the long run, in bytes a second.
+pub const BUDGET_BYTES_S: u64 = 2_000;
+/// A bucket's size. A burst of so much has pushed all else out of a personal server's view, so nothing
+/// is lost for reading offline if the group is then set aside.
+const FULL_BYTES: u64 = 8 << 20;
+/// A group stays busy until so much has drained, which takes about nine minutes of quiet.
+const CALM_BYTES: u64 = 1 << 20;
+/// About what an entry of a summarised group would have cost in frames.
+pub const ENTRY_BYTES: u64 = 350;
+
+/// What a group costs while nobody is looking at it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Unattended {
+    /// The same as ever.
+    #[default]
+    Followed,
+    /// Its probes give way to one poll for the connection. If it turns busy it is
+    /// [set aside](crate::Event::SetAside).
+    Rationed,
+    /// The same, for a group that is known to be busy and that nobody is looking at now.
+    Busy,
+}
+
+pub(crate) struct Attention {
+    is_rationed: bool,
+    /// Until when someone is looking.
+    until_ms: u64,
+    /// Whether the caller needs every entry, whoever is looking.
+    pub(super) is_required: bool,
+    level_bytes: u64,
+    is_busy: bool,
+}
+
+impl Attention {
+    pub(super) fn new(unattended: Unattended, now_ms: u64) -> Self {
+        let is_busy = unattended == Unattended::Busy;
+        Self {
+            is_rationed: unattended != Unattended::Followed,
+            until_ms: if is_busy { 0 } else { now_ms + LOOK_MS },
+            is_required: false,
+            level_bytes: if is_busy { FULL_BYTES } else { 0 },
+            is_busy,
+        }
+    }
+
+    pub(super) fn look(&mut self, now_ms: u64) {
+        self.until_ms = now_ms + LOOK_MS;
+    }
+
+    pub(crate) fn is_rationed(&self) -> bool {
+        self.is_rationed
+    }
+
+    pub(crate) fn is_absent(&self, now_ms: u64) -> bool {
+        self.is_rationed && !self.is_required && now_ms >= self.until_ms
+    }
+
+    pub(super) fn may_set_aside(&self, now_ms: u64) -> bool {
+        self.is_busy && self.is_absent(now_ms)
+    }
+
+    pub(super) fn note_frame(&mut self, bytes: u64) {
+        self.level_bytes = FULL_BYTES.min(self.level_bytes.saturating_add(bytes));
+        self.is_busy |= self.level_bytes == FULL_BYTES;
+    }
+
+    pub(super) fn note_skipped(&mut self, entries: u64) {
+        self.note_frame(entries.saturating_mul(ENTRY_BYTES));
+    }
+
+    /// Drains the buckets for `elapsed_ms`. Each gets an equal share, and what one cannot use goes to the others.
+    pub(crate) fn drain(mut all: Vec<&mut Self>, elapsed_ms: u64) {
+        all.sort_unstable_by_key(|it| it.level_bytes);
+        let mut left_bytes = BUDGET_BYTES_S * elapsed_ms / 1000;
+        for (sharers, it) in (1..=all.len() as u64).rev().zip(all) {
+            let bytes = it.level_bytes.min(left_bytes / sharers);
+            (it.level_bytes, left_bytes) = (it.level_bytes - bytes, left_bytes - bytes);
+            it.is_busy &= it.level_bytes > FULL_BYTES - CALM_BYTES;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Which of some groups are busy after a day at these rates, in bytes a second.
+    fn busy_after_a_day<const N: usize>(start: Unattended, rates: [u64; N]) -> [bool; N] {
+        let mut all = rates.map(|_| Attention::new(start, 0));
+        for _ in 0..24 * 60 {
+            (all.iter_mut().zip(rates)).for_each(|(it, rate)| it.note_frame(60 * rate));
+            Attention::drain(all.iter_mut().collect(), 60_000);
+        }
+        all.map(|it| it.is_busy)
+    }
+
+    #[test]
+    fn only_the_groups_past_their_share_of_the_budget_end_up_busy() {
+        for start in [Unattended::Rationed, Unattended::Busy] {
+            assert_eq!(busy_after_a_day(start, [1_800]), [false]);
+            assert_eq!(busy_after_a_day(start, [2_500]), [true]);
+            let busy = busy_after_a_day(start, [0, 10, 500, 1_500, 1_000_000]);
+            assert_eq!(busy, [false, false, false, true, true]);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! One question for all of a connection's groups, asked while nobody is looking at them.
+
+use serde::{Deserialize, Serialize};
+
+use super::Pass;
+use crate::{ChannelNo, Did, EditId, GroupId, Seq};
+
+/// Asks for a confirmed head of every group that the connection follows, and for summaries of others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Poll {
+    /// Repeated in the answer.
+    pub token: u64,
+    /// The groups to summarise. The server forgets the terms of any other.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub summaries: Vec<Summarise>,
+}
+
+/// Asks what has happened in a group after an entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summarise {
+    /// The group.
+    pub group: GroupId,
+    /// The last entry that the reader has been told of.
+    pub after: Seq,
+    /// Needed the first time on a connection, and after an `#ended`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub terms: Option<Box<Terms>>,
+}
+
+/// What a reader's summaries are to hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// The members whom the reader serves.
+    pub members: Vec<Did>,
+    /// It witnesses one in so many of other members' retractions.
+    pub share: u32,
+    /// Needed for a private group.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pass: Option<Pass>,
+}
+
+/// Answers a [`Poll`]. A followed group that is in neither list has the head that was last listed for it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heads {
+    /// The poll's token.
+    pub token: u64,
+    /// The heads that have changed. A majority confirmed each after the poll arrived.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub heads: Vec<GroupHead>,
+    /// The followed groups that have no confirmed head.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unconfirmed: Vec<GroupId>,
+    /// The summaries of the groups that have one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub summaries: Vec<Summary>,
+}
+
+/// Where a group's log ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupHead {
+    /// The group.
+    pub group: GroupId,
+    /// The host's epoch.
+    pub epoch: u32,
+    /// The head.
+    pub seq: Seq,
+}
+
+/// What a reader must know of a range of a group's log. It is not signed, so it only says where to look.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// A head that a majority confirmed after the poll arrived.
+    pub head: GroupHead,
+    /// The range begins after this entry. That is later than was asked for if the server has forgotten some.
+    pub after: Seq,
+    /// The range's last entry.
+    pub last: Seq,
+    /// How many posts each channel has by now, if it has new ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub counts: Vec<(ChannelNo, u32)>,
+    /// The members' retractions, revisions, revocations and changes of standing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub own: Vec<Seq>,
+    /// The reader's share of the other retractions.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub witness: Vec<Seq>,
+    /// The posts that are no longer hidden.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reshown: Vec<EditId>,
+    /// The last entry that took reading from someone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closing: Option<Seq>,
+    /// Whether the group's profile, owner or seal has changed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reshaped: bool,
+}
+
+impl Summary {
+    /// The most items in its lists together, beside the counts. A summary that has so many ends early.
+    pub const ITEMS: usize = 1024;
+
+    /// How many it has.
+    pub fn items(&self) -> usize {
+        self.own.len() + self.witness.len() + self.reshown.len()
+    }
+}

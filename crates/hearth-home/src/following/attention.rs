@@ -1,0 +1,62 @@
+//! Which groups this server needs in full, and what it does with the summaries of the others.
+//!
+//! A read, a write or an open page [attends](hearth_client::Client::attend) to a group for a while. What
+//! needs every entry with nobody looking is listed here, and reviewed before each poll.
+
+use hearth_client::{Hints, View};
+use hearth_core::{GroupId, PageKey};
+
+use super::News;
+use crate::connection::{Link, Note};
+
+impl Link {
+    pub(crate) fn review_attention(&mut self) {
+        for group in self.group_ids() {
+            let is_required = self.requires(group);
+            self.client().require(group, is_required);
+        }
+    }
+
+    /// Peers are judged by the view, and given its news. An owner witnesses every retraction.
+    fn requires(&self, group: GroupId) -> bool {
+        let followed = &self.groups[&group];
+        self.has_peers
+            || followed.has_published_peers
+            || followed.audience.is_some()
+            || self.cargo.has_any_of(group)
+            || self.returns.has_any_of(group)
+            || self.is_home_of_owner(group)
+    }
+
+    pub(crate) fn is_home_of_owner(&self, group: GroupId) -> bool {
+        let owner = |view: &View| {
+            let number = view.core()?.owner;
+            Some(view.page(PageKey::member(number))?.member(number)?.did)
+        };
+        let owner = self.connection.peek().view(group).and_then(owner);
+        owner.is_some_and(|it| self.is_home_of(&it))
+    }
+
+    /// The view has given up its posts, and they must leave the disk too.
+    pub(crate) fn set_aside(&mut self, group: GroupId) -> Option<()> {
+        self.files.forget(group);
+        let seq = self.client().view(group)?.seq();
+        let followed = self.followed(group)?;
+        followed.was_aside = true;
+        followed.reset(seq);
+        Some(())
+    }
+
+    pub(crate) fn take_hints(&mut self, group: GroupId, hints: Hints) {
+        self.take_to_witness(group, hints.witness);
+        if let Some(seq) = hints.closing {
+            self.note_closing(group, Some(seq));
+        }
+        let reshown = hints.reshown.into_iter();
+        (self.notes).extend(reshown.map(|post| Note::Reshown(group, post)));
+        if let Some(followed) = self.followed(group) {
+            followed.problem = None;
+            followed.tell(News::Changed);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! One reader of a group's summaries. It has no task and is never woken: it costs something only when
+//! its connection polls.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use hearth_core::Seq;
+use hearth_core::wire::{GroupHead, Problem, Summary, Terms};
+use tokio::sync::oneshot::{self, error::TryRecvError};
+
+use super::digest::{Digest, Interest};
+use super::{Feed, Feeds, State};
+use crate::door::Admitted;
+use crate::pass::Passes;
+use crate::read::Caller;
+use crate::upstream::Confirmed;
+
+pub(crate) struct Glance {
+    feed: Arc<Feed>,
+    caller: Arc<Caller>,
+    terms: Terms,
+    /// Made once the feed is open.
+    interest: Option<Interest>,
+    /// The reader could read the group as of this entry.
+    checked: Option<Seq>,
+    /// The judgment of their access that is under way.
+    checking: Option<oneshot::Receiver<Result<Seq, Problem>>>,
+}
+
+impl Glance {
+    pub(crate) fn new(
+        group: hearth_core::GroupId,
+        mut terms: Terms,
+        caller: Arc<Caller>,
+        feeds: &Arc<Feeds>,
+    ) -> Result<Self, Problem> {
+        caller.check_route(&group)?;
+        terms.pass.take_if(|pass| !Passes::is_plausible(pass));
+        let feed = feeds.open_for(group, &caller.reads, |it| &it.glances);
+        let mut glance = Self {
+            feed,
+            caller,
+            terms,
+            interest: None,
+            checked: None,
+            checking: None,
+        };
+        // So a private group's first summary need not wait for a second poll.
+        let digest = glance.feed.digest.read();
+        let is_public = digest.as_ref().is_some_and(|it| it.exclusions.is_public());
+        drop(digest);
+        if !is_public {
+            glance.check();
+        }
+        Ok(glance)
+    }
+
+    pub(crate) fn feed(&self) -> &Arc<Feed> {
+        &self.feed
+    }
+
+    /// The summary after an entry, unless the group has no `confirmed` head or the reader's access is in doubt.
+    pub(crate) fn summary(
+        &mut self,
+        after: Seq,
+        confirmed: Option<Confirmed>,
+    ) -> Result<Option<Summary>, Problem> {
+        let feed = self.feed.clone();
+        if let State::Closed(problem) = &*feed.state.read() {
+            return Err(problem.clone());
+        }
+        self.take_judgment()?;
+        let digest = feed.digest.read();
+        let Some((digest, Confirmed { epoch, seq })) = digest.as_ref().zip(confirmed) else {
+            return Ok(None);
+        };
+        let Some(admitted) = self.admit(digest) else {
+            self.check();
+            return Ok(None);
+        };
+        self.checked = Some(admitted.until());
+        let (group, Terms { members, share, .. }) = (feed.group, &mut self.terms);
+        let interest = (self.interest)
+            .get_or_insert_with(|| digest.interest(&std::mem::take(members), *share));
+        let head = GroupHead { group, epoch, seq };
+        Ok(Some(digest.summary(head, after, interest, admitted)))
+    }
+
+    fn admit(&self, digest: &Digest) -> Option<Admitted> {
+        let pass = self.terms.pass.as_ref();
+        let checked = match digest.exclusions.is_public() {
+            true => digest.head(),
+            // A revocation in another group leaves no entry in this one.
+            false if pass.is_some_and(|it| self.caller.is_revoked(it)) => return None,
+            false => self.checked?,
+        };
+        (digest.exclusions.admit(checked, pass.map(|it| &it.author))).ok()
+    }
+
+    fn check(&mut self) {
+        self.checking.get_or_insert_with(|| {
+            let (caller, group) = (self.caller.clone(), self.feed.group);
+            let (pass, (sender, receiver)) = (self.terms.pass.clone(), oneshot::channel());
+            let judge = async move { sender.send(caller.access(group, pass).await).ok() };
+            self.caller.reads.runtime.spawn(judge);
+            receiver
+        });
+    }
+
+    fn take_judgment(&mut self) -> Result<(), Problem> {
+        match self.checking.as_mut().map(|it| it.try_recv()) {
+            None | Some(Err(TryRecvError::Empty)) => return Ok(()),
+            Some(Err(TryRecvError::Closed)) => {}
+            Some(Ok(judged)) => self.checked = Some(judged?),
+        }
+        self.checking = None;
+        Ok(())
+    }
+}
+
+impl Drop for Glance {
+    fn drop(&mut self) {
+        self.feed.glances.fetch_sub(1, Relaxed);
+    }
+}

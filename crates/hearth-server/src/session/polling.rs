@@ -1,0 +1,140 @@
+//! Answers a connection's polls, each for all its groups at once.
+//!
+//! A poll waits only for its round. Whatever is not ready by then is left out, so one slow group holds
+//! up no other, and a connection never has more than one poll at work.
+
+use std::sync::Arc;
+use std::task::Context;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use hearth_core::wire::{
+    Ended, GroupHead, Heads, Poll, Problem, ProblemCode, ServerMessage, Summarise,
+};
+use hearth_core::{GroupId, Invalid, Seq, limits};
+
+use super::Session;
+use crate::feed::{Glance, Round};
+use crate::upstream::Confirmed;
+
+/// Groups that one connection may have summarised.
+const SUMMARIES: usize = 1024;
+/// The members that the terms of all of them may name together.
+const MEMBERS: usize = 64 << 10;
+
+/// What a connection has asked by its polls.
+#[derive(Default)]
+pub(super) struct Polling {
+    /// The unanswered poll's token, and its round.
+    open: Option<(u64, BoxFuture<'static, Arc<Round>>)>,
+    summarised: HashMap<GroupId, Summarised>,
+}
+
+struct Summarised {
+    glance: Box<Glance>,
+    after: Seq,
+    members: usize,
+}
+
+impl Polling {
+    pub(super) fn is_idle(&self) -> bool {
+        self.open.is_none() && self.summarised.is_empty()
+    }
+}
+
+impl Session {
+    /// Takes a poll, in place of any that has no answer yet.
+    pub(super) fn take_poll(&mut self, Poll { token, summaries }: Poll) {
+        let (mut before, mut members) = (std::mem::take(&mut self.polling.summarised), 0);
+        for wish in summaries.into_iter().take(super::FOLLOWS) {
+            let group = wish.group;
+            match self.summarised(wish, before.remove(&group), MEMBERS - members) {
+                Ok(it) => {
+                    members += it.members;
+                    self.polling.summarised.insert(group, it);
+                }
+                Err(problem) => self.say(ServerMessage::Ended(Ended { group, problem })),
+            }
+        }
+        let followed = self.followed.values().map(|it| &it.feed);
+        let summarised = self.polling.summarised.values().map(|it| it.glance.feed());
+        let round = (self.feeds.polls).join(followed.chain(summarised), &self.caller.reads.runtime);
+        self.polling.open = Some((token, round));
+    }
+
+    fn summarised(
+        &self,
+        Summarise {
+            group,
+            after,
+            terms,
+        }: Summarise,
+        before: Option<Summarised>,
+        room: usize,
+    ) -> Result<Summarised, Problem> {
+        let members =
+            (terms.as_ref().map(|it| it.members.len())).or(before.as_ref().map(|it| it.members));
+        let members = members.unwrap_or(0);
+        Invalid::within(
+            "the number of members",
+            members,
+            room.min(limits::CALL_ITEMS),
+        )?;
+        let groups = self.polling.summarised.len() + 1;
+        Invalid::within("the number of groups summarised", groups, SUMMARIES)?;
+        let glance = match (terms, before) {
+            (Some(terms), _) => {
+                Glance::new(group, *terms, self.caller.clone(), &self.feeds)?.into()
+            }
+            (None, Some(before)) => before.glance,
+            (None, None) => {
+                return Err(ProblemCode::Unavailable.because("give the summary's terms again"));
+            }
+        };
+        Ok(Summarised {
+            glance,
+            after,
+            members,
+        })
+    }
+
+    /// The answer to the poll, once its round has ended.
+    pub(super) fn poll_heads(&mut self, cx: &mut Context) -> Option<Bytes> {
+        let (token, round) = self.polling.open.as_mut()?;
+        let std::task::Poll::Ready(round) = round.poll_unpin(cx) else {
+            return None;
+        };
+        let mut answer = Heads {
+            token: *token,
+            ..Heads::default()
+        };
+        self.polling.open = None;
+        for (&group, followed) in &mut self.followed {
+            let is_cleared = || followed.clearance.holds_now(&followed.feed);
+            match round.head_of(&followed.feed).filter(|_| is_cleared()) {
+                Some(Confirmed { epoch, seq }) => {
+                    let is_news = followed.listed.replace((epoch, seq)) != Some((epoch, seq));
+                    answer
+                        .heads
+                        .extend(is_news.then_some(GroupHead { group, epoch, seq }));
+                }
+                None => answer.unconfirmed.push(group),
+            }
+        }
+        self.polling.summarised.retain(|&group, it| {
+            let confirmed = round.head_of(it.glance.feed());
+            match it.glance.summary(it.after, confirmed) {
+                Ok(summary) => answer.summaries.extend(summary),
+                Err(problem) => {
+                    let ended = ServerMessage::Ended(Ended { group, problem });
+                    self.said.push_back(ended.encode().into());
+                    return false;
+                }
+            }
+            true
+        });
+        Some(ServerMessage::Heads(answer).encode().into())
+    }
+}

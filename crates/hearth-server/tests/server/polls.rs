@@ -1,0 +1,125 @@
+//! Polls and summaries, at a replica, at a node without one, and at the far end of two relays.
+
+use futures_util::future::join_all;
+use hearth_core::wire::{
+    ClientMessage, Heads, Poll, Problem, ProblemCode, ServerMessage, Summarise, Summary, Terms,
+};
+use hearth_core::{Action, Seq};
+
+use crate::access::Paths;
+use crate::reader::connect;
+use crate::support::{Client, Group, Member, eventually};
+
+impl Client {
+    async fn poll(&mut self, summaries: Vec<Summarise>) -> Result<Heads, Problem> {
+        let token = rand::random::<u32>().into();
+        self.send(ClientMessage::Poll(Poll { token, summaries }))
+            .await;
+        loop {
+            match self.receive().await.expect("still open") {
+                ServerMessage::Heads(it) if it.token == token => return Ok(it),
+                ServerMessage::Ended(it) => return Err(it.problem),
+                _ => {}
+            }
+        }
+    }
+
+    /// Polls until there is a summary that reaches its head, or a refusal. `by` gives the terms first.
+    async fn summary(
+        &mut self,
+        group: Group,
+        after: Seq,
+        mut by: Option<&Member>,
+    ) -> Result<Summary, Problem> {
+        eventually("it is summarised or refused", async || {
+            let terms = by.take().map(|it| Terms {
+                members: vec![it.device.author],
+                share: 1,
+                pass: Some(self.pass(&it.device)),
+            });
+            let (group, terms) = (group.id, terms.map(Box::new));
+            let answer = self
+                .poll(vec![Summarise {
+                    group,
+                    after,
+                    terms,
+                }])
+                .await;
+            let summary =
+                answer.map(|mut it| it.summaries.pop().filter(|it| it.last >= it.head.seq));
+            summary.transpose()
+        })
+        .await
+    }
+}
+
+#[tokio::test]
+async fn a_poll_lists_only_heads_that_have_changed_and_confirms_none_without_a_majority() {
+    let mut paths = Paths::private().await;
+    let (group, mut readers) = (paths.group, paths.readers(&paths.owner).await);
+    let (_, seq) = paths.writer.post(&paths.owner, group, b"news").await;
+    let stories = readers.iter_mut().map(async |reader| {
+        let mut confirmed = async || {
+            let answer = reader.client.poll(Vec::new()).await.unwrap();
+            let heads = Vec::from_iter(answer.heads.iter().map(|it| it.seq));
+            answer.unconfirmed.is_empty().then_some(heads)
+        };
+        assert_eq!(eventually("it is confirmed", &mut confirmed).await, [seq]);
+        assert!(eventually("it is again", &mut confirmed).await.is_empty());
+    });
+    join_all(stories).await;
+
+    let (holders, _) = paths.cluster.holders(group).await;
+    holders[1..].iter().for_each(|&it| paths.cluster.kill(it));
+    let answers = join_all(readers.iter_mut().map(|it| it.client.poll(Vec::new()))).await;
+    for answer in answers.into_iter().flatten() {
+        assert_eq!((answer.heads, answer.unconfirmed), (vec![], vec![group.id]));
+    }
+}
+
+#[tokio::test]
+async fn a_summary_names_what_concerns_its_reader_and_ends_with_their_membership() {
+    let mut paths = Paths::private().await;
+    let (group, owner, writer) = (paths.group, &paths.owner, &mut paths.writer);
+    let (member, stranger) = (writer.join(group).await, Member::new());
+    let (theirs, _) = writer.post(&member, group, b"one").await;
+    let (other, start) = writer.post(owner, group, b"two").await;
+    let begin = async |address| {
+        let refusal = connect(address)
+            .await
+            .summary(group, 0, Some(&stranger))
+            .await;
+        assert_eq!(refusal.unwrap_err().error, ProblemCode::Forbidden);
+        let mut client = connect(address).await;
+        let first = client.summary(group, 1, Some(&member)).await.unwrap();
+        assert_eq!(
+            (first.after, first.counts),
+            (1, vec![(0, 2)]),
+            "a new feed looks back"
+        );
+        client
+    };
+    let mut clients = join_all(paths.addresses.map(begin)).await;
+
+    writer.post(owner, group, b"three").await;
+    let (_, own) = writer
+        .act(&member, group, Action::Retract { post: theirs })
+        .await;
+    let (_, last) = writer
+        .act(owner, group, Action::Retract { post: other })
+        .await;
+    for it in join_all(clients.iter_mut().map(|it| it.summary(group, start, None))).await {
+        let it = it.unwrap();
+        assert_eq!((it.after, it.last, it.counts), (start, last, vec![(0, 3)]));
+        assert_eq!((it.own, it.witness), (vec![own], vec![last]));
+    }
+
+    let member = member.device.author;
+    writer
+        .act(owner, group, Action::Ban { member, on: true })
+        .await;
+    writer.post(owner, group, b"secret").await;
+    for it in join_all(clients.iter_mut().map(|it| it.summary(group, last, None))).await {
+        assert_eq!(it.unwrap_err().error, ProblemCode::Forbidden);
+    }
+}

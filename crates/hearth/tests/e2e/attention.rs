@@ -1,0 +1,95 @@
+//! A busy group that nobody is looking at is set aside, and all that its server owes still gets done.
+
+use hearth_core::{Action, Device, EditId};
+
+use crate::harness::{Cli, Dev, Fields, Tab, Tap, Writer, eventually};
+use crate::retracted::until_witnessed;
+
+const HELD: &str = "a text that the view holds";
+
+/// A personal server that has no peers, and reaches the host through a tap.
+fn lone_home(dev: &mut Dev) -> (Cli, Tap) {
+    let tap = Tap::to(dev.process("node-1").address.parse().unwrap());
+    let member = dev.add_home_with("lone", &[format!("--server={}", tap.address)]);
+    dev.kill("lone");
+    dev.drop_option("lone", "--peer-listen");
+    dev.restart("lone");
+    (member, tap)
+}
+
+/// Posts more than a view holds, and waits until the lone server has dropped the last text from its disk.
+fn flood(dev: &Dev, writer: &mut Writer, author: &Device, reader: &Cli, group: &str) {
+    reader.fresh(&["group", "show", group]);
+    for _ in 0..15 {
+        (0..10).for_each(|_| _ = writer.post(author, &"x ".repeat(30_000), None));
+        writer.flush();
+    }
+    writer.post(author, HELD, None);
+    writer.flush();
+    reader.fresh(&["read", group, "--limit", "1"]);
+    assert!(!dev.files_holding("lone", HELD).is_empty());
+    dev.until_erased("lone", HELD);
+}
+
+#[test]
+fn a_group_that_is_set_aside_costs_little_erases_own_records_and_opens_with_its_mentions() {
+    let mut dev = Dev::start();
+    let ((owner, _), (member, tap)) = (dev.members(), lone_home(&mut dev));
+    let (group, quiet) = (&owner.found_with(&[&member]), &owner.found_with(&[&member]));
+    member.ok(&["name", group, "Ann"]);
+    let own = member
+        .ok(&["post", group, "general", "to regret"])
+        .text("id");
+    let mut writer = Writer::new(&dev, &owner, group);
+    let bob = writer.join();
+    writer.flush();
+    owner.ok(&["group", "set", group, "--public", "false"]);
+    flood(&dev, &mut writer, &bob, &member, group);
+
+    tap.take();
+    writer.post(&bob, "a word with @Ann", None);
+    (0..500).for_each(|_| _ = writer.post(&bob, "chatter", None));
+    writer.flush();
+    owner.post(quiet, "to read offline");
+    let post: EditId = own.parse().unwrap();
+    writer.write(&member.root(), Action::Retract { post });
+    writer.flush();
+    dev.until_erased("lone", "to regret");
+    eventually("the quiet group is on disk", || {
+        !dev.files_holding("lone", "to read offline").is_empty()
+    });
+    let bytes = tap.take().bytes[1];
+    assert!(bytes < 10_000, "{bytes} bytes came");
+
+    let (mut tab, place) = (Tab::open(&member), format!("group={group}&page=members"));
+    eventually("the mention counts", || {
+        tab.look(&place).0.starts_with("(1) ")
+    });
+    let newest = member.fresh(&["read", group, "--limit", "1"]);
+    assert_eq!(newest.column("posts", "text"), ["chatter"]);
+}
+
+#[test]
+fn a_lost_retraction_returns_with_its_author_away_and_every_view_closed() {
+    let mut dev = Dev::start();
+    let ((owner, _), (witness, _tap)) = (dev.members(), lone_home(&mut dev));
+    let group = &owner.found_with(&[&witness]);
+    let mut writer = Writer::new(&dev, &owner, group);
+    let bob = writer.join();
+    let post = writer.post(&bob, "to regret", None);
+    writer.flush();
+    dev.back_up_host();
+    dev.kill("home-a");
+    flood(&dev, &mut writer, &bob, &witness, group);
+
+    writer.write(&bob, Action::Retract { post });
+    writer.flush();
+    drop(writer);
+    until_witnessed(&witness);
+    dev.lose_all_since_the_backup();
+    let newcomer = dev.add_home("newcomer");
+    eventually("the host has it again", || {
+        let read = newcomer.run(&["read", group]);
+        read.code == 0 && newcomer.texts(group) == ["(retracted)"]
+    });
+}
