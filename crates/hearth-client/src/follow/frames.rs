@@ -89,7 +89,7 @@ impl Follower {
         changes.sort_unstable_by_key(|(seq, change)| (*seq, change.is_ok()));
         for (_, change) in changes {
             match change {
-                Ok(body) => self.missing.notice(session.now_ms, body),
+                Ok((body, size)) => self.missing.notice(session.now_ms, body, size),
                 Err(post) => self.missing.forget(&post),
             }
         }
@@ -187,7 +187,8 @@ impl Follower {
                     let is_wanted = body.is_none() && live && self.options.bodies;
                     if is_wanted && !self.view.is_barred(owner, post) {
                         let (uri, cid) = (PostUri { owner, post }, content.cid);
-                        self.missing.notice(session.now_ms, BodyRef { uri, cid });
+                        self.missing
+                            .notice(session.now_ms, BodyRef { uri, cid }, content.size);
                     }
                 }
                 (Effect::Hide { post, on: true, .. }, _) => self.missing.forget(post),

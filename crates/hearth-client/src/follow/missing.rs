@@ -30,11 +30,15 @@ const POLLED: usize = 4096;
 const MISSES: u8 = 5;
 /// Bodies in one call. A reply has room for so many of the largest, so none is ever cut short.
 const CALL_BODIES: usize = limits::SERVER_MESSAGE_BYTES / 2 / limits::BODY_BYTES;
+/// A call asks for no more once it has this many bytes of them. A reply counts only when it is whole, and
+/// frames wait behind it, so it must be short even on a thin line.
+const CALL_BYTES: u32 = 64 << 10;
 /// Calls at once, so that one slow holder does not hold up the rest.
 const CALLS: usize = 8;
 
 struct Wanted {
     body: BodyRef,
+    size_bytes: u32,
     wanted_ms: u64,
     /// When to ask; `None` while it is being asked for, or is only noticed.
     due_ms: Option<u64>,
@@ -63,7 +67,7 @@ pub(super) struct Missing {
 
 impl Missing {
     /// Lists a body. Returns whether it has already been asked for in vain.
-    pub(super) fn want(&mut self, now_ms: u64, body: BodyRef) -> bool {
+    pub(super) fn want(&mut self, now_ms: u64, body: BodyRef, size_bytes: u32) -> bool {
         let known = self.by_post.get_mut(&body.uri.post);
         if let Some(wanted) = known.filter(|wanted| wanted.body == body) {
             wanted.wanted_ms = now_ms;
@@ -75,14 +79,14 @@ impl Missing {
             }
             return wanted.misses > 0;
         }
-        self.list(now_ms, body).due_ms = Some(now_ms);
+        self.list(now_ms, body, size_bytes).due_ms = Some(now_ms);
         self.due.insert((now_ms, body.uri.post));
         false
     }
 
     /// Lists a body, and has it asked for at once unless that has been done since `ticket`.
-    pub(super) fn want_since(&mut self, now_ms: u64, body: BodyRef, ticket: u64) {
-        self.want(now_ms, body);
+    pub(super) fn want_since(&mut self, now_ms: u64, body: BodyRef, size_bytes: u32, ticket: u64) {
+        self.want(now_ms, body, size_bytes);
         let wanted = self.by_post.get_mut(&body.uri.post).expect("just listed");
         if let Some(due_ms) = wanted.due_ms.as_mut().filter(|_| wanted.asked < ticket) {
             self.due.remove(&(*due_ms, body.uri.post));
@@ -112,9 +116,9 @@ impl Missing {
     }
 
     /// Lists a body that a frame lacked.
-    pub(super) fn notice(&mut self, now_ms: u64, body: BodyRef) {
+    pub(super) fn notice(&mut self, now_ms: u64, body: BodyRef, size_bytes: u32) {
         count!("bodies_noticed");
-        self.list(now_ms, body).noticed_ms = Some(now_ms);
+        self.list(now_ms, body, size_bytes).noticed_ms = Some(now_ms);
         if self.noticed.len() >= 2 * LISTED {
             (self.noticed).retain(|(_, post)| self.by_post.contains_key(post));
         }
@@ -138,7 +142,7 @@ impl Missing {
         None
     }
 
-    fn list(&mut self, now_ms: u64, body: BodyRef) -> &mut Wanted {
+    fn list(&mut self, now_ms: u64, body: BodyRef, size_bytes: u32) -> &mut Wanted {
         if self.by_post.len() >= LISTED {
             let ages = self.by_post.iter().map(|(post, it)| (it.wanted_ms, *post));
             let mut ages: Vec<_> = ages.collect();
@@ -147,6 +151,7 @@ impl Missing {
         }
         let wanted = Wanted {
             body,
+            size_bytes,
             wanted_ms: now_ms,
             due_ms: None,
             noticed_ms: None,
@@ -187,8 +192,9 @@ impl Missing {
 
     /// The bodies that are due, to be asked for under `token`.
     pub(super) fn ask(&mut self, now_ms: u64, token: u64) -> Vec<BodyRef> {
-        let mut refs = Vec::new();
+        let (mut refs, mut size_bytes) = (Vec::new(), 0);
         while refs.len() < CALL_BODIES
+            && size_bytes < CALL_BYTES
             && let Some(&(_, post)) = self.due.first().filter(|(due_ms, _)| *due_ms <= now_ms)
         {
             self.due.pop_first();
@@ -204,6 +210,7 @@ impl Missing {
                     _ => count!("bodies_asked.again"),
                 }
                 wanted.asked = token;
+                size_bytes += wanted.size_bytes.min(CALL_BYTES);
                 refs.push(wanted.body);
             }
         }
@@ -275,10 +282,24 @@ mod tests {
     }
 
     #[test]
+    fn a_call_asks_for_few_long_bodies_or_many_short_ones() {
+        let asked_at_once = |size_bytes| {
+            let owner = hearth_core::Did::of(&hearth_core::PublicKey([1; 32]));
+            let (mut missing, cid) = (Missing::default(), Cid::of(b"text"));
+            for post in (0..50).map(|it| EditId([it; 28])) {
+                let uri = PostUri { owner, post };
+                missing.want(0, BodyRef { uri, cid }, size_bytes);
+            }
+            missing.ask(0, 1).len()
+        };
+        assert_eq!([25_000, 200].map(asked_at_once), [3, 50]);
+    }
+
+    #[test]
     fn reconnecting_puts_off_no_body() {
         let mut missing = Missing::default();
-        missing.want(0, body(1));
-        missing.notice(10, body(2));
+        missing.want(0, body(1), 4);
+        missing.notice(10, body(2), 4);
         assert_eq!(missing.ask(10, 1), [body(1)]);
         missing.restart(2_000);
         assert_eq!(missing.ask(2_000, 2), [body(1)]);
@@ -291,11 +312,11 @@ mod tests {
     #[test]
     fn a_body_that_was_withdrawn_is_asked_for_soon_once_its_post_shows_again() {
         let (mut missing, body, why) = (Missing::default(), body(1), Absent::Withdrawn);
-        missing.want(0, body);
+        missing.want(0, body, 4);
         assert_eq!(missing.ask(0, 1), [body]);
         missing.ended(10, 1, &[Absence { body, why }], None);
         assert_eq!(missing.deadline_ms(), Some(10 + GONE_MS));
-        missing.want(1_000, body);
+        missing.want(1_000, body, 4);
         assert_eq!(missing.deadline_ms(), Some(1_500));
     }
 }

@@ -7,7 +7,6 @@ mod attention;
 mod compact;
 mod frames;
 mod freshness;
-mod line;
 mod loading;
 mod missing;
 mod offered;
@@ -25,14 +24,13 @@ use hearth_core::wire::{
     Call, ClientMessage, Follow, Pass, PostStatus, Probe, Problem, ProblemCode, Reply, Unfollow,
 };
 use hearth_core::{
-    ChannelNo, Content, Device, GroupId, Invalid, PageKey, PostUri, PublicKey, Seq, limits,
+    ChannelNo, Content, Device, GroupId, Invalid, PageKey, PostAt, PostUri, PublicKey, Seq, limits,
 };
 
 pub(crate) use self::attention::Attention;
 pub use self::attention::{BUDGET_BYTES_S, ENTRY_BYTES, Unattended};
 pub(crate) use self::frames::founds;
 use self::freshness::Freshness;
-pub(crate) use self::line::ViewLine;
 use self::loading::Loading;
 pub(crate) use self::loading::WARM_CHANNELS;
 use self::missing::Missing;
@@ -239,7 +237,11 @@ impl Follower {
         for post in &posts {
             if post.status == PostStatus::Unavailable && !self.view.barred.contains(&post.uri) {
                 let (uri, cid) = (post.uri, post.cid);
-                settled &= self.missing.want(session.now_ms, BodyRef { uri, cid });
+                let index = post.index;
+                let size_bytes = self.view.body_bytes(PostAt { channel, index }) as u32;
+                settled &= self
+                    .missing
+                    .want(session.now_ms, BodyRef { uri, cid }, size_bytes);
             }
         }
         settled |= session.hello.is_none();
@@ -262,7 +264,7 @@ impl Follower {
                 room = room.saturating_sub(Bodies::cost(size as usize));
             }
             if is_nowhere || room > 0 {
-                self.missing.want_since(session.now_ms, body, ticket);
+                self.missing.want_since(session.now_ms, body, size, ticket);
             }
             is_nowhere
         };

@@ -71,8 +71,8 @@ impl Follower {
         }
         let awaited = regaining.awaited.get_or_insert_with(|| {
             let lacking = lacking_bodies(view, self.options.max_body_bytes);
-            let listed = lacking.inspect(|body| _ = missing.want(now_ms, *body));
-            listed.map(|body| body.uri.post).collect()
+            let listed = lacking.inspect(|&(body, size)| _ = missing.want(now_ms, body, size));
+            listed.map(|(body, _)| body.uri.post).collect()
         });
         while awaited.pop_if(|post| !missing.is_awaited(post)).is_some() {}
         if awaited.is_empty() {
@@ -83,7 +83,7 @@ impl Follower {
 }
 
 /// The bodies that the regained pages show and the view lacks, among the newest that fit in `room`.
-fn lacking_bodies(view: &View, mut room: usize) -> impl Iterator<Item = BodyRef> {
+fn lacking_bodies(view: &View, mut room: usize) -> impl Iterator<Item = (BodyRef, u32)> {
     let pages = view.to_regain.iter().filter_map(|key| match *key {
         PageKey::Timeline(channel, n) => Some((channel, n * PAGE_ROWS..(n + 1) * PAGE_ROWS)),
         _ => None,
@@ -97,7 +97,7 @@ fn lacking_bodies(view: &View, mut room: usize) -> impl Iterator<Item = BodyRef>
     let fitting = shown.map_while(move |(uri, content)| {
         room = room.checked_sub(Bodies::cost(content.size as usize))?;
         let cid = content.cid;
-        Some(BodyRef { uri, cid })
+        Some((BodyRef { uri, cid }, content.size))
     });
-    fitting.filter(|it| !view.bodies.has(&it.uri.post) && !view.barred.contains(&it.uri))
+    fitting.filter(|(it, _)| !view.bodies.has(&it.uri.post) && !view.barred.contains(&it.uri))
 }

@@ -51,7 +51,7 @@ struct Unread<'a> {
 pub(super) struct Gist {
     pub(super) entries: usize,
     /// The bodies that did not come along.
-    pub(super) lacking: Vec<(Seq, BodyRef)>,
+    pub(super) lacking: Vec<(Seq, (BodyRef, u32))>,
     /// The posts whose earlier versions are no longer shown.
     pub(super) outdated: Vec<(Seq, EditId)>,
 }
@@ -130,7 +130,8 @@ impl Gist {
         if let Some((post, content)) = entry.content().filter(|_| !has_body) {
             let (owner, cid) = (entry.author, content.cid);
             let uri = PostUri { owner, post };
-            self.lacking.push((entry.seq, BodyRef { uri, cid }));
+            self.lacking
+                .push((entry.seq, (BodyRef { uri, cid }, content.size)));
         }
     }
 }

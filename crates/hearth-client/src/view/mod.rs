@@ -247,7 +247,7 @@ impl View {
     }
 
     /// The size of the body that a post may show, whether or not that is held.
-    fn body_bytes(&self, at: PostAt) -> usize {
+    pub(crate) fn body_bytes(&self, at: PostAt) -> usize {
         let content = || {
             let (wrapper, mark) = self.marked(at)?;
             wrapper.showable(mark, self.core()?)

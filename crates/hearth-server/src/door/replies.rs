@@ -5,13 +5,13 @@ use hearth_core::wire::call::{
     Absence, Bodies, Body, BodyRef, GetParts, Groups, Keeping, Part, PlacedBody,
 };
 use hearth_core::wire::{Call, Problem, Reply};
-use hearth_core::{Blob, Cid, PostAt, limits};
+use hearth_core::{Blob, Cid, PostAt};
 
 use super::{Cleared, Door, Fetched, REQUEST_BYTES, Refusal, Shown, Version, access, within};
 use crate::pass::Asker;
 
-/// Bytes of bodies in a view, whose pages need room too.
-const VIEW_BYTES: usize = limits::SERVER_MESSAGE_BYTES / 4;
+/// Bytes of bodies in a view. None of it can be used until all has come, so its reader asks for the rest.
+const VIEW_BYTES: usize = 256 << 10;
 
 /// A reply without its bodies.
 pub(crate) struct Draft {

@@ -36,11 +36,11 @@ impl Default for ViewLine {
 }
 
 impl ViewLine {
-    pub(super) fn has_room(&self, now_ms: u64) -> bool {
+    pub(crate) fn has_room(&self, now_ms: u64) -> bool {
         self.asked.len() < self.most && now_ms >= self.paused_ms
     }
 
-    pub(super) fn join(&mut self, group: GroupId) {
+    pub(crate) fn join(&mut self, group: GroupId) {
         self.waiting.push_back(group);
     }
 
@@ -54,7 +54,7 @@ impl ViewLine {
         self.asked.contains(&token)
     }
 
-    pub(super) fn note_asked(&mut self, token: u64) {
+    pub(crate) fn note_asked(&mut self, token: u64) {
         self.asked.insert(token);
     }
 

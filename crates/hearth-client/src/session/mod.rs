@@ -1,5 +1,7 @@
 //! What all parts of a client share: the time, the connection, and the ways out.
 
+mod line;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use hearth_core::backoff::Backoff;
@@ -8,7 +10,7 @@ use hearth_core::wire::{Call, ClientMessage, Hello, Pass, Problem, ProblemCode, 
 use hearth_core::{Device, GroupId, Invalid, PublicKey, Seq};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::follow::ViewLine;
+use self::line::ViewLine;
 use crate::link::Link;
 use crate::outbox::Outbox;
 use crate::signers::Signers;
