@@ -36,6 +36,8 @@ pub(crate) struct Member {
 /// An edit that waits to share a sync with its member's next ones.
 pub(crate) struct Staged {
     pub(crate) edit: Prepared,
+    /// What its member called its channel, if it is a post.
+    pub(crate) channel: Option<String>,
     /// Told whether it could be sent once it is stored, or `None` if it was not stored.
     pub(crate) is_stored: tokio::sync::oneshot::Sender<Option<Result<(), Error>>>,
 }

@@ -25,7 +25,7 @@ const COMMIT_BYTES: usize = 64 << 10;
 const WRITES_OF_A_BYTE: usize = 4;
 
 /// The memory of all views together, with the entries that wait for their listeners.
-const MEMORY_BYTES: usize = 80 << 20;
+const MEMORY_BYTES: usize = 64 << 20;
 /// For this long after a member has looked at a view, it gets as large a share as so many others.
 const LOOKED_AT: (Duration, usize) = (Duration::from_secs(10), 256);
 

@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 
+use hearth_core::page::{Channel, Core};
 use hearth_core::text::same;
 use hearth_core::wire::ProblemCode;
 use hearth_core::{Did, GroupId, Standing};
@@ -24,6 +25,17 @@ const EVER_IN: [Standing; 4] = [
     Standing::Removed,
     Standing::Banned,
 ];
+
+/// The channel that a member means by an id or a name.
+pub(crate) fn channel_in<'a>(core: &'a Core, text: &str) -> Result<&'a Channel, Error> {
+    let by_id = text.parse().ok().and_then(|id| core.channel(&id));
+    let found = by_id.or_else(|| core.channel_named(text));
+    found.map(|(_, channel)| channel).ok_or_else(|| {
+        Error::NotFound(format!(
+            "the group has no channel called \"{text}\"; see `hearth channel list GROUP`"
+        ))
+    })
+}
 
 impl Home {
     /// The group that a member means by an id, or by the name of one of their groups.

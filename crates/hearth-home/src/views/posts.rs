@@ -10,9 +10,9 @@ use hearth_core::{
 };
 use rusqlite::Connection;
 
-use super::CONFIRM_PATIENCE;
 use super::names::{Names, held_names};
 use super::whole::Needs;
+use super::{CONFIRM_PATIENCE, channel_in};
 use crate::Error;
 use crate::api::{
     AsOf, FileInfo, ListPins, PAGE_ITEMS, PendingPost, PinnedList, Pins, Post, Read, Timeline,
@@ -23,7 +23,6 @@ use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
 use crate::store::records;
-use crate::writes::channel_in;
 
 /// The text in one page of a timeline.
 const READ_BYTES: usize = VIEW_BODY_BYTES / 2;

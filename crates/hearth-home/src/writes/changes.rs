@@ -9,7 +9,7 @@ use hearth_core::{Action, EditId, GroupId, Nonce, PostUri, Profile, Record, Role
 
 use super::invite::InviteCode;
 use super::once::secret_for;
-use super::outlook::{channel_in, role_in};
+use super::outlook::role_in;
 use super::revising::Fetched;
 use super::texts::{Composed, Matter, with_body};
 use super::{Prepared, REFRESH_PATIENCE, writing};
@@ -20,6 +20,7 @@ use crate::keys::Seed;
 use crate::members::Member;
 use crate::peers::card_channel;
 use crate::store::resends;
+use crate::views::channel_in;
 
 /// The channel that every new group has.
 const FIRST_CHANNEL: &str = "general";
@@ -96,7 +97,7 @@ impl Home {
             }
             (_, None) => self.group_meant(member, &change).await?,
         };
-        let plain = |action| (writing(action), Vec::new());
+        let (plain, mut named) = (|action| (writing(action), Vec::new()), None);
         let (asked, parts) = match change {
             Change::Post {
                 channel,
@@ -106,7 +107,12 @@ impl Home {
                 files,
             } => {
                 let matter = Matter::new(text, files, uncached)?;
-                let channel = self.channel_id(member, group, &channel).await?;
+                let name = named.insert(channel);
+                // Looking it up again would wait for the disk, which may be syncing verdicts.
+                let channel = match turn.iter().find_map(|it| it.channel_named(group, name)) {
+                    Some(channel) => channel,
+                    None => self.channel_id(member, group, name).await?,
+                };
                 let parent = parent.map(|parent| parent.post);
                 matter.pinned(|content| Action::Post {
                     channel,
@@ -163,7 +169,7 @@ impl Home {
             }
             false if is_staged => {
                 is_visible(&composed.0.action)?;
-                self.stage((member, turn), group, composed.0).await?
+                self.stage((member, turn), group, composed.0, named).await?
             }
             false => self.submit(member, group, composed).await?,
         };

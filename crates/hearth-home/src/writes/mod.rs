@@ -28,7 +28,6 @@ use hearth_core::{Action, Blob, Class, Device, GroupId};
 use rusqlite::Connection;
 
 pub(crate) use self::invite::InviteCode;
-pub(crate) use self::outlook::channel_in;
 use crate::Error;
 use crate::api::EditState;
 use crate::connection::Link;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use hearth_core::page::{Channel, Core, Role};
+use hearth_core::page::{Core, Role};
 use hearth_core::{Action, Did, EditId, Effect, Entry, GroupId, Page, PageKey, Seq};
 
 use crate::Error;
@@ -180,17 +180,6 @@ fn is_free_for_channel(core: &Core, name: &str, id: EditId) -> bool {
 /// The same for roles.
 fn is_free_for_role(core: &Core, name: &str, id: EditId) -> bool {
     core.role_named(name).is_none_or(|it| it.id == id)
-}
-
-/// The channel that a member means by an id or a name.
-pub(crate) fn channel_in<'a>(core: &'a Core, text: &str) -> Result<&'a Channel, Error> {
-    let by_id = text.parse().ok().and_then(|id| core.channel(&id));
-    let found = by_id.or_else(|| core.channel_named(text));
-    found.map(|(_, channel)| channel).ok_or_else(|| {
-        Error::NotFound(format!(
-            "the group has no channel called \"{text}\"; see `hearth channel list GROUP`"
-        ))
-    })
 }
 
 /// The role that a member means by an id or a name.

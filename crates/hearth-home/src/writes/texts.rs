@@ -11,7 +11,6 @@ use hearth_core::{
 use rusqlite::Connection;
 use tokio::time::Instant;
 
-use super::outlook::channel_in;
 use super::writing;
 use crate::Error;
 use crate::api::File;
@@ -20,7 +19,7 @@ use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::Stored;
 use crate::store::groups;
-use crate::views::CONFIRM_PATIENCE;
+use crate::views::{CONFIRM_PATIENCE, channel_in};
 
 /// How often a post that waits for its view sees whether the host has proved to be out of reach.
 const LOOK_PERIOD: Duration = Duration::from_millis(50);

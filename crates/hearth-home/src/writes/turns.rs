@@ -6,7 +6,7 @@
 //! keep their order, and are still sent and answered only after that sync. See `journal/shared-syncs.md`.
 
 use hearth_client::Writing;
-use hearth_core::{GroupId, Nonce};
+use hearth_core::{Action, EditId, GroupId, Nonce};
 use tokio::sync::{OwnedMutexGuard, oneshot};
 
 use super::Prepared;
@@ -20,6 +20,17 @@ const STAGED_EDITS: usize = 256;
 
 /// While this is held, no other edit of the member's is made.
 pub(crate) type Turn = OwnedMutexGuard<Vec<Staged>>;
+
+impl Staged {
+    /// Its channel, if it is a post to one that its member has called so.
+    pub(super) fn channel_named(&self, group: GroupId, name: &str) -> Option<EditId> {
+        let Action::Post { channel, .. } = self.edit.stored.edit.action else {
+            return None;
+        };
+        (self.edit.stored.group == group && self.channel.as_deref() == Some(name))
+            .then_some(channel)
+    }
+}
 
 impl Home {
     /// Waits for a member's turn. Every edit that they have made is then on disk.
@@ -45,6 +56,7 @@ impl Home {
         (member, mut turn): (&Member, Turn),
         group: GroupId,
         writing: Writing,
+        channel: Option<String>,
     ) -> Result<Vec<EditState>, Error> {
         let mut edit = self.prepare(&member.device, Some(group), writing.clone())?;
         // The client has yet to see where the edit that this one follows will wait.
@@ -53,7 +65,11 @@ impl Home {
             (turn.iter()).any(|it| it.edit.backlog && Some(it.edit.stored.id()) == after);
         let (stored, (is_stored, mut outcome)) = (edit.stored.clone(), oneshot::channel());
         (self.link.lock().client()).reserve(&member.device, group, stored.id(), &stored.edit);
-        turn.push(Staged { edit, is_stored });
+        turn.push(Staged {
+            edit,
+            channel,
+            is_stored,
+        });
         drop(turn);
         let is_stored = tokio::select! {
             biased;

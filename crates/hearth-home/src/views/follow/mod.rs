@@ -31,7 +31,7 @@ use crate::connection::Link;
 use crate::following::News;
 use crate::home::Home;
 use crate::members::Member;
-use crate::writes::channel_in;
+use crate::views::channel_in;
 
 const BEAT: Duration = Duration::from_secs(1);
 /// Writing the view is followed by a rest this many times as long, in which updates are gathered.
