@@ -394,12 +394,16 @@ pub(crate) fn newest(
 ) -> Result<Vec<Stored>, Error> {
     let only = match status {
         None => "",
-        Some(Status::Pending) => "AND pending",
+        Some(Status::Pending) => "AND seq IS NULL AND pending",
         Some(Status::Saved) => "AND seq IS NOT NULL",
         Some(Status::Lost) => "AND seq IS NULL AND refusal IS ?2",
         Some(Status::Rejected) => "AND seq IS NULL AND NOT pending AND refusal IS NOT ?2",
     };
-    let sql = format!("WHERE author = ?1 {only} ORDER BY place DESC LIMIT ?3");
+    let index = match status {
+        None | Some(Status::Saved) => "edits_by_author",
+        Some(_) => "unsaved_edits",
+    };
+    let sql = format!("INDEXED BY {index} WHERE author = ?1 {only} ORDER BY place DESC LIMIT ?3");
     let params = (author.as_str(), LOST, limit.map_or(-1, i64::from));
     let mut edits = select(db, &sql, params)?;
     edits.reverse();

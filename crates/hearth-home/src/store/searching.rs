@@ -29,7 +29,7 @@ pub(crate) fn with_records(
     db: &Connection,
     author: &Did,
     group: Option<GroupId>,
-    fit: impl Fn(&[u8]) -> bool,
+    mut fit: impl FnMut(&[u8]) -> bool,
     (skip, limit): (u32, usize),
 ) -> Result<Vec<EditId>, Error> {
     let sql = "SELECT place, substr(bytes, 1, size) FROM edits INDEXED BY edits_by_author

@@ -90,6 +90,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("11-apps.sql"),
             // Views that are stored in parts.
             include_str!("11-view-parts.sql"),
+            // Listing the edits that are not saved.
+            include_str!("11-outbox.sql"),
         ],
     ),
 ];

@@ -7,6 +7,7 @@ use hearth_core::wire::PostStatus;
 use hearth_core::{Action, Did, EditId, GroupId, PostUri, Seq};
 use rusqlite::Connection;
 
+use super::search::Sieve;
 use super::{FOUND, Group, Look, Query, Shown, Subject};
 use crate::Error;
 use crate::api::{EditState, FileInfo, Status};
@@ -188,8 +189,8 @@ impl Look<'_> {
         skip: u32,
     ) -> Result<(Vec<OwnEdit>, Option<u32>), Error> {
         let version = self.home.db.read(searching::version).await?;
-        let (did, words) = (self.me.did, query.clone());
-        let fit = move |body: &[u8]| words.matches(body);
+        let (did, mut sieve) = (self.me.did, Sieve::new(query));
+        let fit = move |body: &[u8]| sieve.matches(body);
         let page = move |db: &_| searching::with_records(db, &did, group, fit, (skip, FOUND));
         let asked = (group, query.clone(), skip, version);
         let ids = self

@@ -18,6 +18,9 @@ use crate::Error;
 pub(in crate::web) const FOUND: usize = 50;
 /// Words that count in a query.
 const WORDS: usize = 16;
+/// The most words whose folding one search remembers, and the longest.
+const KNOWN_WORDS: usize = 50_000;
+const KNOWN_WORD_BYTES: usize = 64;
 /// The newest matches that are kept.
 const MATCHES: usize = 1000;
 /// The newest posts of each channel, which are fetched unasked if the view lacks them.
@@ -49,23 +52,62 @@ impl Query {
         self.0.is_empty()
     }
 
-    fn fits(&self, post: &PostView) -> bool {
-        post.body.as_ref().is_some_and(|body| self.matches(body))
-    }
-
-    pub(super) fn matches(&self, body: &[u8]) -> bool {
-        let Some(record) = Record::read(body) else {
-            return false;
-        };
-        let names = record.attachments.iter().map(|file| &file.name);
-        let texts = names.chain([&record.text]).filter(|_| !self.is_empty());
-        self.is_in(texts.map(String::as_str))
-    }
-
     /// Whether each word is in one of these texts.
     pub(in crate::web) fn is_in<'a>(&self, texts: impl Iterator<Item = &'a str>) -> bool {
         let texts: Vec<_> = texts.map(text::fold).collect();
         (self.0.iter()).all(|word| texts.iter().any(|text| text.contains(word)))
+    }
+}
+
+/// Holds many texts against one query. It has words of those texts, so it lasts for one rendering only.
+pub(super) struct Sieve {
+    query: Query,
+    /// Which of the query's words each word that it has met contains, as bits. Folding a word takes far longer than
+    /// looking it up.
+    known: HashMap<String, u32>,
+}
+
+impl Sieve {
+    pub(super) fn new(query: &Query) -> Self {
+        let (query, known) = (query.clone(), HashMap::new());
+        Self { query, known }
+    }
+
+    fn fits(&mut self, post: &PostView) -> bool {
+        post.body.as_ref().is_some_and(|body| self.matches(body))
+    }
+
+    pub(super) fn matches(&mut self, body: &[u8]) -> bool {
+        let Some(record) = Record::read(body) else {
+            return false;
+        };
+        let names = record.attachments.iter().map(|file| &file.name);
+        let texts = names.chain([&record.text]);
+        let found = texts.fold(0, |found, text| found | self.found_in(text));
+        found.count_ones() as usize == self.query.0.len()
+    }
+
+    fn found_in(&mut self, text: &str) -> u32 {
+        let in_folded = |folded: String| {
+            let words = self.query.0.iter().enumerate();
+            words.fold(0, |found, (bit, word)| {
+                found | u32::from(folded.contains(word)) << bit
+            })
+        };
+        if text.is_ascii() {
+            return in_folded(text.to_ascii_lowercase());
+        }
+        let mut found = 0;
+        for word in text.split_ascii_whitespace() {
+            found |= self.known.get(word).copied().unwrap_or_else(|| {
+                let found = in_folded(text::fold(word));
+                if self.known.len() < KNOWN_WORDS && word.len() <= KNOWN_WORD_BYTES {
+                    self.known.insert(word.into(), found);
+                }
+                found
+            });
+        }
+        found
     }
 }
 
@@ -89,9 +131,9 @@ pub(in crate::web) struct Matches {
 }
 
 impl Matches {
-    fn consider(&mut self, query: &Query, channel: ChannelNo, post: &PostView) {
+    fn consider(&mut self, sieve: &mut Sieve, channel: ChannelNo, post: &PostView) {
         self.searched += u64::from(post.status != PostStatus::Unavailable);
-        if query.fits(post) {
+        if sieve.fits(post) {
             let index = post.index;
             self.places
                 .insert(Reverse(post.seq), PostAt { channel, index });
@@ -149,7 +191,8 @@ impl Group<'_> {
         let held = page()
             .take(room)
             .flat_map(|at| self.held(at.channel, at.index..at.index + 1));
-        let held = held.filter(|(_, post, _)| query.fits(post)).collect();
+        let mut sieve = Sieve::new(query);
+        let held = held.filter(|(_, post, _)| sieve.fits(post)).collect();
         let mut posts = self.show(held).await?;
         posts.retain(|shown| shown.text().is_some());
         Ok(Results {
@@ -165,7 +208,7 @@ impl Group<'_> {
 
     async fn search_view(&self, query: &Query) -> Matches {
         let pages = self.view(|view| Some(Vec::from_iter(view.pages().map(|(key, _)| key))));
-        let mut matches = Matches::default();
+        let (mut matches, mut sieve) = (Matches::default(), Sieve::new(query));
         for key in pages.unwrap_or_default() {
             let PageKey::Timeline(channel, page) = key else {
                 continue;
@@ -176,7 +219,7 @@ impl Group<'_> {
             let posts: Option<Vec<_>> =
                 self.view(|view| Some(places.filter_map(|at| view.post(at)).collect()));
             for post in posts.unwrap_or_default() {
-                matches.consider(query, channel, &post);
+                matches.consider(&mut sieve, channel, &post);
             }
             tokio::task::coop::consume_budget().await;
         }
@@ -193,6 +236,7 @@ impl Group<'_> {
             };
         }
         let is_online = self.look.home.link.lock().trouble().is_none();
+        let mut sieve = Sieve::new(query);
         while is_online && let Some((channel, end)) = sweep.next(extents) {
             let step = match sweep.reached.contains_key(&channel) {
                 false => NEWEST,
@@ -205,7 +249,7 @@ impl Group<'_> {
                 return true;
             }
             for (_, post, _) in &posts {
-                sweep.matches.consider(query, channel, post);
+                sweep.matches.consider(&mut sieve, channel, post);
             }
             sweep.passed += posts.len() as u64;
             sweep.reached.insert(channel, (posts[0].1.seq, start));
@@ -223,5 +267,37 @@ impl Sweep {
         });
         let (_, channel, end) = reached.filter(|(.., end)| *end > 0).max()?;
         Some((channel, end))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{Blob, Salt};
+    use rand::rngs::SmallRng;
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn folding_word_by_word_finds_what_folding_the_whole_text_does() {
+        let pieces = [
+            "a", "B", "É", "e", "\u{301}", "ß", "ﬁ", "Ё", "ς", "Σ", " ", "\n", "\u{a0}",
+            "\u{200d}", "👍", "İ",
+        ];
+        let mut rng = SmallRng::seed_from_u64(1);
+        let mut draw = |most| {
+            let length = rng.random_range(0..most);
+            String::from_iter((0..length).map(|_| *pieces.choose(&mut rng).unwrap()))
+        };
+        for _ in 0..200 {
+            let query = Query::new(&draw(4));
+            let mut sieve = Sieve::new(&query);
+            for text in (0..30).map(|_| draw(12)) {
+                let body = Blob::of(&Record::post(text.clone(), Salt([0; 16])));
+                let is_in = query.is_in([&*text].into_iter());
+                assert_eq!(sieve.matches(&body), is_in, "{:?} in {text:?}", query.0);
+            }
+        }
     }
 }
