@@ -39,6 +39,8 @@ pub(crate) struct Home {
     pub(crate) unsaved: Notify,
     /// Told whenever verdicts have reached the disk.
     pub(crate) settled: Notify,
+    /// Told when a request waits for that.
+    pub(crate) settling: Notify,
     /// Told when someone has waited in vain for the texts that are owed.
     pub(crate) flushing: Notify,
     pub(crate) peers: Peers,
@@ -115,6 +117,7 @@ impl Home {
             saving: Default::default(),
             unsaved: Notify::new(),
             settled: Notify::new(),
+            settling: Notify::new(),
             flushing: Notify::new(),
             peers,
             site,

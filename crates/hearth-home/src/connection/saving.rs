@@ -36,6 +36,9 @@ use crate::store::{false_epochs, resends, uploads, views, witnessed};
 
 /// How often the views are looked after, and how long to wait after the disk failed.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
+/// The least time between two writes that no request waits for. Without it, each post of a steady
+/// writer would wait for the sync of the last one's verdict.
+const SAVE_REST: Duration = Duration::from_millis(20);
 
 /// Something to write to disk.
 #[derive(Clone)]
@@ -167,6 +170,9 @@ impl Home {
                 tracing::error!("{error}");
                 tokio::time::sleep(SAVE_PERIOD).await;
             }
+            tokio::time::timeout(SAVE_REST, self.settling.notified())
+                .await
+                .ok();
         }
     }
 

@@ -89,6 +89,7 @@ impl Home {
         let (did, mut waiting) = (member.did, request.edits.clone());
         loop {
             let settled = self.settled.notified();
+            self.settling.notify_one();
             let still = self.db.read(move |db| {
                 while let Some(&id) = waiting.last()
                     && !edits::is_pending(db, &did, id)?
