@@ -31,6 +31,8 @@ const ROUND: Size = Size {
     edits: 1024,
     bytes: 1 << 20,
 };
+/// Piles wait to ripen only while this many senders have backlog unanswered on the node.
+const STORM_SENDERS: usize = 32;
 /// The gate goes on gathering for this many ticks after runs last overlapped.
 const GATHERING_TICKS: u32 = 8;
 /// A round of backlog takes no further pile once it has this many runs. More would be checked no cheaper.
@@ -248,6 +250,7 @@ impl<'a> Gate<'a> {
         let room_edits = self.forwarder.room(Tempo::Backlog).min(ROUND.edits);
         // The window has room for two commands, so that one is checked while the other is decided.
         let most_edits = (self.forwarder.window_edits(Tempo::Backlog) / 2).min(COMMAND_EDITS);
+        let storm = (self.admission.budget.load().draining >= STORM_SENDERS).then_some(now);
         let (mut round, mut runs, mut size) = (Vec::new(), 0, Size::default());
         while runs < BATCH_RUNS && size.edits < room_edits && size.bytes < ROUND.bytes {
             let room = |key: Key| {
@@ -257,9 +260,9 @@ impl<'a> Gate<'a> {
             let (has_room, is_due) = (|key| room(key) > 0, |group| !ahead.contains(&group));
             let is_spare = node.spare.allows_backlog();
             if is_spare {
-                self.admit(rooms.len(), has_room, is_due, now);
+                self.admit(has_room, is_due, storm, now);
             }
-            let Some(key) = self.piles.next(has_room, is_spare.then_some(is_due)) else {
+            let Some(key) = self.piles.next(has_room, is_spare.then_some(is_due), storm) else {
                 self.is_blocked[Tempo::Backlog as usize] = self.has_backlog();
                 break;
             };
@@ -286,16 +289,16 @@ impl<'a> Gate<'a> {
         round
     }
 
-    /// Lets senders in from the lobby until the piles are high enough, and some long backlog may go.
+    /// Lets senders in from the lobby until some long backlog may go.
     fn admit(
         &mut self,
-        shards: usize,
         has_room: impl Fn(Key) -> bool,
         is_due: impl Fn(GroupId) -> bool,
+        storm: Option<Instant>,
         now: Instant,
     ) {
         while !self.lobby.is_empty()
-            && (self.piles.wanted_edits(shards) > 0 || !self.piles.has_ordinary(&has_room, &is_due))
+            && !self.piles.has_ordinary(&has_room, &is_due, storm)
             && let Some(tickets) = self.lobby.admit()
         {
             self.courier.note_turn(&tickets[0], now);

@@ -3,9 +3,11 @@
 //! A command costs every replica a message, a write and a wake-up, however short it is. One queue for
 //! all would give runs in no order of shards, and each round would make dozens of short commands.
 //!
-//! No timer is needed. A pile goes as soon as there is room for it, and so grows only while there is none.
+//! A pile grows by itself while there is no room for it. In a storm it also waits a little until it is
+//! *ripe*, and meanwhile more senders are let in. A few returning servers never wait.
 
 use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hearth_core::GroupId;
@@ -14,10 +16,12 @@ use hearth_replica::ShardId;
 use super::queue::Queue;
 use super::ticket::Ticket;
 
-/// Senders are let in from the lobby until the piles have this many edits for each shard.
-const SHARD_EDITS: usize = 64;
-/// The same for all shards together.
-const ALL_EDITS: usize = 16_384;
+/// In a storm, a pile waits until it has this many edits.
+const RIPE_EDITS: usize = 256;
+/// It waits no longer than this.
+const RIPE_AFTER: Duration = Duration::from_millis(250);
+/// The same if it holds a retraction, moderation or a short backlog.
+const PROMPT_AFTER: Duration = Duration::from_millis(50);
 /// One turn in this many goes to the oldest pile, even if others have runs that cannot wait.
 const TURNS: u32 = 4;
 
@@ -27,10 +31,26 @@ pub(super) type Key = Option<ShardId>;
 #[derive(Default)]
 pub(super) struct Piles {
     /// None is empty.
-    piles: HashMap<Key, Queue>,
+    piles: HashMap<Key, Pile>,
     /// The keys of `piles`, in the order of their turns.
     order: VecDeque<Key>,
     turns: u32,
+}
+
+struct Pile {
+    queue: Queue,
+    /// When the first run came since it was empty. What a turn leaves of a ripe pile is soon due too.
+    begun: Instant,
+}
+
+impl Pile {
+    fn is_ripe(&self, storm: Option<Instant>) -> bool {
+        let wait = match self.queue.has_prompt() {
+            true => PROMPT_AFTER,
+            false => RIPE_AFTER,
+        };
+        storm.is_none_or(|now| self.queue.edits() >= RIPE_EDITS || self.begun + wait <= now)
+    }
 }
 
 impl Piles {
@@ -40,21 +60,19 @@ impl Piles {
 
     /// A run joins its group's earlier ones, even if those came before the group had a shard.
     pub(super) fn add(&mut self, shard: Key, ticket: Ticket) {
-        let is_stray = (self.piles.get(&None)).is_some_and(|it| it.has(&ticket.group));
+        let is_stray = (self.piles.get(&None)).is_some_and(|it| it.queue.has(&ticket.group));
         let key = shard.filter(|_| !is_stray);
         let pile = self.piles.entry(key).or_insert_with(|| {
             self.order.push_back(key);
-            Queue::default()
+            Pile {
+                queue: Queue::default(),
+                begun: Instant::now(),
+            }
         });
-        assert!(pile.push(ticket).is_none(), "only live runs are refused");
-    }
-
-    /// How many more edits would make for long commands, on a host with so many shards. A pile that is
-    /// held up counts for no more than a part of that.
-    pub(super) fn wanted_edits(&self, shards: usize) -> usize {
-        let all = (shards * SHARD_EDITS).min(ALL_EDITS);
-        let most = all / shards.clamp(1, 4);
-        all.saturating_sub(self.piles.values().map(|it| it.edits().min(most)).sum())
+        assert!(
+            pile.queue.push(ticket).is_none(),
+            "only live runs are refused"
+        );
     }
 
     /// Whether any run of a long backlog may go.
@@ -62,20 +80,26 @@ impl Piles {
         &self,
         has_room: impl Fn(Key) -> bool,
         is_due: impl Fn(GroupId) -> bool,
+        storm: Option<Instant>,
     ) -> bool {
-        (self.piles.iter()).any(|(key, pile)| has_room(*key) && pile.has_ordinary(&is_due))
+        let mut open = self.piles.iter().filter(|(key, _)| has_room(**key));
+        open.any(|(_, pile)| pile.is_ripe(storm) && pile.queue.has_ordinary(&is_due))
     }
 
     /// The next pile that has anything to send. A long backlog counts only if its group `is_due`.
+    /// During a `storm`, that is the time.
     pub(super) fn next(
         &mut self,
         has_room: impl Fn(Key) -> bool,
         is_due: Option<impl Fn(GroupId) -> bool>,
+        storm: Option<Instant>,
     ) -> Option<Key> {
-        let is_hurried = |key: &Key| has_room(*key) && self.piles[key].has_prompt();
+        let ripe =
+            |key: &Key| Some(&self.piles[key]).filter(|it| it.is_ripe(storm) && has_room(*key));
+        let is_hurried = |key: &Key| ripe(key).is_some_and(|it| it.queue.has_prompt());
         let may_go = |key: &Key| {
-            let has_due = |is_due| has_room(*key) && self.piles[key].has_ordinary(is_due);
-            is_hurried(key) || is_due.as_ref().is_some_and(has_due)
+            let has_due = |(pile, is_due): (&Pile, _)| pile.queue.has_ordinary(is_due);
+            is_hurried(key) || ripe(key).zip(is_due.as_ref()).is_some_and(has_due)
         };
         let oldest = self.order.iter().position(may_go)?;
         self.turns = (self.turns + 1) % TURNS;
@@ -91,7 +115,7 @@ impl Piles {
         key: Key,
         is_due: Option<impl Fn(GroupId) -> bool>,
     ) -> Option<Ticket> {
-        let pile = self.piles.get_mut(&key)?;
+        let pile = &mut self.piles.get_mut(&key)?.queue;
         let ticket = pile.pop(|_| true, is_due);
         if pile.is_empty() {
             self.piles.remove(&key);
@@ -102,9 +126,12 @@ impl Piles {
 
     /// Takes out the runs whose wait is over, with those that must follow them.
     pub(super) fn expire(&mut self, is_over: &impl Fn(&Ticket) -> bool) -> Vec<Ticket> {
-        let expired = self.piles.values_mut().flat_map(|it| it.expire(is_over));
+        let expired = self
+            .piles
+            .values_mut()
+            .flat_map(|it| it.queue.expire(is_over));
         let expired = expired.collect();
-        self.piles.retain(|_, pile| !pile.is_empty());
+        self.piles.retain(|_, pile| !pile.queue.is_empty());
         self.order.retain(|key| self.piles.contains_key(key));
         expired
     }
@@ -127,7 +154,7 @@ mod tests {
     fn turns(piles: &mut Piles, most_runs: usize, is_spare: bool) -> Vec<(u16, usize)> {
         let is_due = is_spare.then_some(|_| true);
         let turn = || {
-            let key = piles.next(|_| true, is_due)?;
+            let key = piles.next(|_| true, is_due, None)?;
             let runs = std::iter::from_fn(|| piles.pop(key, is_due));
             Some((key?.0, runs.take(most_runs).count()))
         };
@@ -138,7 +165,7 @@ mod tests {
     fn runs_that_came_mixed_leave_by_shard_in_turn() {
         let mut piles = Piles::default();
         (0..30).for_each(|it| add(&mut piles, it % 3, Class::Backlog, 10));
-        assert_eq!(piles.next(|_| false, Some(|_| true)), None);
+        assert_eq!(piles.next(|_| false, Some(|_| true), None), None);
         let expected = [(0, 7), (1, 7), (2, 7), (0, 3), (1, 3), (2, 3)];
         assert_eq!(turns(&mut piles, 7, true), expected);
         assert!(piles.is_empty());
@@ -158,10 +185,20 @@ mod tests {
     }
 
     #[test]
-    fn one_pile_that_is_held_up_does_not_keep_senders_in_the_lobby() {
-        let mut piles = Piles::default();
-        add(&mut piles, 0, Class::Backlog, 100_000);
-        assert!(piles.wanted_edits(64) > 0 && piles.wanted_edits(1) == 0);
+    fn in_a_storm_a_pile_waits_until_it_is_high_or_old_and_a_retraction_waits_least() {
+        let (mut piles, start) = (Piles::default(), Instant::now());
+        add(&mut piles, 0, Class::Backlog, 10);
+        add(&mut piles, 1, Class::UrgentBacklog, 1);
+        add(&mut piles, 2, Class::Backlog, RIPE_EDITS);
+        for pile in piles.piles.values_mut() {
+            pile.begun = start;
+        }
+        for (wait, shard) in [(Duration::ZERO, 2), (PROMPT_AFTER, 1), (RIPE_AFTER, 0)] {
+            let (key, now) = (Some(ShardId(shard)), Some(start + wait));
+            assert_eq!(piles.next(|_| true, Some(|_| true), now), Some(key));
+            assert!(piles.pop(key, Some(|_| true)).is_some());
+            assert_eq!(piles.next(|_| true, Some(|_| true), now), None);
+        }
     }
 
     #[test]
