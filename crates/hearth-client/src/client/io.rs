@@ -255,6 +255,7 @@ impl Client {
             }));
         }
         // The last server may have crashed with the only copies.
+        self.debts.patient_ms = 0;
         self.pay_now();
         for group in self.followers.keys().copied().collect::<Vec<_>>() {
             self.with_follower(group, |it, session| it.reconnected(session));

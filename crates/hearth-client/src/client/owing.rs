@@ -13,10 +13,12 @@ use hearth_core::{Did, GroupId};
 
 use super::Client;
 use crate::Event;
-use crate::home::{LINGER_MS, TEXTS_AT_ONCE};
+use crate::home::{LINGER_MS, LONGEST_PATIENCE_MS, TEXTS_AT_ONCE};
 
 /// The most texts that are owed at once. Later ones are left to the copy that went with the edit.
 const OWED_TEXTS: usize = 1 << 20;
+/// No call is made for this long after the host has said that its word is still to come.
+const PATIENCE_MS: u64 = 5_000;
 const FIRST_RETRY_MS: u64 = 1_000;
 const LONGEST_RETRY_MS: u64 = 600_000;
 
@@ -30,6 +32,8 @@ pub(super) struct Debts {
     /// The token of the call that is under way.
     asking: Option<(u64, Debtor)>,
     count: usize,
+    /// Until when the server in use has asked for patience.
+    pub(super) patient_ms: u64,
 }
 
 #[derive(Default)]
@@ -67,10 +71,17 @@ impl Client {
         self.debts.count
     }
 
-    /// Asks about all that is owed without delay, as before going offline.
+    /// Whether the host has lately said that its [word](Event::Paid) on some texts is still to come.
+    /// It is then short of time, and a call would only add to its work.
+    pub fn awaits_word(&self) -> bool {
+        self.session.now_ms < self.debts.patient_ms
+    }
+
+    /// Asks about all that is owed as soon as no [word is awaited](Client::awaits_word), as before going offline.
     pub fn pay_now(&mut self) {
-        for (_, debtor) in self.debts.turns.clone() {
-            self.debts.set_turn(debtor, self.session.now_ms);
+        for (turn_ms, debtor) in self.debts.turns.clone() {
+            self.debts
+                .set_turn(debtor, turn_ms.min(self.session.now_ms));
         }
     }
 
@@ -79,6 +90,9 @@ impl Client {
         let known = [self.epoch(), self.session.outbox.epoch];
         if known.iter().flatten().any(|it| *it != epoch) {
             return;
+        }
+        if texts.is_empty() {
+            self.debts.patient_ms = self.session.now_ms + PATIENCE_MS;
         }
         for PaidTexts {
             group,
@@ -113,7 +127,8 @@ impl Client {
 
     pub(super) fn next_payment_ms(&self) -> Option<u64> {
         let is_free = self.is_connected() && self.debts.asking.is_none();
-        self.debts.turns.first().filter(|_| is_free).map(|it| it.0)
+        let (turn_ms, _) = *self.debts.turns.first().filter(|_| is_free)?;
+        Some((self.debts.patient_ms).clamp(turn_ms, turn_ms + LONGEST_PATIENCE_MS))
     }
 
     /// Makes the call that is due, if there is one.

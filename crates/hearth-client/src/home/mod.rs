@@ -30,6 +30,9 @@ use crate::{Applied, Client, Event};
 /// The longest that a server waits before it asks whether a saved text is safe. By then the host has
 /// synced it anyway, and one call covers a burst of posts.
 pub const LINGER_MS: u64 = 10_000;
+/// However often the host says that its [word](crate::Client::awaits_word) is still to come, a call is
+/// put off by no more than this.
+pub const LONGEST_PATIENCE_MS: u64 = 45_000;
 /// The most texts that it asks about in one call.
 pub const TEXTS_AT_ONCE: usize = 256;
 

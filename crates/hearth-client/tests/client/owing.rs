@@ -1,6 +1,6 @@
 //! Texts that are owed to the host.
 
-use hearth_client::home::{LINGER_MS, TEXTS_AT_ONCE};
+use hearth_client::home::{LINGER_MS, LONGEST_PATIENCE_MS, TEXTS_AT_ONCE};
 use hearth_client::*;
 use hearth_core::wire::call::{Keeping, OwnText, Paid, PaidTexts};
 use hearth_core::wire::*;
@@ -112,4 +112,19 @@ fn the_hosts_unasked_word_ends_debts_of_its_epoch_and_only_the_rest_are_asked_ab
     assert_eq!(world.client.texts_owed(), 1);
     world.until(|world| world.client.texts_owed() == 0);
     assert_eq!(calls(&world), [1]);
+}
+
+#[test]
+fn a_host_whose_word_is_late_is_not_called_but_cannot_put_that_off_for_ever() {
+    let mut world = World::online();
+    owe(&mut world, 1);
+    world.client.pay_now();
+    let (epoch, texts, began_ms) = (1, Vec::new(), world.now_ms);
+    let late = ServerMessage::Paid(Paid { epoch, texts }).encode();
+    while calls(&world).is_empty() {
+        assert!(world.now_ms <= began_ms + LONGEST_PATIENCE_MS);
+        world.client.receive(world.socket(), &late);
+        world.run(3_000);
+    }
+    assert!(world.now_ms >= began_ms + LONGEST_PATIENCE_MS);
 }

@@ -73,7 +73,7 @@ pub enum Keeping {
 pub struct Paid {
     /// The epoch in which this holds.
     pub epoch: u32,
-    /// Those of each run.
+    /// Those of each run. With none, it says that word of some is late, but still to come.
     pub texts: Vec<PaidTexts>,
 }
 

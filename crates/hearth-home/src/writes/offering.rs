@@ -17,7 +17,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_client::home::{LINGER_MS, TEXTS_AT_ONCE};
+use hearth_client::home::{LINGER_MS, LONGEST_PATIENCE_MS, TEXTS_AT_ONCE};
 use hearth_core::wire::call::{BodyRef, GetBodies, KeepTexts, Keeping, KeptTexts, OwnText};
 use hearth_core::wire::{Call, Problem, ProblemCode};
 use hearth_core::{Cid, Did, GroupId, Record, Seq};
@@ -214,6 +214,14 @@ impl Home {
                 sleep(period).await;
             }
             sleep(period).await;
+            let word = async {
+                while self.link.lock().client().awaits_word() {
+                    sleep(REST).await;
+                }
+            };
+            timeout(Duration::from_millis(LONGEST_PATIENCE_MS), word)
+                .await
+                .ok();
         };
         let is_urgent = async {
             sleep(REST).await;

@@ -7,6 +7,7 @@
 //! This is only the quick way. Whatever is dropped here, its owner asks about a little later.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use hearth_core::{Did, EditId, GroupId, Seq};
 use hearth_replica::ShardId;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::shipping::saved_as;
 use super::ticket::Sender;
@@ -28,9 +29,12 @@ use crate::node::Node;
 /// How long debts are gathered for one round.
 const GATHER: Duration = Duration::from_millis(500);
 /// The most rounds under way. Each waits for a sync of every shard.
-const ROUNDS: usize = 12;
-/// The rounds in which one run is asked about.
-const TRIES: u8 = 2;
+const ROUNDS: usize = 16;
+/// While a round lasts, the senders who have no word yet are told this often to wait for it. Most
+/// rounds are over sooner, and a sender begins to ask after five seconds.
+const LATE: Duration = Duration::from_millis(2750);
+/// The rounds in which a run is asked about, while its replicas are only slow.
+const TRIES: u8 = 8;
 /// The most texts that wait for a round.
 const WAITING_TEXTS: usize = 1 << 17;
 /// A connection is sent no more words while this many bytes of them wait for its socket.
@@ -127,7 +131,7 @@ impl Debts {
 }
 
 /// Asks the replicas, tells the senders, and gives back the debts that are worth another try.
-async fn round(bodies: &Bodies, epoch: u32, debts: Vec<Debt>) -> impl Iterator<Item = Debt> {
+async fn round(bodies: &Bodies, epoch: u32, debts: Vec<Debt>) -> Vec<Debt> {
     let (mut asked, mut open) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
     for mut debt in debts {
         debt.tries += 1;
@@ -135,17 +139,36 @@ async fn round(bodies: &Bodies, epoch: u32, debts: Vec<Debt>) -> impl Iterator<I
         runs.push((debt.texts.group, debt.seqs.clone()));
         open.entry(debt.shard).or_default().push(Some(debt));
     }
-    let found = |safe: Vec<(ShardId, usize)>| {
+    let open = Mutex::new(open);
+    let take = |places: Vec<(ShardId, usize)>| {
+        let mut open = open.lock();
         let take = |(shard, place): (_, usize)| open.get_mut(&shard)?[place].take();
-        tell(epoch, safe.into_iter().filter_map(take));
+        Vec::from_iter(places.into_iter().filter_map(take))
     };
-    bodies.find_synced(epoch, asked, found).await;
-    let left = open.into_values().flatten().flatten();
-    left.filter(|it| it.tries < TRIES)
+    let mut search = pin!(bodies.find_synced(epoch, asked, |safe| tell(epoch, take(safe))));
+    let slow = loop {
+        match timeout(LATE, &mut search).await {
+            Ok(slow) => break slow,
+            Err(_) => reassure(epoch, open.lock().values().flatten().flatten()),
+        }
+    };
+    let mut again = take(slow);
+    again.retain(|it| it.tries < TRIES);
+    reassure(epoch, again.iter());
+    again
+}
+
+/// Tells these debts' senders that their word is still to come, so that they make no calls for being late.
+fn reassure<'a>(epoch: u32, debts: impl Iterator<Item = &'a Debt>) {
+    let senders = debts.filter_map(|it| it.sender.upgrade());
+    for sender in HashMap::from_iter(senders.map(|it| (it.id, it))).into_values() {
+        count!("senders_told_to_await_word");
+        send(&sender, epoch, Vec::new());
+    }
 }
 
 /// Sends each sender one message.
-fn tell(epoch: u32, paid: impl Iterator<Item = Debt>) {
+fn tell(epoch: u32, paid: Vec<Debt>) {
     let mut by_sender = HashMap::default();
     for debt in paid {
         if let Some(sender) = debt.sender.upgrade() {
@@ -155,13 +178,17 @@ fn tell(epoch: u32, paid: impl Iterator<Item = Debt>) {
         }
     }
     for (sender, texts) in by_sender.into_values() {
-        let message = ServerMessage::Paid(Paid { epoch, texts }).encode();
-        let mut mailbox = sender.mailbox.lock();
-        if mailbox.words.iter().map(Vec::len).sum::<usize>() + message.len() <= UNSENT_BYTES {
-            mailbox.words.push_back(message);
-            let waker = mailbox.waker.take();
-            drop(mailbox);
-            waker.inspect(|it| it.wake_by_ref());
-        }
+        send(&sender, epoch, texts);
+    }
+}
+
+fn send(sender: &Sender, epoch: u32, texts: Vec<PaidTexts>) {
+    let message = ServerMessage::Paid(Paid { epoch, texts }).encode();
+    let mut mailbox = sender.mailbox.lock();
+    if mailbox.words.iter().map(Vec::len).sum::<usize>() + message.len() <= UNSENT_BYTES {
+        mailbox.words.push_back(message);
+        let waker = mailbox.waker.take();
+        drop(mailbox);
+        waker.inspect(|it| it.wake_by_ref());
     }
 }

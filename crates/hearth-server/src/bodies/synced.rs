@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Bodies;
+use super::marks::Marks;
 use super::ward::SYNC_PERIOD;
 use crate::node::Request;
 
@@ -27,7 +28,7 @@ const BEHIND_WAIT: Duration = Duration::from_secs(1);
 const BEHIND_PERIOD: Duration = Duration::from_millis(50);
 /// A shard whose next sync takes longer than this holds up the answer for the others no more.
 const SYNC_WAIT: Duration = SYNC_PERIOD.saturating_mul(2);
-/// A replica that takes longer to answer counts as having nothing.
+/// A replica that takes longer to answer is asked again in a later round.
 const ANSWER_WAIT: Duration = SYNC_PERIOD.saturating_mul(3);
 
 /// The entries that one run's texts came with.
@@ -41,28 +42,50 @@ pub(super) struct AreSynced {
     shards: Vec<(ShardId, u64, Vec<RunTexts>)>,
 }
 
+/// What one replica says of a run's texts.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Progress {
+    Synced,
+    /// It has yet to apply the run, or to sync.
+    Later,
+    Lacked,
+}
+
+/// How many more replicas must give each answer to make a majority.
+#[derive(Clone, Copy)]
+struct Shortfall {
+    synced: usize,
+    synced_or_later: usize,
+}
+
 impl Request for AreSynced {
     const NAME: &'static str = "synced texts";
     /// For each shard, one answer for each run, or none if the replica cannot tell.
-    type Reply = Vec<Vec<bool>>;
+    type Reply = Vec<Vec<Progress>>;
 }
 
 impl Bodies {
     /// Asks about runs that were saved in `epoch`. As soon as a majority has all of a run's texts on
     /// disk or needs them no more, `found` is given its shard and its place in that shard's list.
+    /// In the end it gives those that replicas are only slow with.
     pub(crate) async fn find_synced(
         &self,
         epoch: u32,
         runs: BTreeMap<ShardId, Vec<RunTexts>>,
         mut found: impl FnMut(Vec<(ShardId, usize)>),
-    ) {
+    ) -> Vec<(ShardId, usize)> {
         let (catalog, peers) = (self.node.catalog(), self.node.peers());
         let (mut asked, mut lacking) = (BTreeMap::<NodeId, Vec<_>>::new(), BTreeMap::new());
         for (shard, runs) in runs {
             let Some(placement) = catalog.placements().get(&shard) else {
                 continue;
             };
-            lacking.insert(shard, vec![placement.nodes.len() / 2 + 1; runs.len()]);
+            let majority = placement.nodes.len() / 2 + 1;
+            let shortfall = Shortfall {
+                synced: majority,
+                synced_or_later: majority,
+            };
+            lacking.insert(shard, vec![shortfall; runs.len()]);
             for node in &placement.nodes {
                 let own = asked.entry(*node).or_default();
                 own.push((shard, placement.version, runs.clone()));
@@ -71,24 +94,36 @@ impl Bodies {
         let ask = |(node, shards)| async move {
             let question = AreSynced { epoch, shards };
             let reply = timeout(ANSWER_WAIT, peers.ask(node, &question)).await;
+            let later = |(.., runs): &(_, _, Vec<_>)| vec![Progress::Later; runs.len()];
+            let reply = reply.unwrap_or_else(|_| Ok(question.shards.iter().map(later).collect()));
             let shards = question.shards.into_iter().map(|it| it.0);
-            shards.zip(reply.ok().and_then(Result::ok).unwrap_or_default())
+            shards.zip(reply.unwrap_or_default())
         };
         let mut replies = FuturesUnordered::from_iter(asked.into_iter().map(ask));
         while let Some(reply) = replies.next().await {
             let mut safe = Vec::new();
             for (shard, answers) in reply {
-                let votes = lacking.get_mut(&shard).into_iter().flatten();
-                for (place, (votes, is_synced)) in votes.zip(answers).enumerate() {
-                    safe.extend((is_synced && *votes == 1).then_some((shard, place)));
-                    *votes = votes.saturating_sub(is_synced.into());
+                let shortfalls = lacking.get_mut(&shard).into_iter().flatten();
+                for (place, (short, answer)) in shortfalls.zip(answers).enumerate() {
+                    let (is_synced, may_be) =
+                        (answer == Progress::Synced, answer != Progress::Lacked);
+                    safe.extend((is_synced && short.synced == 1).then_some((shard, place)));
+                    short.synced = short.synced.saturating_sub(is_synced.into());
+                    short.synced_or_later = short.synced_or_later.saturating_sub(may_be.into());
                 }
             }
             found(safe);
         }
+        let mut slow = Vec::new();
+        for (shard, shortfalls) in lacking {
+            let is_slow = |(_, it): &(_, &Shortfall)| it.synced > 0 && it.synced_or_later == 0;
+            let places = shortfalls.iter().enumerate().filter(is_slow);
+            slow.extend(places.map(|(place, _)| (shard, place)));
+        }
+        slow
     }
 
-    pub(super) async fn tell_synced(self: Arc<Self>, question: AreSynced) -> Vec<Vec<bool>> {
+    pub(super) async fn tell_synced(self: Arc<Self>, question: AreSynced) -> Vec<Vec<Progress>> {
         let shards = question.shards.iter();
         let answers = shards.map(|it| self.synced_in(question.epoch, it));
         let answers = join_all(answers).await.into_iter();
@@ -99,7 +134,7 @@ impl Bodies {
         &self,
         epoch: u32,
         (shard, version, runs): &(ShardId, u64, Vec<RunTexts>),
-    ) -> Option<Vec<bool>> {
+    ) -> Option<Vec<Progress>> {
         let is_placed = || {
             let catalog = self.node.catalog();
             (catalog.placements().get(shard)).is_some_and(|it| it.version == *version)
@@ -108,8 +143,8 @@ impl Bodies {
         let ward = can_tell().then(|| self.ward(*shard))??;
         let is_behind = || {
             let marks = ward.marks.lock();
-            let mark = |group| marks.groups.get(group).map(|it| it.seq);
-            (runs.iter()).any(|(group, seqs)| mark(group) < seqs.last().copied())
+            runs.iter()
+                .any(|it| progress(&marks, it) == Progress::Later)
         };
         let asked = Instant::now();
         while is_behind() && asked.elapsed() < BEHIND_WAIT {
@@ -117,16 +152,26 @@ impl Bodies {
         }
         let (answers, round, losses) = {
             let marks = Some(ward.marks.lock()).filter(|it| it.is_level && it.is_surveyed)?;
-            let is_whole = |(group, seqs): &RunTexts| {
-                let mark = marks.groups.get(group);
-                mark.is_some_and(|mark| seqs.iter().all(|seq| mark.is_settled(*seq)))
-            };
-            let answers = runs.iter().map(is_whole).collect();
+            let answers = runs.iter().map(|it| progress(&marks, it)).collect();
             (answers, marks.round, marks.losses[0])
         };
         let (looked, mut syncs) = (Instant::now(), ward.synced.subscribe());
         let next = timeout(SYNC_WAIT, syncs.wait_for(|it| it.began > looked));
-        let is_sound = next.await.ok()?.ok()?.losses == losses;
-        (is_sound && ward.marks_in(round).is_some() && can_tell()).then_some(answers)
+        let synced_with = next.await.ok().and_then(|it| Some(it.ok()?.losses));
+        (ward.records.losses() == losses && ward.marks_in(round).is_some() && can_tell())
+            .then_some(())?;
+        Some(match synced_with == Some(losses) {
+            true => answers,
+            false => vec![Progress::Later; runs.len()],
+        })
+    }
+}
+
+/// What the marks say of a run's texts. That holds once the shelf has been synced.
+fn progress(marks: &Marks, (group, seqs): &RunTexts) -> Progress {
+    match marks.groups.get(group) {
+        Some(mark) if seqs.iter().all(|seq| mark.is_settled(*seq)) => Progress::Synced,
+        Some(mark) if seqs.iter().all(|seq| *seq <= mark.seq) => Progress::Lacked,
+        _ => Progress::Later,
     }
 }

@@ -170,7 +170,9 @@ async fn save_owing(client: &mut Client, owner: &Member, group: Group, uncached:
 
 async fn next_word(client: &mut Client) -> Vec<PaidTexts> {
     loop {
-        if let ServerMessage::Paid(Paid { epoch, texts }) = client.receive().await.unwrap() {
+        if let ServerMessage::Paid(Paid { epoch, texts }) = client.receive().await.unwrap()
+            && !texts.is_empty()
+        {
             assert_eq!(epoch, 1);
             return texts;
         }
