@@ -84,7 +84,7 @@ and the fixes that came after 44124f0 are not timed. [The manual](../docs/perfor
 | Memory of a node, MiB | 1,064, 1,106, 1,084 | 1,417, 1,542, 1,458 | **35% more** |
 | `far-moderator`: drained, s | 9.13, 9.11, 9.12 | 1.14, 1.14, 1.14 | An eighth |
 
-The storm costs 88 s more CPU time. Spread over the nodes' six cores that is 15 s, and the drain grew by 12 s, so added work is enough to explain it. No profile was taken, and which fix adds the work is not known.
+The storm costs 88 s more CPU time. Spread over the nodes' six cores that is 15 s, and the drain grew by 12 s, so added work is enough to explain it. A later profile showed that it was mostly [the owners' calls](paid-texts.md).
 The median server now ends sooner and the last one later, which is also unexplained. Neither commit lost a text in these runs, which have no faults, so they show the price of the fixes and not what this rule gains.
 
 ## Lessons of the special cases that this replaced

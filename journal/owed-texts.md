@@ -15,6 +15,8 @@ back what earlier releases lost. With this and the replicas' mending, two runs o
 
 ## How the host says so
 
+The call that is chosen here proved dear in a storm. Most texts are now [paid without it](paid-texts.md).
+
 96,000 servers are connected, and a storm brings 2.4 million edits. Only the last option was built.
 
 | Option | Why not |
