@@ -3,10 +3,8 @@
 //! The `serde` derives define every format. This is only a quicker way to the same bytes: a writer
 //! here hands any rare shape to `serde`, and a reader accepts only the exact bytes that the writer
 //! would make, leaving all others, and every error, to `serde`. The tests hold the two together.
-//! All other shapes are written by the [`encoder`].
 
 mod edit;
-mod encoder;
 mod entry;
 mod frame;
 mod page;
@@ -14,7 +12,6 @@ mod page;
 mod tests;
 
 pub(crate) use self::edit::{read_edit, read_run};
-pub(crate) use self::encoder::write_value;
 pub(crate) use self::frame::{write_array_head, write_string};
 pub(crate) use self::page::{read_marks, write_marks, write_timeline};
 use crate::{Cid, EditId, Hash};

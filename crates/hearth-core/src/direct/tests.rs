@@ -1,7 +1,5 @@
 use std::fmt::Debug;
 
-use ipld_core::ipld::Ipld;
-use proptest::collection::{btree_map, vec};
 use proptest::option::of;
 use proptest::prelude::*;
 use serde::Serialize;
@@ -184,75 +182,5 @@ proptest! {
         prop_assert_eq!(timeline.encode(), cbor::encode(wrappers));
         prop_assert_eq!(marks.encode(), cbor::encode(rows));
         agrees(rows, noise, read_marks);
-    }
-}
-
-/// Values of every kind, with keys that tie in length and maps inside maps.
-fn any_value() -> impl Strategy<Value = Ipld> {
-    let link = |digest| cid::Cid::try_from(Cid(Hash(digest)).to_string()).unwrap();
-    let leaf = prop_oneof![
-        Just(Ipld::Null),
-        any::<bool>().prop_map(Ipld::Bool),
-        (number(), -1..=1_i128).prop_map(|(size, sign)| Ipld::Integer(sign * i128::from(size))),
-        "\\PC{0,30}".prop_map(Ipld::String),
-        vec(any::<u8>(), 0..300).prop_map(Ipld::Bytes),
-        any::<[u8; 32]>().prop_map(link).prop_map(Ipld::Link),
-    ];
-    leaf.prop_recursive(3, 60, 30, |inner| {
-        prop_oneof![
-            vec(inner.clone(), 0..30).prop_map(Ipld::List),
-            btree_map("[ab]{0,4}|[a-z]{20,30}", inner, 0..30).prop_map(Ipld::Map),
-        ]
-    })
-}
-
-#[derive(Serialize)]
-struct Unit;
-
-#[derive(Serialize)]
-struct Pair(u8, Option<u16>);
-
-/// Each shape that `serde` has.
-#[derive(Serialize)]
-enum Shape<'a> {
-    Bare,
-    Newtype(Pair),
-    Tuple(Unit, (i8, char)),
-    Struct {
-        long_name: &'a Ipld,
-        b: u64,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        absent: Option<u32>,
-        #[serde(serialize_with = "of_unknown_length")]
-        a: usize,
-    },
-}
-
-fn of_unknown_length<S: serde::Serializer>(count: &usize, out: S) -> Result<S::Ok, S::Error> {
-    out.collect_seq((0..*count).filter(|it| it % 3 > 0))
-}
-
-proptest! {
-    #![proptest_config(ProptestConfig {
-        cases: 64,
-        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
-        ..ProptestConfig::default()
-    })]
-
-    #[test]
-    fn the_encoder_makes_the_same_bytes_as_the_library(
-        value in any_value(),
-        b in number(),
-        a in 0..600_usize,
-    ) {
-        let shapes = [
-            Shape::Bare,
-            Shape::Newtype(Pair(b as u8, (a % 2 == 0).then_some(a as u16))),
-            Shape::Tuple(Unit, (b as i8, 'é')),
-            Shape::Struct { long_name: &value, b, absent: (b % 2 == 0).then_some(7), a },
-        ];
-        let mut bytes = vec![1, 2];
-        cbor::encode_into(&mut bytes, &shapes);
-        prop_assert_eq!(&bytes[2..], serde_ipld_dagcbor::to_vec(&shapes).unwrap());
     }
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use data_encoding::BASE64_NOPAD;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Invalid, direct};
+use crate::Invalid;
 
 /// Encodes one of our own types.
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
@@ -15,7 +15,7 @@ pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
 
 /// Appends the encoding of one of our own types to `out`.
 pub fn encode_into<T: Serialize>(out: &mut Vec<u8>, value: &T) {
-    direct::write_value(out, value).expect("our types hold no float and no odd map key");
+    serde_ipld_dagcbor::to_writer(out, value).expect("our types hold no float and no odd map key");
 }
 
 /// Decodes exactly one object.
