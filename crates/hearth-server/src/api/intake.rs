@@ -214,7 +214,11 @@ impl AsyncWrite for Metered {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let write = Pin::new(&mut self.tcp).poll_write_vectored(cx, parts);
+        // One part goes by `send`, which skips the layer of files that `writev` passes through.
+        let write = match parts {
+            [bytes] => Pin::new(&mut self.tcp).poll_write(cx, bytes),
+            _ => Pin::new(&mut self.tcp).poll_write_vectored(cx, parts),
+        };
         self.watch(write, cx)
     }
 

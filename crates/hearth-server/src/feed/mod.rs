@@ -334,10 +334,10 @@ impl Feed {
         }
     }
 
-    /// The readers that frames are paced for. A crowd that is behind counts for up to twice its size.
+    /// The readers that frames are paced for. A crowd that is behind counts for more than its size.
     fn weight(&self) -> usize {
         let Audience { readers, room, .. } = self.audience();
-        readers as usize * (200 - usize::from(room)) / 100
+        pace::weight_of(readers, room)
     }
 
     fn look_again(&self) {

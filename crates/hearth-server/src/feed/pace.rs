@@ -20,7 +20,7 @@ use super::follower::FEW_READERS;
 const SHORTEST_FRAME: Duration = Duration::from_millis(2);
 /// The longest that a frame waits for a body.
 const BODY_WAIT: Duration = Duration::from_millis(30);
-/// How often a crowd's room is reviewed, and a relay reports it.
+/// How often a crowd's room is reviewed, and at most how often a relay reports it.
 pub(super) const REVIEW_PERIOD: Duration = Duration::from_millis(50);
 /// A relay's report counts for this long beside later ones, which may be another relay's.
 const REPORT_COUNTS: Duration = Duration::from_millis(120);
@@ -59,10 +59,23 @@ pub(super) fn frame_for(readers: usize) -> Duration {
 /// The walkers rest for a part of it that shrinks as the load grows. A few readers cost a sliver of a
 /// core and wait for nothing, and a process with thousands is there to serve them and can spend its cores.
 pub(super) fn round_for(busy: Duration) -> Duration {
-    /// The round at which they are busy for half of the time. No rest is longer.
+    /// The round at which they are busy for half of the time.
     const HALF_BUSY_S: f64 = 0.003;
+    /// They leave the rest for newcomers, probes and missing bodies.
+    const MOST_BUSY: f64 = 0.75;
     let busy = busy.as_secs_f64();
-    Duration::from_secs_f64(busy / 2.0 + (busy * busy / 4.0 + HALF_BUSY_S * busy).sqrt())
+    let round = busy / 2.0 + (busy * busy / 4.0 + HALF_BUSY_S * busy).sqrt();
+    Duration::from_secs_f64(round.max(busy / MOST_BUSY))
+}
+
+/// The readers that a crowd's frames are paced for, when it has this much room.
+///
+/// Backlog gives way first. If readers are still late, frames get up to five times as long, which
+/// spares both them and their server most of the sends and signatures.
+pub(super) fn weight_of(readers: u32, room: u8) -> usize {
+    const SHORT_FRAMES_ROOM: f64 = 60.0;
+    let stretch = (SHORT_FRAMES_ROOM / f64::from(room)).clamp(1.0, 5.0);
+    (f64::from(readers) * stretch * stretch) as usize
 }
 
 /// How long something may wait that this many readers would otherwise each ask for.
@@ -204,12 +217,15 @@ mod tests {
     }
 
     #[test]
-    fn the_walkers_rest_in_every_round_and_never_for_long() {
-        assert_eq!(round_for(Duration::ZERO), Duration::ZERO);
-        for busy in [1, 5, 50, 500].map(|ms| ms * MS) {
-            let rest = round_for(busy) - busy;
-            assert!((MS..3 * MS).contains(&rest), "{rest:?} after {busy:?}");
-        }
+    fn the_walkers_rest_for_at_least_a_quarter_of_each_round() {
+        let rounds_ms = [0, 1, 5, 31, 301].map(|busy| round_for(busy * MS).as_millis());
+        assert_eq!(rounds_ms, [0, 2, 7, 41, 401]);
+    }
+
+    #[test]
+    fn a_crowd_that_stays_late_gets_longer_frames() {
+        let frame_ms = |room| frame_for(weight_of(2500, room)).as_millis();
+        assert_eq!([100, 60, 30, LEAST_ROOM].map(frame_ms), [8, 8, 16, 40]);
     }
 
     /// The room after a second in which `late` probes in a hundred count this much.

@@ -310,12 +310,10 @@ impl Pump<'_> {
         let mut subscription = link.follow(group, after)?;
         feed.supplier
             .send_replace(Some(Supplier::Upstream(link.clone())));
-        let [mut ticks, mut reports] = [TICK, pace::REVIEW_PERIOD].map(interval);
+        let (mut ticks, mut report_due) = (interval(TICK), Instant::now());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        reports.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let (mut frames, mut checkpoint) = (Vec::new(), None);
-            let is_crowded = !pace::frame_for(feed.weight()).is_zero();
             tokio::select! {
                 came = door::upstream::next(&mut subscription) => {
                     let others;
@@ -332,7 +330,6 @@ impl Pump<'_> {
                         }
                     }
                 }
-                _ = reports.tick(), if is_crowded => link.report_audience(feed.audience())?,
                 _ = ticks.tick() => {
                     if self.reads.source.has_nearer(group, upstream) {
                         return Ok(());
@@ -352,6 +349,11 @@ impl Pump<'_> {
             self.publish(frames, checkpoint)?;
             if self.head > before || self.seen.is_none() {
                 (self.seen, unconfirmed) = (newest, None);
+            }
+            // A quiet group costs only its ticks.
+            if Instant::now() >= report_due && !pace::frame_for(feed.weight()).is_zero() {
+                report_due = Instant::now() + pace::REVIEW_PERIOD;
+                link.report_audience(feed.audience())?;
             }
         }
     }
