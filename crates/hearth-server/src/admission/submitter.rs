@@ -297,9 +297,11 @@ pub(crate) fn group_of(run: &[u8]) -> Option<GroupId> {
     Outline::of(run).ok().map(|outline| outline.group)
 }
 
-/// The same, and whether all its edits are withdrawals or moderation.
-pub(crate) fn outline_of(run: &[u8]) -> Option<(GroupId, bool)> {
-    Outline::of(run).ok().map(|it| (it.group, it.urgent))
+/// The same, how many edits it has, and whether all are withdrawals or moderation.
+pub(crate) fn outline_of(run: &[u8]) -> Option<(GroupId, usize, bool)> {
+    Outline::of(run)
+        .ok()
+        .map(|it| (it.group, it.edits, it.urgent))
 }
 
 impl Outline {

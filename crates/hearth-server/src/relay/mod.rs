@@ -24,7 +24,7 @@ use tokio::task::AbortHandle;
 
 pub use self::credentials::RelayCredentials;
 use self::drain::Clients;
-use self::forward::{FIRST_CREDIT, Forwarder};
+use self::forward::{FIRST_CREDIT, Forwarder, Line};
 use self::lookout::Lookout;
 use crate::Tls;
 use crate::api::{self, Limits, Listener, Part, Places, Service};
@@ -118,6 +118,7 @@ impl Relay {
             reads,
             feeds: Feeds::start()?,
             carriers,
+            line: Line::new(),
             lookout,
             places: listener.places.clone(),
             clients: Arc::default(),
@@ -172,6 +173,7 @@ struct Front {
     reads: Arc<Reads>,
     feeds: Arc<Feeds>,
     carriers: Arc<Carriers>,
+    line: Arc<Line>,
     lookout: Arc<Lookout>,
     places: Arc<Places>,
     clients: Arc<Clients>,
@@ -192,11 +194,15 @@ impl Service for Front {
 
     fn parts(&self) -> Vec<Box<dyn Part>> {
         let caller = Arc::new(Caller::new(self.reads.clone(), Origin::Client));
-        let (relay, carriers) = (caller.clone(), self.carriers.clone());
+        let (relay, carriers, line) = (caller.clone(), self.carriers.clone(), self.line.clone());
         let welcome = move || -> Vec<Box<dyn Part>> {
             vec![
                 Box::new(UnservedWatch::new(relay.reads.clone())),
-                Box::new(Forwarder::new(relay.clone(), carriers.clone())),
+                Box::new(Forwarder::new(
+                    relay.clone(),
+                    carriers.clone(),
+                    line.clone(),
+                )),
             ]
         };
         let mut parts = vec![
@@ -212,9 +218,11 @@ impl Service for Front {
     }
 
     fn routes(&self) -> Router {
-        let (reads, carriers) = (self.reads.clone(), self.carriers.clone());
+        let (reads, carriers, line) =
+            (self.reads.clone(), self.carriers.clone(), self.line.clone());
         let caller = move || Arc::new(Caller::new(reads.clone(), Origin::Client));
-        let submit = forward::xrpc::routes(move || Forwarder::new(caller(), carriers.clone()));
+        let submit =
+            forward::xrpc::routes(move || Forwarder::new(caller(), carriers.clone(), line.clone()));
         xrpc::routes(self.reads.clone())
             .merge(submit)
             .merge(self.probes())

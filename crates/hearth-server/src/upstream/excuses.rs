@@ -8,6 +8,8 @@ use tokio::time::Instant;
 
 /// An upstream that is in use repeats its word within this long, or it no longer holds.
 const REPEATED: Duration = Duration::from_secs(8);
+/// The same for `#cutOff`, which follows every pong.
+const PINGED: Duration = Duration::from_secs(2);
 /// One that is not in use is taken at its last word for this long.
 const REMEMBERED: Duration = Duration::from_secs(60);
 /// The most groups that are remembered. Past that all are forgotten, and named again.
@@ -45,7 +47,7 @@ impl Excuses {
 
     /// Whether it has just said that it can serve nothing.
     pub(super) fn is_cut_off(&self) -> bool {
-        self.cut_off.is_some_and(|at| at.elapsed() < REPEATED)
+        self.cut_off.is_some_and(|at| at.elapsed() < PINGED)
     }
 
     /// Whether it has just given one for `group`.

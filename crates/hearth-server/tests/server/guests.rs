@@ -139,6 +139,25 @@ async fn a_retraction_passes_backlog_that_is_stuck_on_its_way_upstream() {
 }
 
 #[tokio::test]
+async fn more_backlogs_than_may_knock_at_once_are_each_saved_in_order() {
+    let (cluster, _, owner, group) = founded(1).await;
+    let (relay, wires) = wired(&cluster).await;
+    let mut writers = Vec::new();
+    for _ in 0..80 {
+        writers.push((connect(relay.address()).await, owner.backlog(group, 2, 10)));
+    }
+    wires[0].carries.send_replace(false);
+    for (writer, runs) in &mut writers {
+        writer.send_runs(runs).await;
+    }
+    wires[0].carries.send_replace(true);
+    for (writer, runs) in &mut writers {
+        let saved = numbers(verdicts(&writer.outcomes(runs.len()).await).unwrap());
+        assert!(saved.len() == 20 && saved.is_sorted());
+    }
+}
+
+#[tokio::test]
 async fn the_longest_message_and_a_forged_run_harm_no_other_guest() {
     let (cluster, _, owner, group) = founded(1).await;
     let near = cluster.relay(&[cluster.address(1)]);

@@ -9,6 +9,7 @@
 //! That happens only on a link that was open when the seat was lost. If there is none, the host may
 //! have been put back from images, so the client is told to connect again, and shows what it has seen.
 
+mod line;
 mod offers;
 mod proofs;
 mod seat;
@@ -16,7 +17,7 @@ pub(super) mod xrpc;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,6 +31,8 @@ use hearth_core::wire::{
 use hearth_core::{GroupId, Retry, Wait};
 use tokio::time::{Instant, timeout};
 
+pub(super) use self::line::Line;
+use self::line::Turn;
 use self::offers::Offers;
 use self::proofs::Proofs;
 use self::seat::{Flight, Seat};
@@ -51,6 +54,8 @@ const SEEN_BYTES: usize = 64 << 10;
 const OPEN_WAIT: Duration = Duration::from_secs(2);
 /// A home moves at most this often because its node cannot serve some group.
 const MOVE_PERIOD: Duration = Duration::from_secs(3);
+/// A client that is busy with other things never pings. It is told this often that its runs only wait.
+const REMINDER: Duration = Duration::from_secs(10);
 /// More passes than this take so long to check that other connections are moved off the thread.
 const QUICK_PASSES: usize = 16;
 
@@ -58,6 +63,8 @@ const QUICK_PASSES: usize = 16;
 pub(super) struct Forwarder {
     caller: Arc<Caller>,
     carriers: Arc<Carriers>,
+    line: Arc<Line>,
+    turn: Turn,
     /// The home comes first.
     seats: Vec<Seat>,
     /// A message that came while no link was open, and the wait for one. No other is read meanwhile.
@@ -68,15 +75,18 @@ pub(super) struct Forwarder {
     /// What the relay itself has to say.
     said: VecDeque<ServerMessage>,
     moved: Option<Instant>,
+    reminded: Instant,
     /// The client's connection ends with this.
     failure: Option<Problem>,
 }
 
 impl Forwarder {
-    pub(super) fn new(caller: Arc<Caller>, carriers: Arc<Carriers>) -> Self {
+    pub(super) fn new(caller: Arc<Caller>, carriers: Arc<Carriers>, line: Arc<Line>) -> Self {
         Self {
             caller,
             carriers,
+            line,
+            turn: Turn::default(),
             seats: Vec::new(),
             early: None,
             offers: Offers::default(),
@@ -84,6 +94,7 @@ impl Forwarder {
             credit: FIRST_CREDIT,
             said: VecDeque::new(),
             moved: None,
+            reminded: Instant::now(),
             failure: None,
         }
     }
@@ -102,7 +113,12 @@ impl Forwarder {
                 return Ok(Some(message));
             }
             ClientMessage::Submit(_) | ClientMessage::Hold(_) | ClientMessage::Supply(_) => {}
-            other => return Ok(Some(other)),
+            other => {
+                if self.reminded.elapsed() > REMINDER {
+                    self.remind(false);
+                }
+                return Ok(Some(other));
+            }
         }
         if self.seats.is_empty() && !self.carriers.are_open() {
             let open = timeout(OPEN_WAIT, self.carriers.clone().until_open());
@@ -154,14 +170,34 @@ impl Forwarder {
     }
 
     fn submit(&mut self, Submit { runs, epoch }: Submit) -> Result<(), Problem> {
+        let flights = Vec::from_iter(runs.into_iter().map(|run| Flight::new(run, epoch)));
+        let bulk = || flights.iter().filter(|it| it.kind.is_bulk());
+        if let Some(first) = bulk().next() {
+            let (edits, is_busy) = (bulk().map(|it| it.edits).sum(), self.seats[0].has_backlog());
+            (self.turn).expect(&self.line, first.kind.group, edits, is_busy);
+        }
         let mut refused = Vec::new();
-        for flight in runs.into_iter().map(|run| Flight::new(run, epoch)) {
-            let held = self.seats.iter().map(|it| it.class_bytes(&flight));
-            match held.sum::<usize>() < CLASS_BYTES {
-                true => self.route(flight, None)?,
-                false => refused.push(busy(flight.submission.token)),
+        for flight in flights {
+            let (kind, seats) = (flight.kind, self.seats.iter());
+            let waiting_bytes = usize::from(kind.is_bulk()) * self.turn.held_bytes();
+            if waiting_bytes + seats.map(|it| it.class_bytes(&flight)).sum::<usize>() >= CLASS_BYTES
+            {
+                refused.push(busy(flight.submission.token));
+            } else if kind.is_bulk() {
+                (self.turn.hold(flight))
+                    .into_iter()
+                    .for_each(|it| self.seats[0].add(it));
+            } else {
+                if !kind.is_urgent {
+                    (self.turn.hurry())
+                        .into_iter()
+                        .for_each(|it| self.seats[0].add(it));
+                }
+                self.route(flight, None)?;
             }
         }
+        // If it need not wait, it goes ahead of the client's next ping.
+        self.let_on(&mut Context::from_waker(Waker::noop()));
         self.seats.iter_mut().for_each(Seat::send_runs);
         if !refused.is_empty() {
             self.answer(refused);
@@ -216,15 +252,23 @@ impl Forwarder {
     /// behind backlog the node gives the pong, and the backlog waits in the outbox, where it can be passed.
     fn ping(&mut self, beat: Beat) -> Option<ClientMessage> {
         let is_passed_on = (self.seats.first_mut()).is_some_and(|home| home.pass_ping(&beat));
-        self.seats.iter_mut().for_each(Seat::nudge);
         if (self.seats.first()).is_some_and(|home| home.carrier.is_cut_off())
             && !self.carriers.has_fit(Lane::Bulk, None)
         {
             self.said.push_back(ServerMessage::CutOff(beat.clone()));
-        } else if is_passed_on {
-            self.answer(Vec::new());
+        } else {
+            self.remind(is_passed_on);
         }
         (!is_passed_on).then_some(ClientMessage::Ping(beat))
+    }
+
+    /// Has the client told that its runs only wait, by the nodes, or by the relay if it `must`.
+    fn remind(&mut self, must: bool) {
+        self.reminded = Instant::now();
+        self.seats.iter_mut().for_each(Seat::nudge);
+        if must || self.turn.is_waiting() {
+            self.answer(Vec::new());
+        }
     }
 
     /// Gives up a seat, and sends elsewhere all that it had unanswered.
@@ -244,6 +288,13 @@ impl Forwarder {
         Ok(())
     }
 
+    /// Sends the backlog that waited, if its turn has come.
+    fn let_on(&mut self, cx: &mut Context) {
+        let (flights, home) = (self.turn.poll(cx, self.credit), &mut self.seats[0]);
+        flights.into_iter().for_each(|flight| home.add(flight));
+        home.send_runs();
+    }
+
     /// Does all that needs no room in the client's socket.
     fn tend(&mut self, cx: &mut Context) -> Result<(), Problem> {
         if let Some(Poll::Ready(is_open)) = self.early.as_mut().map(|it| it.1.poll_unpin(cx)) {
@@ -258,6 +309,7 @@ impl Forwarder {
         while let Some(place) = self.seats.iter().position(|it| it.guest.is_lost()) {
             self.leave(place, None)?;
         }
+        self.let_on(cx);
         (self.seats.iter_mut()).for_each(|seat| seat.guest.poll_flush(cx));
         Ok(())
     }
@@ -297,6 +349,9 @@ impl Forwarder {
         match ServerMessage::decode(&bytes)? {
             Some(ServerMessage::Answers(answers)) => {
                 seat.answered(&answers.runs);
+                if place == 0 {
+                    self.turn.heard(!answers.runs.is_empty(), answers.credit);
+                }
                 if sets_credit || answers.credit == self.credit {
                     self.credit = answers.credit;
                     return Ok(Some(bytes));
@@ -336,6 +391,7 @@ impl Forwarder {
     fn fail(&mut self, problem: Problem) {
         count!("guests_sent_away");
         self.seats.clear();
+        self.turn = Turn::default();
         self.failure = Some(problem);
     }
 
@@ -377,7 +433,7 @@ impl Part for Forwarder {
 
     fn held_bytes(&self) -> usize {
         let seats_bytes: usize = self.seats.iter().map(Seat::held_bytes).sum();
-        seats_bytes + self.offers.size_bytes() + self.proofs.size_bytes()
+        seats_bytes + self.turn.held_bytes() + self.offers.size_bytes() + self.proofs.size_bytes()
     }
 }
 

@@ -40,8 +40,9 @@ impl Kind {
 pub(super) struct Flight {
     pub(super) submission: Submission,
     pub(super) kind: Kind,
+    pub(super) edits: usize,
+    pub(super) size_bytes: usize,
     epoch: Option<u32>,
-    size_bytes: usize,
 }
 
 impl Flight {
@@ -55,10 +56,11 @@ impl Flight {
             + (submission.conditions.as_ref()).map_or(0, |it| it.size_bytes());
         Self {
             kind: Kind {
-                group: outline.map(|(group, _)| group),
-                is_urgent: outline.is_some_and(|(_, is_urgent)| is_urgent),
+                group: outline.map(|(group, ..)| group),
+                is_urgent: outline.is_some_and(|(.., is_urgent)| is_urgent),
                 is_backlog: submission.backlog,
             },
+            edits: outline.map_or(0, |(_, edits, _)| edits),
             submission,
             epoch,
             size_bytes,
