@@ -64,6 +64,25 @@ and its gain in CPU is within the noise.
 
 Under the hot group's frames (the 1,000 servers above, at 600 edits a second) the storm's p99 was 607 ms before, and 990 and 403 after. That is the shortage described above, and guests do nothing for it.
 
+## Backlog that waits at the relay
+
+With guests alone, every returning server still left its first 64 edits in a node's lobby. Now only 256 of a relay's clients may have backlog at a node that has yet to serve them. We nearly left this out, as a second
+line before the node's own. It has three rules that the lobby taught: a group has at most 64 of the places, a sender whose runs wait for a crowd's pace gives up its place, and a member who writes goes at once.
+A place lasts 10 s at most, since a client that reads nothing would keep it.
+
+The same 2,000 servers write 320 live edits a second, and 1,209 of them return within 2 s with 198,000 edits. It is one build with a switch, run off, on, off, on.
+
+| | Off | On |
+|---|---|---|
+| Live verdict p99, ms | 397, 185 | 112, 87 |
+| The slowest drain, s | 8.5, 8.3 | 9.4, 8.6 |
+| The nodes' CPU, s | 44, 47 | 50, 48 |
+| The nodes' peak memory, MiB in all | 965, 1,099 | 1,093, 1,088 |
+
+We built it to save the nodes' memory, and at this size it saves none. Live edits gained, and we did not trace why. The drain may be a little longer. The numbers 256 and 64 were not tuned, and a storm of 8,000 was not run through relays.
+
+In its first version a ping that came in the same read as a backlog was answered by the relay, before the runs had left the line. One run of a test in twenty showed that.
+
 ## Found on the way
 
 - A client that gets frames never pings, and the node reminds a waiting sender only when it hears something. The old way upstream had pings of its own, which hid that. The first version of guests had none, so such a client would have sent its backlog again after a minute.
