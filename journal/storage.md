@@ -158,6 +158,27 @@ Loading one group through three 4-core nodes, with no compiler running, in thous
 Reading ahead took a third of a core to decode everything a second time, on nodes that had little to spare. We did not run it at 50 million,
 where cold reads are a fifth of the apply thread and it has more to win. None of the four keeps the rate level.
 
+### Where applying's time goes in a node
+
+In a storm with long commands, the apply thread took about a quarter of a node, and 5 to 6 µs for each edit. Of 1,823 samples of it, with call graphs:
+
+| Part | Share |
+|---|---|
+| The rules, and changing pages | 53% |
+| Of that, reading rows from the layers | 6% |
+| Of that, searching the sheaves | 4% |
+| Caching texts | 18% |
+| Opening runs, which hashes each edit again | 10% |
+| The log's blocks | 4% |
+| Sending the answers | 3% |
+
+We had hoped to redesign one large part, and there is none. Warming was tried again, since its searches of older sheaves had each taken an atomic step, which keeps misses from overlapping. With
+[no such step](experiments/storage/warm-the-cache-with-no-atomic-step.patch), applying took 0.99 cores over three nodes against 0.92 to 0.96 without warming. It stays out.
+
+One thing was waste. Every run asks whether its group has twins, and a memo that does not exist cost a hash and a look at every layer's filter each time. Absence is now cached like any row. That was not timed by itself.
+
+Followers that apply backlog later were not built. They would move at most a sixth of a storm's CPU to after it, and a follower that is behind can neither answer readers nor take over at once.
+
 ### Fifty million entries, on a cluster
 
 The limit that gave trouble is that the last million edits load at 70% of the first million's rate. An early run of the layers reached about

@@ -29,6 +29,8 @@ It costs the server's one `unsafe` call. An older kernel ignores the request.
 
 ## Resting
 
+[Ticks](ticks.md) have since replaced this.
+
 I had assumed that a busy node batches by itself. It does only at the stage where the queue stands. The relaying threads run *before* the apply
 thread, so they always find one message waiting, and short slices made that worse: with them and the lobby the storm took 34 and 36 s, against 25.
 
@@ -71,6 +73,24 @@ The allocator asked for them. On a virtual machine whose memory is backed on fir
 | None | 96 ms | 171 | 544–711 | 13.4–15.4 s |
 
 I expected to pay for that in processor time, and did not. Keeping freed memory for 10 s in place of 1 took the storm to 2,031 MiB, and was dropped.
+
+### Tried again, with other allocators
+
+A later storm spent 11% of its CPU in the allocator, and a trial had once gained 20% from huge pages. On this virtual machine, a chain of loads through 256 MiB took 297 ns a step with small pages, and
+182 with huge ones. But the first touch of a huge page mostly took 3 to 5 ms. So we also tried [touching 800 MiB at the start](experiments/storage/huge-pages.c), and never giving memory back, which is the best case.
+
+| Three nodes of two cores, with compilers on the other cores | CPU, s | Peak MiB |
+|---|---|---|
+| One group at 32,000 edits a second | 40.5 | 495 |
+| No memory is given back | 39.3 | 587 |
+| Huge pages | 41.4 | 726 |
+| Both | 41.5 | 747 |
+| A storm of 590,000 edits, twice | 84.3; 73.6 | 985; 960 |
+| Huge pages, touched at the start, twice | 73.4; 75.0 | 1,225; 1,249 |
+| A storm of 440,000 edits, with three settings of the ticks and caches | 52.0 to 57.1 | 569 to 592 |
+| With `jemalloc` | 52.5 | 532 |
+
+None gains more than two runs of one build differ by, and huge pages cost a quarter to a half more memory. The allocator seems to be only where a cold line is first touched. We changed nothing.
 
 ## Measured, and left
 

@@ -7,7 +7,7 @@
 //!
 //! Ticks are longer on few cores, where a commit takes a larger part of the node. In a large cluster
 //! each tick costs sends to many nodes, so there they are longer still while the node is *pressed*.
-//! `journal/threads.md` has the figures.
+//! `journal/ticks.md` has the figures.
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, UNIX_EPOCH};
