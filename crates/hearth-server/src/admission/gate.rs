@@ -239,7 +239,10 @@ impl<'a> Gate<'a> {
             Some(self.place(ticket, &catalog))
         };
         let placed = std::iter::from_fn(next).take(ROUND_RUNS).flatten();
-        fill_round(room_edits, placed)
+        let mut round = fill_round(room_edits, placed);
+        // An urgent run gains nothing by leading its round, and may need one that was sent before it.
+        round.sort_by_key(|(_, ticket)| ticket.arrived);
+        round
     }
 
     /// Takes a command's worth from one pile after another, until there are enough runs to check together.
