@@ -3,31 +3,37 @@
 //! Backlog is checked, replicated and applied by the same threads as live edits, so no priority can hold
 //! it back once it is let in. It is therefore paid for with time in which the node's cores were idle. The
 //! more it uses, the less is earned, so some is always left, whatever an edit costs on this machine. The
-//! idle time of calm is known before a storm begins, and so there is nothing to learn.
+//! price follows how late live edits are at that moment, between fixed bounds, so there is nothing to learn.
 //!
-//! A thin network or a slow disk leaves the cores idle. It shows only in live edits that are late, and
-//! while they are, backlog keeps to its least share, and views and patient handshakes rest.
+//! A thin network or a slow disk leaves the cores idle. It shows only in live edits that are very late,
+//! and while they are, backlog keeps to its least share, and views and patient handshakes rest.
+//! `journal/classes.md` has the figures.
 
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-/// The idle time that pays for one edit of a backlog, on all its replicas.
-const EDIT_US: f64 = 50.0;
-/// This part of the cores' time counts as idle, however busy they are.
-const LEAST_SHARE: f64 = 0.05;
-/// What can be saved up, for each core.
-const SAVED_US: f64 = 6_000.0;
+/// The idle time that pays for one edit of a backlog while live edits are on time, and at most.
+const EDIT_US: f64 = 5.0;
+const DEAREST_EDIT_US: f64 = 100.0;
+/// The price has doubled when live edits are this late, and grows with the square of that.
+const DOUBLING_MS: f64 = 5.0;
+/// The edits that each core earns in a second, however busy it is.
+const LEAST_EDITS_S: f64 = 1_000.0;
+/// The edits that each core can save up.
+const SAVED_EDITS: f64 = 400.0;
 /// Retractions count as backlog and never wait. Without this bound, a storm's would shut out the rest.
-const MOST_DEBT_US: f64 = 20_000.0;
+const MOST_DEBT_EDITS: f64 = 512.0;
 /// The system adds up other threads' time only about this often.
 const READING: Duration = Duration::from_millis(4);
-/// Idle time is averaged over about this long, or backlog would come in bursts.
+/// Idle time and lateness are averaged over about this long, or backlog would come in bursts.
 const MEMORY: Duration = Duration::from_millis(60);
+/// Lateness is averaged over at most about this many answers.
+const ANSWERS: f64 = 16.0;
 /// Backlog is free once no live edit has been applied for this long.
 const LULL: Duration = Duration::from_secs(1);
-/// Live edits are late once the replicas need this much longer than usual.
+/// Live edits are very late once the replicas need this much longer than usual.
 const LATE: Duration = Duration::from_millis(50);
 /// A rest is this part of their lateness, up to a limit.
 const REST_PART: u32 = 16;
@@ -41,12 +47,12 @@ struct Ledger {
     /// How many have lately been idle.
     idle_cores: f64,
     /// What backlog may spend. It may overdraw once.
-    credit_us: f64,
+    credit_edits: f64,
     /// When the processor time was last read, and what it was.
     reading: (Instant, Duration),
     /// When a live edit was last applied.
     live: Option<Instant>,
-    /// How late live edits have lately been, and until when that counts.
+    /// How late live edits have lately been, and when that was last seen.
     late: (Duration, Instant),
 }
 
@@ -82,9 +88,9 @@ impl Spare {
         self.0.lock().note_lateness(late, Instant::now());
     }
 
-    /// How long to pause after a view or a patient handshake, if live edits are late.
+    /// How long to pause after a view or a patient handshake, if live edits are very late.
     pub(crate) fn rest(&self) -> Option<Duration> {
-        let late = self.0.lock().lateness(Instant::now())?;
+        let late = self.0.lock().great_lateness(Instant::now())?;
         Some((late / REST_PART).min(LONGEST_REST))
     }
 }
@@ -94,7 +100,7 @@ impl Ledger {
         Self {
             cores,
             idle_cores: 0.0,
-            credit_us: 0.0,
+            credit_edits: 0.0,
             reading: (now, used),
             live: None,
             late: (Duration::ZERO, now),
@@ -102,7 +108,7 @@ impl Ledger {
     }
 
     fn allows(&mut self, now: Instant, used: impl FnOnce() -> Duration) -> bool {
-        let is_late = self.lateness(now).is_some();
+        let is_late = self.great_lateness(now).is_some();
         let (then, used_then) = self.reading;
         if now - then >= READING {
             self.reading = (now, used());
@@ -113,25 +119,43 @@ impl Ledger {
             );
             self.idle_cores += (idle_cores - self.idle_cores) * weight.min(1.0);
             let earning_cores = if is_late { 0.0 } else { self.idle_cores };
-            let earned_us = earning_cores.max(LEAST_SHARE * self.cores) * span.as_micros() as f64;
-            self.credit_us = (self.credit_us + earned_us).min(self.cores * SAVED_US);
+            let edits_s =
+                (earning_cores * 1e6 / self.price_us(now)).max(LEAST_EDITS_S * self.cores);
+            let credit_edits = self.credit_edits + edits_s * span.as_secs_f64();
+            self.credit_edits = credit_edits.min(SAVED_EDITS * self.cores);
         }
-        self.credit_us > 0.0 || !is_late && self.live.is_none_or(|at| now - at > LULL)
+        self.credit_edits > 0.0 || !is_late && self.live.is_none_or(|at| now - at > LULL)
+    }
+
+    fn price_us(&self, now: Instant) -> f64 {
+        let (late, seen) = self.late;
+        let late_ms = if now - seen < LULL {
+            late.as_secs_f64() * 1e3
+        } else {
+            0.0
+        };
+        (EDIT_US * (1.0 + (late_ms / DOUBLING_MS).powi(2))).min(DEAREST_EDIT_US)
     }
 
     fn charge(&mut self, edits: usize) {
-        self.credit_us = (self.credit_us - EDIT_US * edits as f64).max(-MOST_DEBT_US);
+        self.credit_edits = (self.credit_edits - edits as f64).max(-MOST_DEBT_EDITS);
+    }
+
+    fn note_lateness(&mut self, late: Duration, now: Instant) {
+        let (mean, seen) = self.late;
+        let weight = (now - seen)
+            .div_duration_f64(MEMORY)
+            .clamp(1.0 / ANSWERS, 1.0);
+        self.late = (
+            mean.mul_f64(1.0 - weight) + late.min(LULL).mul_f64(weight),
+            now,
+        );
     }
 
     /// It counts for as long as it took, since answers that are very late are also far apart.
-    fn note_lateness(&mut self, late: Duration, now: Instant) {
-        let mean = (7 * self.late.0 + late) / 8;
-        self.late = (mean, now + mean.min(LULL));
-    }
-
-    fn lateness(&self, now: Instant) -> Option<Duration> {
-        let (late, until) = self.late;
-        (late > LATE && now < until).then_some(late)
+    fn great_lateness(&self, now: Instant) -> Option<Duration> {
+        let (late, seen) = self.late;
+        (late > LATE && now < seen + late).then_some(late)
     }
 }
 
@@ -164,12 +188,19 @@ mod tests {
     }
 
     #[test]
-    fn backlog_takes_a_good_part_of_what_live_work_leaves_and_never_all() {
-        for (live_cores, cost_us) in [(0.5, EDIT_US), (2.5, EDIT_US), (1.0, 2.0 * EDIT_US)] {
-            let part = taken(live_cores, Duration::ZERO, cost_us) / (CORES - live_cores);
+    fn backlog_takes_less_of_what_live_work_leaves_the_later_that_is_and_never_all() {
+        for (live_cores, cost_us) in [(0.5, 30.0), (2.5, 30.0), (1.0, 60.0)] {
+            let part = |late_ms| {
+                taken(live_cores, Duration::from_millis(late_ms), cost_us) / (CORES - live_cores)
+            };
+            let parts = [0, 10, 40].map(part);
+            let expected = [0.8..0.99, 0.5..0.8, 0.2..0.45];
             assert!(
-                (0.4..0.9).contains(&part),
-                "{live_cores}, {cost_us}: {part}"
+                parts
+                    .iter()
+                    .zip(expected)
+                    .all(|(part, it)| it.contains(part)),
+                "{parts:?}"
             );
         }
     }
@@ -177,8 +208,11 @@ mod tests {
     #[test]
     fn backlog_keeps_its_least_share_however_busy_or_late_live_work_is() {
         for (live_cores, late) in [(CORES, Duration::ZERO), (0.0, Duration::from_secs(5))] {
-            let share = taken(live_cores, late, EDIT_US) / CORES;
-            assert!((share - LEAST_SHARE).abs() < 0.005, "{share}");
+            let edits_s = taken(live_cores, late, 1.0) * 1e6 / CORES;
+            assert!(
+                (0.95..1.05).contains(&(edits_s / LEAST_EDITS_S)),
+                "{edits_s}"
+            );
         }
     }
 
