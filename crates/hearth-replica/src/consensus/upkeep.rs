@@ -100,6 +100,17 @@ impl Consensus {
         self.is_crawling() && peers.all.keys().any(is_fit) || peers.are_all_far_off(now_ms)
     }
 
+    /// The longest round trip to a peer that is present. It includes what is queued on the link, and no disk.
+    pub fn longest_trip_ms(&self) -> u64 {
+        let trips = self
+            .host
+            .peers
+            .all
+            .keys()
+            .map(|peer| self.host.trip_ms(*peer));
+        trips.flatten().max().unwrap_or(0)
+    }
+
     /// Whether the disk is short of room, or has stopped taking the log, commands or a checkpoint.
     /// The node may then follow its leaders, but is no part of any majority to count on.
     pub fn is_held_up(&self) -> bool {

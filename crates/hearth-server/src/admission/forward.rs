@@ -8,6 +8,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
@@ -272,7 +273,9 @@ impl<'a> Forwarder<'a> {
             Fate::Applied(answers, queued, added, intake) => {
                 Shipped::note(&mut batch.tickets, from, intake);
                 let late = self.delays.lateness(from, now - batch.made, now);
-                self.windows[tempo as usize].note_answer(late, queued, now);
+                let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
+                let curable = tempo.curable(late, trip);
+                self.windows[tempo as usize].note_answer(curable, queued, now);
                 if tempo == Tempo::Live {
                     self.note_late(late);
                     self.undecided.note_decided();

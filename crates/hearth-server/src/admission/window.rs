@@ -13,6 +13,8 @@
 
 use std::time::{Duration, Instant};
 
+use super::ticket::Tempo;
+
 /// The least that keeps the apply threads' batches long.
 const MIN_EDITS: usize = 512;
 /// The least of all.
@@ -25,6 +27,18 @@ const QUEUE_TARGET: Duration = Duration::from_millis(8);
 const DELAY_TARGET: Duration = Duration::from_millis(120);
 /// The least time between two changes.
 const PERIOD: Duration = Duration::from_millis(25);
+
+impl Tempo {
+    /// The part of an answer's lateness that this tempo's window shrinks for, when the links between
+    /// nodes have a round `trip`. A slow disk or an election is no quicker for fewer live edits, which
+    /// would only wait at the gate as well. So for those only a queue on the links counts.
+    pub(super) fn curable(self, late: Duration, trip: Duration) -> Duration {
+        match self {
+            Self::Live => late.min(trip),
+            Self::Backlog => late,
+        }
+    }
+}
 
 pub(super) struct Window {
     pub(super) edits: usize,
@@ -149,6 +163,21 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn a_stalling_disk_closes_only_the_backlogs_window_and_a_full_link_both() {
+        let (late, quick) = (Duration::from_millis(400), Duration::from_millis(100));
+        let is_closed = |tempo: Tempo, trip| {
+            let start = Instant::now();
+            let mut window = Window::new(start);
+            (1..=4).for_each(|it| {
+                window.note_answer(tempo.curable(late, trip), Duration::ZERO, start + late * it)
+            });
+            window.edits < MIN_EDITS
+        };
+        assert!(!is_closed(Tempo::Live, quick));
+        assert!(is_closed(Tempo::Backlog, quick) && is_closed(Tempo::Live, late));
     }
 
     #[test]

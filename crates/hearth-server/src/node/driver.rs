@@ -222,6 +222,7 @@ impl Driver {
         let output = self.consensus.poll(now_ms);
         self.keep_time();
         (self.node.is_slow).store(self.consensus.is_slower_than_others(), Relaxed);
+        (self.node.trip_ms).store(self.consensus.longest_trip_ms(), Relaxed);
         // A send to a thread fails only if that has failed, and so is stopping the node.
         if let Some(job) = output.job {
             self.jobs.send(job).ok();

@@ -42,7 +42,7 @@ pub(crate) mod upgrade;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use driver::Input;
 pub(crate) use folder::Folder;
@@ -128,6 +128,8 @@ pub struct Node {
     pub(crate) spare: Arc<Spare>,
     /// Whether it keeps freezing while another node does not.
     pub(crate) is_slow: AtomicBool,
+    /// The longest round trip to another node, with what is queued on the link.
+    pub(crate) trip_ms: AtomicU64,
     /// The time by a majority's clocks.
     pub(crate) clock: clock::Clock,
     inputs: mpsc::UnboundedSender<Input>,

@@ -101,6 +101,7 @@ impl Opened {
             pressure: Pressure::default(),
             spare: Arc::default(),
             is_slow: false.into(),
+            trip_ms: 0.into(),
             clock: Default::default(),
             inputs: sender,
             orders: Arc::new(orders),
