@@ -22,3 +22,5 @@ does not shrink with the round. At 125 frames a second the relays sent half of w
 
 The middle row is within the noise of the first, so nothing was changed. On this machine the relays and the tool's readers have no cores to spend on delay. The next step is a cheaper send, or
 frames whose length follows the relay's measured load, and not another constant.
+
+[Walkers](walkers.md) took both steps.

@@ -9,7 +9,7 @@ The hot group's backlog also crept: it was the last 90 s of a drain of 136 s.
 ## How it was measured
 
 `experiments/sends/half-day.toml` is the worst day with one relay, its 2,500 readers, nodes of two cores, and a backlog of 56,000 entries for the hot group alone. It ran on 20 cores of a 32-core
-AMD EPYC (Zen 5), whose other cores were compiling, with over 100 threads waiting. That makes a cache miss dear, and a send took three times its floor. Each row is one run.
+AMD EPYC (Zen 5), whose other cores were compiling, with over 100 threads waiting. That makes a cache miss dear, and a send took three times its floor. Each row is one run. The runs with tasks were 8 s longer, on 17 cores.
 
 ## The design
 
@@ -87,8 +87,8 @@ the age of the reader's own frame, which is never too low, and lateness from the
 The last row is the tool's gain. The timed views were the first to fall behind, at 1.5 µs an entry each, and as a twelfth of the readers they could not outvote the rest. With 5,000 readers, a threshold of 45 ms in place of 25
 raised p99 from 91 to 459. There the backlog ran at about 3,500 entries a second, held by a tool that had 12 cores, while the walkers' time did not change. At that pace the worst day's drain would take 75 s.
 
-A tenth of a backlog's texts are replaced or retracted by entries of the same frame. The tool gave every such frame to each unsampled client, to notice the lack and forget it. It now passes on only what is still lacking at the frame's end,
-and the lacks that were noticed fell from 450,000 a second to 70,000.
+Many of a backlog's texts are replaced or retracted by entries of the same frame. The tool gave every such frame to each unsampled client, to notice the lack and forget it. It now passes on only what is still lacking at the frame's end,
+and the lacks that were noticed fell from 450,000 a second to 70,000. That was measured together with the shorter frames.
 
 ## The whole day, on a slower machine
 
