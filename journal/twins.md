@@ -31,6 +31,15 @@ since the bar may come from a rejected edit. It already did so for a void post.
 - **The log's blocks** write a channel's id once, and a revision's post once for both the edit and the entry. An edit that used the other name would have been read back with the wrong id, and a signature that no longer held. Those are now kept whole.
 - **The personal server** files a record under the post that its edit names, and is asked for it under the twin. It now looks under the other saved sendings, and a retraction erases them all.
 
+## What a review found
+
+Crafted copies by another author, of another kind or with another text got nobody's post retracted, revised or unhidden. Three things around the rule were wrong:
+
+- **A retraction erased the record of a post that still stood.** The personal server took any two saved sendings for twins. But a host of 981eb36 saves both copies as posts, and so does any host if an earlier personal server made the copy.
+  A member who retracted the duplicate lost the text of the other. A void post is never attested, so two that are attested in one epoch are no twins. Nor are two that do not name one first sending.
+- **A post that named its channel by the other id passed the leader's check for a bad block,** and would have held up its shard. The check now looks the name up, in groups that have such a block.
+- **A seal that waited for an invite's revocation did not see one by the other name,** and so stayed until its moderator was back.
+
 ## Wrong guesses
 
 We first let a twin outrank the author's abandonment, so that a hiding would follow a stranded post to its copy. But the personal server sends the abandoned post and its copy at about the same time, so the verdict

@@ -38,6 +38,7 @@ pub use self::memo::{Memo, MemoKey};
 pub use self::memory::MemoryLedger;
 pub use self::returning::ranking::{Past, PastOf, SINCE_RULES as RANKING_SINCE_RULES};
 pub use self::returning::tightened::Needless;
+pub use self::returning::twins::Twin;
 pub use self::terms::{RULES_VERSION, Terms, Upgrades};
 pub use self::turns::ORDER_SINCE_RULES;
 use crate::{

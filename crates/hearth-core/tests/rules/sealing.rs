@@ -25,7 +25,7 @@ impl Host {
         self.core().seal.as_deref()
     }
 
-    fn awaited(&self) -> Vec<Did> {
+    pub(crate) fn awaited(&self) -> Vec<Did> {
         let all = self.seal().into_iter().flat_map(|it| &it.awaited);
         all.map(|it| it.did).collect()
     }
@@ -71,7 +71,7 @@ impl Host {
         self.keep("node", end);
     }
 
-    fn claim(&mut self, name: &str, closing: &Kept, closes: Closes) -> Answer {
+    pub(crate) fn claim(&mut self, name: &str, closing: &Kept, closes: Closes) -> Answer {
         let (epoch, edit, closes) = (self.trust().epoch, closing.written.id, closes.into());
         self.attempt(
             name,

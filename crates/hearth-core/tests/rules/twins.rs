@@ -4,6 +4,7 @@ use hearth_core::*;
 
 use crate::losses::{Host, Kept};
 use crate::returning::{invite, join_by};
+use crate::sealing::is_sealed;
 use crate::stage::*;
 use crate::turns::copy;
 
@@ -326,4 +327,121 @@ fn nobody_gets_anothers_channel_by_claiming_to_send_it_again() {
         take_all_back(&mut host, &mut all);
         assert_eq!(host.core().channels.len(), 3);
     }
+}
+
+/// A copy of `first` by `name` that does something else.
+fn crafted(host: &Host, name: &str, first: EditId, action: Action) -> Kept {
+    let edit = Edit {
+        created_us: host.now_ms * 1000,
+        nonce: Nonce::of_copies(first),
+        after: Some(first),
+        action,
+    };
+    let (device, group) = (device(name), host.group);
+    let draft = device.draft(group, &edit).unwrap();
+    let run = device.seal(group, [&draft].into_iter());
+    unproved(Written { id: draft.id, run })
+}
+
+#[test]
+fn nobody_gets_anothers_post_retracted_or_revised_by_claiming_to_send_it_again() {
+    for order in [[0, 1, 2, 3], [1, 2, 3, 0], [3, 1, 0, 2], [0, 3, 1, 2]] {
+        let mut host = Host::new();
+        let action = host.post();
+        let victim = host.draft("ann", action.clone());
+        let mut claim = crafted(&host, "bob", victim.written.id, action);
+        assert!(host.take_back(&mut claim));
+        let post = claim.written.id;
+        let revision = host.keep("bob", revise(post, post));
+        let retraction = host.keep("bob", Action::Retract { post });
+        host.restore();
+        let post = victim.written.id;
+        let mut all = [victim, claim, revision, retraction];
+        for place in order {
+            host.submit(&mut all[place]);
+        }
+        let mark = host.mark(post);
+        assert!(mark.retracted.is_none() && mark.revision.is_none());
+    }
+}
+
+#[test]
+fn a_copy_of_another_kind_takes_no_name() {
+    let mut host = Host::new();
+    let action = host.post();
+    let mut lost = host.keep("owner", action);
+    let post = lost.written.id;
+    let mut hiding = host.keep("mod", Action::Hide { post, on: true });
+    host.restore();
+    let mut channel = crafted(&host, "owner", post, news(&host));
+    for kept in [&mut channel, &mut lost, &mut hiding] {
+        assert!(host.take_back(kept));
+    }
+    assert_eq!(host.mark(post).hidden, Some(host.head()));
+}
+
+#[test]
+fn a_hiding_follows_a_post_to_a_twin_with_another_text_in_another_channel() {
+    let mut host = Host::new();
+    let elsewhere = news(&host);
+    let elsewhere = host.keep("owner", elsewhere).written.id;
+    host.back_up();
+    let action = host.post();
+    let mut lost = host.keep("ann", action);
+    let post = lost.written.id;
+    let mut hiding = host.keep("mod", Action::Hide { post, on: true });
+    host.restore();
+    let mut twin = crafted(&host, "ann", post, post_in(elsewhere));
+    assert!(host.take_back(&mut twin) && !host.take_back(&mut lost));
+    assert!(host.take_back(&mut hiding));
+    assert_eq!(host.mark(twin.written.id).hidden, Some(host.head()));
+}
+
+#[test]
+fn a_seal_knows_a_revoked_invite_by_both_names() {
+    let mut host = Host::new();
+    let mut lost = invite(&mut host, 5, 3_600_000);
+    let invite = lost.written.id;
+    let revocation = host.keep("mod", Action::RevokeInvite { invite });
+    host.restore();
+    let mut twin = unproved(copy(&host, "owner", &lost.written));
+    assert!(host.take_back(&mut twin));
+    host.audit();
+    host.back_up();
+    host.restore_sealed();
+    assert!(!host.take_back(&mut lost));
+    host.claim("mod", &revocation, Closes::Invite { invite });
+    host.report_moderators();
+    for name in [&lost, &twin] {
+        let join = join_by(&host, name, "zed");
+        assert!(is_sealed(host.attempt("zed", join)));
+    }
+    let invite = twin.written.id;
+    host.keep("owner", Action::RevokeInvite { invite });
+    assert!(host.seal().is_none(), "it waits for what is so already");
+}
+
+#[test]
+fn a_seal_waits_for_the_holders_of_a_role_that_was_given_power_by_its_other_name() {
+    let mut host = Host::new();
+    let spec = role("helpers", 5, &[Permission::Pin]);
+    let mut lost = host.keep("owner", Action::CreateRole { spec });
+    let change = Action::ChangeRole {
+        role: lost.written.id,
+        replaces: lost.written.id,
+        spec: role("helpers", 5, &[Permission::Ban]),
+    };
+    let mut change = host.keep("owner", change);
+    host.restore();
+    let mut twin = unproved(copy(&host, "owner", &lost.written));
+    assert!(host.take_back(&mut twin));
+    let (role, member, on) = (twin.written.id, did("ann"), true);
+    host.keep("owner", Action::AssignRole { role, member, on });
+    host.audit();
+    host.back_up();
+    host.restore_sealed();
+    assert!(!host.take_back(&mut lost));
+    assert!(!host.awaited().contains(&member));
+    host.take_back(&mut change);
+    assert!(host.awaited().contains(&member));
 }

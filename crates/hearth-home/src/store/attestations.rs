@@ -164,6 +164,15 @@ pub(crate) fn says_saved(db: &Connection, id: EditId) -> Result<bool, Error> {
     Ok(db.prepare_cached(sql)?.exists([id.0])?)
 }
 
+/// Whether two edits are attested as saved in one epoch. A post that is void is not attested.
+pub(crate) fn stood_together(db: &Connection, one: EditId, other: EditId) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM attested AS a, attested AS b
+               WHERE a.id = ? AND b.id = ? AND a.saved AND b.saved
+                   AND (a.first_epoch IN (b.first_epoch, b.last_epoch)
+                       OR a.last_epoch IN (b.first_epoch, b.last_epoch))";
+    Ok(db.prepare_cached(sql)?.exists([one.0, other.0])?)
+}
+
 #[cfg(test)]
 mod tests {
     use hearth_core::{Attested, FORMAT_VERSION, SecretKey};

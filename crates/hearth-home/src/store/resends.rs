@@ -124,6 +124,9 @@ pub(super) fn copies(db: &Connection, uri: &PostUri) -> Result<Vec<PostUri>, Err
 
 /// The other sendings of a saved post that have been saved too, which takes a loss. The host makes one
 /// post of them all, under the id of whichever it had first.
+///
+/// Earlier releases can make two posts: a host that knows no copies, or a copy that does not name its
+/// first sending. Each of those stands by itself.
 pub(super) fn twins(db: &Connection, uri: &PostUri) -> Result<Vec<PostUri>, Error> {
     let is_saved = |it: &Stored| matches!(it.fate, Fate::Decided(Verdict::Saved(_)));
     let post = edits::get(db, uri.post)?.filter(|it| it.author == uri.owner && is_saved(it));
@@ -135,13 +138,14 @@ pub(super) fn twins(db: &Connection, uri: &PostUri) -> Result<Vec<PostUri>, Erro
         others.extend(with_nonce(db, &uri.owner, post.edit.nonce)?);
         others.extend(edits::get(db, first)?.filter(|it| it.author == uri.owner));
     }
+    let first = |it: &Stored| it.edit.first_sending().unwrap_or(it.id());
+    others.retain(|it| it.id() != uri.post && is_post(it) && first(it) == first(&post));
     let mut twins = Vec::new();
-    for other in others
-        .iter()
-        .filter(|it| it.id() != uri.post && is_post(it))
-    {
-        let was_saved = is_saved(other) || attestations::says_saved(db, other.id())?;
-        twins.extend(other.uri().filter(|_| was_saved));
+    for other in others {
+        let was_saved = is_saved(&other) || attestations::says_saved(db, other.id())?;
+        if was_saved && !attestations::stood_together(db, other.id(), uri.post)? {
+            twins.extend(other.uri());
+        }
     }
     Ok(twins)
 }
@@ -238,4 +242,98 @@ pub(crate) fn obey_retractions(db: &Connection, stored: &Stored) -> Result<(), E
 
 fn is_post(stored: &Stored) -> bool {
     matches!(stored.edit.action, Action::Post { .. })
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::wire::call::{Body, BodyRef};
+    use hearth_core::{
+        Attestation, Attested, Blob, Content, Device, Edit, FORMAT_VERSION, SecretKey, Signed,
+    };
+
+    use super::*;
+    use crate::store::Database;
+
+    const GROUP: GroupId = GroupId([1; 20]);
+
+    /// Stores a post with its record, and with the proof that it was saved in `epoch`.
+    fn saved(db: &Connection, nonce: Nonce, after: Option<EditId>, epoch: u32) -> BodyRef {
+        let (key, bytes) = (SecretKey::from_seed(&[1; 32]), Blob::from(b"text".to_vec()));
+        let (device, content) = (Device::root(key.clone()), Content::of(&bytes));
+        let action = Action::Post {
+            channel: EditId([2; 28]),
+            content,
+            parent: None,
+        };
+        let edit = Edit {
+            created_us: 1 + edits::select(db, "", ()).unwrap().len() as u64,
+            nonce,
+            after,
+            action,
+        };
+        let draft = device.draft(Some(GROUP), &edit).unwrap();
+        let (run, verdict) = (
+            device.seal(Some(GROUP), [&draft].into_iter()),
+            Verdict::Saved(edit.created_us),
+        );
+        let stored = Stored::open(run, Fate::Decided(verdict)).unwrap();
+        edits::put(db, &stored).unwrap();
+        let (uri, uncached) = (stored.uri().unwrap(), false);
+        let body = Body {
+            uri,
+            bytes,
+            uncached,
+        };
+        records::put(db, GROUP, &body).unwrap();
+        let proof = Attestation {
+            v: FORMAT_VERSION,
+            group: GROUP,
+            epoch,
+            base: None,
+            origins: Vec::new(),
+            edits: vec![Attested {
+                id: draft.id,
+                verdict,
+                time_ms: 1,
+            }],
+        };
+        attestations::put(db, &Signed::new(&proof, &key), true).unwrap();
+        let cid = content.cid;
+        BodyRef { uri, cid }
+    }
+
+    /// Whether the record of one of two saved copies outlasts the other's retraction. The first was
+    /// saved in epoch 1.
+    async fn outlasts_the_other(names_the_first: bool, epoch: u32) -> bool {
+        let folder = tempfile::tempdir().unwrap();
+        let db = Database::open(&folder.path().join("home.db")).unwrap();
+        let is_kept = db.write(move |db| {
+            let first = EditId([3; 28]);
+            let after = names_the_first.then_some(first);
+            let kept = saved(db, Nonce::of_copies(first), after, 1);
+            let retracted = saved(db, Nonce::of_copies(first), after, epoch);
+            records::retract(db, GROUP, &retracted.uri)?;
+            Ok(records::get(db, GROUP, &kept)?.is_some())
+        });
+        is_kept.await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_retraction_erases_a_twin_and_not_a_duplicate_that_an_earlier_host_has_saved() {
+        assert!(!outlasts_the_other(true, 2).await);
+        assert!(outlasts_the_other(true, 1).await);
+    }
+
+    #[tokio::test]
+    async fn nor_the_post_that_an_earlier_personal_server_has_sent_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let db = Database::open(&folder.path().join("home.db")).unwrap();
+        let is_kept = db.write(|db| {
+            let first = saved(db, Nonce([0; 8]), None, 1);
+            let copy = saved(db, Nonce::of_copies(first.uri.post), None, 2);
+            records::retract(db, GROUP, &first.uri)?;
+            Ok(records::get(db, GROUP, &copy)?.is_some())
+        });
+        assert_eq!(is_kept.await, Ok(true));
+    }
 }

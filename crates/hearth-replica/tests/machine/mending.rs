@@ -1,7 +1,12 @@
 //! Bad blocks are mended from any copy that has them, or carried over if none has.
 
+use hearth_core::format::admitted::wrap;
 use hearth_core::rules::MemoryLedger;
 use hearth_core::wire::call::GetPages;
+use hearth_core::{
+    Action, Attestation, Attested, Blob, Content, Edit, EditId, FORMAT_VERSION, Nonce, Precedent,
+    Run, Verdict,
+};
 use hearth_replica::consensus::{Report, Task};
 use hearth_replica::machine::{Command, Mending};
 
@@ -150,6 +155,63 @@ fn dead_ends_are_known_after_a_start_and_a_snapshot_and_end_with_their_block() {
         assert_eq!(mend(&node, &sound, false), 0);
         assert!(node.machine.dead_ends(SHARD).is_none() && node.files(".holes").is_empty());
     }
+}
+
+/// The one edit of `run`, changed.
+fn rewritten(run: &[u8], change: impl FnOnce(&mut Edit)) -> (EditId, Blob) {
+    let mut open = Run::open(run).unwrap();
+    let (_, mut edit) = open.edits.swap_remove(0);
+    change(&mut edit);
+    open.run.edits = vec![Blob::of(&edit)];
+    let run = Blob::of(&open.run);
+    (Run::open(&run).unwrap().edits[0].0, run)
+}
+
+#[test]
+fn a_post_that_knows_its_channel_by_another_name_meets_the_same_dead_end() {
+    let (model, node, behind) = ahead_and_behind(1);
+    let log = file(&node, ".blocks");
+    flip(&*log, log.size_bytes().unwrap() - 1);
+    assert_eq!(mend(&node, &behind, true), 1);
+    let dead_ends = node.machine.dead_ends(SHARD).unwrap();
+    let (mut index, mut stopped) = (2 * node.applied as u64, 0);
+    for run in Command::decode(&model.commands[0].0).unwrap().runs() {
+        let made = Run::open_admitted(run).unwrap();
+        let (twin, Action::CreateChannel { .. }) = (made.edits[0].0, &made.edits[0].1.action)
+        else {
+            continue;
+        };
+        let (name, lost) = rewritten(run, |it| {
+            (it.after, it.nonce) = (Some(twin), Nonce::of_copies(twin));
+        });
+        let proof = Attestation {
+            v: FORMAT_VERSION,
+            group: made.group,
+            epoch: 1,
+            base: None,
+            origins: Vec::new(),
+            edits: vec![Attested {
+                id: name,
+                verdict: Verdict::Saved(9),
+                time_ms: 1,
+            }],
+        };
+        let lost = wrap(&lost, Precedent::of(made.group, name, &[proof]));
+        index += 1;
+        node.apply(index, Command::encode(1_000, 0, true, [&lost[..]]));
+        let [by_twin, by_name] = [twin, name].map(|channel| {
+            let action = Action::Post {
+                channel,
+                content: Content::of(b"text"),
+                parent: None,
+            };
+            let (_, post) = rewritten(run, |it| it.action = action);
+            dead_ends.stop(&post, |group| node.machine.group(SHARD, group).ok())
+        });
+        assert_eq!(by_name, by_twin);
+        stopped += usize::from(by_twin);
+    }
+    assert!(stopped > 0);
 }
 
 #[test]

@@ -15,7 +15,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use hearth_core::page::PAGE_ROWS;
-use hearth_core::rules::{Barred, Decided};
+use hearth_core::rules::{Barred, Decided, Twin};
 use hearth_core::{Action, Edit, EditId, GroupId, OpenRun, PageKey, Run};
 
 use super::bad_rows::BadRows;
@@ -46,10 +46,16 @@ impl DeadEnds {
     pub fn stop(&self, run: &[u8], open: impl Fn(GroupId) -> Option<GroupReader>) -> bool {
         Run::open_admitted(run).is_ok_and(|run| {
             let has = |end| self.in_log.contains(&(run.group, end));
+            let is_shut = |channel| {
+                has(DeadEnd::PostsTo(channel))
+                    || run.precedent.is_some() && has(DeadEnd::ReturningPostsTo(channel))
+            };
+            let next = self.in_log.range((run.group, DeadEnd::EveryEdit)..).next();
+            let has_any = next.is_some_and(|it| it.0 == run.group);
+            let twin_of = |id| open(run.group)?.memo(&Twin(id)).ok()?;
             let is_stopped = |(id, edit): &(EditId, Edit)| match edit.action {
                 Action::Post { channel, .. }
-                    if has(DeadEnd::PostsTo(channel))
-                        || run.precedent.is_some() && has(DeadEnd::ReturningPostsTo(channel)) =>
+                    if has_any && (is_shut(channel) || twin_of(channel).is_some_and(is_shut)) =>
                 {
                     !open(run.group).is_some_and(|it| is_settled(&it, &run, *id).unwrap_or(false))
                 }

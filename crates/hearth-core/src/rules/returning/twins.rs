@@ -18,7 +18,7 @@ use crate::{Action, Did, Edit, EditId, Effect, Entry, PageKey, Precedent};
 
 /// Names the twin of an edit.
 #[derive(Serialize)]
-struct Twin(EditId);
+pub struct Twin(pub EditId);
 
 impl Memo for Twin {
     const KIND: &str = "twin";

@@ -5,7 +5,7 @@
 
 use super::{LineageOf, is_unlisted, lineage, state};
 use crate::page::{Awaited, Claimed, PAGE_ROWS, Role, SealStep};
-use crate::rules::{Barred, Decided, Ledger, Memo, reset, returning};
+use crate::rules::{Barred, Decided, Ledger, Memo, Twin, reset, returning};
 use crate::{
     Action, Class, Closes, Did, Entry, NamedClosing, OpenRun, Page, PageKey, Permission, Place,
     Precedent, RoleSpec, Standing, limits,
@@ -95,18 +95,26 @@ pub fn after_run<L: Ledger>(
     };
     let (after, needs_more) = (seal.after, seal.more && seal.awaited.is_empty());
     let author = run.run.author;
-    let shut = Vec::from_iter((run.edits.iter()).filter_map(|(_, it)| it.action.closes(author)));
+    let (missing, claimed) = (seal.missing.clone(), seal.claimed.clone());
+    let mut awaited = seal.awaited.clone();
+    let mut shut =
+        Vec::from_iter((run.edits.iter()).filter_map(|(_, it)| it.action.closes(author)));
+    // An invite with two names can be ended by either, and the run may have given it the second.
+    let listed = missing.iter().chain(claimed.iter().map(|it| &it.closing));
+    for closes in Vec::from_iter(listed.map(|it| it.closes).chain(shut.iter().copied())) {
+        if let Closes::Invite { invite } = closes
+            && let Some(twin) = Twin(invite).get(ledger)?
+        {
+            shut.extend([closes, Closes::Invite { invite: twin }]);
+        }
+    }
     let is_touched = |closes: &Closes| shut.iter().any(|it| it.shares_subject(closes));
     let lists = |action: &Action| matches!(action, Action::Recall { .. } | Action::Claim { .. });
     let is_listing = run.edits.iter().any(|(_, it)| lists(&it.action));
     let may_be_met = |it: &NamedClosing| {
         is_listing || is_touched(&it.closes) || run.edits.iter().any(|(id, _)| *id == it.id)
     };
-    let (missing, claimed) = (seal.missing.clone(), seal.claimed.clone());
-    let awaited =
-        Vec::from_iter(seal.awaited.iter().copied().filter(|it| {
-            (it.key).is_some_and(|key| is_touched(&Closes::Key { did: it.did, key }))
-        }));
+    awaited.retain(|it| (it.key).is_some_and(|key| is_touched(&Closes::Key { did: it.did, key })));
     if needs_more {
         let devices = closers(ledger)?;
         let step = wait_for(ledger, Place { epoch, seq: after }, devices, true)?;
