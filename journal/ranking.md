@@ -79,4 +79,8 @@ That costs one read for each such group, and only on a host that has had a loss.
 
 In 71164 a join by a lost invite came behind a lost post, and was still listed as waiting after 86 s. Our first guess was that it waited 45 s for each of the two in turn.
 Then 8 of the next 144 seeds, from 92001, ended with an edit that was overdue. In seven of them the checker said that it had waited for longer than the whole seed had run: 85 s of a run of 60 s, for example. It timed that wait by the wall's clock,
-which jumped ahead on that virtual machine, while the servers wait by a steady one. The checker now uses a steady clock too, with the same limits. We have not shown that this was also the cause in 71164.
+which jumped ahead on that virtual machine, while the servers wait by a steady one. The checker now uses a steady clock too, with the same limits. That did not explain 71164.
+
+Seed 93016 failed in the same way by the steady clock, and its record bore out the first guess. A reaction to a lost post was written behind a removal and a join by a lost invite. It was not parked for its post until those
+were listed as lost, and its own 45 s began only then. A story of that order listed the three as lost after 46, 47 and 92 s, with one device or with two.
+An edit that must keep behind a lost one is now listed at once, whatever else it lacks. The record of 71164 was not kept, so we cannot show that this covers it.

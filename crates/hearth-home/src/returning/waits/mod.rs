@@ -400,7 +400,13 @@ impl Waits {
             (name == awaited || missing.contains(&name)) && self.is_blocked(name, local)
         };
         match (facts.names.iter().find(is_lacking), ahead) {
-            (Some(&(name, _)), _) => self.block(now, id, Awaited::Edit(name), ahead),
+            (Some(&(name, _)), _) => {
+                self.block(now, id, Awaited::Edit(name), ahead);
+                // The client may have held it back for all the time that the other has waited.
+                if ahead.is_some_and(|it| self.waits_in_vain(it)) {
+                    self.strand(id);
+                }
+            }
             (None, Some(ahead)) if ahead != before => {
                 self.park(now, id, Awaited::Edit(ahead), Cause::Passed);
             }
@@ -464,12 +470,17 @@ impl Waits {
             self.wake(now, key);
         } else if self.waiters.get(&id).is_none_or(|it| it.is_stranded) {
             // What waits for an edit of this server's is lost only once that is, and need not wait anew.
-            let ahead = (self.waiters.get(&id)).and_then(|it| self.queues.get(&(group, it.queue?)));
-            if ahead.is_some_and(|it| it.is_lost) {
+            if self.waits_in_vain(id) {
                 self.queues.entry(key).and_modify(|it| it.is_lost = true);
             }
             self.is_missing(now, key);
         }
+    }
+
+    /// Whether an edit is parked for something that has been missing for too long.
+    fn waits_in_vain(&self, id: EditId) -> bool {
+        let queue = (self.waiters.get(&id)).and_then(|it| self.queues.get(&(it.pair.0, it.queue?)));
+        queue.is_some_and(|it| it.is_lost)
     }
 
     fn keys_of(&self, group: GroupId) -> impl Iterator<Item = Key> {

@@ -369,3 +369,19 @@ fn an_edit_that_is_first_sent_behind_a_lost_one_does_not_wait_a_second_time() {
     scene.run(MINUTE / 12);
     assert_eq!(scene.stranded, [0, 1, 2].into());
 }
+
+#[test]
+fn an_edit_that_was_held_behind_a_lost_join_does_not_wait_anew_for_its_own_lost_post() {
+    let mut scene = Scene::new([Some(FOREIGN), None, Some(FOREIGN + 1)]);
+    scene.begins_with_join = true;
+    scene.client.remove(&2);
+    scene.run(MINUTE);
+    assert_eq!(scene.stranded, [0, 1].into());
+    scene.client.insert(2, false);
+    scene.run(Duration::from_secs(2));
+    assert_eq!(scene.stranded, [0, 1, 2].into());
+
+    scene.saved.extend([FOREIGN, FOREIGN + 1]);
+    scene.run(MINUTE);
+    assert_eq!(scene.order, [0, 1, 2]);
+}
