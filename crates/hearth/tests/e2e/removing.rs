@@ -1,7 +1,8 @@
 //! The secrets of a node that is removed are erased, or else replaced.
 
 use std::fs;
-use std::path::PathBuf;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 
@@ -19,6 +20,13 @@ fn join(dev: &mut Dev) -> PathBuf {
     ]);
     assert_eq!(ran.code, 0, "{ran:?}");
     folder.join("credentials")
+}
+
+fn start_fourth(dev: &mut Dev, credentials: &Path) {
+    let config = credentials.with_file_name("config.toml");
+    let mut start = std::process::Command::new(HEARTH);
+    start.args(["server", "--config"]).arg(config);
+    dev.keep_running("node-4", &mut start);
 }
 
 fn look(dev: &Dev, node: &str, path: &str) -> Value {
@@ -73,10 +81,7 @@ fn a_node_that_is_removed_while_it_runs_erases_them_and_nothing_is_replaced() {
     let credentials = join(&mut dev);
     let serial = look(&dev, "node-1", "/status")["serial"].take();
     dev.order("node-1", &["drain", "4", "--no-wait"]);
-    let config = credentials.with_file_name("config.toml");
-    let mut start = std::process::Command::new(HEARTH);
-    start.args(["server", "--config"]).arg(config);
-    dev.keep_running("node-4", &mut start);
+    start_fourth(&mut dev, &credentials);
     eventually("it is up", || {
         let node = &look(&dev, "node-1", "/cluster")["nodes"][3];
         node["node"] == 4 && node["awayS"].is_null()
@@ -163,4 +168,40 @@ fn after_a_recovery_no_stolen_token_is_valid_and_the_operator_chooses_whether_th
             look(&dev, node, "/status")["leastSerial"].as_u64() > serial.as_u64()
         });
     }
+}
+
+#[test]
+fn the_operator_chooses_too_if_the_node_goes_away_while_it_is_being_emptied() {
+    let mut dev = Dev::start();
+    dev.order("node-1", &["recover", "--accept-loss"]);
+    let credentials = join(&mut dev);
+    start_fourth(&mut dev, &credentials);
+    eventually("it has a shard", || {
+        look(&dev, "node-1", "/cluster")["nodes"][3]["shards"].as_u64() > Some(0)
+    });
+    let (stolen, serial) = (
+        steal_token(&dev),
+        look(&dev, "node-1", "/status")["serial"].take(),
+    );
+    let config = format!("--config={}", dev.config("node-1").display());
+    let mut removal = Cli::new(dev.dir()).command(&["cluster", "remove", "4", &config]);
+    let mut removal = removal.spawn().unwrap();
+    let mut said = BufReader::new(removal.stdout.take().unwrap()).lines();
+    assert!(said.next().unwrap().unwrap().contains("shard(s) left"));
+    dev.kill("node-4");
+    let said = String::from_iter(said.map(Result::unwrap));
+    assert!(said.contains("Node 4 is removed"), "{said}");
+    let ended = removal.wait_with_output().unwrap();
+    let refusal = String::from_utf8_lossy(&ended.stderr);
+    assert!(
+        !ended.status.success() && refusal.contains("--replace-key"),
+        "{ended:?}"
+    );
+    assert_eq!(look(&dev, "node-1", "/status")["serial"], serial);
+
+    dev.order("node-1", &["remove", "4", "--replace-key"]);
+    assert_refused(&dev, &stolen);
+    eventually("it disowns the old key", || {
+        look(&dev, "node-1", "/status")["leastSerial"].as_u64() > serial.as_u64()
+    });
 }
