@@ -14,5 +14,8 @@
   Only the first and last proof of an edit are kept, so a provisional one may not take the place of either.
 - **Options that lost:** Demanding a newer key with the epoch would shut out a recovery that keeps its key. Yielding to any greeting would let a host that went back in time talk her out of the proof that halts it.
   Yielding only to a lower epoch misses the thief who guesses the next one: after a real restore she would keep his `saved` for edits that were lost.
+- **The third fix:** A review forged receipts of the true epoch, which needs no view. The member's server kept the thief's `saved` after the key was replaced, so her post was never sent.
+  It already asked the host about every verdict under a new key, and passed over those that the host lacked. It now sends them again. A proof by the present key is left alone, since that halts a host which went back in time.
+  A forged rejection with no proof of this epoch stays, since it looks like a true one that a restore lost. She sees it, and can send the edit again.
 - **Still true:** Until the operator replaces the key, its thief can halt the host, by this way or directly.
 - **Tests:** those in `e2e/cut_off.rs`.

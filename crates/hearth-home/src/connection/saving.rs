@@ -48,6 +48,8 @@ pub(crate) enum Note {
     NewEpoch(Option<u32>),
     /// The host is in this epoch, and what a peer showed of later ones was forged.
     FalseEpoch(u32),
+    /// The host has never given the verdict that a peer showed for this edit.
+    FalseVerdict(GroupId, Did, EditId),
     /// The host signs with a new key.
     NewKey,
     Settled(EditId, Fate),
@@ -322,6 +324,10 @@ impl Batch {
                 &Note::FalseEpoch(real) => {
                     false_epochs::forget(db, real)?;
                     sending.push(Sending::Show(attestations::newest(db)?));
+                }
+                &Note::FalseVerdict(group, author, id) => {
+                    false_epochs::reopen(db, id)?;
+                    sending.push(Sending::Return(group, author, id));
                 }
                 Note::NewKey => attestations::renew(db).and_then(|()| closings::renew(db))?,
                 &Note::Overruled(id, seq) => {

@@ -6,7 +6,7 @@
 //! A revoked device's edit that has failed here may still be saved, by that device or a witness. No sync
 //! tells of that, and a view need not show it, so the host is asked about those edits again and again.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use crate::Error;
 use crate::connection::{Link, Note};
 use crate::home::{Home, now_us};
 use crate::store::edits::Fate;
-use crate::store::{attestations, closings};
+use crate::store::{attestations, closings, false_epochs};
 
 /// How long to leave a group whose call failed, and how often to look for one.
 pub(crate) const PAUSE: Duration = Duration::from_secs(2);
@@ -184,7 +184,11 @@ impl Home {
     }
 
     async fn attest(&self, group: GroupId, author: Did, ids: Vec<EditId>) -> Result<(), Error> {
-        self.look_up(group, author, ids.clone(), |link, found| {
+        let asked = ids.clone();
+        let suspects = self.db.read(move |db| false_epochs::suspects(db, &asked));
+        let mut suspects = BTreeSet::from_iter(suspects.await?);
+        let asking = self.ask_about(group, author, ids.clone(), |link, found| {
+            found.iter().for_each(|it| _ = suspects.remove(&it.id));
             // What was refused here, or rejected before a loss, may have been saved by another way.
             let saved = found
                 .iter()
@@ -194,11 +198,14 @@ impl Home {
                 (link.notes).push(Note::Settled(it.id, Fate::Decided(it.verdict)));
             }
             link.notes.push(Note::Checked(ids));
-        })
-        .await?;
+        });
+        let ((), report) = asking.await?;
         {
-            // A peer's frame may have overtaken the reply.
             let link = &mut *self.link.lock();
+            // Without a `report`, the host may only have declined to answer.
+            let forged = suspects.into_iter().filter(|_| report.is_some());
+            (link.notes).extend(forged.map(|id| Note::FalseVerdict(group, author, id)));
+            // A peer's frame may have overtaken the reply.
             link.notes.extend(link.shown.drain(..).map(Note::Shown));
         }
         self.save(false).await

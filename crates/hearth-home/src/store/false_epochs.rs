@@ -1,8 +1,9 @@
-//! Undoing what a peer's forged epoch has left on disk.
+//! Undoing what a peer's forged epoch or receipts have left on disk.
 
+use hearth_core::{EditId, Signed};
 use rusqlite::Connection;
 
-use super::execute;
+use super::{attestations, execute, returning, settings};
 use crate::Error;
 
 /// Drops all that is said to be of an epoch after the `real` one. Saved edits are then to be put in
@@ -27,4 +28,30 @@ pub(crate) fn forget(db: &Connection, real: u32) -> Result<(), Error> {
         execute(db, sql, [])?;
     }
     Ok(())
+}
+
+/// Those of these edits whose verdict is a forgery if the host has none. A proof by the present key
+/// would show that the host has gone back in time instead, and an earlier epoch's rejection may be lost.
+pub(crate) fn suspects(db: &Connection, ids: &[EditId]) -> Result<Vec<EditId>, Error> {
+    let (host, mut suspects) = (settings::host(db)?, Vec::new());
+    let sql = "SELECT 1 FROM edits WHERE id = ?1 AND (seq IS NOT NULL OR reason IS NOT NULL
+               AND NOT dismissed AND EXISTS (SELECT 1 FROM attested WHERE id = ?1 AND first_epoch = ?2))";
+    for &id in ids {
+        let is_outdated = |(_, it): &(_, Signed<_>)| it.serial() < host.serial;
+        if db.prepare_cached(sql)?.exists((id.0, host.epoch))?
+            && attestations::of(db, id)?.iter().all(is_outdated)
+        {
+            suspects.push(id);
+        }
+    }
+    Ok(suspects)
+}
+
+/// Takes back an edit's forged verdict and proof, and has it sent again.
+pub(crate) fn reopen(db: &Connection, id: EditId) -> Result<(), Error> {
+    let sql = "DELETE FROM attested WHERE id = ? AND first_epoch = ?";
+    execute(db, sql, (id.0, settings::host(db)?.epoch))?;
+    let sql = "UPDATE edits SET seq = NULL, reason = NULL, cause = NULL, hearsay = 0 WHERE id = ?";
+    execute(db, sql, [id.0])?;
+    returning::add(db, id)
 }

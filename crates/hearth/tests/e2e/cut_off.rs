@@ -11,9 +11,13 @@ use serde_json::Value;
 use crate::harness::{Cli, Dev, Fields, MockPeer, Question, eventually};
 use crate::host_keys::{attested_serial, key_of, replace_key};
 
-/// A receipt of epoch 9, with its attestation.
-fn forge(group: GroupId, id: EditId, verdict: Verdict, key: &SigningKey) -> Signed<Receipt> {
-    let (v, epoch, time_ms) = (FORMAT_VERSION, 9, 1);
+/// A receipt with its attestation.
+fn forge(
+    (group, epoch): (GroupId, u32),
+    (id, verdict): (EditId, Verdict),
+    key: &SigningKey,
+) -> Signed<Receipt> {
+    let (v, time_ms) = (FORMAT_VERSION, 1);
     let attestation = Attestation {
         v,
         group,
@@ -42,22 +46,22 @@ fn forge(group: GroupId, id: EditId, verdict: Verdict, key: &SigningKey) -> Sign
 
 /// Has `peer` show `member` its view as one of epoch 9, under `key`. Returns whether that was taken.
 fn tell_of_an_epoch(member: &Cli, peer: &Cli, name: &str, key: &SigningKey) -> bool {
-    tell_of_verdicts(member, peer, name, key, &[])
+    tell_of_verdicts(member, peer, name, (9, key), &[])
 }
 
-/// The same, and gives these verdicts when it is asked for them.
+/// The same for any epoch, and gives these verdicts when it is asked for them.
 fn tell_of_verdicts(
     member: &Cli,
     peer: &Cli,
     name: &str,
-    key: &SigningKey,
+    (epoch, key): (u32, &SigningKey),
     verdicts: &[(EditId, Verdict)],
 ) -> bool {
     let (group, mut is_asked) = (name.parse().unwrap(), false);
     let mut honest = MockPeer::dial(peer, &member.root(), &[group]).unwrap();
     let mut view: View = honest.ask(Question::View { group });
     let mut header = view.header.unverified().unwrap();
-    header.epoch = 9;
+    header.epoch = epoch;
     view.header = Signed::new(&header, key);
     let liar = MockPeer::dial(member, &peer.device(), &[group]).unwrap();
     liar.serve(|liar, question| match question {
@@ -75,12 +79,12 @@ fn tell_of_verdicts(
         Question::Verdicts { ids, .. } => {
             let asked = verdicts.iter().filter(|(id, _)| ids.contains(id));
             liar.send(&Vec::from_iter(
-                asked.map(|it| forge(group, it.0, it.1, key)),
+                asked.map(|it| forge((group, epoch), *it, key)),
             ))
         }
         _ => liar.send(&Vec::<Blob>::new()),
     });
-    assert!(is_asked);
+    assert!(is_asked || epoch == 1);
     let mut asker = MockPeer::dial(member, &peer.device(), &[group]).unwrap();
     let batch: Batch = asker.ask(Question::Items {
         group,
@@ -214,7 +218,13 @@ fn the_verdicts_of_a_false_epoch_go_with_it_and_cost_no_edit_or_proof() {
         (ids[2], rejected),
     ];
     eventually("the forged verdicts are believed", || {
-        assert!(tell_of_verdicts(&member, &peer, group, &stolen, &verdicts));
+        assert!(tell_of_verdicts(
+            &member,
+            &peer,
+            group,
+            (9, &stolen),
+            &verdicts
+        ));
         member.edit(&new[0])["seq"] == 71 && member.edit(&new[1])["status"] == "rejected"
     });
 
@@ -232,6 +242,32 @@ fn the_verdicts_of_a_false_epoch_go_with_it_and_cost_no_edit_or_proof() {
                 .all(|it| member.edit(it)["seq"].as_u64().is_some_and(|seq| seq < 70))
     });
     assert_eq!(member.texts(group), ["old", "one", "two"]);
+}
+
+#[test]
+fn so_do_verdicts_that_were_forged_for_the_true_epoch() {
+    let mut dev = Dev::start();
+    let stolen = key_of(&dev, "node-1");
+    let (member, peer, ref group) = behind_a_peer(&mut dev);
+    let new = ["one", "two"].map(|text| member.queue(&["post", group, "general", text]));
+    let [one, two] = new.each_ref().map(|it| it.text("id").parse().unwrap());
+    let rejected = Verdict::Rejected(Rejection {
+        reason: Reason::Banned,
+        cause: None,
+    });
+    let verdicts = [(one, Verdict::Saved(71)), (two, rejected)];
+    eventually("the forged verdicts are believed", || {
+        tell_of_verdicts(&member, &peer, group, (1, &stolen), &verdicts);
+        member.edit(&new[0])["seq"] == 71 && member.edit(&new[1])["status"] == "rejected"
+    });
+
+    dev.kill("home-b");
+    replace_key(&dev);
+    dev.go_online("home-a");
+    eventually("the host has given its own", || {
+        (new.iter()).all(|it| member.edit(it)["seq"].as_u64().is_some_and(|seq| seq < 70))
+    });
+    assert_eq!(member.texts(group), ["seen", "one", "two"]);
 }
 
 #[test]
