@@ -75,6 +75,9 @@ For 30 days after a disaster `remove` at first replaced only the token, and warn
 That left a stolen key valid by default. We then asked whether vouching lets the key always be replaced, and it does not. A vouched post is checked as a new one, so it is lost if its author was banned or its channel closed since.
 To accept it unchecked would let a banned member who holds the stolen key post at will, with the same bytes. Only the operator knows where the disk is, so the command now refuses until they have chosen.
 
+A review found that argument true only of our design, in which all nodes share one key and a proof has one signature. With a key for each node and two signatures on a proof, one stolen disk would void no proof.
+Neither that nor a key that is renewed and erased as time passes has been built or timed.
+
 **A wrong guess about the token.** It first had no version of its own, and the authority's copy of the key left it out. A review replaced both while node 1 was down, and recovered from node 1 alone. `recover` gave it the newest key,
 so it never asked for more, and took the stolen token for good. A token now has its own date and the newer one wins, whatever the key. The date begins with the key's serial, so a thief cannot post one that nothing outranks.
 `remove --no-wait` had also skipped the replacement without a word. Both are tested in `removing.rs`.

@@ -83,4 +83,4 @@ which jumped ahead on that virtual machine, while the servers wait by a steady o
 
 Seed 93016 failed in the same way by the steady clock, and its record bore out the first guess. A reaction to a lost post was written behind a removal and a join by a lost invite. It was not parked for its post until those
 were listed as lost, and its own 45 s began only then. A story of that order listed the three as lost after 46, 47 and 92 s, with one device or with two.
-An edit that must keep behind a lost one is now listed at once, whatever else it lacks. The record of 71164 was not kept, so we cannot show that this covers it.
+An edit that must keep behind a lost one is now listed at once, whatever else it lacks. That story now takes 47 s, and one in the order of 71164 takes 46 s. The record of that seed was not kept, so we cannot show that this covers it.
