@@ -6,7 +6,7 @@
 //! A revoked device's edit that has failed here may still be saved, by that device or a witness. No sync
 //! tells of that, and a view need not show it, so the host is asked about those edits again and again.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -186,9 +186,14 @@ impl Home {
     async fn attest(&self, group: GroupId, author: Did, ids: Vec<EditId>) -> Result<(), Error> {
         let asked = ids.clone();
         let suspects = self.db.read(move |db| false_epochs::suspects(db, &asked));
-        let mut suspects = BTreeSet::from_iter(suspects.await?);
+        let mut suspects = suspects.await?;
         let asking = self.ask_about(group, author, ids.clone(), |link, found| {
-            found.iter().for_each(|it| _ = suspects.remove(&it.id));
+            for it in &found {
+                let seq = suspects.get(&it.id).and_then(|it| it.seq);
+                if seq.is_none_or(|seq| it.verdict == Verdict::Saved(seq)) {
+                    suspects.remove(&it.id);
+                }
+            }
             // What was refused here, or rejected before a loss, may have been saved by another way.
             let saved = found
                 .iter()
@@ -202,8 +207,11 @@ impl Home {
         let ((), report) = asking.await?;
         {
             let link = &mut *self.link.lock();
-            // Without a `report`, the host may only have declined to answer.
-            let forged = suspects.into_iter().filter(|_| report.is_some());
+            // Without a `report`, the host may only have declined to answer. A proof by the present key
+            // shows that it has gone back in time.
+            let present = link.client().greeted_serial();
+            suspects.retain(|_, it| report.is_some() && it.serial < present);
+            let forged = suspects.into_keys();
             (link.notes).extend(forged.map(|id| Note::FalseVerdict(group, author, id)));
             // A peer's frame may have overtaken the reply.
             link.notes.extend(link.shown.drain(..).map(Note::Shown));

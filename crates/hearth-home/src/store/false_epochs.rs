@@ -1,9 +1,11 @@
 //! Undoing what a peer's forged epoch or receipts have left on disk.
 
-use hearth_core::{EditId, Signed};
+use std::collections::BTreeMap;
+
+use hearth_core::{EditId, Seq};
 use rusqlite::Connection;
 
-use super::{attestations, execute, returning, settings};
+use super::{attestations, execute, returning, rows, settings};
 use crate::Error;
 
 /// Drops all that is said to be of an epoch after the `real` one. Saved edits are then to be put in
@@ -30,18 +32,27 @@ pub(crate) fn forget(db: &Connection, real: u32) -> Result<(), Error> {
     Ok(())
 }
 
-/// Those of these edits whose verdict is a forgery if the host has none. A proof by the present key
-/// would show that the host has gone back in time instead, and an earlier epoch's rejection may be lost.
-pub(crate) fn suspects(db: &Connection, ids: &[EditId]) -> Result<Vec<EditId>, Error> {
-    let (host, mut suspects) = (settings::host(db)?, Vec::new());
-    let sql = "SELECT 1 FROM edits WHERE id = ?1 AND (seq IS NOT NULL OR reason IS NOT NULL
+/// A verdict that is a forgery if the host does not bear it out.
+pub(crate) struct Suspect {
+    /// Its number, unless it is a rejection.
+    pub(crate) seq: Option<Seq>,
+    /// The serial of the newest key that has attested it.
+    pub(crate) serial: Option<u32>,
+}
+
+/// Those of these edits that are saved, or were rejected in this epoch. An earlier rejection may be lost.
+pub(crate) fn suspects(
+    db: &Connection,
+    ids: &[EditId],
+) -> Result<BTreeMap<EditId, Suspect>, Error> {
+    let (epoch, mut suspects) = (settings::host(db)?.epoch, BTreeMap::new());
+    let sql = "SELECT seq FROM edits WHERE id = ?1 AND (seq IS NOT NULL OR reason IS NOT NULL
                AND NOT dismissed AND EXISTS (SELECT 1 FROM attested WHERE id = ?1 AND first_epoch = ?2))";
     for &id in ids {
-        let is_outdated = |(_, it): &(_, Signed<_>)| it.serial() < host.serial;
-        if db.prepare_cached(sql)?.exists((id.0, host.epoch))?
-            && attestations::of(db, id)?.iter().all(is_outdated)
-        {
-            suspects.push(id);
+        if let Some(seq) = rows(db, sql, (id.0, epoch), |row| Ok(row.get(0)?))?.pop() {
+            let proofs = attestations::of(db, id)?;
+            let serial = proofs.iter().map(|(_, it)| it.serial()).max();
+            suspects.insert(id, Suspect { seq, serial });
         }
     }
     Ok(suspects)

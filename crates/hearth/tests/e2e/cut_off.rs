@@ -58,18 +58,21 @@ fn tell_of_verdicts(
     verdicts: &[(EditId, Verdict)],
 ) -> bool {
     let (group, mut is_asked) = (name.parse().unwrap(), false);
-    let mut honest = MockPeer::dial(peer, &member.root(), &[group]).unwrap();
-    let mut view: View = honest.ask(Question::View { group });
-    let mut header = view.header.unverified().unwrap();
-    header.epoch = epoch;
-    view.header = Signed::new(&header, key);
+    let view = (epoch > 1).then(|| {
+        let mut honest = MockPeer::dial(peer, &member.root(), &[group]).unwrap();
+        let mut view: View = honest.ask(Question::View { group });
+        let mut header = view.header.unverified().unwrap();
+        header.epoch = epoch;
+        view.header = Signed::new(&header, key);
+        view
+    });
     let liar = MockPeer::dial(member, &peer.device(), &[group]).unwrap();
     liar.serve(|liar, question| match question {
         Question::Ranges { ranges, .. } => {
             liar.send(&Blob::from(Index::default().answer(&ranges).unwrap()))
         }
         Question::Items { .. } => liar.send(&Batch {
-            epoch: Some(header.epoch),
+            epoch: Some(epoch),
             ..Batch::default()
         }),
         Question::View { .. } => {
@@ -92,7 +95,7 @@ fn tell_of_verdicts(
         bare: true,
         public: false,
     });
-    batch.epoch == Some(header.epoch)
+    batch.epoch == Some(epoch)
 }
 
 /// A member who is cut off, and a peer whom they added, with their group.
@@ -246,10 +249,25 @@ fn the_verdicts_of_a_false_epoch_go_with_it_and_cost_no_edit_or_proof() {
 
 #[test]
 fn so_do_verdicts_that_were_forged_for_the_true_epoch() {
+    forge_verdicts_of_the_true_epoch(false);
+}
+
+#[test]
+fn and_so_they_do_if_a_carrier_has_delivered_those_edits() {
+    forge_verdicts_of_the_true_epoch(true);
+}
+
+fn forge_verdicts_of_the_true_epoch(is_carried: bool) {
     let mut dev = Dev::start();
     let stolen = key_of(&dev, "node-1");
     let (member, peer, ref group) = behind_a_peer(&mut dev);
+    peer.texts(group);
+    dev.go_offline("home-b");
     let new = ["one", "two"].map(|text| member.queue(&["post", group, "general", text]));
+    eventually("the peer carries both", || {
+        member.run(&["peer", "sync"]);
+        peer.carrying() == 2
+    });
     let [one, two] = new.each_ref().map(|it| it.text("id").parse().unwrap());
     let rejected = Verdict::Rejected(Rejection {
         reason: Reason::Banned,
@@ -261,9 +279,14 @@ fn so_do_verdicts_that_were_forged_for_the_true_epoch() {
         member.edit(&new[0])["seq"] == 71 && member.edit(&new[1])["status"] == "rejected"
     });
 
+    dev.kill("home-a");
+    if is_carried {
+        dev.go_online("home-b");
+        eventually("they are delivered", || peer.texts(group).len() == 3);
+    }
     dev.kill("home-b");
     replace_key(&dev);
-    dev.go_online("home-a");
+    dev.restart("home-a");
     eventually("the host has given its own", || {
         (new.iter()).all(|it| member.edit(it)["seq"].as_u64().is_some_and(|seq| seq < 70))
     });
