@@ -194,6 +194,7 @@ that the excuses are wide enough when much is lost; only a product that passes c
 | With the carrier's wider hold too | 52001 to 52200 | 52174, [a late proof](bugs/first-edit-has-no-proof.md) |
 | With that fixed too | 53001 to 53200 | None. The bug of 51154 was fixed later. |
 | With [the new ranking](ranking.md), twelve at a time on four cores | 71001 to 71200 | 71140, a report that did not come within 25 s. 71164, a join that was pending for 86 s. Neither cause is proved. No seed needed the excuse of an unproved copy. |
+| At 5aa2bf7c, four at a time on a machine that was full of builds | 93001 to 93200 | 93016, [an edit that waited twice](ranking.md#two-seeds-that-failed), which was then fixed. |
 
 Seed 33118 of an earlier batch left a member's view stale. Its record was not kept, but it fits the wrong check of seeds 50028 and 50036.
 
