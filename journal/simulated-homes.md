@@ -39,6 +39,8 @@ group when it is back. The simulated server is of the second kind, which costs t
 
 ## Views of busy groups
 
+This was removed once real servers came to [set busy groups aside](attention.md).
+
 A full view cost about 4 µs for each entry, so 340 followers of 4,000 edits a second, most of them timed, put two workers 7 s behind. A server that is not timed
 now drops its view of a busy group. It still receives every byte and asks for missing bodies. Dropping it in every group would lose the page checks, which
 in a quiet group can outweigh the frames. The planner names the groups that will be busy, because waiting to see it puts the work of full views into the first timed seconds.
