@@ -56,6 +56,26 @@ The test of a lost retraction failed twice and then passed. A server unfollowed 
 and the new one began after the retraction. The summary then had a gap, and nobody witnessed it. We found that by reading, after first suspecting the witness's code.
 Unfollowing later would have mended that one case. A change of node leaves the same gap, so a feed that is opened for summaries now reads its last 4,096 entries first.
 
+## What it gained
+
+Each figure is one run of a release build, on eight or nine cores of a busy machine. The later build also has that day's changes to feeds and relays.
+Polls and summaries were built together, but the idle run has no busy group and the hot run has one group, so each shows one of them.
+
+| Run | Before | After | Limit |
+|---|---|---|---|
+| A real server in the hot group, nobody looking, over 30 s: bytes from the host | 583 kB/s | 732 B/s | 3 kB/s |
+| Its share of a core | 22% | 0.3% | 1% |
+| Its writes, which storing views in parts also cut | 47 MB/s | 21 kB/s | 50 kB/s |
+| `hearth read` of 50 posts there, on loopback: the first, and the next | | 59 ms with 413 kB, and 38 ms | 100 ms |
+| 6,000 idle servers: nodes and relay together, for each | 250 to 290 µs a second | 70 to 90 | 20 |
+| Their memory, for each | 139 KiB | 113 KiB | 40 |
+| What such a server receives, at p90 | 226 B/s | 67 B/s | |
+
+The idle figures divide all of the host's cost by 6,000, so they include what 300 feeds and three nodes cost with no reader. Before the change, 600 servers cost half of what 6,000 did.
+We did not profile what remains. The likeliest part is each feed's probe in each round, which is up to 600 a second here.
+
+A phone's delay was not measured: the load tool does not time a reader whose line is limited.
+
 ## Bodies on a thin line
 
 A call asked for up to 128 bodies, whatever their size, and a reply counts only when it is whole. With 25 kB texts on 256 kbit/s, and connections that a balancer cut after 30 s, none ever arrived.
@@ -66,4 +86,5 @@ A call now stops at 64 KiB, and a view brings at most 256 KiB of bodies. The las
 - A member with notifications on, or a server with peers, still takes the hot group whole. The first needs senders to name whom they mention, and the second needs a summary to name others' bans.
 - An open tab wakes every busy group of its member, and all channels of each.
 - A gap longer than the digest costs a sweep from the member's oldest post. A call that lists a member's retractions in a range would make that cheap.
+- The load tool's writers do not open the group that they write to, and its servers witness nothing. Real ones do both.
 - A relay confirms each feed by a probe of its own. One poll for each upstream link would make its cost independent of the number of groups.
