@@ -1,5 +1,7 @@
 # One budget for work that can wait
 
+This budget has since been replaced by [lines by class](classes.md).
+
 ## The problem
 
 On nodes of one core the storm collapsed the host, and on separate machines it did so with four. Handshakes, first views and backlog each had a limit of their own, or none. Each limit was
