@@ -87,6 +87,7 @@ In its first version a ping that came in the same read as a backlog was answered
 
 - A client that gets frames never pings, and the node reminds a waiting sender only when it hears something. The old way upstream had pings of its own, which hid that. The first version of guests had none, so such a client would have sent its backlog again after a minute.
 - A guest that a node has refused must stay until the relay has heard. Otherwise its next message makes a new guest, whose runs pass the earlier ones.
+- On a starved machine, the test of a relay on a thin line failed once: clients were sent away while a long reply came on another link. We take it that the guests' links were starved for their 3 s. They now last up to 21 s while the upstream is heard on any link. The failure was not reproduced, so the cure is not proved.
 - Readers left a relay because it passed on a node's list of nodes. It no longer does, so a client that knows one relay has nowhere to go while that is down. The better cure is for a client to return to the addresses that it was given.
 - A follower on a slow line confirmed every probe, only late, so no relay left it. It now says `#slow`, by the rule by which a leader gives way.
 

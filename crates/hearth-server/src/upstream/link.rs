@@ -42,6 +42,8 @@ const BUSY_PROBE_WAITS: u32 = 3;
 const UNANSWERED_PAUSE_MS: u32 = 2_000;
 /// An upstream that says nothing for this long is given up.
 const SILENCE: Duration = Duration::from_secs(3);
+/// How many times as long a link with guests may be silent while the upstream is heard on another.
+const CROWDED_SILENCES: u32 = 7;
 /// How long a node may take to begin a reply. Fetching bodies from their owners is the slowest.
 const CALL_WAIT: Duration = Duration::from_secs(20);
 
@@ -365,7 +367,7 @@ async fn run(
         }
     };
     let read = async {
-        while let Some(message) = ear.within(SILENCE, stream.next()).await? {
+        while let Some(message) = unless_silent(lane, &ear, &vigil, stream.next()).await? {
             ear.rest();
             let message = message?;
             if message.is_binary()
@@ -393,6 +395,24 @@ async fn run(
     };
 }
 
+/// On a thin line, one link's long reply can starve the others. Ending one with guests would send
+/// all its clients away, and their calls with them.
+async fn unless_silent<T>(
+    lane: Lane,
+    ear: &Ear,
+    vigil: &Vigil,
+    next: impl Future<Output = T>,
+) -> std::io::Result<T> {
+    let (mut next, has_guests) = (pin!(next), matches!(lane, Lane::Live | Lane::Bulk));
+    for _ in 1..CROWDED_SILENCES {
+        match ear.within(SILENCE, &mut next).await {
+            Err(_) if has_guests && vigil.heard.lock().elapsed() < SILENCE / 2 => {}
+            done => return done,
+        }
+    }
+    ear.within(SILENCE, next).await
+}
+
 /// Has the upstream pinged, and shunned while it is silent. Silence is counted in beats, so a process
 /// that is held up itself blames nobody.
 async fn watch(
@@ -410,6 +430,7 @@ async fn watch(
         if lane == Lane::Bulk {
             // Its pings stand behind backlog, so their delay says nothing of the server.
         } else if ear.take_bytes() > 0 {
+            *vigil.heard.lock() = Instant::now();
             vigil.heard_after(std::mem::take(&mut silence));
             is_pinged = false;
         } else if is_pinged {

@@ -28,6 +28,8 @@ pub(super) struct Vigil {
     /// When it last failed, or answered that it could not confirm its state.
     pub(super) faulted: Mutex<Option<Instant>>,
     pub(super) excuses: Mutex<Excuses>,
+    /// When bytes last came on any of its links.
+    pub(super) heard: Mutex<Instant>,
     shunned_until: Mutex<Instant>,
     alarm: Notify,
 }
@@ -38,6 +40,7 @@ impl Default for Vigil {
             budget: Mutex::new(RetryBudget::new(CALM_MS)),
             faulted: Mutex::new(None),
             excuses: Mutex::default(),
+            heard: Mutex::new(Instant::now()),
             shunned_until: Mutex::new(Instant::now()),
             alarm: Notify::new(),
         }
