@@ -97,7 +97,7 @@ pub const MESSAGES: Target = Target {
                 run: SAMPLE.runs[1].clone(),
                 bodies,
                 backlog: true,
-owes: false,
+                owes: false,
                 grounds: None,
                 conditions: None,
             }],

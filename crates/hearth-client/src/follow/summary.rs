@@ -217,7 +217,7 @@ impl Follower {
         let (after, has_gap) = (it.after, summary.after.min(until) > it.after);
         let is_new = |seq: &Seq| (after + 1..=until).contains(seq);
         it.own.extend(summary.own.into_iter().filter(is_new));
-        let counts = summary.counts.into_iter();
+        let counts = summary.counts.iter().map(|it| (it.channel, it.posts));
         it.count(counts.filter(|(channel, _)| usize::from(*channel) < limits::CHANNELS));
         it.after = after.max(summary.last);
         self.attention.note_skipped(it.after - after);

@@ -21,7 +21,7 @@ pub use self::identity::{
 };
 pub use self::message::*;
 pub use self::pass::Pass;
-pub use self::poll::{GroupHead, Heads, Poll, Summarise, Summary, Terms};
+pub use self::poll::{ChannelCount, GroupHead, Heads, Poll, Summarise, Summary, Terms};
 pub use self::post::{PostStatus, PostView, ReactionCount};
 pub use self::problem::{Outsider, Problem, ProblemCode};
 pub use self::submit::{Answered, AttachedBody, Outcome, Submission};

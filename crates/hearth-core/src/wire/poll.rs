@@ -77,7 +77,7 @@ pub struct Summary {
     pub last: Seq,
     /// How many posts each channel has by now, if it has new ones.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub counts: Vec<(ChannelNo, u32)>,
+    pub counts: Vec<ChannelCount>,
     /// The members' retractions, revisions, revocations and changes of standing.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub own: Vec<Seq>,
@@ -93,6 +93,15 @@ pub struct Summary {
     /// Whether the group's profile, owner or seal has changed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reshaped: bool,
+}
+
+/// How many posts a channel has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelCount {
+    /// The channel.
+    pub channel: ChannelNo,
+    /// Its posts, retracted ones included.
+    pub posts: u32,
 }
 
 impl Summary {

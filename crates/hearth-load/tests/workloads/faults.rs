@@ -25,7 +25,8 @@ fn vanished_and_crawling_nodes_cost_time_but_no_promise() {
 #[test]
 fn a_throttle_holds_edits_back() {
     let report = Bench::new().pass(&small("throttle"), &[]);
-    assert!(slowest(&report, "verdict_ms", 2) >= 1000.0);
+    let slowest_ms = slowest(&report, "verdict_ms", 2);
+    assert!(slowest_ms >= 1000.0, "{slowest_ms} in {}", report["faults"]);
 }
 
 #[test]

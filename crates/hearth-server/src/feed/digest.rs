@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 
 use foldhash::quality::RandomState;
-use hearth_core::wire::{GroupHead, Summary};
+use hearth_core::wire::{ChannelCount, GroupHead, Summary};
 use hearth_core::{ChannelNo, Did, EditId, Effect, Entry, Seq};
 
 use crate::door::{Admitted, Exclusions};
@@ -130,7 +130,9 @@ impl Digest {
             head,
             after,
             last: self.head.min(reader.until()).max(after),
-            counts: counts.map(|(channel, it)| (*channel, it.0)).collect(),
+            counts: counts
+                .map(|(&channel, &(posts, _))| ChannelCount { channel, posts })
+                .collect(),
             own: Vec::new(),
             witness: Vec::new(),
             reshown: Vec::new(),

@@ -92,8 +92,9 @@ async fn a_summary_names_what_concerns_its_reader_and_ends_with_their_membership
         assert_eq!(refusal.unwrap_err().error, ProblemCode::Forbidden);
         let mut client = connect(address).await;
         let first = client.summary(group, 1, Some(&member)).await.unwrap();
+        let counts = Vec::from_iter(first.counts.iter().map(|it| (it.channel, it.posts)));
         assert_eq!(
-            (first.after, first.counts),
+            (first.after, counts),
             (1, vec![(0, 2)]),
             "a new feed looks back"
         );
@@ -110,7 +111,8 @@ async fn a_summary_names_what_concerns_its_reader_and_ends_with_their_membership
         .await;
     for it in join_all(clients.iter_mut().map(|it| it.summary(group, start, None))).await {
         let it = it.unwrap();
-        assert_eq!((it.after, it.last, it.counts), (start, last, vec![(0, 3)]));
+        let counts = Vec::from_iter(it.counts.iter().map(|it| (it.channel, it.posts)));
+        assert_eq!((it.after, it.last, counts), (start, last, vec![(0, 3)]));
         assert_eq!((it.own, it.witness), (vec![own], vec![last]));
     }
 
