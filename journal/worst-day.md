@@ -117,3 +117,26 @@ follower the hot shard's commands queued for 100 to 400 ms: every view's confirm
 With all of this, three full runs in a row passed every check; [Performance](performance-0.1.0.md#the-worst-day) has them, and two on short hardware
 that did not. In those two, a few live edits took as long as the storm. The outbox put a live chain behind the backlog if reconnecting had
 taken three seconds. A short chain now stays live for 15. That this was the cause is read from the code, and was not isolated.
+
+## Walkers, ticks, classes and guests together
+
+[Walkers](walkers.md), [ticks](ticks.md), [classes](classes.md), [paid texts](paid-texts.md) and [guests](guests.md) were built side by side, each with trials on a few cores of a busy machine.
+Then all were timed at full size against 981eb36, alternately and three times each. [Performance](../docs/performance.md#with-5000-readers-on-one-machine) has every run.
+Visible p99 in the storm and after the kill about halved. No limit on visibility is met, the drain did not move, and the storm's saved p99 got worse, from about 150 ms to 240.
+
+These are the medians, over each phase's seconds, of the hot group's p50 and p99 in ms. Each cell has the three runs of aca9596.
+
+| Seconds | Visible, p50 | Visible, p99 | Saved, p50 | Saved, p99 | Each relay's CPU, % of 300 | Gbit/s |
+|---|---|---|---|---|---|---|
+| 3 to 19, calm | 79, 81, 76 | 113, 119, 111 | 48, 49, 48 | 56, 58, 57 | 271 to 278 | 23 |
+| 20 to 28, the storm begins | 613, 616, 218 | 1,211, 1,542, 1,054 | 74, 101, 81 | 123, 184, 155 | 280 to 287 | 23 to 30 |
+| 28 to 39 | 104, 138, 118 | 158, 546, 236 | 59, 70, 63 | 78, 110, 86 | 269 to 284 | 21 to 24 |
+| 42 to 55, after the kill | 86, 96, 90 | 132, 160, 142 | 51, 55, 52 | 65, 76, 66 | 265 to 272 | 25 or 26 |
+
+What this shows:
+
+- **The relays are full even in calm,** and carry hardly more in the storm. To drain in 60 s they would have to carry twice as much. So the drain is set by what a send costs, and not by the nodes.
+- **The largest miss is between saving and showing,** in the storm's first eight seconds. That is when 8,000 servers return and ask for views. We have not traced how much of it is in the relays, and how much in the load tool's readers.
+- **Short frames cost the load tool more.** Its timed readers are now over 10 ms behind in every second, so calm figures include its delay.
+- **A smaller run flattered us again.** With 5,000 readers but only the hot group's traffic, and data in memory, calm p99 had been 75 ms.
+- **The nodes' CPU time rose by 8%,** though cut-down storms on two-core nodes had halved it. Ticks of 2 ms, which only nodes of four cores use, are the first suspect. They were never tried by themselves.
