@@ -20,13 +20,19 @@ pub fn encode_into<T: Serialize>(out: &mut Vec<u8>, value: &T) {
 
 /// Decodes exactly one object.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Invalid> {
-    serde_ipld_dagcbor::from_slice(bytes).map_err(|error| Invalid::Encoding(error.to_string()))
+    serde_ipld_dagcbor::from_slice(bytes).map_err(misencoded)
 }
 
 /// Decodes the first object, and leaves `bytes` at what follows it.
 pub fn decode_first<T: de::DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Invalid> {
-    serde_ipld_dagcbor::de::from_reader_once(bytes)
-        .map_err(|error| Invalid::Encoding(error.to_string()))
+    serde_ipld_dagcbor::de::from_reader_once(bytes).map_err(misencoded)
+}
+
+/// An error may quote its input at six times the length, and servers keep and send it. So it is cut.
+fn misencoded(error: impl ToString) -> Invalid {
+    const MOST_BYTES: usize = 512;
+    let text = error.to_string();
+    Invalid::Encoding(text[..text.floor_char_boundary(MOST_BYTES)].into())
 }
 
 /// Bytes that are carried unchanged: a byte string in CBOR, and `{"$bytes": base64}` in JSON.

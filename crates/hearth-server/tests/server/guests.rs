@@ -7,7 +7,7 @@ use hearth_core::wire::{
     Beat, Carried, ClientMessage, Hold, Outcome, ProblemCode, Reply, Request, ServerMessage,
     Submission, Submit,
 };
-use hearth_core::{Action, Blob, limits};
+use hearth_core::{Action, Blob, cbor, limits};
 use hearth_server::relay::Relay;
 
 use crate::bodies::{TEXT, body, post_and_hold, supply};
@@ -178,6 +178,25 @@ async fn the_longest_message_and_a_forged_run_harm_no_other_guest() {
     writer.send(message(&runs)).await;
     let outcomes = writer.outcomes(2).await;
     assert!(outcomes.iter().all(|it| matches!(it, Outcome::Refused(_))));
+    assert_eq!(other.save(&owner.posts(group, 1)).await, [4]);
+}
+
+#[tokio::test]
+async fn refusals_quote_too_little_of_a_guests_runs_to_overfill_its_link() {
+    let (cluster, _, owner, group) = founded(1).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let mut other = connect(relay.address()).await;
+    other.save(&owner.posts(group, 1)).await;
+    // It passes for a run until its turn comes. An error spells each of these characters with six.
+    let mut long = owner.backlog(group, 1, 1).remove(0);
+    let field = "\x7f".repeat(limits::RUN_BYTES - 1024);
+    let mut run = [&long.run[..], &cbor::encode(&field), &cbor::encode(&0)].concat();
+    run[0] += 1;
+    long.run = run.into();
+    let mut writer = connect(relay.address()).await;
+    for outcome in writer.submit(&vec![long; 48]).await {
+        assert!(matches!(outcome, Outcome::Refused(it) if it.message.len() < 1024));
+    }
     assert_eq!(other.save(&owner.posts(group, 1)).await, [4]);
 }
 
