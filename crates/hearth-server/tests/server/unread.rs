@@ -9,6 +9,7 @@ use tokio::time::timeout;
 
 use crate::calls::newest;
 use crate::feeds::founded;
+use crate::guests::metric;
 use crate::reader::{QUIET, connect};
 use crate::stalls::{LONG, narrow, narrow_stream};
 use crate::support::{Cluster, Group, eventually};
@@ -89,10 +90,8 @@ async fn unread_http_replies_are_bounded_too() {
     assert!((1..=LIMIT_BYTES).contains(&held_bytes), "{held_bytes}");
 }
 
-#[tokio::test]
-async fn a_connection_with_unread_answers_is_charged_for_them_and_is_not_read() {
-    let cluster = Cluster::start(1).await;
-    let mut client = narrow(cluster.address(1)).await;
+/// Many runs that will each be refused.
+fn junk() -> Submit {
     let junk = Submission {
         token: 0,
         run: vec![0].into(),
@@ -102,10 +101,16 @@ async fn a_connection_with_unread_answers_is_charged_for_them_and_is_not_read() 
         grounds: None,
         conditions: None,
     };
-    let submit = Submit {
+    Submit {
         runs: vec![junk; 10_000],
         epoch: None,
-    };
+    }
+}
+
+#[tokio::test]
+async fn a_connection_with_unread_answers_is_charged_for_them_and_is_not_read() {
+    let cluster = Cluster::start(1).await;
+    let (mut client, submit) = (narrow(cluster.address(1)).await, junk());
     let flood = async {
         loop {
             client.send(ClientMessage::Submit(submit.clone())).await;
@@ -117,4 +122,29 @@ async fn a_connection_with_unread_answers_is_charged_for_them_and_is_not_read() 
         (status["connections"]["unsentBytes"].as_u64()).filter(|bytes| *bytes >= 4 << 20)
     };
     assert!(eventually("the answers are counted", held).await < 8 << 20);
+}
+
+#[tokio::test]
+async fn a_relay_charges_for_its_own_unread_answers_too_and_serves_its_other_writers() {
+    /// A client may have this much unanswered upstream. The relay itself refuses any more.
+    const CLASS_BYTES: f64 = (8 << 20) as f64;
+    let (cluster, _, owner, group) = founded(1).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let (mut client, submit) = (narrow(relay.address()).await, junk());
+    let flood = async {
+        loop {
+            client.send(ClientMessage::Submit(submit.clone())).await;
+        }
+    };
+    let held = async || {
+        let own_bytes = metric(&relay, "hearth_unsent_bytes").await - CLASS_BYTES;
+        (own_bytes >= f64::from(4 << 20)).then_some(own_bytes)
+    };
+    let own_bytes = tokio::select! {
+        own_bytes = eventually("the answers are counted", held) => own_bytes,
+        () = flood => unreachable!(),
+    };
+    assert!(own_bytes < 2.0 * CLASS_BYTES, "{own_bytes}");
+    let mut other = connect(relay.address()).await;
+    assert_eq!(other.save(&owner.posts(group, 1)).await, [3]);
 }

@@ -48,6 +48,8 @@ const CLASS_BYTES: usize = 8 << 20;
 const BUSY_DELAY_MS: u32 = 500;
 /// The client is not read while this many bytes wait to go upstream, or this many answers to it.
 const UNSENT: (usize, usize) = (4 * CLASS_BYTES, 64);
+/// The same for the size of the relay's own answers.
+const SAID_BYTES: usize = 4 << 20;
 /// A client that has shown this many bytes of `#seen` gets its home, though it has not written.
 const SEEN_BYTES: usize = 64 << 10;
 /// How long a client's first message waits for any link to open.
@@ -398,6 +400,14 @@ impl Forwarder {
     fn unsent_bytes(&self) -> usize {
         self.seats.iter().map(|it| it.guest.unsent_bytes()).sum()
     }
+
+    fn said_bytes(&self) -> usize {
+        let size_bytes = |message: &ServerMessage| match message {
+            ServerMessage::Answers(answers) => size_of_val(&answers.runs[..]),
+            _ => 0,
+        };
+        self.said.iter().map(size_bytes).sum()
+    }
 }
 
 impl Part for Forwarder {
@@ -428,12 +438,16 @@ impl Part for Forwarder {
     }
 
     fn is_full(&self) -> bool {
-        self.early.is_some() || self.unsent_bytes() >= UNSENT.0 || self.said.len() >= UNSENT.1
+        self.early.is_some()
+            || self.unsent_bytes() >= UNSENT.0
+            || self.said.len() >= UNSENT.1
+            || self.said_bytes() >= SAID_BYTES
     }
 
     fn held_bytes(&self) -> usize {
         let seats_bytes: usize = self.seats.iter().map(Seat::held_bytes).sum();
-        seats_bytes + self.turn.held_bytes() + self.offers.size_bytes() + self.proofs.size_bytes()
+        let kept_bytes = self.offers.size_bytes() + self.proofs.size_bytes();
+        seats_bytes + self.turn.held_bytes() + self.said_bytes() + kept_bytes
     }
 }
 
