@@ -325,12 +325,13 @@ impl Feed {
     /// The most readers, and the least room, here or on any one relay downstream.
     fn audience(&self) -> Audience {
         let now = Instant::now();
-        let (readers, room) = self.downstream.lock().worst(now);
-        let here = self.readers.load(Relaxed) + pace::fan_out(self.servers.load(Relaxed));
+        let readers = self.readers.load(Relaxed) + pace::fan_out(self.servers.load(Relaxed));
+        let here = (readers as u32, self.room.lock().percent(now));
+        let (readers, room) = self.downstream.lock().worst(here, now);
         Audience {
             group: self.group,
-            readers: readers.max(here as u32),
-            room: room.min(self.room.lock().percent(now)),
+            readers,
+            room,
         }
     }
 
@@ -373,5 +374,25 @@ mod tests {
             feed.audience().readers
         };
         assert_eq!([1, 2, 7, 30].map(readers_with), [1, 2, 52, 282]);
+    }
+
+    #[tokio::test]
+    async fn a_few_late_readers_elsewhere_do_not_set_a_large_crowds_pace() {
+        let room_with = |crowds: [(u32, u8); 2]| {
+            let (group, lease) = (GroupId([1; 20]), crate::epoch::Epoch::default().lease());
+            let feed = Feed::new(group, lease, Handle::current());
+            for (readers, room) in crowds {
+                feed.report_audience(&Audience {
+                    group,
+                    readers,
+                    room,
+                });
+            }
+            feed.audience().room
+        };
+        assert!(room_with([(2500, 100), (20, 10)]) > 95);
+        assert_eq!(room_with([(2500, 100), (1000, 10)]), 10);
+        assert_eq!(room_with([(2500, 40), (20, 100)]), 40);
+        assert_eq!(room_with([(20, 100), (20, 10)]), 10);
     }
 }

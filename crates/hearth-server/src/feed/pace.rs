@@ -18,6 +18,8 @@ use super::follower::FEW_READERS;
 
 /// The shortest frames of a crowd. Shorter ones would be mostly signature.
 const SHORTEST_FRAME: Duration = Duration::from_millis(2);
+/// The longest, whatever the audience.
+const LONGEST_FRAME: Duration = Duration::from_millis(200);
 /// The longest that a frame waits for a body.
 const BODY_WAIT: Duration = Duration::from_millis(30);
 /// How often a crowd's room is reviewed, and at most how often a relay reports it.
@@ -45,12 +47,15 @@ const REGAINED: f32 = 30.0;
 /// Each review takes away the share of the room by which the late readers pass the first of these,
 /// but no more than the second.
 const LATE_SHARE: (f32, f32) = (0.02, 0.15);
+/// A server's readers have their full say if the largest crowd is at most this many times as many.
+const FULL_SAY: u64 = 4;
 
 /// The least time between frames for this many readers on one process. It is most of their round.
 pub(super) fn frame_for(readers: usize) -> Duration {
     match readers {
         ..=FEW_READERS => Duration::ZERO,
-        _ => Duration::from_micros((160.0 * (readers as f64).sqrt()) as u64).max(SHORTEST_FRAME),
+        _ => Duration::from_micros((160.0 * (readers as f64).sqrt()) as u64)
+            .clamp(SHORTEST_FRAME, LONGEST_FRAME),
     }
 }
 
@@ -157,7 +162,7 @@ impl Room {
     /// Takes a probe that [counts](Progress::note) this much as late.
     pub(super) fn note(&mut self, late: f32, now: Instant) {
         (self.probes, self.late) = (self.probes + 1, self.late + late);
-        // A relay with few readers reviews seldom, and the worst of all relays counts.
+        // A relay with few readers reviews seldom, and the worst of equal relays counts.
         let since = self.reviewed.map_or(REVIEW_PERIOD, |(_, at)| now - at);
         if since >= REVIEW_PERIOD && self.probes >= PROBES {
             let lost = (self.late / self.probes as f32 - LATE_SHARE.0).clamp(0.0, LATE_SHARE.1);
@@ -189,10 +194,19 @@ impl Downstream {
         self.reports.push_back(((audience.readers, room), now));
     }
 
-    /// The most readers, and the least room.
-    pub(super) fn worst(&self, now: Instant) -> (u32, u8) {
+    /// The most readers and the least room, of the relays and of those who are `here`.
+    ///
+    /// What a small crowd lacks counts by its size, or a few jittery lines on one server would set
+    /// the pace for thousands on another.
+    pub(super) fn worst(&self, here: (u32, u8), now: Instant) -> (u32, u8) {
         let reports = self.reports.iter().filter_map(|it| recent(Some(*it), now));
-        reports.fold((0, 100), |a, b| (a.0.max(b.0), a.1.min(b.1)))
+        let crowds = reports.chain([here]);
+        let most = crowds.clone().map(|it| it.0).max().unwrap_or(0);
+        let lack = |(readers, room): (u32, u8)| {
+            let say = (FULL_SAY * u64::from(readers)).min(most.into());
+            u64::from(100 - room) * say / u64::from(most.max(1))
+        };
+        (most, 100 - crowds.map(lack).max().unwrap_or(0) as u8)
     }
 }
 
@@ -210,6 +224,7 @@ mod tests {
     fn a_few_readers_wait_for_nothing_and_a_crowd_for_a_few_milliseconds() {
         let frames_ms = [8, 9, 2500, 15_000].map(|readers| frame_for(readers).as_millis());
         assert_eq!(frames_ms, [0, 2, 8, 19]);
+        assert_eq!(frame_for(weight_of(1_000_000, LEAST_ROOM)), 200 * MS);
         assert_eq!(
             [1, 1_000_000].map(body_wait_for),
             [Duration::ZERO, BODY_WAIT]
@@ -285,10 +300,13 @@ mod tests {
             room,
         };
         relays.report(&audience(2500, 100), start);
-        relays.report(&audience(10, 50), start);
-        assert_eq!(relays.worst(start + 3 * REVIEW_PERIOD), (2500, 50));
-        assert_eq!(relays.worst(start + REPORT_LASTS), (0, 100));
+        relays.report(&audience(1000, 50), start);
+        assert_eq!(
+            relays.worst((0, 100), start + 3 * REVIEW_PERIOD),
+            (2500, 50)
+        );
+        assert_eq!(relays.worst((0, 100), start + REPORT_LASTS), (0, 100));
         relays.report(&audience(10, 90), start + 3 * REVIEW_PERIOD);
-        assert_eq!(relays.worst(start + 3 * REVIEW_PERIOD), (10, 90));
+        assert_eq!(relays.worst((0, 100), start + 3 * REVIEW_PERIOD), (10, 90));
     }
 }
