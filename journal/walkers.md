@@ -117,3 +117,24 @@ a relay's upstream. A small run that killed each node in turn showed no kill abo
 | A pass that a revoked relay may have seen | `crowds`: `a_rider_whose_pass_a_revoked_relay_may_have_seen_gets_no_further_frame` |
 | A full socket | `crowds`: `a_rider_whose_socket_fills_holds_up_nobody_and_loses_what_is_retracted_meanwhile` |
 | An unfollow | `crowds`: `a_rider_gets_each_entry_once_and_nothing_after_its_unfollow` |
+
+## What a review found
+
+It read the walkers, the guests, the piles and the load tool, and wrote tests for what looked weak. Nothing here was timed.
+
+| Fault | Cause | Now |
+|---|---|---|
+| Twenty readers on one server, a few of them jittery, could hold 2,500 on another at a tenth of the pace and at frames of 40 ms | A feed took the most readers from one server, and the least room from any other | A crowd under a quarter of the largest counts in proportion |
+| Frames had no longest length | The cap of 200 ms went with the old formula, and its assertion too | Both are back |
+| A refusal quoted an unknown field whole, at up to six times its length, and was counted as 256 bytes. Two dozen in one message would pass the limit of a shared link | The library's error was passed on as it was | It is cut at 512 bytes |
+| A relay kept its own refusals for a client that did not read, 64 messages of any length, and charged nobody | The queue was bounded in messages | It is bounded at 4 MiB, and charged |
+
+A new epoch, and a rider that calls while its socket is full, had no test. Both held.
+
+| Change to the load tool | Is it looser? |
+|---|---|
+| Connected servers start with busy groups set aside, and a post does not open one | **Yes.** In `whole-network` the hot group's members took its frames, and now take summaries. A real server opens the group for 15 s at each post. Their clock for a post or a retraction stops at a summary, which brings no text. `worst-day` has no such servers. |
+| The real server that a simulated one is compared with has no peers | It is the default, but nothing now measures one that listens, which probes every group. |
+| A P-256 certificate, for P-384 | A storm's handshakes cost less on both sides, so figures from before it do not compare. |
+| A delay begins when bytes arrive, lanes for writers, the crowd at nice 5, and its clients gathering for 400 ms | No work, check or clock is dropped. They take the tool's own waits out of the figures, so compare two servers only with one tool. |
+| Lacks that the same frame explains | No. A client asks for none of those, and the frame's count of lacks is still checked in full. |

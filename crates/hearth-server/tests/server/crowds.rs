@@ -4,11 +4,14 @@
 use std::net::SocketAddr;
 
 use hearth_core::Action;
+use hearth_core::wire::call::{GetPosts, Method};
 use hearth_core::wire::{Beat, ClientMessage, ProblemCode, ServerMessage, Unfollow};
 use hearth_replica::catalog::Order;
 use serde_json::Value;
 
+use crate::calls::newest;
 use crate::feeds::founded;
+use crate::loss::{report, start_epoch};
 use crate::reader::{A_CROWD, Reader, after, connect};
 use crate::stalls::{LONG, narrow};
 use crate::support::{Client, Group, Member, eventually};
@@ -119,4 +122,58 @@ async fn a_suspension_ends_the_follows_of_a_quiet_crowd() {
     for reader in &mut readers {
         assert_eq!(reader.end().await.error, ProblemCode::Unavailable);
     }
+}
+
+#[tokio::test]
+async fn a_rider_gets_no_frame_of_a_new_epoch_on_its_old_connection() {
+    let (cluster, _, owner, group) = founded(1).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let mut readers = crowd(cluster.address(1), group, &owner).await;
+    readers.extend(crowd(relay.address(), group, &owner).await);
+    start_epoch(&cluster, 1).await;
+    let seq = report(&cluster, &owner, group).await;
+    for mut reader in readers {
+        // The connection ends, so that its client is greeted with the new epoch.
+        while let Some(message) = reader.client.receive().await {
+            assert!(!matches!(message, ServerMessage::Frame(_)), "{message:?}");
+        }
+    }
+    for reader in crowd(relay.address(), group, &owner).await {
+        assert_eq!(reader.cursor, seq);
+    }
+}
+
+#[tokio::test]
+async fn a_rider_that_reads_slowly_and_calls_meanwhile_gets_each_message_whole() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    let _others = crowd(cluster.address(1), group, &owner).await;
+    let mut slow = Reader::over(narrow(cluster.address(1)).await, after(group, 0)).await;
+    slow.reach(2).await;
+    let write = async {
+        for _ in 0..40 {
+            writer.post(&owner, group, &LONG).await;
+        }
+    };
+    let read = async {
+        let mut cursor = 2;
+        while cursor < 42 {
+            slow.client.ask([newest(group).into_call()]).await;
+            loop {
+                match slow.client.receive().await.expect("still open") {
+                    ServerMessage::Frame(frame) => {
+                        let header = frame.header.verify(slow.client.hello.host).unwrap();
+                        assert_eq!(header.first, cursor + 1);
+                        frame.entries(&header, None).unwrap();
+                        cursor = header.last;
+                    }
+                    ServerMessage::Reply(response) => {
+                        GetPosts::output(response.reply).unwrap();
+                        break;
+                    }
+                    other => assert!(matches!(other, ServerMessage::Checkpoint(_)), "{other:?}"),
+                }
+            }
+        }
+    };
+    tokio::join!(write, read);
 }
