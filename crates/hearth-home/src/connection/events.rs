@@ -6,7 +6,7 @@ use std::task::{Context, Poll, ready};
 
 use hearth_client::home::{Duties, standing_after};
 use hearth_client::peer::Cargo;
-use hearth_client::{Applied, Client, Event};
+use hearth_client::{Applied, Client, Event, View};
 use hearth_core::wire::Want;
 use hearth_core::{
     Answer, Did, EditId, Effect, GroupId, Place, PostUri, Seq, Standing, Verdict, Wait, limits,
@@ -377,13 +377,15 @@ impl Link {
 
     fn advanced(&mut self, group: GroupId, last: Seq, entries: Vec<Applied>, source: Source) {
         self.heed_entries(group, &entries, source);
+        let core = self.client().view(group).and_then(View::core);
+        let is_private = core.is_some_and(|it| !it.is_public());
         if let Some(followed) = self.followed(group) {
             followed.problem = None;
-            let reshapes = |it: &Applied| {
-                matches!(
-                    it.entry.effect,
-                    Effect::Channel { .. } | Effect::Role { .. }
-                )
+            // After a crash, the view on disk decides who is shown the group and given its members' posts.
+            let reshapes = |Applied { entry, .. }: &Applied| {
+                matches!(entry.effect, Effect::Channel { .. } | Effect::Role { .. })
+                    || is_private && entry.closes().is_some()
+                    || entry.seal_step().is_some()
             };
             match entries.iter().any(reshapes) {
                 true => followed.upkeep.reshape(),

@@ -1,8 +1,8 @@
 //! Writing what the link learns to disk.
 //!
 //! Verdicts, standings and erasures are written at once, and with them any view that has new
-//! channels or roles; other views are written as their [upkeep](crate::following::Upkeep) allows.
-//! Nothing here is the only copy: an edit
+//! channels or roles, or has shut someone out. Other views are written as their
+//! [upkeep](crate::following::Upkeep) allows. Nothing here is the only copy: an edit
 //! whose verdict is lost in a crash is sent again and gets the same one, and a view goes on from
 //! wherever it was saved. A read has its view written before it is shown, so what a member saw
 //! never goes back, and a post that they saw retracted is off the disk.

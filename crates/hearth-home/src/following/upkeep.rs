@@ -37,7 +37,8 @@ static CHANGES: AtomicU64 = AtomicU64::new(0);
 pub(crate) struct Upkeep {
     /// Whether the view differs from the one on disk.
     unsaved: bool,
-    /// Whether it differs in its channels or roles, which edits made offline will need to name.
+    /// Whether it differs in its channels or roles, which edits made offline will need to name,
+    /// or in who may read.
     reshaped: bool,
     /// What the disk has failed to take.
     unwritten: Option<Changes>,

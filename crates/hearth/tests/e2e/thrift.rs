@@ -111,3 +111,34 @@ fn an_open_search_follows_new_posts_and_retractions() {
         eventually("it is gone", || !tab.look(&place).1.contains(text));
     }
 }
+
+#[test]
+fn a_crash_does_not_reopen_a_group_that_was_closed_while_its_view_rested() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let (group, outsider) = (&owner.found_with(&[&member]), member.housemate("c"));
+    outsider.texts(group);
+    let mut writer = Writer::new(&dev, &owner, group);
+    let author = writer.join();
+    // Writing these unasked earns the view a rest of many minutes.
+    (0..50).for_each(|_| _ = writer.post(&author, &"bulk ".repeat(12_000), None));
+    writer.flush();
+    let size_bytes = || {
+        std::fs::metadata(member.home.join("home.db"))
+            .unwrap()
+            .len()
+    };
+    eventually("the view is written", || {
+        size_bytes() > 500_000 && !dev.files_holding("home-b", "bulk bulk").is_empty()
+    });
+
+    let about = "closed to outsiders";
+    owner.ok(&["group", "set", group, "--public", "false", "--about", about]);
+    eventually("the change is written", || {
+        !dev.files_holding("home-b", about).is_empty()
+    });
+    // It answers once that write is over.
+    member.ok(&["outbox"]);
+    dev.go_offline("home-b");
+    assert!(outsider.fails(&["read", group]).contains("private"));
+}
