@@ -13,7 +13,7 @@ four, so one connection cannot pass about 700 a second.
 | A queue of posts with one leader | A post could pass an earlier edit of another kind. |
 | Stage the edit, and queue for the turn again | Chosen. The lock is fair, so all who were waiting stage theirs first, and the next holder stores them all, in order. |
 
-The first three lost on paper. If a shared commit fails, each edit is signed anew and tried alone, so one that passes a member's quota fails no other. Only posts without
+The first three lost on paper. If a shared commit fails, each edit is signed anew and tried alone, so one that passes a member's quota fails no other. A repeat of the request can take its turn before that, so the second try looks for one first. Only posts without
 files and reactions are staged. The other edits read the member's earlier ones from the disk.
 
 Two things were left after that. Each post looked up its channel on the database's thread, which was often syncing verdicts, so it now takes the channel from a staged post with the same name.

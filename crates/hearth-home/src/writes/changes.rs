@@ -169,7 +169,8 @@ impl Home {
             }
             false if is_staged => {
                 is_visible(&composed.0.action)?;
-                self.stage((member, turn), group, composed.0, named).await?
+                let names = (named, once.as_deref());
+                self.stage((member, turn), group, composed.0, names).await?
             }
             false => self.submit(member, group, composed).await?,
         };

@@ -56,7 +56,7 @@ impl Home {
         (member, mut turn): (&Member, Turn),
         group: GroupId,
         writing: Writing,
-        channel: Option<String>,
+        (channel, once): (Option<String>, Option<&str>),
     ) -> Result<Vec<EditState>, Error> {
         let mut edit = self.prepare(&member.device, Some(group), writing.clone())?;
         // The client has yet to see where the edit that this one follows will wait.
@@ -84,6 +84,12 @@ impl Home {
             // Each is tried alone, and signed anew, since it may have followed the one that failed.
             None => {
                 let _turn = self.turn(member).await;
+                // A repeat of the request may have had its turn meanwhile.
+                if let Some(once) = once
+                    && let Some(written) = self.written_for(member, once).await?
+                {
+                    return Ok(written.edits);
+                }
                 self.submit(member, group, (writing, Vec::new())).await
             }
         }
@@ -115,5 +121,91 @@ impl Home {
             // The server is stopping.
             Err(_) => std::future::pending().await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use clap::{Args, Command, FromArgMatches};
+    use futures_util::future::{join, join_all};
+    use hearth_core::{Profile, SecretKey};
+
+    use super::*;
+    use crate::api::{Change, WriteOnce};
+    use crate::keys::KeyFiles;
+    use crate::peers::{PeerArgs, Peers};
+    use crate::store::settings::Host;
+    use crate::store::{Database, edits};
+    use crate::web::Site;
+
+    /// A server that never connects.
+    async fn open(folder: &std::path::Path) -> Arc<Home> {
+        let db = Database::open(&folder.join("home.db")).unwrap();
+        let defaults = PeerArgs::augment_args(Command::new("home")).get_matches_from(["home"]);
+        let peers = Peers::open(PeerArgs::from_arg_matches(&defaults).unwrap());
+        let (peers, mut host) = (peers.await.unwrap().0, Host::default());
+        host.key = Some(SecretKey::from_seed(&[1; 32]).public());
+        let (keys, network) = (KeyFiles(folder.into()), host.network().unwrap());
+        let site = Site::new(([127, 0, 0, 1], 0).into(), 0, None, None);
+        (Home::open(db, keys, host, network, peers, site).await).unwrap()
+    }
+
+    #[tokio::test]
+    async fn an_edit_that_fails_a_shared_sync_neither_fails_another_nor_makes_it_twice() {
+        let folder = tempfile::tempdir().unwrap();
+        let home = open(folder.path()).await;
+        let member = home.member(None).await.unwrap();
+        let write = async |group: Option<GroupId>, change, once: &str| {
+            let (group, once) = (group.map(|it| it.to_string()), Some(once.into()));
+            let request = WriteOnce {
+                group,
+                change,
+                once,
+            };
+            let written = home.write(&member, request).await;
+            written.map(|it| (it.edits[0].group, it.edits[0].id))
+        };
+        let found = async |name: &str| {
+            let profile = Profile {
+                name: name.into(),
+                ..Profile::default()
+            };
+            let founded = write(None, Change::Found { profile }, name).await;
+            founded.unwrap().0
+        };
+        let (sound, broken) = (found("sound").await, found("broken").await);
+        let refusal = format!(
+            "CREATE TEMP TRIGGER refusal BEFORE INSERT ON edits WHEN NEW.grp = x'{}'
+             BEGIN SELECT RAISE(ABORT, 'refused'); END",
+            String::from_iter(broken.0.map(|it| format!("{it:02x}")))
+        );
+        let refusing = home.db.write(move |db| Ok(db.execute_batch(&refusal)?));
+        refusing.await.unwrap();
+        let post = |(group, text): (GroupId, &'static str)| {
+            let change = Change::Post {
+                channel: "general".into(),
+                text: text.into(),
+                parent: None,
+                uncached: false,
+                files: Vec::new(),
+            };
+            write(Some(group), change, text)
+        };
+
+        // All of them queue for the turn, and the fourth repeats the first.
+        let turn = home.turn(&member).await;
+        let posts = [(sound, "a"), (broken, "b"), (sound, "c"), (sound, "a")].map(post);
+        let (written, ()) = join(join_all(posts), async { drop(turn) }).await;
+        let ids = Vec::from_iter(written.into_iter().map(|it| Some(it.ok()?.1)));
+        assert!(ids[0].is_some() && ids[1].is_none() && ids[2].is_some());
+        assert_eq!(ids[3], ids[0]);
+        let did = member.did;
+        let stored = home.db.read(move |db| edits::pending_in(db, &did, sound));
+        let stored = stored.await.unwrap();
+        let is_stored = |id| stored.iter().any(|it| it.id() == id);
+        assert_eq!(stored.iter().filter_map(|it| it.uri()).count(), 2);
+        assert!(stored.iter().filter_map(|it| it.edit.after).all(is_stored));
     }
 }
