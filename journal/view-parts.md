@@ -34,6 +34,10 @@ replaced a flag which three kinds of event had to set. Bodies are outside the he
 The first plan dropped the whole chunk instead. That needs no room, but a crash would then take back neighbours that had been shown. It is done only at the old end of a full view: a chunk that has lost its first
 body to make room is not stored at all. Otherwise each new post would write it again, with a wipe of the journal.
 
+A review found two more holes. The change that made a group private could wait as long as any post. After a crash the server then took the group for public: it showed
+the old view to a member who was not in the group, and marked new posts as fit for any carrier. So a closing of a private group, and each step of a seal, is written at once.
+And the rule about bodies was checked only for views that were known to have changed. A body from a peer and the emptying of a view in a new epoch raised no event, so the first now does, and each retraction checks the rule.
+
 ## Memory
 
 Once a second the server adds up its views and the entries that wait for slow listeners. Past the bound it divides seven eighths of it fairly: small views keep all that they have, and

@@ -76,7 +76,8 @@ pub enum Event {
     Polling,
     /// Pages that were asked for are now in the view.
     Loaded { group: GroupId },
-    /// A request for bodies ended, and these came.
+    /// A request for bodies ended, and these came. It also tells of one that was
+    /// [offered](crate::Client::offer_body) and taken.
     Bodies { group: GroupId, bodies: Vec<Body> },
     /// These posts were retracted: erase every version of them, saved views included.
     Erase { group: GroupId, posts: Vec<PostUri> },

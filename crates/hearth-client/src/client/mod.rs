@@ -25,7 +25,7 @@ use crate::follow::Follower;
 use crate::link::Owed;
 use crate::outbox::AWAITED_MS;
 use crate::session::Session;
-use crate::{Changes, Config, Following, Queued, Status, View, Window, Writing};
+use crate::{Changes, Config, Event, Following, Queued, Status, View, Window, Writing};
 
 /// One connection's worth of client: an outbox, followers and calls. It has no socket and no clock.
 /// Everything works offline, and catches up when there is a connection.
@@ -437,7 +437,12 @@ impl Client {
             bytes,
             uncached: false,
         };
-        self.with_follower(group, |follower, _| follower.offer(&body)) == Some(true)
+        let is_taken = self.with_follower(group, |it, _| it.offer(&body)) == Some(true);
+        if is_taken {
+            let bodies = vec![body];
+            (self.session.events).push_back(Event::Bodies { group, bodies });
+        }
+        is_taken
     }
 
     /// Asks to be told, by [`Current`](crate::Event::Current), when a followed group's view has all

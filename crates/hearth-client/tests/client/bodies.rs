@@ -75,6 +75,18 @@ fn a_body_that_arrives_after_its_retraction_is_dropped() {
 }
 
 #[test]
+fn a_body_that_is_offered_and_taken_is_told_of_so_that_the_view_is_stored_again() {
+    let (host, posts) = busy_host();
+    let mut world = World::following(host, Following::default());
+    world.until(|world| world.client.posts(world.host.group, 0, None, 1).is_some());
+    let (owner, post) = (device("ann").author, posts[299]);
+    let (uri, body) = (PostUri { owner, post }, b"post 299".to_vec().into());
+    assert!(world.client.offer_body(world.host.group, uri, body));
+    let mut events = std::iter::from_fn(|| world.client.poll_event());
+    assert!(events.any(|it| matches!(it, Event::Bodies { bodies, .. } if bodies[0].uri == uri)));
+}
+
+#[test]
 fn retracting_anothers_queued_post_takes_nothing_from_it() {
     let mut world = World::following(Host::new(), Following::default());
     let (ann, writing) = (device("ann"), world.writing("mine"));

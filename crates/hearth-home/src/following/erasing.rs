@@ -7,6 +7,7 @@
 
 use std::collections::HashSet;
 
+use hearth_client::View;
 use hearth_core::{Did, GroupId, PostUri, Seq};
 
 use super::News;
@@ -29,9 +30,12 @@ impl Link {
     pub(crate) fn erase(&mut self, group: GroupId, uri: PostUri) {
         self.cargo.erase(group, uri);
         let was_held = self.client().bar(group, uri);
-        let seq = self.client().view(group).map_or(0, |view| view.seq());
+        let view = self.client().view(group);
+        let seq = view.map_or(0, View::seq);
+        // The body may have left memory before now, with no event to say so.
+        let may_be_stored = seq > 0 && view.is_some_and(View::has_stored_what_it_dropped);
         if let Some(followed) = self.followed(group) {
-            if was_held {
+            if was_held || may_be_stored {
                 followed.upkeep.change();
             }
             followed.tell(News::Erased(uri, seq));
@@ -76,5 +80,33 @@ impl Link {
         if let Some(seat) = self.seat(group, member) {
             seat.swept = Some(swept);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_client::{Following, Start};
+    use hearth_core::{Device, EditId, SecretKey};
+
+    use super::*;
+    use crate::connection::Wanted;
+    use crate::store::settings::Host;
+
+    #[tokio::test]
+    async fn a_retraction_reaches_the_disk_though_the_view_has_been_emptied_since_it_was_written() {
+        let (host, group) = (Host::default(), GroupId([1; 20]));
+        let mut link = Link::new(host.clone(), host.network().unwrap(), Default::default());
+        let owner = Device::root(SecretKey::from_seed(&[1; 32])).author;
+        link.keep_seat(group, owner);
+        // This view has a number and nothing else, as when a new epoch has emptied one.
+        let following = Following {
+            start: Start::After(5),
+            ..Following::default()
+        };
+        link.client().follow(group, following);
+        let post = EditId([2; 28]);
+        link.erase(group, PostUri { owner, post });
+        let views = link.take_views(&Wanted::Due);
+        assert!(views.iter().any(|it| it.0 == group && it.1.erases));
     }
 }
