@@ -56,6 +56,8 @@ The test of a lost retraction failed twice and then passed. A server unfollowed 
 and the new one began after the retraction. The summary then had a gap, and nobody witnessed it. We found that by reading, after first suspecting the witness's code.
 Unfollowing later would have mended that one case. A change of node leaves the same gap, so a feed that is opened for summaries now reads its last 4,096 entries first.
 
+A review found that a restart forgot that a group had been set aside, so a tab looked for mentions only in the posts that happened to be held. A stored view that has only its core now says so.
+
 ## What it gained
 
 Each figure is one run of a release build, on eight or nine cores of a busy machine. The later build also has that day's changes to feeds and relays.

@@ -270,6 +270,11 @@ impl Link {
             .groups
             .get_mut(&group)
             .expect("only a known group is followed");
+        let is_bare = |view: &View| view.core().is_some() && view.pages().count() == 1;
+        if saved.as_ref().is_some_and(is_bare) {
+            // It was set aside when it was stored.
+            (followed.was_aside, followed.warming) = (true, true);
+        }
         let client = self.connection.client();
         let device_of = |reader: &Did| self.devices.get(reader).cloned();
         if !followed.follow(client, group, saved, Room::HOME, device_of) {

@@ -9,7 +9,12 @@ const HELD: &str = "a text that the view holds";
 
 /// A personal server that has no peers, and reaches the host through a tap.
 fn lone_home(dev: &mut Dev) -> (Cli, Tap) {
-    let tap = Tap::to(dev.process("node-1").address.parse().unwrap());
+    lone_home_with(dev, |_| {})
+}
+
+/// The same, and `change` is done to all that the host sends it.
+fn lone_home_with(dev: &mut Dev, change: fn(&mut [u8])) -> (Cli, Tap) {
+    let tap = Tap::changing(dev.process("node-1").address.parse().unwrap(), change);
     let member = dev.add_home_with("lone", &[format!("--server={}", tap.address)]);
     dev.kill("lone");
     dev.drop_option("lone", "--peer-listen");
@@ -92,4 +97,53 @@ fn a_lost_retraction_returns_with_its_author_away_and_every_view_closed() {
         let read = newcomer.run(&["read", group]);
         read.code == 0 && newcomer.texts(group) == ["(retracted)"]
     });
+}
+
+#[test]
+fn a_group_that_was_set_aside_before_a_restart_opens_with_its_mentions() {
+    let mut dev = Dev::start();
+    let ((owner, _), (member, _tap)) = (dev.members(), lone_home(&mut dev));
+    let group = &owner.found_with(&[&member]);
+    member.ok(&["name", group, "Ann"]);
+    let mut writer = Writer::new(&dev, &owner, group);
+    let bob = writer.join();
+    flood(&dev, &mut writer, &bob, &member, group);
+    writer.post(&bob, "a word with @Ann", None);
+    writer.flush();
+    dev.kill("lone");
+    (0..500).for_each(|_| _ = writer.post(&bob, "chatter", None));
+    writer.flush();
+    dev.restart("lone");
+
+    let (mut tab, place) = (Tab::open(&member), format!("group={group}&page=members"));
+    eventually("the mention counts", || {
+        tab.look(&place).0.starts_with("(1) ")
+    });
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_record_is_erased_though_a_summary_leaves_its_retraction_out() {
+    let mut dev = Dev::start();
+    let leave_out_own = |frame: &mut [u8]| {
+        if let Some(at) = memchr::memmem::find(frame, b"\x63own\x81") {
+            frame[at + 3] = b'x';
+        }
+    };
+    let ((owner, _), (member, _tap)) = (dev.members(), lone_home_with(&mut dev, leave_out_own));
+    let group = &owner.found_with(&[&member]);
+    let own = member.ok(&["post", group, "general", "to regret"]);
+    let mut writer = Writer::new(&dev, &owner, group);
+    let bob = writer.join();
+    let theirs = writer.post(&bob, "to be witnessed", None);
+    flood(&dev, &mut writer, &bob, &member, group);
+
+    let own = own.text("id").parse().unwrap();
+    for (author, post) in [(member.root(), own), (bob, theirs)] {
+        writer.write(&author, Action::Retract { post });
+        writer.flush();
+    }
+    until_witnessed(&member);
+    member.fresh(&["read", group, "--limit", "1"]);
+    assert!(member.records(group).is_empty(), "known issue");
 }
