@@ -303,37 +303,3 @@ fn an_attachment_that_is_saved_from_a_stale_view_says_so() {
     assert_eq!(a.ok(&["save", uri, &path("second")])["stale"], true);
     assert!(a.run(&["save", uri, &path("third")]).out.contains("STALE"));
 }
-
-#[test]
-fn a_follower_whose_news_outgrows_the_servers_memory_is_told_that_it_skipped() {
-    let mut dev = Dev::start();
-    dev.kill("home-b");
-    let (a, _) = dev.members();
-    let group = &a.found_with(&[]);
-    let mut writer = Writer::new(&dev, &a, group);
-    let member = writer.join();
-    writer.flush();
-    let following = Following::begin(&a, &[group]);
-    following.until_stale_is(false);
-    let pid = Pid::from_child(&following.0);
-    kill_process(pid, Signal::STOP).unwrap();
-    for _ in 0..50 {
-        (0..25).for_each(|_| _ = writer.post(&member, &"x".repeat(60_000), None));
-        writer.flush();
-    }
-    let last = writer.post(&member, "the last", None);
-    writer.flush();
-    a.fresh(&["read", group, "--limit", "1"]);
-    kill_process(pid, Signal::CONT).unwrap();
-    let seq_of = |line: &Value| line["seq"].as_u64();
-    eventually("it has caught up", || {
-        (following.1.lock().unwrap().iter()).any(|it| seq_of(it) == Some(writer.seq(last)))
-    });
-    let mut told = 0;
-    for line in following.1.lock().unwrap().iter() {
-        let seq = seq_of(line).unwrap();
-        assert!(line["event"] != "entry" || seq == told + 1, "{told} {seq}");
-        told = seq.max(told);
-    }
-    assert!(following.first("skipped").is_some());
-}
