@@ -90,3 +90,9 @@ A call now stops at 64 KiB, and a view brings at most 256 KiB of bodies. The las
 - A gap longer than the digest costs a sweep from the member's oldest post. A call that lists a member's retractions in a range would make that cheap.
 - The load tool's writers do not open the group that they write to, and its servers witness nothing. Real ones do both.
 - A relay confirms each feed by a probe of its own. One poll for each upstream link would make its cost independent of the number of groups.
+
+## The load tool had become too kind
+
+At first the load tool's servers left a busy group set aside when their members wrote to it. A real one opens it for 15 seconds, and most of the hot group's members write more often than that.
+A review found that this took most of the load out of `whole-network`. The tool's servers now do as the real one does. No figure for that workload was taken in between.
+It shows the next step too: a write should not need every frame of its group.

@@ -130,6 +130,10 @@ impl PersonalServer {
         });
         client.push(&device, queued)?;
         if !setting.backlog {
+            // A real server opens the group to make the edit.
+            if let (Some(group), Some(_)) = (group, &self.resident) {
+                client.attend(group);
+            }
             self.await_live(id);
         }
 
