@@ -59,6 +59,13 @@ class Feed(Request):
 
 
 @dataclass
+class Summaries(Feed):
+    """What polls said of a group that the connection did not follow."""
+
+    members: list[str] = field(default_factory=list)
+
+
+@dataclass
 class Outage:
     """A time in which these servers could reach no majority."""
 
@@ -86,6 +93,7 @@ class Payment:
     server: str
     received: float
     word: str
+    """What `keepTexts` said, or `paid` for a `#paid`."""
     has_file: bool
     """The host also confirmed the file that the text pins."""
 
@@ -118,6 +126,7 @@ class History:
     answers: list[Answer] = field(default_factory=list)
     calls: list[Call] = field(default_factory=list)
     feeds: list[Feed] = field(default_factory=list)
+    summaries: list[Summaries] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
     residues: list[Residue] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)
@@ -189,6 +198,7 @@ RECORDS: dict[str, type] = {
     "answers": Answer,
     "calls": Call,
     "feeds": Feed,
+    "summaries": Summaries,
     "outages": Outage,
     "residues": Residue,
     "observations": Observation,

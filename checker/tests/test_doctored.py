@@ -361,6 +361,32 @@ def two_copies_of_an_edit_are_saved(history: History) -> None:
         edit.first = bytes(28)
 
 
+def summaries(history: History) -> list[Map]:
+    return [it for asked in history.summaries for _, name, it in asked.messages if name != "ended"]
+
+
+@breaks(Promise.VIEWS)
+def a_summary_leaves_out_new_posts(history: History) -> None:
+    del next(summary for summary in summaries(history) if summary.get("counts"))["counts"]
+
+
+@breaks(Promise.RETRACTION)
+def a_summary_leaves_out_what_concerns_its_members(history: History) -> None:
+    del next(summary for summary in summaries(history) if summary.get("own"))["own"]
+
+
+@breaks(Promise.FRESHNESS)
+def a_poll_confirms_an_old_head(history: History) -> None:
+    heads = next(asked.heads for asked in history.summaries if asked.heads)
+    heads[0] = (*heads[0][:2], 1)
+
+
+@breaks(Promise.PRIVACY)
+def a_stranger_gets_a_private_groups_summary(history: History) -> None:
+    asked = next(asked for asked in history.summaries if asked.heads)
+    history.summaries.append(replace(asked, group=groups(history)[1], author=None, key=None))
+
+
 @breaks(Promise.RECOVERY)
 def the_cluster_never_comes_back(history: History) -> None:
     history.servers.clear()

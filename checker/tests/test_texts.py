@@ -38,6 +38,7 @@ def put_back(history: History, edit: Edit, replicas: int, file: str = "bodies/0/
 
 def crash_with_its_owner_away(history: History, edit: Edit, after_s: float = 0.1) -> None:
     history.away.append(edit.author)
+    history.payments = [paid for paid in history.payments if paid.edit != edit.id]
     history.crashes = [history.first_sent()[edit.id] + after_s]
 
 
@@ -50,6 +51,12 @@ def test_a_crash_excuses_a_text_whose_owner_is_away(history: History, lost: Edit
     crash_with_its_owner_away(history, lost)
     assert not is_blamed(history, lost)
     assert judge(history).seen["texts excused (owner away since a crash)"]
+
+
+def test_a_crash_does_not_excuse_a_text_that_was_called_paid(history: History, lost: Edit) -> None:
+    crash_with_its_owner_away(history, lost)
+    history.payments.append(Payment(lost.id, "node-1", 0, "paid", has_file=False))
+    assert is_blamed(history, lost)
 
 
 @pytest.mark.parametrize("after_s", [-1, 3600])

@@ -1,7 +1,7 @@
 """Judges a history against each promise."""
 
 from ..history import History
-from . import logs, order, texts, timing, verdicts
+from . import logs, order, summaries, texts, timing, verdicts
 from .access import Access
 from .bodies import Bodies, unerased
 from .decisions import Decisions
@@ -34,6 +34,7 @@ def check_group(history: History, facts: Facts) -> None:
     order.check(facts)
     logs.check(facts, history.servers)
     timing.check(facts, history.outages)
+    summaries.check(facts)
     Access(facts).check()
     replay = Replay(facts)
     Decisions(facts, replay).plan()

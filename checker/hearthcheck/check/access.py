@@ -63,6 +63,13 @@ class Access:
             for time, name, payload in feed.messages:
                 if name == "ended":
                     self.check_refused(feed, time, payload["problem"]["error"])
+        for asked in facts.summaries:
+            for time, name, payload in asked.messages:
+                if name == "ended":
+                    self.check_refused(asked, time, payload["problem"]["error"])
+            given = (payload for _, name, payload in asked.messages if name == "summary")
+            for (sent, received, _), summary in zip(asked.heads, given, strict=True):
+                self.check_served(asked, sent, received, summary["last"], may_lag=False)
         for call in facts.calls:
             if call.output and facts.is_leavers_offer(call, call.output):
                 self.check_offer(call, call.output)

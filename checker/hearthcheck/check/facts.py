@@ -38,6 +38,7 @@ class Facts:
         self.answers = [answer for answer in history.answers if answer.edit in self.edits]
         self.calls = [call for call in history.calls if call.group == group]
         self.feeds = [feed for feed in history.feeds if feed.group == group]
+        self.summaries = [asked for asked in history.summaries if asked.group == group]
         self.replies = [(call, call.output) for call in self.calls if call.output]
         self.host: bytes = next(iter(self.edits.values())).action["found"]["host"]
 

@@ -40,10 +40,10 @@ def check_disks(history: History, report: Report) -> None:
             for id in found.edits if is_kind(found.file) else []:
                 kept[id].add(found.server)
     live, excused = live_texts(history), excuses(history)
-    warmed = {payment.edit: payment.has_file for payment in history.payments}
+    warmed = {payment.edit for payment in history.payments if payment.has_file}
     for edit in (edit for edit in history.edits if edit.id in live):
         replicas, excuse = set(history.replicas[edit.group]), excused.get(edit.id)
-        wanted = {"text": texts, "file": files} if warmed.get(edit.id) else {"text": texts}
+        wanted = {"text": texts, "file": files} if edit.id in warmed else {"text": texts}
         for kind, kept in wanted.items():
             holders = kept[edit.id] & replicas
             if excuse and holders != replicas and (history.has_evicted or not holders):
@@ -64,13 +64,14 @@ def excuses(history: History) -> dict[bytes, str]:
     seqs, away, excused = history.saved(), set(history.away), {}
     saved = sorted((edit for edit in history.edits if edit.id in seqs), key=lambda it: seqs[it.id])
     hidings = {it.action["hide"]["post"]: seqs[it.id] for it in saved if "hide" in it.action}
+    paid = {payment.edit for payment in history.payments}
     for edit in saved:
         seq, post = seqs[edit.id], choice(edit.action)[1].get("post", edit.id)
         start, end = sent[edit.id], told[edit.id] + AT_RISK_S
         losses = {
             "the disaster": seq <= history.survived.get(edit.group, 0),
             "a hiding": seq < hidings.get(post, 0),
-            "a crash": any(start < at < end for at in history.crashes),
+            "a crash": edit.id not in paid and any(start < at < end for at in history.crashes),
         }
         if edit.author in away and (loss := next(filter(losses.get, losses), None)):
             excused[edit.id] = f"owner away since {loss}"
@@ -90,6 +91,7 @@ def check_needless(history: History, report: Report) -> None:
         if name in ("revise", "retract") or (name == "hide" and fields["on"]):
             changes[fields["post"]].append(edit.id)
     for paid in history.payments:
+        report.seen[f"debts ended as {paid.word}"] += 1
         if paid.word == "needless" and not history.has_evicted:
             later = (id for id in changes[posts[paid.edit]] if seqs[id] > seqs[paid.edit])
             is_gone = any(sent[id] < paid.received for id in later)

@@ -16,7 +16,7 @@ def confirmations(facts: Facts) -> Iterator[tuple[Request, float, float, int]]:
             is_offer = facts.is_leavers_offer(call, output)
             seq = facts.at_least(call.sent) if is_offer else output["seq"]
             yield call, call.sent, call.received, seq
-    for feed in facts.feeds:
+    for feed in [*facts.feeds, *facts.summaries]:
         for sent, received, seq in feed.heads:
             yield feed, sent, received, seq
 

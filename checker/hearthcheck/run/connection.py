@@ -11,7 +11,7 @@ from time import monotonic
 import aiohttp
 import cbor2
 
-from ..history import Answer, Call, Feed, History
+from ..history import Answer, Call, Feed, History, Payment, Summaries
 from ..model.formats import Device, Map, choice, encode, present
 
 LOST = (aiohttp.ClientError, OSError)
@@ -83,6 +83,8 @@ class Connection:
         self._socket = socket
         self._waiting: dict[int, asyncio.Future[Map]] = {}
         self._feeds: dict[bytes, Feed] = {}
+        self._listed: dict[bytes, int] = {}
+        """The head that the answers to polls last listed for each group."""
 
     async def send(self, name: str, payload: Map) -> None:
         # Senders on a full socket share one future, so one's timeout would cancel the others.
@@ -119,6 +121,15 @@ class Connection:
                     self._answer(run)
             case "reply" | "head":
                 self._answer(payload)
+            case "heads":
+                self._listed |= {head["group"]: head["seq"] for head in payload.get("heads", [])}
+                self._answer(payload)
+            case "paid" if payload["epoch"] == self.world.history.epoch:
+                self.world.history.payments += [
+                    Payment(id, self.server, monotonic(), "paid", has_file=False)
+                    for owner in payload["texts"]
+                    for id in owner["edits"]
+                ]
             case "frame" | "checkpoint" | "ended":
                 signed = payload.get("header", payload)
                 group = payload.get("group") or cbor2.loads(signed["bytes"])["group"]
@@ -168,7 +179,7 @@ class Connection:
         self, caller: Caller, method: str, group: bytes, **fields: object
     ) -> Call:
         given, sent = present(**fields), monotonic()
-        call = {"call": {method: {"group": group, **given}}, **self._pass(caller)}
+        call = {"call": {method: {"group": group, **given}}, **self.pass_of(caller)}
         reply = await self._ask("call", lambda token: {"token": token, **call})
         name, result = choice(reply["reply"])
         output, error = (None, result["error"]) if name == "problem" else (result, None)
@@ -183,7 +194,7 @@ class Connection:
         feed = self._feeds[group] = Feed(*request, after, channels)
         self.world.history.feeds.append(feed)
         follow = present(group=group, after=after, channels=channels, bodies=True)
-        await self.send("follow", {**follow, **self._pass(caller)})
+        await self.send("follow", {**follow, **self.pass_of(caller)})
         return feed
 
     async def probe(self, feed: Feed) -> Map:
@@ -192,6 +203,18 @@ class Connection:
         feed.heads.append((sent, monotonic(), head["seq"]))
         return head
 
-    def _pass(self, caller: Caller) -> Map:
+    def summarise(self, caller: Caller, group: bytes, after: int, members: list[str]) -> Summaries:
+        """Starts the record of a group that polls will name."""
+        request = (self.server, self.number, group, *caller.identity(), monotonic())
+        record = self._feeds[group] = Summaries(*request, after, None, members=members)
+        self.world.history.summaries.append(record)
+        return record
+
+    async def poll(self, summaries: list[Map]) -> tuple[Map, dict[bytes, int]]:
+        """Gives the answer, and the head that was last listed for each group."""
+        reply = await self._ask("poll", lambda token: {"token": token, "summaries": summaries})
+        return reply, self._listed
+
+    def pass_of(self, caller: Caller) -> Map:
         shown = caller.shown(self.hello)
         return {"pass": shown} if shown else {}

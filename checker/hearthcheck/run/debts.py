@@ -24,6 +24,8 @@ class Debt:
     draft: Draft
     seq: int
     due: float
+    is_renewed: bool = False
+    """It is owed again, so a `#paid` may be from before its text was erased."""
 
     @property
     def revises(self) -> bytes | None:
@@ -63,7 +65,7 @@ class Debts:
                 self._owed.add(debt)
         hiding = edit.action.get("hide")
         if hiding and not hiding["on"] and (old := self._newest.get(hiding["post"])):
-            self._owed.add(Debt(old.owner, old.draft, old.seq, due))
+            self._owed.add(Debt(old.owner, old.draft, old.seq, due, is_renewed=True))
 
     def recall(self, community: Community) -> None:
         """A new epoch has emptied the caches, so the texts that outlived the loss are owed too."""
@@ -85,8 +87,11 @@ class Debts:
         await until(are_paid, "the host to confirm every text that is owed")
 
     async def _pay(self, debts: Sequence[Debt]) -> None:
+        paid = {one.edit for one in self.world.history.payments if one.word == "paid"}
+        ended = {it for it in debts if it.draft.edit.id in paid and not it.is_renewed}
+        self._owed -= {it for it in ended if not it.attachment()}
         by_owner: dict[tuple[bytes, str], list[Debt]] = defaultdict(list)
-        for debt in debts:
+        for debt in (debt for debt in debts if debt in self._owed):
             by_owner[debt.draft.edit.group, debt.owner.author].append(debt)
         await asyncio.gather(*(self._call(some[:CALL_IDS]) for some in by_owner.values()))
 

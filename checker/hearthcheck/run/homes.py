@@ -47,7 +47,7 @@ class Home:
     hearth: str
     folder: Path
     process: Process
-    peer_listen: str
+    peer_listen: str | None
     did: str = ""
     posts: list[Post] = field(default_factory=list)
     edits: dict[str, Map] = field(default_factory=dict)
@@ -84,7 +84,8 @@ class Home:
 
     async def restart(self, servers: list[str]) -> None:
         await self.process.stop()
-        flags = [f"--peer-listen={self.peer_listen}", *(f"--server={url}" for url in servers)]
+        flags = [f"--server={url}" for url in servers]
+        flags += [f"--peer-listen={self.peer_listen}"] if self.peer_listen else []
         self.process.command = self.command("home", *flags)
         self.process.start()
 

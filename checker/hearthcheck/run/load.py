@@ -14,10 +14,12 @@ from . import guards
 from .cluster import Stuck, until
 from .community import Community
 from .connection import LOST, World
+from .pollers import Pollers
 from .readers import Readers
 from .writers import Writers
 
 VISITORS = 14
+POLLERS = 4
 GROUPS = (
     {"public": True, "open": True, "changes_access": False},
     {"public": False, "open": False, "changes_access": False},
@@ -33,6 +35,7 @@ class Load:
         sizes = (70, 20, 20)
         self.communities = [Community(world, Random(random.random()), founder, n) for n in sizes]
         self.readers = Readers(world, Random(random.random()), self.communities)
+        self.pollers = Pollers(world, Random(str(random.getstate())), self.communities)
 
     async def run(
         self,
@@ -51,6 +54,8 @@ class Load:
                 writers.debts.recall(community)
 
             clients = [tasks.create_task(self.readers.visit()) for _ in range(VISITORS)]
+            clients += [tasks.create_task(self.pollers.poll()) for _ in range(POLLERS)]
+            clients.append(tasks.create_task(self.pollers.throng()))
             clients.append(tasks.create_task(writers.write(self.rate)))
             clients.append(tasks.create_task(writers.debts.keep_paying()))
             await meanwhile()

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -15,6 +16,7 @@ from ..check import unerased
 from ..history import History
 from ..model.formats import Device
 from . import disks, guards
+from .bystander import Bystander
 from .caches import look_at_caches
 from .cluster import Cluster, Stuck
 from .connection import World
@@ -121,11 +123,13 @@ class OwnRun:
         await self.homes.settle(ERASURE_S)
 
     async def strike(self) -> None:
-        for name in self.rounds():
-            if self.disaster:
-                await self.disaster.keep_following()
-            await asyncio.sleep(min(self.plan.lengths))
-            await self.faults.strike(name)
+        bystander = Bystander(self.cluster, self.founder)
+        async with bystander.standing_by() if self.plan.seconds else nullcontext():
+            for name in self.rounds():
+                if self.disaster:
+                    await self.disaster.keep_following()
+                await asyncio.sleep(min(self.plan.lengths))
+                await self.faults.strike(name)
         if self.disaster:
             await self.disaster.prepare()
 

@@ -112,6 +112,7 @@ class Writers:
         while drafts:
             bodies = [{"edit": n, **draft.body} for n, draft in enumerate(drafts) if draft.body]
             run: Map = {"run": seal(drafts), "bodies": bodies, "backlog": away_s > 0}
+            run["owes"] = bool(bodies) and self.random.random() < 0.7
             behind = [{"edit": n, "id": id} for n, d in enumerate(drafts) for id in d.edit.behind]
             if behind:
                 run["conditions"] = {"behind": behind}
