@@ -154,6 +154,30 @@ Against 981eb36, the check of `behind` and of copies failed 70 times in 690, so 
 | `recover` refused for 90 s | The checker's. It had made a token that it never used, and the command now rightly asks about that node. |
 | In another load, after a restore, 417 reads lacked 51 texts whose owners counted as connected | That load's. Those owners had an edit that waited for a lost one, and dialled again several times a second. Once they stayed connected, a run with `recover` lacked none. |
 
+## Polls, `#paid`, crowds and guests, from outside
+
+The long run reached few of these paths under faults. It never polled or set `owes`, its only crowd came between faults, and its personal servers had peers, so none set a group aside.
+Each is now part of the load, written from the protocol's pages. A `#paid` takes away the excuse of a crash, even if the owner is away. Backlog in piles and views in parts needed no new load, though neither is driven to its limits.
+
+These are debug builds, three to six runs at a time beside compiles. A round is one time that the personal server set its group aside.
+
+| Build | Seed | Replicas, spares | Faults | Edits saved | Rounds | Result |
+|---|---|---|---|---|---|---|
+| `2bb689d8` | 140101 | 3, 0 | 8 | 17,893 | 5 | Held |
+| `2bb689d8` | 140102 | 5, 1 | 14 | 34,057 | 7 | Held |
+| `2bb689d8` | 140103 | 3, 1 | 23, and a restore | 32,502 | 9 | `privacy` failed once, by a wrong check |
+| `dd742b85` | 151506 | 3, 0 | 21 of `kill`, `restart` and `pause` | 19,543 | 5 | Held, and the relays kept all 28 clients that were watched |
+| `dd742b85` | 151205 | 3, 2 | 17 | | 2 | A busy group was not set aside. The run ended there, and its history was not judged. |
+
+At `dd742b85`, `aftermath` held on seeds 152001 to 152030, and `lasting` on its five faults. Its `pause` takes 25.4 s, as it did at `f656bfe5`.
+The first three seeds were run twice, since the checker at first read a channel that its group did not have.
+
+**Seed 140103.** A former member warmed their own file, and their request to join again was saved during that call. The reply stated that entry's number and had no bytes. The check knew a leaver's offer only by
+a standing that was known before the call. It now also takes one that changed meanwhile, if the member had already gone. The kept history then held. The protocol's page named the wrong entry too.
+
+**Seed 151205** is open. The server had been restarted, and then held 139 long texts of a flood that came during `flap`. A restart forgets that a group was busy, and only the bytes of live frames
+count towards that. A text that is fetched does not, nor does a frame that catches up. The logs do not show which of those two it was. The check is unchanged, but the run now goes on after it fails.
+
 ## The aftermath of a disaster
 
 The outside checker's `--disaster` sends every lost edit again itself, in the order of writing, so it could not see what goes wrong when real

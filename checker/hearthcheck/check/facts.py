@@ -83,10 +83,17 @@ class Facts:
         warmed = [call.input["post"]] if call.input.get("warm") else []
         refs, seq = call.input.get("refs", warmed), output["seq"]
         is_own = refs and all(ref["uri"].startswith(f"at://{call.author}/") for ref in refs)
-        if not is_own or output["stale"] or not 0 < seq <= self.at_least(call.sent):
+        if not is_own or output["stale"] or not 0 < seq <= self.at_most(call.received):
             return False
         ends = [entry.effect.get("standing", {}) for entry in self.log[seq - 1 : seq]]
-        return any(it.get("did") == call.author and it["to"] != "active" for it in ends)
+        # Their standing may change during the call, as when a former member asks to join again.
+        had_gone = seq <= self.at_least(call.sent)
+        return any(
+            it.get("did") == call.author
+            and it["to"] != "active"
+            and (had_gone or it["from"] not in ("active", None))
+            for it in ends
+        )
 
     def open(self, label: str, signed: Map, request: Request) -> Map:
         """Checks a signed object's signature, group and epoch, and decodes it."""

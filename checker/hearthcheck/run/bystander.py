@@ -75,8 +75,11 @@ class Bystander(Scene):
         await self._send([regretted])
         await self._read()
         was_held = not await self._lacks(others)
-        await until(partial(self._lacks, others), "the bystander to set its busy group aside")
-        log.info("  the bystander's group is aside" if was_held else "  the bystander had no text")
+        try:
+            await until(partial(self._lacks, others), "the bystander to set its busy group aside")
+            log.info("  the bystander's group is %s", "aside" if was_held else "without the text")
+        except Stuck as stuck:
+            self.observe(Promise.RECOVERY, False, str(stuck))
 
         retractions = [
             self.write("retract", post=regretted.edit.id),

@@ -14,8 +14,10 @@ from time import monotonic
 
 from ..check import Promise
 from ..history import Outage
+from ..model.formats import Device
 from . import disks
 from .cluster import Cluster, Node, Stuck, until
+from .connection import LOST, Caller
 
 log = logging.getLogger(__name__)
 
@@ -136,8 +138,25 @@ class Faults:
         await self.cluster.settle()
 
     async def stop(self, how: signal.Signals) -> None:
-        async with self.down(self.minority(), how):
+        async with self.relays_keep_clients(), self.down(self.minority(), how):
             await self.hold()
+
+    @asynccontextmanager
+    async def relays_keep_clients(self) -> AsyncIterator[None]:
+        """An owner who offers bodies through a relay stays connected when an upstream dies."""
+        world, owner, lines = self.cluster.world, Device.root(bytes(32)), []
+        async with AsyncExitStack() as connections:
+            for relay in self.cluster.relays:
+                with suppress(*LOST):
+                    line = await connections.enter_async_context(world.connect(relay.name))
+                    await line.send("hold", {"passes": [line.pass_of(Caller.of(owner))["pass"]]})
+                    lines.append(line)
+            await asyncio.sleep(0.2)
+            lines = [line for line in lines if not line.closed.is_set()]
+            yield
+            for line in lines:
+                what = f"{line.server} sent a client away before {monotonic():.3f}"
+                world.history.observe(Promise.RECOVERY, not line.closed.is_set(), what)
 
     async def pause(self) -> None:
         async with self.paused(self.minority()):
