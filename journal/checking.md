@@ -168,6 +168,9 @@ These are debug builds, three to six runs at a time beside compiles. A round is 
 | `2bb689d8` | 140103 | 3, 1 | 23, and a restore | 32,502 | 9 | `privacy` failed once, by a wrong check |
 | `dd742b85` | 151506 | 3, 0 | 21 of `kill`, `restart` and `pause` | 19,543 | 5 | Held, and the relays kept all 28 clients that were watched |
 | `dd742b85` | 151205 | 3, 2 | 17 | | 2 | A busy group was not set aside. The run ended there, and its history was not judged. |
+| `dd742b85` | 151204 | 3, 0 | 37 | 52,442 | 15 | Held |
+| `816335c8` | 151907 | 3, 0 | 15 | 27,930 | 7 | Held |
+| `816335c8` | 151908 | 5, 0 | 16 | 23,472 | 6 | Held |
 
 At `dd742b85`, `aftermath` held on seeds 152001 to 152030, and `lasting` on its five faults. Its `pause` takes 25.4 s, as it did at `f656bfe5`.
 The first three seeds were run twice, since the checker at first read a channel that its group did not have.
