@@ -130,3 +130,22 @@ pub(crate) fn now_us() -> u64 {
     let since = SystemTime::now().duration_since(UNIX_EPOCH);
     since.map_or(0, |since| since.as_micros() as u64)
 }
+
+#[cfg(test)]
+impl Home {
+    /// A server that never connects.
+    pub(crate) async fn unconnected(folder: &std::path::Path) -> Arc<Self> {
+        use clap::{Args, Command, FromArgMatches};
+
+        use crate::peers::PeerArgs;
+
+        let db = Database::open(&folder.join("home.db")).unwrap();
+        let defaults = PeerArgs::augment_args(Command::new("home")).get_matches_from(["home"]);
+        let peers = Peers::open(PeerArgs::from_arg_matches(&defaults).unwrap());
+        let (peers, mut host) = (peers.await.unwrap().0, Host::default());
+        host.key = Some(hearth_core::SecretKey::from_seed(&[1; 32]).public());
+        let (keys, network) = (KeyFiles(folder.into()), host.network().unwrap());
+        let site = Site::new(([127, 0, 0, 1], 0).into(), 0, None, None);
+        (Self::open(db, keys, host, network, peers, site).await).unwrap()
+    }
+}

@@ -126,36 +126,17 @@ impl Home {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use clap::{Args, Command, FromArgMatches};
     use futures_util::future::{join, join_all};
-    use hearth_core::{Profile, SecretKey};
+    use hearth_core::Profile;
 
     use super::*;
     use crate::api::{Change, WriteOnce};
-    use crate::keys::KeyFiles;
-    use crate::peers::{PeerArgs, Peers};
-    use crate::store::settings::Host;
-    use crate::store::{Database, edits};
-    use crate::web::Site;
-
-    /// A server that never connects.
-    async fn open(folder: &std::path::Path) -> Arc<Home> {
-        let db = Database::open(&folder.join("home.db")).unwrap();
-        let defaults = PeerArgs::augment_args(Command::new("home")).get_matches_from(["home"]);
-        let peers = Peers::open(PeerArgs::from_arg_matches(&defaults).unwrap());
-        let (peers, mut host) = (peers.await.unwrap().0, Host::default());
-        host.key = Some(SecretKey::from_seed(&[1; 32]).public());
-        let (keys, network) = (KeyFiles(folder.into()), host.network().unwrap());
-        let site = Site::new(([127, 0, 0, 1], 0).into(), 0, None, None);
-        (Home::open(db, keys, host, network, peers, site).await).unwrap()
-    }
+    use crate::store::edits;
 
     #[tokio::test]
     async fn an_edit_that_fails_a_shared_sync_neither_fails_another_nor_makes_it_twice() {
         let folder = tempfile::tempdir().unwrap();
-        let home = open(folder.path()).await;
+        let home = Home::unconnected(folder.path()).await;
         let member = home.member(None).await.unwrap();
         let write = async |group: Option<GroupId>, change, once: &str| {
             let (group, once) = (group.map(|it| it.to_string()), Some(once.into()));
