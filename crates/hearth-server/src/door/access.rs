@@ -57,9 +57,13 @@ pub(crate) fn is_own(call: &Call, asker: &Asker) -> bool {
 
 /// Judges `asker` by the replica as it is now.
 ///
-/// A reader who is told `Forbidden` erases what they hold of the group, so a `stale` replica, which
-/// may lack their joining, never says that.
+/// A `stale` replica may lack the entry that lets them in, be that their joining or a change to
+/// public. So it gives no reason for a refusal but that it cannot tell.
 pub(crate) fn check(group: &GroupReader, asker: &Asker, stale: bool) -> Result<(), Problem> {
+    judge(group, asker).map_err(|refusal| if stale { unconfirmed() } else { refusal })
+}
+
+fn judge(group: &GroupReader, asker: &Asker) -> Result<(), Problem> {
     let (_, pages) = group.pages(&[PageKey::Core]).map_err(unreadable)?;
     let public = pages[0].core().is_some_and(|core| core.is_public());
     let seal = pages[0].core().and_then(|core| core.seal.as_deref());
@@ -73,7 +77,6 @@ pub(crate) fn check(group: &GroupReader, asker: &Asker, stale: bool) -> Result<(
             .map_err(unreadable)?
         {
             (_, true) if !seal.is_some_and(|it| it.shuts_out(pass.author, pass.key)) => Ok(()),
-            _ if stale => Err(unconfirmed()),
             (_, true) => Err(ProblemCode::Forbidden.because(
                 "this group is private, and its seal waits for a lost edit that put this member \
                  out or revoked this key; try again once that is back or waived",
@@ -149,8 +152,7 @@ pub(super) fn withhold_head(group: &GroupReader, asker: &Asker, found: &mut Verd
 
 pub(crate) fn unconfirmed() -> Problem {
     ProblemCode::Unavailable.because(
-        "this group is private, and this server cannot confirm its list of members; try again \
-         soon, or try another server",
+        "this server cannot confirm who may read this group; try again soon, or try another server",
     )
 }
 

@@ -91,12 +91,16 @@ impl Client {
 
     /// Makes a group private, and gives that entry's number. Anyone may still join.
     pub(crate) async fn close(&mut self, owner: &Member, group: Group) -> Seq {
+        self.set_public(owner, group, false).await
+    }
+
+    pub(crate) async fn set_public(&mut self, owner: &Member, group: Group, public: bool) -> Seq {
         let get = hearth_core::wire::call::GetGroup { group: group.id };
-        let core = self.call(get, None).await.unwrap().core;
+        let core = self.call(get, public.then_some(owner)).await.unwrap().core;
         let action = Action::SetProfile {
             replaces: core.profile_version.unwrap().id,
             profile: Profile {
-                public: false,
+                public,
                 ..core.profile
             },
         };

@@ -245,6 +245,36 @@ async fn a_relay_whose_calls_go_to_a_cut_off_node_feeds_no_revoked_device() {
 }
 
 #[tokio::test]
+async fn a_cut_off_node_shuts_nobody_out_of_a_group_that_has_turned_public() {
+    let (lines, [kept, lost]) = (Lines::start(3, |_| {}).await, two_devices());
+    let (cluster, mut writer) = (&lines.cluster, lines.cluster.connect(2).await);
+    let group = writer.found(&kept).await;
+    writer.close(&kept, group).await;
+    writer.act(&kept, group, revocation_of(&lost)).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let addresses = [cluster.address(1), relay.address()];
+    let refusal = async |address, asker: Option<&Member>| {
+        let get = GetGroup { group: group.id };
+        let reply = connect(address).await.call(get, asker).await;
+        reply.unwrap_err().error
+    };
+    for address in addresses {
+        let is_refused =
+            async || (refusal(address, Some(&lost)).await == ProblemCode::Forbidden).then_some(());
+        eventually("the device is refused", is_refused).await;
+    }
+
+    lines.cut(1, 2);
+    lines.cut(1, 3);
+    writer.set_public(&kept, group, true).await;
+    for address in addresses {
+        for asker in [Some(&lost), Some(&Member::new()), None] {
+            assert_eq!(refusal(address, asker).await, ProblemCode::Unavailable);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_relay_that_does_not_ask_for_the_revoked_devices_is_not_fed() {
     let (cluster, _, _, group) = founded(1).await;
     let mut relay = cluster.connect(1).await;
