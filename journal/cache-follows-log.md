@@ -70,7 +70,7 @@ with relays and without). A sixth, which overloaded its four cores, counted 21. 
 ## What it costs
 
 All of the day's fixes up to 44124f0 were timed together against 981eb36: this rule, the owner's debt, the order of edits, returning edits, revocations and the rest. So no figure here is this rule's alone,
-and the fixes that came after 44124f0 are not timed. [The manual](../docs/performance.md#the-fixes-since-981eb36) has the method and more figures. These are all the runs.
+and the fixes that came after 44124f0 are not timed. [The manual](past-runs.md#the-fixes-since-981eb36) has the method and more figures. These are all the runs.
 
 | Figure | 981eb36 | 44124f0 | Change of the median |
 |---|---|---|---|

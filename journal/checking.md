@@ -175,6 +175,9 @@ These are debug builds, three to six runs at a time beside compiles. A round is 
 At `dd742b85`, `aftermath` held on seeds 152001 to 152030, and `lasting` on its five faults. Its `pause` takes 25.4 s, as it did at `f656bfe5`.
 The first three seeds were run twice, since the checker at first read a channel that its group did not have.
 
+Seeds 154211 to 154214 were run shortly before `8c857b4a`, with 31 faults in all. Three held. In the last, a cut-off node told a revoked key `Forbidden` for a group that had just turned public.
+A stale replica now refuses only as `Unavailable`.
+
 **Seed 140103.** A former member warmed their own file, and their request to join again was saved during that call. The reply stated that entry's number and had no bytes. The check knew a leaver's offer only by
 a standing that was known before the call. It now also takes one that changed meanwhile, if the member had already gone. The kept history then held. The protocol's page named the wrong entry too.
 

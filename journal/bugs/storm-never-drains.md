@@ -11,7 +11,7 @@
 - **Tests:** `a_long_line_builds_no_further_view_that_is_stale_when_it_comes` and `overload::a_crowd_of_senders_on_one_node_is_told_to_use_the_others` in the server;
   `order::a_live_post_that_waits_for_a_stale_view_hurries_the_backlog_ahead_of_it` and `outbox::backlog_that_waits_for_minutes_is_sent_ever_more_rarely` in the client.
 - **Cost.** One or two refusals for each late view, and about 5,500 more handshakes in `short-day`. Backlog that has waited for minutes may go up to 15 s after it could have, if no view shows it the missing edit.
-  A node of an earlier build logs a warning each second that a crowded one asks it for its count. [The timings](../../docs/performance.md#the-storms-views) show no loss.
+  A node of an earlier build logs a warning each second that a crowded one asks it for its count. [The timings](../past-runs.md#the-storms-views) show no loss.
 - **Not chosen.** To have the reply say how long the call waited, since freshness would then rest on a server's clock. To refuse views sooner, since thousands would then poll.
 - **Wrong guesses.** I looked for new work on the nodes, and the profile was flat. `views_taken` counts a view that came stale, so the report called them all useful.
   The first test passed without the fix, because the budget starts higher on a machine with more cores.
