@@ -50,7 +50,7 @@ Attestations came later, and a replaced key's were believed until the next epoch
 admits an edit without its author's rights, and nothing refused one of epoch 0. With no disaster at all, the thief of a replaced key could own any group.
 
 A key now stops counting when a node takes its successor, and the key is itself the order, so a command that is killed halfway leaves no gap. The price
-is that a replacement after a loss voids the proofs of members who have yet to return.
+is that a replacement after a loss voids the proofs of members who have yet to return. [Proof keys](proof-keys.md) have since ended that.
 
 A node that was away could still believe the old key for a moment. Confirming the catalog for each attested run would put a wait into the gate, which
 has none. Confirming only on demand would answer the first returning edits `busy`. So a node confirms it each second once there has been a loss, and believes

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 
-use hearth_core::format::admitted::Trust;
+use hearth_core::format::trust::Trust;
 use hearth_core::log::frame::{Outgoing, follows};
 use hearth_core::proof::state::{self, Leaf, Nodes, Place};
 use hearth_core::proof::{LogTree, newest_pages, sign_view};
@@ -139,6 +139,7 @@ impl Host {
                 host: self.key.public(),
                 epoch: self.epoch,
                 least_serial: 0,
+                spared: Default::default(),
             };
             let admitted = grounds.apply(&submission.run, &run, trust);
             run = Run::open_admitted(&admitted.unwrap().unwrap()).unwrap();

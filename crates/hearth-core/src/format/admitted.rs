@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::run::{grant_claim, verify_device};
+use super::trust::Trust;
 use crate::{
     Action, Attestation, Blob, Claim, Conditions, Device, Edit, EditId, Hash, Invalid, OpenRun,
     Origin, Precedent, PublicKey, Run, Signature, Signed, Verdict, cbor,
@@ -39,7 +40,7 @@ pub enum Grounds {
         attestations: Vec<Signed<Attestation>>,
     },
     /// The same as `Attested`, with the word of one of its author's devices that the attestations are
-    /// true. That counts only if their key has been replaced.
+    /// true. That counts only if their key is no longer believed.
     Vouched {
         /// Its first attestation and its latest.
         attestations: Vec<Signed<Attestation>>,
@@ -78,17 +79,6 @@ impl Voucher {
         };
         verify_device(grant, [Claim { key, message, sig }].into_iter())
     }
-}
-
-/// Which attestations count.
-#[derive(Clone, Copy, Debug)]
-pub struct Trust {
-    /// The host's key.
-    pub host: PublicKey,
-    /// The present epoch.
-    pub epoch: u32,
-    /// Signing keys with a lower serial have been replaced.
-    pub least_serial: u32,
 }
 
 impl Grounds {
@@ -185,7 +175,7 @@ impl Grounds {
         trust: Trust,
     ) -> Result<Option<Blob>, Invalid> {
         Invalid::within("an edit's attestations", all.len(), Self::ATTESTATIONS)?;
-        let Some(genuine) = Self::genuine(all, trust)? else {
+        let Some(genuine) = Self::genuine(all, &trust)? else {
             return Ok(None);
         };
         let (own, edit) = &open.edits[0];
@@ -235,7 +225,7 @@ impl Grounds {
         }
         let most = places.len().min(Self::WITNESSED_ATTESTATIONS);
         Invalid::within("a witness's attestations", all.len(), most)?;
-        let Some(genuine) = Self::genuine(all, trust)? else {
+        let Some(genuine) = Self::genuine(all, &trust)? else {
             return Ok(None);
         };
         let saved = |place: &u8| {
@@ -250,10 +240,10 @@ impl Grounds {
         )))
     }
 
-    /// The attestations whose keys are not replaced, or `None` if one is not of an earlier epoch.
+    /// The attestations whose keys are believed, or `None` if one is not of an earlier epoch.
     fn genuine(
         all: &[Signed<Attestation>],
-        trust: Trust,
+        trust: &Trust,
     ) -> Result<Option<Vec<Attestation>>, Invalid> {
         let mut genuine = Vec::new();
         for signed in all {
@@ -263,7 +253,7 @@ impl Grounds {
                 size_bytes,
                 Self::ATTESTATION_BYTES,
             )?;
-            if signed.serial() >= trust.least_serial {
+            if trust.believes(signed) {
                 genuine.push(signed.verify(trust.host)?);
             }
         }

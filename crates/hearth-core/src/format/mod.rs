@@ -13,4 +13,5 @@ pub mod key;
 pub mod record;
 pub mod run;
 pub mod signed;
+pub mod trust;
 pub mod warrant;

@@ -28,10 +28,12 @@ impl Warrant {
     /// Checks that `host` issued it.
     pub fn verify(&self, host: PublicKey) -> Result<(), Invalid> {
         thread_local! {
-            /// Every frame brings the same warrant, so the last good one is not checked again.
-            static GOOD: Cell<Option<(PublicKey, Warrant)>> = const { Cell::new(None) };
+            /// Every frame brings one warrant and every proof another, so the last two good ones are
+            /// not checked again.
+            static GOOD: Cell<[Option<(PublicKey, Warrant)>; 2]> = const { Cell::new([None; 2]) };
         }
-        if GOOD.get() != Some((host, *self)) {
+        let good = GOOD.get();
+        if !good.contains(&Some((host, *self))) {
             let claim = Claim {
                 key: host,
                 message: message(self.serial, self.key),
@@ -40,7 +42,7 @@ impl Warrant {
             if !claim.holds() {
                 return Err(Invalid::Mismatch("the host's signature on its signing key"));
             }
-            GOOD.set(Some((host, *self)));
+            GOOD.set([Some((host, *self)), good[0]]);
         }
         Ok(())
     }

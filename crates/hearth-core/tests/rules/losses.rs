@@ -2,7 +2,8 @@
 
 use std::ops::{Deref, DerefMut};
 
-use hearth_core::format::admitted::{Trust, wrap};
+use hearth_core::format::admitted::wrap;
+use hearth_core::format::trust::{Spared, SparedKey, Trust};
 use hearth_core::page::{Member, SealStep, Waiver};
 use hearth_core::rules::seal::{self, LineageOf};
 use hearth_core::rules::{Ledger, Memo, MemoryLedger, PastOf, RULES_VERSION, Terms, admit, reset};
@@ -25,6 +26,7 @@ pub(crate) struct Host {
     evidence: Vec<(Blob, u16)>,
     /// The serial of the signing key, which has replaced all earlier ones.
     serial: u32,
+    spared: Spared,
     /// Whether seals are waived as soon as they begin, for the tests of what returns past them.
     waives: bool,
     /// Version 4 could note one field of an edit and then reject it for the other, which fails an audit.
@@ -58,6 +60,7 @@ impl Host {
             stage,
             epoch: 1,
             serial: 0,
+            spared: Spared::default(),
             evidence: Vec::new(),
             waives: true,
             is_unaudited: false,
@@ -92,6 +95,7 @@ impl Host {
             stage: self.stage.clone(),
             backup: self.ledger.clone(),
             evidence: Vec::new(),
+            spared: self.spared.clone(),
             ..*self
         }
     }
@@ -107,11 +111,23 @@ impl Host {
         self.serial += 1;
     }
 
+    /// The same, where no thief has the key that signed the proofs.
+    pub(crate) fn replace_key_and_spare_proofs(&mut self) {
+        self.spared.keys.push(SparedKey {
+            serial: self.serial,
+            key: key("node").public(),
+            disks: vec![1, 2],
+        });
+        self.replace_key();
+        self.spared.as_of = self.serial;
+    }
+
     pub(crate) fn trust(&self) -> Trust {
         Trust {
             host: key("host").public(),
             epoch: self.epoch,
             least_serial: self.serial,
+            spared: self.spared.clone().into(),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Edits that return after the host has lost them.
 
-use hearth_core::format::admitted::{Trust, wrap};
+use hearth_core::format::admitted::wrap;
+use hearth_core::format::trust::Trust;
 use hearth_core::*;
 
 use crate::losses::{Host, Kept};
@@ -347,7 +348,7 @@ fn only_the_key_that_signed_an_edit_can_unchain_it() {
     let (open, trust) = (Run::open(&run).unwrap(), host.trust());
     assert!(
         Grounds::unchain(&device("bob"), id)
-            .apply(&run, &open, trust)
+            .apply(&run, &open, trust.clone())
             .is_err()
     );
     let unchained = Grounds::unchain(&device("ann"), id).apply(&run, &open, trust);
@@ -391,8 +392,8 @@ fn an_attestation_counts_only_for_its_edit_from_an_earlier_epoch_by_a_key_in_use
         least_serial: 5,
         ..host.trust()
     };
-    assert_eq!(counts(by("host", 5), trust), Ok(Some(true)));
-    assert_eq!(counts(by("host", 4), trust), Ok(Some(false)));
+    assert_eq!(counts(by("host", 5), trust.clone()), Ok(Some(true)));
+    assert_eq!(counts(by("host", 4), trust.clone()), Ok(Some(false)));
     assert_eq!(
         counts(other.attestations[0].clone(), host.trust()),
         Ok(Some(false))

@@ -1,6 +1,6 @@
 //! Edits that return after what followed them, or before what they rested on.
 
-use hearth_core::format::admitted::Trust;
+use hearth_core::format::trust::Trust;
 use hearth_core::*;
 
 use crate::losses::{Host, Kept};

@@ -232,15 +232,38 @@ fn a_forged_unban_does_not_outrank_a_ban_that_is_still_away() {
 }
 
 #[test]
-#[should_panic = "no system can fix"]
 fn a_post_whose_proof_has_a_replaced_key_returns_after_its_authors_ban() {
+    let mut host = Host::new();
+    host.replace_key();
+    let [mut lost, mut later] = [host.post(), host.post()].map(|post| host.keep("ann", post));
+    host.restore();
+    host.replace_key_and_spare_proofs();
+    host.keep("owner", ban("ann", true));
+    assert!(matches!(host.vouch("ann", &mut lost), Answer::Saved(_)));
+
+    // The key on a stolen disk has the same serial as the one that is spared.
+    let post = host.post();
+    let mut forged = host.forge("ann", post, &[]);
+    let said = forged.attestations[0].unverified().unwrap();
+    let stolen = SigningKey::issue(&key("host"), 1, key("disk"));
+    forged.attestations = vec![Signed::new(&said, &stolen)];
+    assert!(is_rejected(host.vouch("ann", &mut forged), Reason::Banned));
+
+    // A list of spared keys does not outlast a replacement that it knows nothing of.
+    host.replace_key();
+    assert!(is_rejected(host.vouch("ann", &mut later), Reason::Banned));
+}
+
+/// Her forgery of a post that was never saved would bring the same bytes.
+#[test]
+#[should_panic = "no system can fix"]
+fn a_banned_members_lost_post_returns_though_a_thief_has_every_secret_behind_its_proof() {
     let mut host = Host::new();
     let post = host.post();
     let mut lost = host.keep("ann", post);
     host.restore();
     host.replace_key();
-    let (member, on) = (did("ann"), true);
-    host.keep("owner", Action::Ban { member, on });
+    host.keep("owner", ban("ann", true));
     let answer = host.vouch("ann", &mut lost);
     assert!(matches!(answer, Answer::Saved(_)), "no system can fix");
 }

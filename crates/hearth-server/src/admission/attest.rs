@@ -8,7 +8,7 @@ use hearth_core::{Action, Answer, Attested, Blob, EditId, Invalid, OpenRun, Verd
 
 use super::ticket::{Ticket, busy};
 use crate::node::proposal::Addition;
-use crate::node::{Node, attest, trust};
+use crate::node::{Node, attest, signing, trust};
 
 /// A run whose sender wants proof of its verdicts.
 pub(super) struct ToAttest {
@@ -22,7 +22,10 @@ pub(super) struct ToAttest {
 /// A sender who has yet to learn of a new epoch is put off: they would send lost edits without their
 /// grounds, and posts ahead of the closings that they know of.
 pub(super) fn prepare(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Result<(), Outcome> {
-    if ticket.epoch.is_some_and(|known| known != node.epoch()) {
+    if ticket
+        .epoch
+        .is_some_and(|known| known != node.epoch() || signing::awaits_share(node))
+    {
         return Err(busy());
     }
     check_hosts_words(node, open)?;
@@ -86,22 +89,21 @@ fn weigh_grounds(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Result<(),
     Ok(())
 }
 
-/// What an edit encloses from the host must be by the key that signs for it now. The rules cannot
+/// What an edit encloses from the host must be by a key that it still believes. The rules cannot
 /// tell, as they know of no key's replacement.
 fn check_hosts_words(node: &Node, open: &OpenRun) -> Result<(), Outcome> {
+    let trust = || trust::current(node).ok_or_else(busy);
     for (_, edit) in &open.edits {
-        let (serial, is_sound) = match &edit.action {
+        let is_sound = match &edit.action {
             Action::Recall { closings } => {
                 let said = closings.verify(node.host());
-                (
-                    closings.serial(),
-                    said.is_ok_and(|it| it.group == open.group && it.epoch > 0),
-                )
+                said.is_ok_and(|it| it.group == open.group && it.epoch > 0)
+                    && trust()?.believes(closings)
             }
-            Action::EndSeal { by: Some(by), .. } => (by.serial, true),
+            Action::EndSeal { by: Some(by), .. } => by.serial >= trust()?.least_serial,
             _ => continue,
         };
-        if !is_sound || serial < trust::current(node).ok_or_else(busy)?.least_serial {
+        if !is_sound {
             let invalid = Invalid::Mismatch("the host's signature in an edit");
             return Err(Outcome::Refused(invalid.into()));
         }
@@ -145,7 +147,7 @@ pub(super) fn prove(
     // The epoch may have changed while the run waited for a leader.
     let is_sound = !attested.is_empty() && *epoch == node.epoch();
     is_sound.then(|| {
-        let (group, key) = (ticket.group, node.signing_key());
+        let (group, key) = (ticket.group, node.proof_key());
         let vouched = |it: &Addition| {
             let vouch = || attest::vouch(it.readers.clone(), &it.closings, (group, *epoch), &key);
             it.signed.get_or_init(vouch).clone()

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use data_encoding::HEXLOWER;
-use hearth_core::SecretKey;
+use hearth_core::{Hash, SecretKey};
 use hearth_replica::NodeId;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, Issuer, KeyPair};
 
@@ -12,6 +12,7 @@ use super::{
     ADMIN_TOKEN, AUTHORITY, Files, HOST_KEY, SECRET, Secret, name_of, new_admin_token, seed_in,
     write_all,
 };
+use crate::credentials::shares::nodes_from;
 use crate::credentials::signing::{self, KeyFile};
 use crate::files;
 
@@ -19,6 +20,10 @@ use crate::files;
 pub(crate) struct HostKey([u8; 32]);
 
 impl HostKey {
+    pub(super) fn generate() -> Self {
+        Self(rand::random())
+    }
+
     pub(crate) fn load(path: &Path) -> Result<Self> {
         seed_in(path).map(Self)
     }
@@ -30,6 +35,10 @@ impl HostKey {
     /// It follows from the key, so relays keep their credentials across a restore.
     pub(crate) fn secret(&self) -> Secret {
         Secret(Secret(self.0).of("cluster").0)
+    }
+
+    pub(super) fn share(&self, serial: u32, place: usize) -> Hash {
+        Secret(self.0).of(&format!("share {place} of {serial}"))
     }
 
     /// Its own file.
@@ -50,17 +59,17 @@ impl HostKey {
 pub(crate) struct Authority {
     issuer: CertifiedIssuer<'static, KeyPair>,
     host: HostKey,
-    shared: Files,
+    key: KeyFile,
     /// It is not saved with the authority, where it would outlast its replacement.
     admin_token: String,
 }
 
 impl Authority {
     pub(crate) fn generate() -> Result<Self> {
-        let host = HostKey(rand::random());
+        let host = HostKey::generate();
         Ok(Self {
             issuer: CertifiedIssuer::self_signed(authority_params(), KeyPair::generate()?)?,
-            shared: host.for_nodes(&KeyFile::issue(&host.key(), 0)),
+            key: KeyFile::issue(&host, 0, nodes_from(NodeId(1))),
             admin_token: new_admin_token(),
             host,
         })
@@ -81,6 +90,7 @@ impl Authority {
     /// Writes the credentials of `node`.
     pub(crate) fn issue(&self, node: NodeId, folder: &Path) -> Result<()> {
         let mut files = own_files(node, &self.issuer)?;
+        files.extend(self.key.share_file(node));
         files.insert(ADMIN_TOKEN.into(), self.admin_token.clone());
         self.write(folder, files)
     }
@@ -88,7 +98,7 @@ impl Authority {
     /// Writes `files`, and those that all share.
     fn write(&self, folder: &Path, mut files: Files) -> Result<()> {
         files.insert(AUTHORITY.into(), self.issuer.pem());
-        files.extend(self.shared.clone());
+        files.extend(self.host.for_nodes(&self.key));
         write_all(folder, files)
     }
 }
@@ -121,6 +131,7 @@ pub(crate) fn certify(folder: &Path, node: NodeId) -> Result<Files> {
         let certificate = files::read_text(&folder.join(AUTHORITY)).context(AUTHORITY)?;
         let mut files = own_files(node, &issuer)?;
         files.insert(AUTHORITY.into(), certificate);
+        files.extend(KeyFile::load(folder)?.share_file(node));
         anyhow::Ok(files)
     };
     certify().with_context(|| format!("cannot use the authority in {}", folder.display()))

@@ -6,6 +6,7 @@
 //! | `node.id` | The node's number. |
 //! | `ca.pem` | The certificate of the cluster's own authority, the only one that nodes trust. |
 //! | `node.pem`, `node.key` | The node's certificate, which names its number, and its key. |
+//! | `signing.share` | The node's own [share](shares) of the keys that sign proofs, if it has one. |
 //! | `first-epoch` | In a restored cluster, the epoch that it began in. |
 //! | `signing.key` | The key that signs frames and checkpoints, with the host's warrant. |
 //! | `cluster.secret` | What challenges are made from. |
@@ -17,7 +18,9 @@
 //! relays, is only in the authority's folder.
 
 mod authority;
+pub(crate) mod shares;
 pub(crate) mod signing;
+pub(crate) mod succession;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -112,7 +115,7 @@ impl Credentials {
         let client = client_trusting(roots)?.with_client_auth_cert(vec![own], key)?;
         Ok(Self {
             id,
-            keyring: Keyring::load(folder)?,
+            keyring: Keyring::load(folder, id)?,
             secret,
             acceptor: Arc::new(server).into(),
             connector: Arc::new(client).into(),

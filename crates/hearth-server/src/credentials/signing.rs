@@ -1,14 +1,19 @@
 //! The key that nodes sign with.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use hearth_core::{Hash, Invalid, PublicKey, SecretKey, SigningKey, Warrant};
+use hearth_core::format::trust::Spared;
+use hearth_core::{Hash, Invalid, PublicKey, SecretKey, SigningKey, Warrant, cbor};
+use hearth_replica::NodeId;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use crate::credentials::{ADMIN_TOKEN, new_admin_token};
+use crate::credentials::shares::{self, ProofKeys, Shares};
+use crate::credentials::{ADMIN_TOKEN, HOST_KEY, HostKey, new_admin_token};
 use crate::files;
 
 /// The key's file among a node's credentials.
@@ -25,6 +30,15 @@ pub(crate) struct KeyFile {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     admin_token: Option<DatedToken>,
     pub(crate) warrant: Warrant,
+    #[serde(default)]
+    pub(crate) proof_keys: ProofKeys,
+    /// The earlier keys whose proofs still count. They travel with the key that replaces them, so no
+    /// node hears of a replacement and not of what that spares.
+    #[serde(default)]
+    pub(crate) spared: Spared,
+    /// They are sent with the key, and never stored with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    shares: Option<Shares>,
 }
 
 /// An admin token. Of two, the greater is the newer.
@@ -45,9 +59,33 @@ fn above(last: u32) -> u32 {
 }
 
 impl KeyFile {
-    /// A new key, with a serial above `last`.
-    pub(crate) fn issue(host: &SecretKey, last: u32) -> Self {
-        Self::with_serial(host, above(last))
+    /// A new key, with a serial above `last`, whose shares go to the first of `nodes`.
+    pub(crate) fn issue(host: &HostKey, last: u32, nodes: impl Iterator<Item = NodeId>) -> Self {
+        let serial = above(last);
+        Self {
+            proof_keys: ProofKeys::issue(host, serial, nodes),
+            shares: Some(Shares::all(host, serial)),
+            ..Self::with_serial(&host.key(), serial)
+        }
+    }
+
+    fn shares(&self) -> Shares {
+        self.shares.unwrap_or_default()
+    }
+
+    /// The same key, with those of `found` that are its shares.
+    fn with_shares(mut self, found: impl Iterator<Item = Hash>) -> Self {
+        self.shares = Some(self.proof_keys.recognize(found));
+        self
+    }
+
+    fn share_of(&self, node: NodeId) -> Option<Hash> {
+        self.proof_keys.share_of(node, self.shares())
+    }
+
+    /// The file with the share of `node`, if it has one.
+    pub(crate) fn share_file(&self, node: NodeId) -> Option<(String, String)> {
+        Some((shares::FILE.into(), shares::text(self.share_of(node)?)))
     }
 
     /// The same key, with the newer of its own token and that of `other`.
@@ -69,14 +107,25 @@ impl KeyFile {
     }
 
     /// It grows with each new key and each new token.
-    pub(crate) fn version(&self) -> Version {
+    fn version(&self) -> Version {
         (self.warrant.serial, self.admin_token.clone())
     }
 
+    pub(crate) fn digest(&self) -> KeyDigest {
+        KeyDigest {
+            version: Hash::of(&[&cbor::encode(&self.version())]),
+            shares: self.shares().places(),
+        }
+    }
+
+    /// A key with no proof keys.
     pub(crate) fn with_serial(host: &SecretKey, serial: u32) -> Self {
         let seed = rand::random();
         Self {
             admin_token: None,
+            proof_keys: ProofKeys::default(),
+            spared: Spared::default(),
+            shares: None,
             host: host.public(),
             seed: Hash(seed),
             warrant: SigningKey::issue(host, serial, SecretKey::from_seed(&seed)).warrant(),
@@ -84,13 +133,21 @@ impl KeyFile {
     }
 
     pub(crate) fn text(&self) -> String {
-        toml::to_string(self).expect("plain data")
+        let stored = Self {
+            shares: None,
+            ..self.clone()
+        };
+        toml::to_string(&stored).expect("plain data")
     }
 
+    /// From a node's folder it comes with that node's share, and from the authority's with all.
     pub(crate) fn load(folder: &Path) -> Result<Self> {
         // The parser's own message would quote the secret.
         let parsed = toml::from_str(&files::read_secret(&folder.join(FILE)).context(FILE)?);
-        parsed.ok().with_context(|| format!("{FILE} is damaged"))
+        let file: Self = parsed.ok().with_context(|| format!("{FILE} is damaged"))?;
+        let host = HostKey::load(&folder.join(HOST_KEY));
+        let all = host.map(|it| Shares::all(&it, file.warrant.serial));
+        Ok(file.with_shares(all.unwrap_or_default().iter().chain(shares::load(folder))))
     }
 
     pub(crate) fn save(&self, folder: &Path) -> Result<()> {
@@ -107,13 +164,50 @@ impl KeyFile {
     }
 }
 
-/// A node's signing key.
+/// What a node has of the keys, in a form that gives no secret away.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeyDigest {
+    version: Hash,
+    shares: u8,
+}
+
+impl KeyDigest {
+    /// Whether a node that has this has nothing to learn from one that has `other`.
+    pub(crate) fn covers(self, other: Self) -> bool {
+        self.version == other.version && other.shares & !self.shares == 0
+    }
+}
+
+/// A key's file, and what follows from it.
+struct Keys {
+    file: Arc<KeyFile>,
+    signing: SigningKey,
+    proving: Option<SigningKey>,
+    spared: Arc<Spared>,
+}
+
+impl Keys {
+    fn open(file: KeyFile, host: PublicKey) -> Result<Self, Invalid> {
+        Ok(Self {
+            signing: file.open(host)?,
+            proving: file.proof_keys.open(host, file.shares()),
+            spared: file.spared.clone().into(),
+            file: file.into(),
+        })
+    }
+}
+
+/// A node's signing key, and its proof key.
 pub(crate) struct Keyring {
     pub(crate) host: PublicKey,
+    node: NodeId,
     folder: PathBuf,
-    current: RwLock<(KeyFile, SigningKey)>,
-    /// What is on the disk. It is locked while that is written.
-    saved: Mutex<Version>,
+    current: RwLock<Keys>,
+    /// The key and the share that are on the disk, or `None` once they are erased. It is locked while
+    /// those are written.
+    saved: Mutex<Option<(Version, Option<Hash>)>>,
+    /// The nodes that have said whether they have a share.
+    answered: Mutex<BTreeSet<NodeId>>,
     /// The admin token, if one has come with a key since the start.
     new_admin_token: Mutex<Option<String>>,
     /// Until when the node can be sure that it knows which keys are replaced, on a clock
@@ -122,63 +216,120 @@ pub(crate) struct Keyring {
 }
 
 impl Keyring {
-    pub(crate) fn load(folder: &Path) -> Result<Self> {
+    pub(crate) fn load(folder: &Path, node: NodeId) -> Result<Self> {
         let file = KeyFile::load(folder)?;
-        let key = file.open(file.host).context(FILE)?;
+        let host = file.host;
         Ok(Self {
-            host: file.host,
+            host,
+            node,
             folder: folder.into(),
-            saved: file.version().into(),
-            current: (file, key).into(),
+            saved: Some((file.version(), shares::load(folder))).into(),
+            current: Keys::open(file, host).context(FILE)?.into(),
+            answered: Mutex::default(),
             new_admin_token: Mutex::default(),
             trusted_until_ms: Mutex::default(),
         })
     }
 
-    pub(crate) fn file(&self) -> KeyFile {
-        self.current.read().0.clone()
+    pub(crate) fn file(&self) -> Arc<KeyFile> {
+        self.current.read().file.clone()
     }
 
     pub(crate) fn key(&self) -> SigningKey {
-        self.current.read().1.clone()
+        self.current.read().signing.clone()
+    }
+
+    /// There is none until the node has two shares.
+    pub(crate) fn proof_key(&self) -> Option<SigningKey> {
+        self.current.read().proving.clone()
+    }
+
+    /// Whether there is no proof key, and a holder that `is_in_reach` has yet to answer.
+    pub(crate) fn awaits_share(&self, is_in_reach: impl Fn(NodeId) -> bool) -> bool {
+        let is_awaited = |it| !self.answered.lock().contains(&it) && is_in_reach(it);
+        let lacks_key = self.current.read().proving.is_none();
+        lacks_key && self.file().proof_keys.holders().any(is_awaited)
+    }
+
+    pub(crate) fn spared(&self) -> Arc<Spared> {
+        self.current.read().spared.clone()
+    }
+
+    /// This node's own share.
+    pub(crate) fn share(&self) -> Option<Hash> {
+        self.file().share_of(self.node)
+    }
+
+    /// What the node has, unless some of that has yet to reach its disk.
+    pub(crate) fn saved_digest(&self) -> Option<KeyDigest> {
+        let file = self.file();
+        let is_saved = *self.saved.try_lock()? == Some((file.version(), file.share_of(self.node)));
+        is_saved.then(|| file.digest())
     }
 
     pub(crate) fn new_admin_token(&self) -> Option<String> {
         self.new_admin_token.lock().clone()
     }
 
-    /// Overwrites and removes the key and the admin token, and saves neither again.
+    /// Overwrites and removes the key, the share and the admin token, and saves none of them again.
     pub(crate) fn erase(&self) -> std::io::Result<()> {
-        *self.saved.lock() = (u32::MAX, None);
-        [FILE, ADMIN_TOKEN]
+        *self.saved.lock() = None;
+        [FILE, shares::FILE, ADMIN_TOKEN]
             .iter()
             .try_for_each(|it| files::erase(&self.folder.join(it)))
     }
 
+    /// Holds the share of `peer` in memory, if it has one of the present key.
+    pub(crate) fn hear(&self, peer: NodeId, share: Option<Hash>) {
+        let mut current = self.current.write();
+        let found = current.file.shares().iter().chain(share);
+        let file = KeyFile::clone(&current.file).with_shares(found);
+        if file.shares != current.file.shares {
+            *current = Keys::open(file, self.host).expect("this key was opened before");
+        }
+        self.answered.lock().insert(peer);
+    }
+
     /// A key that cannot be saved is used all the same, since readers will soon refuse the old one.
     pub(crate) fn take(&self, offered: KeyFile) -> Result<()> {
-        let (key, serial) = (offered.open(self.host)?, offered.warrant.serial);
-        let mut saved = self.saved.lock();
-        let (own, own_key) = self.current.read().clone();
-        let (file, key) = if serial > own.warrant.serial {
+        let serial = offered.open(self.host)?.warrant().serial;
+        let (mut saved, mut current) = (self.saved.lock(), self.current.write());
+        let own = current.file.clone();
+        let found = own.shares().iter().chain(offered.shares().iter());
+        let file = if serial > own.warrant.serial {
             tracing::info!(serial, "signing with a new key");
-            (offered.with_token_of(&own), key)
+            offered.with_token_of(&own)
         } else {
-            (own.clone().with_token_of(&offered), own_key)
+            KeyFile::clone(&own).with_token_of(&offered)
         };
         if file.admin_token != own.admin_token {
             *self.new_admin_token.lock() = file.admin_token().map(Into::into);
         }
-        *self.current.write() = (file.clone(), key);
-        if file.version() > *saved {
+        *current = Keys::open(file.with_shares(found), self.host)?;
+        let file = current.file.clone();
+        drop(current);
+        let due = (file.version(), file.share_of(self.node));
+        if let Some(saved) = saved.as_mut().filter(|it| **it != due) {
+            (self.store(&file, saved)).inspect_err(|error| tracing::error!("{error:#}"))?;
+            *saved = due;
+        }
+        Ok(())
+    }
+
+    fn store(&self, file: &KeyFile, (version, old): &(Version, Option<Hash>)) -> Result<()> {
+        let write = |name: &'static str, text: String| {
+            files::write_private(&self.folder.join(name), text.as_bytes()).context(name)
+        };
+        let share = file.share_of(self.node);
+        if share != *old {
+            // The old keys are spared because this disk no longer has its share of them.
+            files::erase(&self.folder.join(shares::FILE)).context(shares::FILE)?;
+            share.map_or(Ok(()), |it| write(shares::FILE, shares::text(it)))?;
+        }
+        if file.version() != *version {
             // The token goes first, since a node that has the key is never given it again.
-            let token = self.new_admin_token().map(|it| it + "\n");
-            let save_token =
-                |it: String| files::write_private(&self.folder.join(ADMIN_TOKEN), it.as_bytes());
-            (token.map_or(Ok(()), save_token).context(ADMIN_TOKEN))
-                .and_then(|()| file.save(&self.folder))
-                .inspect_err(|error| tracing::error!("{error:#}"))?;
-            *saved = file.version();
+            (self.new_admin_token()).map_or(Ok(()), |it| write(ADMIN_TOKEN, it + "\n"))?;
+            file.save(&self.folder)?;
         }
         Ok(())
     }

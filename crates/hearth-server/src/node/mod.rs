@@ -167,6 +167,11 @@ impl Node {
         self.credentials.keyring.key()
     }
 
+    /// The key that signs what must outlast a loss. A node with no other's share has only its signing key.
+    pub(crate) fn proof_key(&self) -> SigningKey {
+        (self.credentials.keyring.proof_key()).unwrap_or_else(|| self.signing_key())
+    }
+
     /// The data folder. Each part of the server keeps a folder of its own inside.
     pub fn data(&self) -> &dyn Disk {
         &self.folder.disk

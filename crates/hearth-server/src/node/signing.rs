@@ -3,28 +3,47 @@
 //! The operator gives a new key to one node. Every node offers its own to each node that it links
 //! to, and takes any that has a higher serial and the host's warrant. So a node that was away
 //! catches up by itself, and the key never enters the catalog, a data folder or a backup.
+//! The [shares](crate::credentials::shares) of the proof keys travel with it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use hearth_core::Invalid;
+use hearth_core::{Hash, Invalid};
 use hearth_replica::catalog::Given;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
 
 use super::{Node, Request, trust};
-use crate::credentials::signing::KeyFile;
+use crate::credentials::signing::{KeyDigest, KeyFile};
 
 /// How often a node looks for others that it has not offered its key to.
 const OFFER_PERIOD: Duration = Duration::from_millis(200);
+/// The same, until it has found the first.
+const KEEN_PERIOD: Duration = Duration::from_millis(10);
+/// How long a call for proofs waits for a share.
+const SHARE_WAIT: Duration = Duration::from_secs(1);
 
 impl Request for KeyFile {
     const NAME: &'static str = "signing key";
     /// Why the node does not now have this key, or a later one, on its disk.
     type Reply = Option<String>;
+}
+
+/// Asks what a node has of the keys, and for its own share.
+///
+/// That share is given with no confirmed list of nodes, so that a shard can sign proofs while the
+/// catalog has no majority. A node that missed a removal was away at it, so no key was spared for its sake.
+#[derive(Serialize, Deserialize)]
+struct WhichKeys;
+
+impl Request for WhichKeys {
+    const NAME: &'static str = "which keys";
+    type Reply = (Option<KeyDigest>, Option<Hash>);
 }
 
 /// Has the node take newer keys from its peers, and offer them its own.
@@ -33,6 +52,11 @@ pub(crate) fn start(node: &Arc<Node>) {
     node.peers().on_request(move |_, file: KeyFile| {
         let taken = take(taker.clone(), file);
         async { taken.await.err().map(|error| format!("{error:#}")) }
+    });
+    let asked = node.clone();
+    node.peers().on_request(move |_, WhichKeys| {
+        let keyring = &asked.credentials.keyring;
+        std::future::ready((keyring.saved_digest(), keyring.share()))
     });
     tokio::spawn(trust::keep_confirming(node.clone()));
     tokio::spawn(keep_offering(node.clone()));
@@ -50,29 +74,62 @@ async fn take(node: Arc<Node>, file: KeyFile) -> Result<()> {
 }
 
 async fn keep_offering(node: Arc<Node>) {
-    let (mut offered, mut since) = (BTreeSet::new(), Default::default());
+    // For each peer: what it is being offered, on which link, and the task that does so.
+    let mut offers = BTreeMap::<NodeId, (_, AbortHandle)>::new();
     loop {
-        let file = node.credentials.keyring.file();
-        // A link that has been opened anew may lead to a node that has restarted.
-        let now = (file.version(), node.peers().openings());
-        if std::mem::replace(&mut since, now.clone()) != now {
-            offered.clear();
+        let digest = node.credentials.keyring.file().digest();
+        for peer in node.peers().linked() {
+            // A link that has been opened anew may lead to a node that has restarted.
+            let now = (digest, node.peers().openings_to(peer));
+            if offers.get(&peer).is_none_or(|it| it.0 != now) {
+                let task = tokio::spawn(offer_until_taken(node.clone(), peer)).abort_handle();
+                if let Some((_, outdated)) = offers.insert(peer, (now, task)) {
+                    outdated.abort();
+                }
+            }
         }
-        let mut peers = node.peers().linked();
-        peers.retain(|peer| !offered.contains(peer));
-        // A copy of the catalog that lags may still list a node that was stolen and removed.
-        let is_current = !peers.is_empty() && node.confirm(ShardId::CATALOG).await.is_ok();
-        let (catalog, removed) = (node.catalog(), node.orders.removed());
-        peers.retain(|it| is_current && catalog.nodes().contains_key(it) && !removed.contains(it));
-        let offer = async |peer| node.peers().ask(peer, &file).await.ok().map(|_| peer);
-        offered.extend(
-            join_all(peers.into_iter().map(offer))
-                .await
-                .into_iter()
-                .flatten(),
-        );
-        tokio::time::sleep(OFFER_PERIOD).await;
+        // A node that has just started wants a second share before its first election ends.
+        let is_keen = offers.is_empty() && node.catalog().nodes().len() != 1;
+        sleep(if is_keen { KEEN_PERIOD } else { OFFER_PERIOD }).await;
     }
+}
+
+async fn offer_until_taken(node: Arc<Node>, peer: NodeId) {
+    while !node.is_removed(peer) && offer(&node, peer).await.is_none() {
+        sleep(OFFER_PERIOD).await;
+    }
+}
+
+/// Gives `None` if it has to be tried again.
+async fn offer(node: &Node, peer: NodeId) -> Option<()> {
+    let keyring = &node.credentials.keyring;
+    let (theirs, share) = node.peers().ask(peer, &WhichKeys).await.ok()?;
+    keyring.hear(peer, share);
+    let file = keyring.file();
+    if theirs.is_some_and(|it| it.covers(file.digest())) {
+        return Some(());
+    }
+    // A copy of the catalog that lags may still list a node that was stolen and removed.
+    node.confirm(ShardId::CATALOG).await.ok()?;
+    let is_listed = node.catalog().nodes().contains_key(&peer);
+    (is_listed && !node.orders.removed().contains(&peer)).then_some(())?;
+    node.peers().ask(peer, &*file).await.ok().map(drop)
+}
+
+/// Whether the node has no proof key, but is about to get one. It signs no proof meanwhile, since one
+/// by its signing key would not outlast that key.
+pub(crate) fn awaits_share(node: &Node) -> bool {
+    (node.credentials.keyring).awaits_share(|holder| node.peers().is_heard(holder))
+}
+
+/// Waits for that to end, and says whether it did so soon.
+pub(crate) async fn until_shared(node: &Node) -> bool {
+    let shared = async {
+        while awaits_share(node) {
+            sleep(KEEN_PERIOD).await;
+        }
+    };
+    timeout(SHARE_WAIT, shared).await.is_ok()
 }
 
 /// What became of a key that the operator gave.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hearth_client::now_ms;
 use hearth_core::Warrant;
-use hearth_core::format::admitted::Trust;
+use hearth_core::format::trust::Trust;
 use hearth_replica::ShardId;
 use tokio::time::{sleep, timeout};
 
@@ -25,15 +25,20 @@ pub(crate) fn current(node: &Node) -> Option<Trust> {
     // The lease is read first, so that the catalog is at least as new.
     let is_confirmed = now_ms() < *node.credentials.keyring.trusted_until_ms.lock();
     let catalog = node.catalog();
+    let serial = node.signing_key().warrant().serial;
+    // A trial's own key is below every one that was replaced.
+    let least_serial = match serial {
+        Warrant::TRIAL_SERIAL => 0,
+        _ => catalog.least_serial(),
+    };
+    // Only the newest key tells which of the older ones are spared.
+    let can_tell = is_confirmed && serial >= least_serial;
     // In the first epoch there is no earlier one to attest, whatever the key.
-    (is_confirmed || catalog.epoch() == 1).then(|| Trust {
+    (can_tell || catalog.epoch() == 1).then(|| Trust {
         host: node.host(),
         epoch: catalog.epoch() as u32,
-        // A trial's own key is below every one that was replaced.
-        least_serial: match node.signing_key().warrant().serial {
-            Warrant::TRIAL_SERIAL => 0,
-            _ => catalog.least_serial(),
-        },
+        least_serial,
+        spared: node.credentials.keyring.spared(),
     })
 }
 

@@ -31,6 +31,8 @@ pub(super) struct Answerer<'a> {
     pub(super) group: &'a GroupReader,
     pub(super) asker: &'a Asker,
     pub(super) host: &'a SigningKey,
+    /// What signs attestations and closings.
+    pub(super) prover: &'a SigningKey,
     /// Whether a member has revoked a key in any group on this host.
     pub(super) is_revoked: &'a dyn Fn(&Did, PublicKey) -> bool,
     pub(super) epoch: u32,

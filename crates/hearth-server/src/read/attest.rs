@@ -58,7 +58,7 @@ impl Answerer<'_> {
         };
         let vouched = |readers| {
             let named = named(self.group, &readers).map_err(unreadable)?;
-            Ok::<_, Problem>(vouch(readers, &named, (self.id, self.epoch), self.host))
+            Ok::<_, Problem>(vouch(readers, &named, (self.id, self.epoch), self.prover))
         };
         let readers = readers.map(vouched).transpose()?;
 
@@ -67,7 +67,7 @@ impl Answerer<'_> {
             stale: self.stale,
             epoch: self.epoch,
             verdicts,
-            attestations: sign(self.id, self.footing()?, &attested, self.host),
+            attestations: sign(self.id, self.footing()?, &attested, self.prover),
             report: Some(report),
             readers,
         })
@@ -116,7 +116,7 @@ impl Answerer<'_> {
             id,
             verdict,
             attestation: (attested.get(&id))
-                .and_then(|it| sign(self.id, footing, it, self.host).pop()),
+                .and_then(|it| sign(self.id, footing, it, self.prover).pop()),
         };
         Ok(verdicts
             .iter()

@@ -23,7 +23,7 @@ use super::{Place, access};
 use crate::bodies::Bodies;
 use crate::door::access::unreadable;
 use crate::door::{Answer, Cleared, Fetched, Unsealed};
-use crate::node::{Dialer, Node};
+use crate::node::{Dialer, Node, signing};
 use crate::pass::{Asker, Passes};
 use crate::turns::{Line, Turns};
 use crate::upstream::{Confirmed, Upstream};
@@ -237,6 +237,11 @@ impl Replica {
         mut line: Line<'_>,
     ) -> Result<Cleared<Reply>, Problem> {
         let stale = !self.all.confirm(self.shard).await;
+        if matches!(call, Call::GetAttestations(_) | Call::GetVerdicts(_))
+            && !signing::until_shared(&self.all.node).await
+        {
+            return Err(unreadable("it has only just started"));
+        }
         let (call, mut fetched) = (Arc::new(call), Fetched::default());
         let origin = self.all.bodies.origin(self.shard, self.group);
         if matches!(*call, Call::GetOwnPosts(_)) && !stale {
@@ -324,6 +329,7 @@ impl Replica {
                 group,
                 asker: &asker,
                 host: &replica.all.node.signing_key(),
+                prover: &replica.all.node.proof_key(),
                 is_revoked: &|did, key| replica.all.node.revocations.has(did, key),
                 epoch: replica.epoch(),
                 stale,

@@ -45,6 +45,7 @@ mod ownership;
 mod pairing;
 mod private;
 mod processes;
+mod proofs;
 mod published;
 mod reads;
 mod refilling;

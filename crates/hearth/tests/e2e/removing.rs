@@ -11,7 +11,12 @@ use crate::harness::{Cli, Dev, HEARTH, NODES, eventually};
 /// Joins a fourth node, which is not started, and gives its credentials' folder.
 fn join(dev: &mut Dev) -> PathBuf {
     let authority = format!("--authority={}/authority", dev.dir().display());
-    let token = dev.operate("node-1", &["token", &authority]).out;
+    join_by(dev, &authority)
+}
+
+/// The same, with this flag for the authority.
+pub(crate) fn join_by(dev: &mut Dev, authority: &str) -> PathBuf {
+    let token = dev.on_first_node(&["token", authority]).out;
     let addresses = [(); 3].map(|()| dev.reserve_port().to_string()).join(",");
     let folder = dev.dir().join("node-4");
     let (token, dir) = (token.trim(), folder.to_str().unwrap());
@@ -88,7 +93,7 @@ fn a_node_that_is_removed_while_it_runs_erases_them_and_nothing_is_replaced() {
     });
     dev.order("node-1", &["remove", "4"]);
     eventually("both are erased", || {
-        ["signing.key", "admin.token"]
+        ["signing.key", "signing.share", "admin.token"]
             .iter()
             .all(|it| fs::read(credentials.join(it)).unwrap().is_empty())
     });
@@ -113,7 +118,7 @@ fn assert_refused(dev: &Dev, stolen: &str) {
 }
 
 #[test]
-fn after_a_recovery_no_stolen_token_is_valid_and_the_operator_chooses_whether_the_key_is() {
+fn after_a_recovery_no_stolen_token_or_key_is_valid() {
     let mut dev = Dev::start();
     join(&mut dev);
     dev.order("node-1", &["drain", "4", "--no-wait"]);
@@ -145,23 +150,7 @@ fn after_a_recovery_no_stolen_token_is_valid_and_the_operator_chooses_whether_th
         steal_token(&dev),
         look(&dev, "node-1", "/status")["serial"].take(),
     );
-    let unchosen = dev.operate("node-1", &["remove", "4"]);
-    assert!(
-        unchosen.code != 0 && unchosen.err.contains("--replace-key"),
-        "{unchosen:?}"
-    );
-    assert_eq!(unchosen.out, "", "it refuses before it has done anything");
-    let both = dev.operate("node-1", &["remove", "4", "--keep-key", "--replace-key"]);
-    assert!(both.err.contains("cannot be used with"), "{both:?}");
-    dev.order("node-1", &["status", &stolen]);
-
-    // No proof rests on the token, so it goes either way.
-    dev.order("node-1", &["remove", "4", "--keep-key"]);
-    assert_refused(&dev, &stolen);
-    assert_eq!(look(&dev, "node-1", "/status")["serial"], serial);
-
-    let stolen = steal_token(&dev);
-    dev.order("node-1", &["remove", "4", "--replace-key"]);
+    dev.order("node-1", &["remove", "4"]);
     assert_refused(&dev, &stolen);
     for node in NODES {
         eventually("it disowns the old key", || {
@@ -171,7 +160,7 @@ fn after_a_recovery_no_stolen_token_is_valid_and_the_operator_chooses_whether_th
 }
 
 #[test]
-fn the_operator_chooses_too_if_the_node_goes_away_while_it_is_being_emptied() {
+fn both_are_replaced_too_if_the_node_goes_away_while_it_is_being_emptied() {
     let mut dev = Dev::start();
     dev.order("node-1", &["recover", "--accept-loss"]);
     let credentials = join(&mut dev);
@@ -192,14 +181,7 @@ fn the_operator_chooses_too_if_the_node_goes_away_while_it_is_being_emptied() {
     let said = String::from_iter(said.map(Result::unwrap));
     assert!(said.contains("Node 4 is removed"), "{said}");
     let ended = removal.wait_with_output().unwrap();
-    let refusal = String::from_utf8_lossy(&ended.stderr);
-    assert!(
-        !ended.status.success() && refusal.contains("--replace-key"),
-        "{ended:?}"
-    );
-    assert_eq!(look(&dev, "node-1", "/status")["serial"], serial);
-
-    dev.order("node-1", &["remove", "4", "--replace-key"]);
+    assert!(ended.status.success(), "{ended:?}");
     assert_refused(&dev, &stolen);
     eventually("it disowns the old key", || {
         look(&dev, "node-1", "/status")["leastSerial"].as_u64() > serial.as_u64()

@@ -9,7 +9,7 @@ use crate::keys::add_device;
 
 impl Dev {
     /// Runs a command of the operator's on the first node, which may be a restored one.
-    fn on_seals(&self, args: &[&str]) -> Ran {
+    pub(crate) fn on_first_node(&self, args: &[&str]) -> Ran {
         let restored = self.dir().join("restored/node-1/config.toml");
         let config = Some(restored).filter(|it| it.exists());
         let config = config.unwrap_or_else(|| self.config("node-1"));
@@ -19,7 +19,7 @@ impl Dev {
 
     /// What `hearth cluster seals` says.
     pub(crate) fn seals(&self, group: &str) -> String {
-        self.on_seals(&["seals", group]).out
+        self.on_first_node(&["seals", group]).out
     }
 
     /// Loses all since the backup while these personal servers are down, and voids their proofs.
@@ -27,7 +27,7 @@ impl Dev {
         homes.iter().for_each(|home| self.kill(home));
         self.lose_all_since_the_backup();
         let authority = format!("--authority={}/authority", self.dir().display());
-        let ran = self.on_seals(&["replace-key", &authority]);
+        let ran = self.on_first_node(&["replace-key", "--exposed=all", &authority]);
         assert_eq!(ran.code, 0, "{ran:?}");
     }
 
@@ -40,7 +40,7 @@ impl Dev {
                 .filter_map(|it| it.strip_prefix("  ")?.split(' ').next());
             let waive = names.flat_map(|name| ["--waive", name]);
             let args = Vec::from_iter(["unseal", group].into_iter().chain(waive));
-            self.on_seals(&args).out.contains("Nothing is sealed")
+            self.on_first_node(&args).out.contains("Nothing is sealed")
         });
     }
 }
@@ -92,7 +92,7 @@ fn the_operator_ends_all_seals_and_releases_nothing_until_it_is_waived() {
     let refused = author.expect(REJECTED, &["group", "unseal", group]);
     assert_eq!(refused["reason"], "not_permitted");
 
-    assert_eq!(dev.on_seals(&["unseal", "--all"]).code, 0);
+    assert_eq!(dev.on_first_node(&["unseal", "--all"]).code, 0);
     assert_eq!(author.verdict(&new)["status"], "saved");
     assert!(dev.seals(idle).contains("takes writes"));
     let away = "(unavailable)";
@@ -104,15 +104,22 @@ fn the_operator_ends_all_seals_and_releases_nothing_until_it_is_waived() {
     });
 
     assert_eq!(
-        dev.on_seals(&["unseal", group, "--waive", &author.did()])
+        dev.on_first_node(&["unseal", group, "--waive", &author.did()])
             .code,
         1
     );
-    assert_eq!(dev.on_seals(&["unseal", group, "--waive", &ban]).code, 0);
+    assert_eq!(
+        dev.on_first_node(&["unseal", group, "--waive", &ban]).code,
+        0
+    );
     eventually("the new post is shown", || {
         can_read(&banned, group) && banned.texts(group) == ["survives", away, "new"]
     });
-    assert_eq!(dev.on_seals(&["unseal", group, "--waive", &owner]).code, 0);
+    assert_eq!(
+        dev.on_first_node(&["unseal", group, "--waive", &owner])
+            .code,
+        0
+    );
     eventually("all is shown", || {
         banned.texts(group) == ["survives", "lost", "new"]
     });

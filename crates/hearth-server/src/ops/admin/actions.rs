@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use super::Admin;
 use crate::api::xrpc::{self, Failure};
+use crate::credentials::succession::Succession;
 use crate::node::orders::Extent;
 use crate::node::orders::book::Addressed;
 use crate::node::signing::{self, Spread};
@@ -102,17 +103,44 @@ pub(super) async fn order(State(admin): State<Admin>, body: Body) -> Result<Json
     Ok(Json(extent))
 }
 
+/// A copy of the catalog that lags may still list a node that was removed.
+async fn confirm_catalog(node: &Node) -> Result<(), Problem> {
+    let confirmed = timeout(CATALOG_WAIT, node.confirm(ShardId::CATALOG)).await;
+    confirmed.ok().and_then(Result::ok).ok_or_else(no_majority)
+}
+
+pub(super) async fn succession(
+    State(Admin { node, .. }): State<Admin>,
+) -> Result<Json<Succession>, Failure> {
+    confirm_catalog(&node).await?;
+    let (catalog, file) = (node.catalog(), node.credentials.keyring.file());
+    let (removed, linked) = (node.orders.removed(), node.peers().linked());
+    let listed = catalog.nodes().keys().filter(|it| !removed.contains(it));
+    let (present, away) = listed.partition(|it| **it == node.id() || linked.contains(it));
+    let last_node = catalog.nodes().keys().chain(&removed).max();
+    let mut spared = file.spared.clone();
+    spared.heed(catalog.least_serial());
+    Ok(Json(Succession {
+        serial: file.warrant.serial,
+        // Only a restore makes a key that replaces none, and 0.1.0 gave no order with a new key.
+        least_serial: match catalog.epoch() {
+            1 => file.warrant.serial,
+            _ => spared.as_of,
+        },
+        proof_keys: file.proof_keys.clone(),
+        spared,
+        present,
+        away,
+        next_node: NodeId(last_node.map_or(1, |it| it.0.saturating_add(1))),
+    }))
+}
+
 pub(super) async fn signing_key(
     State(Admin { node, .. }): State<Admin>,
     body: Body,
 ) -> Result<Json<Spread>, Failure> {
     let file = xrpc::input(body).await?;
-    // A copy of the catalog that lags may still list a node that was removed.
-    let confirmed = timeout(CATALOG_WAIT, node.confirm(ShardId::CATALOG)).await;
-    confirmed
-        .ok()
-        .and_then(Result::ok)
-        .ok_or_else(no_majority)?;
+    confirm_catalog(&node).await?;
     let spread = signing::spread(&node, &file, node.catalog().nodes().keys().copied()).await;
     let spread = spread.map_err(Problem::from)?;
     let replicated = timeout(CATALOG_WAIT, orders::until_replicated(&node)).await;

@@ -88,7 +88,10 @@ impl AdminListener {
             .route("/backup", get(actions::backup))
             .route("/backup/look", post(backup::look::look))
             .route("/backup/chunk", post(backup::look::chunk))
-            .route("/signing-key", post(actions::signing_key))
+            .route(
+                "/signing-key",
+                get(actions::succession).post(actions::signing_key),
+            )
             .route("/ids/{short}", get(short_id::expand))
             .route("/seals", post(seals::list))
             .route("/seals/end", post(seals::end))

@@ -1,9 +1,8 @@
 //! Replacing the secrets that all nodes share: the signing key, and the admin token.
 
 use std::path::Path;
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use hearth_core::Warrant;
 use hearth_replica::NodeId;
@@ -12,70 +11,52 @@ use serde_json::Value;
 
 use super::AdminClient;
 use crate::credentials::signing::KeyFile;
+use crate::credentials::succession::{Exposed, Succession};
 use crate::credentials::{HOST_KEY, HostKey};
 use crate::files;
-use crate::node::clock::own_ms;
 use crate::node::signing::Spread;
 use crate::node::trust;
+use crate::ops::cluster::numbers;
 use crate::ops::orders::OrderArgs;
 
-/// For this long after a disaster, members may still return with proofs that a new key would void.
-const RETURNING: Duration = Duration::from_secs(30 * 86_400);
-
-/// The command `hearth cluster replace-key`.
-pub(crate) fn replace_key(record: &OrderArgs, with_token: bool) -> Result<()> {
-    let authority = record.authority.as_deref().context("give --authority")?;
-    replace(record, record.node.client()?, authority, with_token)
-}
-
-/// What is to become of the secrets of a node that is removed while it cannot be made to erase them.
+/// Why the key is replaced, and what goes with it.
 #[derive(Debug, Args)]
-#[group(multiple = false)]
-pub(crate) struct Disposal {
-    /// Replaces the signing key and the admin token if the node is away, even just after a restore or a
-    /// recovery. Lost edits that have yet to return are then checked as new ones.
+pub(crate) struct Replacement {
+    /// Also gives every node a new admin token.
     #[arg(long)]
-    replace_key: bool,
-    /// Replaces only the admin token if the node is away. Whoever has its disk can still sign for the host.
-    #[arg(long)]
-    keep_key: bool,
-    /// Keeps the signing key and the admin token, though the node is away and cannot erase them.
-    #[arg(long)]
-    pub(crate) keep_secrets: bool,
+    with_token: bool,
+    /// What may be in other hands. The proofs that a thief of that could forge become void.
+    #[arg(long, value_name = "WHAT", default_value = "one-disk")]
+    exposed: Exposed,
+    /// The nodes whose disks may be in other hands, if they are several.
+    #[arg(
+        long,
+        value_name = "NODES",
+        value_delimiter = ',',
+        conflicts_with = "exposed"
+    )]
+    disks: Vec<u16>,
 }
 
-impl Disposal {
-    /// Fails if lost edits may still be returning, and the operator has not chosen. A thief's forgery has
-    /// the same bytes as a true proof by the old key, so only they can tell which is the greater risk.
-    pub(crate) fn check(&self, client: &AdminClient, node: NodeId) -> Result<()> {
-        if self.replace_key || self.keep_key || self.keep_secrets {
-            return Ok(());
+impl Replacement {
+    fn after_removal(with_token: bool) -> Self {
+        Self {
+            with_token,
+            exposed: Exposed::AbsentDisks,
+            disks: Vec::new(),
         }
-        // A later epoch's number is at least the time of its beginning, in seconds.
-        let began_s: u64 = serde_json::from_value(client.get::<Value>("/status")?["epoch"].take())?;
-        ensure!(
-            own_ms() / 1000 >= began_s + RETURNING.as_secs(),
-            "node {node} cannot be made to erase the signing key, and edits that were lost in the \
-             last restore or recovery may still return by that key's proofs. Run this again with \
-             one of these:\n  \
-             --replace-key   if its disk may be in other hands. Lost edits that have yet to return \
-             are then checked as new ones, and some can be rejected\n  \
-             --keep-key      if it is not. Only the admin token is replaced\n  \
-             --keep-secrets  if you have erased it"
-        );
-        Ok(())
     }
 }
 
-/// Replaces them as `disposal` says, since `node` was removed while it could not be made to erase them.
-pub(crate) fn replace_after_removal(
-    record: &OrderArgs,
-    node: NodeId,
-    disposal: &Disposal,
-) -> Result<()> {
-    let mut client = record.node.client()?;
-    // It may have gone away only while it was being emptied.
-    disposal.check(&client, node)?;
+/// The command `hearth cluster replace-key`.
+pub(crate) fn replace_key(record: &OrderArgs, terms: &Replacement) -> Result<()> {
+    let authority = record.authority.as_deref().context("give --authority")?;
+    replace(record, record.node.client()?, authority, terms)
+}
+
+/// Replaces both, since `node` was removed while it could not be made to erase them.
+pub(crate) fn replace_after_removal(record: &OrderArgs, node: NodeId) -> Result<()> {
+    let client = record.node.client()?;
     let authority = record.authority_of(&client)?.with_context(|| {
         format!(
             "node {node} did not erase the signing key and the admin token, and both are still \
@@ -83,17 +64,30 @@ pub(crate) fn replace_after_removal(
              have erased its folder"
         )
     })?;
-    if !disposal.keep_key {
-        return replace(record, client, &authority, true);
+    replace(
+        record,
+        client,
+        &authority,
+        &Replacement::after_removal(true),
+    )
+}
+
+/// Deals new shares, if too few of the nodes that a removal has left hold one.
+pub(crate) fn deal_after_removal(record: &OrderArgs) -> Result<()> {
+    let client = record.node.client()?;
+    if client.get::<Succession>("/signing-key")?.lacks_holders() {
+        let authority = record.authority_of(&client)?.context(
+            "too few of the nodes that are left hold a share of the keys that sign proofs. Run \
+             `hearth cluster replace-key` to deal new ones",
+        )?;
+        replace(
+            record,
+            client,
+            &authority,
+            &Replacement::after_removal(false),
+        )?;
     }
-    let mut file = KeyFile::load(&authority)?;
-    let spread = spread_with_new_token(record, &mut client, &mut file)?;
-    file.save(&authority)?;
-    println!(
-        "The signing key is kept. Should node {node} come into other hands, run `hearth cluster \
-         replace-key`."
-    );
-    report(spread, &authority)
+    Ok(())
 }
 
 /// Gives the nodes `file` with a new admin token, which `client` shows from then on.
@@ -125,26 +119,34 @@ fn replace(
     record: &OrderArgs,
     mut client: AdminClient,
     authority: &Path,
-    with_token: bool,
+    terms: &Replacement,
 ) -> Result<()> {
-    let host = HostKey::load(&authority.join(HOST_KEY))?.key();
+    let exposed = terms.exposed;
+    let host = HostKey::load(&authority.join(HOST_KEY))?;
     let status: Value = client.get("/status")?;
     ensure!(
-        status["host"] == host.public().to_string(),
+        status["host"] == host.key().public().to_string(),
         "{} is another cluster's authority",
         authority.display()
     );
-    // The node that is asked may have missed the last key, which the authority's folder has.
-    let last = serde_json::from_value::<u32>(status["serial"].clone())?;
+    let mut succession: Succession = client.get("/signing-key")?;
     ensure!(
-        last != Warrant::TRIAL_SERIAL,
+        succession.serial != Warrant::TRIAL_SERIAL,
         "this cluster is a trial, and with a new key it would pass for the real host"
     );
-    let mut file = match KeyFile::load(authority) {
-        Ok(old) => KeyFile::issue(&host, old.warrant.serial.max(last)).with_token_of(&old),
-        Err(_) => KeyFile::issue(&host, last),
-    };
-    let spread = match with_token {
+    if let (Exposed::Nothing, Some(node)) = (exposed, succession.away.first()) {
+        bail!("node {node} is away, and would keep the old key; start it, or remove it");
+    }
+    // The node that is asked may have missed the last key, which the authority's folder has.
+    let old = KeyFile::load(authority).ok();
+    old.iter().for_each(|it| succession.catch_up(it));
+    let unused = NodeId(numbers::last(authority)?.0.saturating_add(1));
+    succession.next_node = succession.next_node.max(unused);
+    let mut file = (old.iter()).fold(
+        succession.issue(&host, exposed, &terms.disks),
+        KeyFile::with_token_of,
+    );
+    let spread = match terms.with_token || exposed == Exposed::All {
         true => spread_with_new_token(record, &mut client, &mut file)?,
         false => client.post("/signing-key", &file)?,
     };
@@ -154,6 +156,12 @@ fn replace(
     }
     let done = format!("The signing key is now {key}, serial {serial}.");
     record.give(&client, Order::ReplaceKey(serial), &done)?;
+    if matches!(exposed, Exposed::AbsentDisks | Exposed::OneDisk) {
+        println!(
+            "If a thief has had a node running in this cluster, also run `hearth cluster \
+             replace-key --exposed all`."
+        );
+    }
     if !spread.away.is_empty() {
         // By then a node that is cut off believes no attestation.
         std::thread::sleep(trust::LEASE);

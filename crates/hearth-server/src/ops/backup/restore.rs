@@ -13,15 +13,16 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use hearth_core::Warrant;
-use hearth_replica::ShardId;
 use hearth_replica::catalog::{Catalog, Given, OrderBook};
+use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::{Disk, RealDisk};
 use hearth_store::state::{Import, Store};
 
 use super::file::{DAMAGED, Reader, Record};
 use super::purpose::{Purpose, Sites};
+use crate::credentials::shares::nodes_from;
 use crate::credentials::signing::KeyFile;
-use crate::credentials::{FIRST_EPOCH, HostKey, write_all};
+use crate::credentials::{FIRST_EPOCH, HostKey, succession, write_all};
 use crate::node::clock::own_ms;
 use crate::node::orders::book;
 use crate::node::restored::{NOTE, Restored};
@@ -107,8 +108,10 @@ pub(crate) fn restore(
     let configs = configs.collect::<Result<Vec<_>>>()?;
     let holders = configs.iter().map(|config| config.credentials.clone());
     // The old authority's folder knows of keys that were issued after the backup.
-    let last = KeyFile::load(&old_authority);
-    let serial = last.map_or(backed_up, |last| last.warrant.serial.max(backed_up));
+    let last = KeyFile::load(&old_authority)
+        .ok()
+        .filter(|it| it.host == host);
+    let noted = last.as_ref().map_or(0, |it| it.warrant.serial);
     let reached = record.reached(host, Some(&old_authority))?;
 
     let data = Folder::lock(&configs[0].data)?;
@@ -119,11 +122,16 @@ pub(crate) fn restore(
         orders.merge([Given::replacing_keys(backed_up)]);
     }
     earlier.add_orders(host, &old_authority, restored.heritage.epoch, &mut orders)?;
-    let serial = serial.max(orders.last_serial()).max(reached.serial);
-    let signing_key = match is_trial {
+    let serials = [backed_up, noted, reached.serial];
+    let serial = serials.into_iter().fold(orders.last_serial(), u32::max);
+    let mut signing_key = match is_trial {
         true => KeyFile::with_serial(&key.key(), Warrant::TRIAL_SERIAL),
-        false => KeyFile::issue(&key.key(), serial),
+        false => KeyFile::issue(&key, serial, nodes_from(NodeId(1))),
     };
+    signing_key.spared = succession::inherit(&key, last, orders.last_serial(), &serials);
+    for (holder, node) in holders.clone().zip(nodes_from(NodeId(1))) {
+        write_all(&holder, signing_key.share_file(node).into_iter().collect())?;
+    }
     let (authority, mut shared) = (draft.path().join("authority"), key.for_nodes(&signing_key));
     write_all(&authority, [key.file()].into())?;
     // The epoch is chosen here and not at the founding, so that the note below is exact.

@@ -13,6 +13,7 @@ use crate::credentials;
 use crate::credentials::signing::KeyFile;
 use crate::node::orders::book;
 use crate::ops::admin::AdminArgs;
+use crate::ops::admin::secrets::{self, Replacement};
 use crate::ops::admin::short_id::whole_id;
 use crate::ops::admin::unsealing::{SealsArgs, UnsealArgs};
 use crate::ops::backup::{self, Summary};
@@ -65,9 +66,8 @@ pub(crate) enum Command {
     /// Gives every node a new key to sign with. Readers then refuse the old one.
     #[command(mut_arg("authority", |it| it.required(true).help("The cluster's authority/ folder")))]
     ReplaceKey {
-        /// Also gives every node a new admin token.
-        #[arg(long)]
-        with_token: bool,
+        #[command(flatten)]
+        terms: Replacement,
         #[command(flatten)]
         record: OrderArgs,
     },
@@ -145,9 +145,7 @@ impl Command {
                 authority,
                 out,
             } => reissue(NodeId(node), &authority, &out),
-            Self::ReplaceKey { with_token, record } => {
-                crate::ops::admin::secrets::replace_key(&record, with_token)
-            }
+            Self::ReplaceKey { terms, record } => secrets::replace_key(&record, &terms),
             Self::Suspend(args) => args.order(Order::Suspend, "The group is suspended."),
             Self::Resume(args) => args.order(Order::Resume, "The group is not suspended."),
             Self::Purge { group, post } => group.order(

@@ -114,8 +114,9 @@ pub(crate) struct Emptying {
 pub(crate) struct Removal {
     #[command(flatten)]
     emptying: Emptying,
-    #[command(flatten)]
-    disposal: secrets::Disposal,
+    /// Keeps the signing key and the admin token, though the node is away and cannot erase them.
+    #[arg(long)]
+    keep_secrets: bool,
     #[command(flatten)]
     record: OrderArgs,
 }
@@ -218,13 +219,10 @@ impl Removal {
         let is_listed = listed.iter().any(|it| it.node == node);
         let is_away = (listed.iter()).any(|it| it.node == node && it.away_s.is_some());
         ensure!(
-            !(is_away && self.emptying.no_wait) || self.disposal.keep_secrets,
+            !(is_away && self.emptying.no_wait) || self.keep_secrets,
             "node {node} is away, and its secrets can be replaced only once it is removed. Leave out \
              --no-wait, or add --keep-secrets"
         );
-        if is_away || !is_listed {
-            self.disposal.check(&admin, node)?;
-        }
         let ending = match is_listed {
             true => self.emptying.run(&self.record.node, Duty::Leaving, out)?,
             false => Ending::Unseen,
@@ -238,10 +236,10 @@ impl Removal {
         let cluster = serde_json::from_value(admin.get::<Value>("/status")?["cluster"].take())?;
         let done = format!("Node {node} is removed. Erase its folder.");
         (self.record).give(&admin, Order::RemoveNode(cluster, node), &done)?;
-        if ending == Ending::Unseen && !self.disposal.keep_secrets {
-            secrets::replace_after_removal(&self.record, node, &self.disposal)?;
+        match ending == Ending::Unseen && !self.keep_secrets {
+            true => secrets::replace_after_removal(&self.record, node),
+            false => secrets::deal_after_removal(&self.record),
         }
-        Ok(())
     }
 }
 

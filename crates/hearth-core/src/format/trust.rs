@@ -1,0 +1,67 @@
+//! Which of its own signatures a host takes as proof of what it has lost.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{PublicKey, Signable, Signed};
+
+/// Which proofs count.
+#[derive(Clone, Debug)]
+pub struct Trust {
+    /// The host's key.
+    pub host: PublicKey,
+    /// The present epoch.
+    pub epoch: u32,
+    /// Keys with a lower serial have been replaced.
+    pub least_serial: u32,
+    /// The replaced keys whose proofs still count.
+    pub spared: Arc<Spared>,
+}
+
+impl Trust {
+    /// Whether the key that `signed` names is good for a proof. This checks no signature.
+    pub fn believes<T: Signable>(&self, signed: &Signed<T>) -> bool {
+        let (serial, spared) = (signed.serial(), &self.spared);
+        let is_it = |it: &SparedKey| signed.by.is_some_and(|by| by.key == it.key);
+        let is_listed = || {
+            spared.serials.iter().any(|it| it.contains(&serial)) || spared.keys.iter().any(is_it)
+        };
+        serial >= self.least_serial || spared.as_of >= self.least_serial && is_listed()
+    }
+}
+
+/// Keys that no longer sign, and that no thief can have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spared {
+    /// The serial of the last replacement that this takes account of. A later one may have been
+    /// for the theft of any of these keys.
+    pub as_of: u32,
+    /// Every key with one of these serials.
+    pub serials: Vec<Range<u32>>,
+    /// Single keys.
+    pub keys: Vec<SparedKey>,
+}
+
+/// A key that takes several nodes' disks to make.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SparedKey {
+    /// The serial in its warrant.
+    pub serial: u32,
+    /// The key.
+    pub key: PublicKey,
+    /// The numbers of those nodes, if they are known.
+    pub disks: Vec<u16>,
+}
+
+impl Spared {
+    /// Takes account of a replacement. If that is news, nobody knows what it spared.
+    pub fn heed(&mut self, least_serial: u32) {
+        if least_serial > self.as_of {
+            self.as_of = least_serial;
+            self.serials.clear();
+            self.keys.retain(|it| it.serial >= least_serial);
+        }
+    }
+}
