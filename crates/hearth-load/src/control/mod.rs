@@ -74,6 +74,8 @@ pub(crate) struct Briefing {
     pub(crate) roots: Option<String>,
     /// Where this worker's personal servers keep their records between runs.
     pub(crate) records: Option<PathBuf>,
+    /// The memory that it should get ready before it has any client.
+    pub(crate) set_aside_bytes: usize,
 }
 
 /// Something for one personal server to do.

@@ -46,7 +46,7 @@ use crate::cluster::{Cluster, Process};
 use crate::control::{Briefing, Command};
 use crate::plan::World;
 use crate::report::Report;
-use crate::worker::Servers;
+use crate::worker::{Servers, share_of_memory};
 use crate::workload::Workload;
 
 /// How often the processes are looked at.
@@ -297,6 +297,11 @@ impl<'a> Run<'a> {
             .fold(self.clock_error, Micros::max);
         let crew = Crew::new(recruits, staffing.homes, &history);
         self.histories.push(history);
+        // A run that is not pinned shares its machine, and its times mean little.
+        let set_aside_bytes = match self.cores.pinned() && !self.options.outside.scale {
+            true => share_of_memory(crew.len()),
+            false => 0,
+        };
         for worker in 0..crew.len() {
             let keeps_records = self.options.keep.is_some() && worker < staffing.homes;
             let briefing = Briefing {
@@ -310,6 +315,7 @@ impl<'a> Run<'a> {
                 relays: self.relays.clone(),
                 roots: self.roots.clone(),
                 records: keeps_records.then(|| folder.join(format!("homes-{}", worker + 1))),
+                set_aside_bytes,
             };
             crew.send(worker, Command::Brief(Box::new(briefing)));
         }

@@ -16,6 +16,7 @@ mod records;
 mod shape;
 mod shared;
 mod specimen;
+mod system;
 
 use std::io::{BufReader, Write};
 use std::net::TcpStream;
@@ -36,6 +37,8 @@ use self::homes::Homes;
 use self::reader::{Reader, Stage};
 use self::shared::Shared;
 pub use self::specimen::Specimen;
+use self::system::Slice;
+pub(crate) use self::system::share_of_memory;
 use crate::clock::{Clock, MILLISECOND, Micros};
 use crate::cluster::Usage;
 use crate::control::{CLOCK_PROBES, Clients, Command, Notice, ReaderPlan, socket};
@@ -61,6 +64,8 @@ pub fn work(address: &str) -> Result<()> {
         bail!("the coordinator sent no briefing")
     };
 
+    system::set_aside(briefing.set_aside_bytes);
+    Slice::Helper.take();
     let (to_pacer, received) = mpsc::channel();
     let (to_clients, due) = tokio::sync::mpsc::unbounded_channel();
     let (to_coordinator, notices) = mpsc::channel::<Vec<u8>>();
@@ -75,6 +80,7 @@ pub fn work(address: &str) -> Result<()> {
         notices.try_for_each(|bytes| writer.write_all(&bytes)).ok()
     });
 
+    Slice::Timed.take();
     let (to_carriers, copies) = tokio::sync::mpsc::unbounded_channel();
     let shared = Rc::new(Shared::new(*briefing, clock, to_coordinator, to_carriers)?);
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -221,7 +227,7 @@ impl Readers {
             .send_modify(|stage| stage.span = Some((zero, end)));
         if !self.are_timed {
             if !self.tasks.is_empty() {
-                crowd::give_way();
+                Slice::Crowd.take();
             }
             return;
         }

@@ -18,6 +18,7 @@ use super::dial::{Meter, Servers, Way};
 use super::home::SealedCopy;
 use super::records::Records;
 use super::shape::Throttle;
+use super::system::Slice;
 use crate::check::Record;
 use crate::clock::{Clock, Micros};
 use crate::control::{Briefing, Clients, Notice, socket};
@@ -156,7 +157,10 @@ impl Shared {
         }
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let keeper = self.keeper.get_or_init(|| runtime.handle().clone());
-        let keep = move || runtime.block_on(std::future::pending::<()>());
+        let keep = move || {
+            Slice::Helper.take();
+            runtime.block_on(std::future::pending::<()>());
+        };
         std::thread::Builder::new()
             .name("delays".into())
             .spawn(keep)?;

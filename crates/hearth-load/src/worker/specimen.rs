@@ -48,6 +48,7 @@ impl Specimen {
     /// Starts one that reaches `host` at `server`, and has it join these open groups.
     pub fn start(server: &str, host: PublicKey, groups: &[GroupId]) -> Result<Self> {
         let briefing = Briefing {
+            set_aside_bytes: 0,
             worker: 0,
             seed: 1,
             earlier_runs: 0,

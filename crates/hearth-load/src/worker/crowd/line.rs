@@ -15,6 +15,7 @@ use super::ROUND;
 use super::copies::{Copies, Learned};
 use super::inbox::{Arrival, Inbox};
 use super::tls::Tls;
+use super::turns::Turns;
 use super::websocket::{self, BINARY, Decoder, PING, PONG};
 
 pub(super) struct Line {
@@ -34,6 +35,7 @@ pub(super) struct Line {
     /// Whether the server has closed it, so that it must be read to its end.
     pub(super) is_closing: bool,
     has_ended: bool,
+    pub(super) turns: Turns,
 }
 
 impl Line {
@@ -58,6 +60,7 @@ impl Line {
             outgoing: VecDeque::new(),
             is_closing: false,
             has_ended: false,
+            turns: Turns::new(Instant::now()),
         };
         line.seal(due)?;
         Ok(line)
@@ -72,6 +75,7 @@ impl Line {
             Err(error) => (start, Err(error)),
             Ok(0) => (start, Err(ErrorKind::UnexpectedEof.into())),
             Ok(length) => {
+                self.turns.got_bytes(now);
                 self.inbox.borrow().meter.add(length);
                 buffer[..start].copy_from_slice(&self.unread);
                 let end = start + length;
@@ -124,6 +128,7 @@ impl Line {
     /// Queues a message, to be written at `due`.
     pub(super) fn send(&mut self, message: &[u8], due: Instant) {
         websocket::encode(BINARY, message, &mut self.unsent);
+        self.turns.will_send(due);
         count!("bytes_sent.to_servers", message.len());
         let sealed = self.seal(due);
         self.end_on(sealed);

@@ -4,6 +4,7 @@
 //! it dials, probes, moves and asks for bodies as any other does. Only the way in is cheaper:
 //!
 //! - One task walks all the sockets in rounds, so the work does not grow with the number of sends.
+//!   A busy socket is read only in [some of them](turns).
 //! - A frame is [verified](copies) once in each worker. Other readers compare their bytes with that.
 //! - Frames that follow each other reach the client [as one](inbox), without their entries.
 
@@ -14,6 +15,7 @@ mod skimmer;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod turns;
 mod websocket;
 
 use std::cell::RefCell;
@@ -31,6 +33,7 @@ use self::copies::Copies;
 pub(super) use self::copies::Subject;
 use self::line::Line;
 pub(super) use self::skimmer::Skimmer;
+use self::turns::Rate;
 
 /// How often the sockets are read, if the worker keeps up. Servers call a reader late from 25 ms on.
 const ROUND: Duration = Duration::from_millis(10);
@@ -44,13 +47,6 @@ const READ_BYTES: usize = 512 << 10;
 /// More than a process may have descriptors.
 const MOST_LINES: usize = 1 << 16;
 
-/// Lets timed clients have a core before this worker, which has only the crowd. In life each would
-/// have its own. A crowd that falls behind for it says so in its probes, and in the report.
-pub(super) fn give_way() {
-    // A system that refuses costs only delay.
-    rustix::process::nice(5).ok();
-}
-
 /// The sockets of one worker's unsampled readers.
 pub(super) struct Crowd {
     poll: Poll,
@@ -59,6 +55,8 @@ pub(super) struct Crowd {
     /// The places of the lines that have something to read.
     this_round: Vec<usize>,
     next_round: Vec<usize>,
+    /// How many rounds have begun.
+    rounds: usize,
     copies: Copies,
     tls: Option<Arc<ClientConfig>>,
     /// All lines are read through this one, which so stays in the processor's cache.
@@ -75,6 +73,7 @@ impl Crowd {
             poll: Poll::new()?,
             this_round: Vec::new(),
             next_round: Vec::new(),
+            rounds: 0,
             events: Events::with_capacity(MOST_LINES),
             lines: Slab::new(),
             copies: Copies::default(),
@@ -106,6 +105,13 @@ impl Crowd {
             line.is_closing |= event.is_read_closed() || event.is_error();
             self.next_round.push(event.token().0);
         }
+        let now = Instant::now();
+        self.rounds += 1;
+        for (place, line) in &self.lines {
+            if line.turns.is_due(self.rounds + place, now) {
+                self.next_round.push(place);
+            }
+        }
         std::mem::swap(&mut self.this_round, &mut self.next_round);
         self.this_round.sort_unstable();
         self.this_round.dedup();
@@ -116,11 +122,19 @@ impl Crowd {
     fn walk_on(&mut self) -> bool {
         let (left, now) = (self.this_round.len(), Instant::now());
         for place in self.this_round.drain(left.saturating_sub(STRIDE)..) {
-            if let Some(line) = self.lines.get_mut(place)
-                && line.read(&mut self.buffer, &mut self.copies, now)
-            {
+            let Some(line) = self.lines.get_mut(place) else {
+                continue;
+            };
+            if line.read(&mut self.buffer, &mut self.copies, now) {
                 self.next_round.push(place);
             }
+            let (poll, stream) = (self.poll.registry(), &mut line.stream);
+            let changed = match line.turns.was_read(now) {
+                Some(Rate::Busy) => poll.deregister(stream),
+                Some(Rate::Quiet) => poll.register(stream, Token(place), Interest::READABLE),
+                None => Ok(()),
+            };
+            changed.expect("a line is registered just while it is quiet");
         }
         left > 0
     }

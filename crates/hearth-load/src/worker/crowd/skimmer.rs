@@ -95,6 +95,7 @@ impl Skimmer {
             }
             let wait = |at_ms: u64| Duration::from_millis(at_ms.saturating_sub(now_ms).max(1));
             let deadline = self.client.deadline_ms().map(|at_ms| now + wait(at_ms));
+            self.tell_deadline(deadline);
             let times = [next, deadline, self.inbox.borrow_mut().wait(cx.waker())];
             let Some(next) = times.into_iter().flatten().min() else {
                 return Poll::Pending;
@@ -190,6 +191,14 @@ impl Skimmer {
         let lines = &mut self.crowd.borrow_mut().lines;
         let places = self.lines.iter().map(|&(_, place)| place);
         places.filter_map(|place| lines[place].flush(now)).min()
+    }
+
+    /// What the client is to have by its deadline must be read one delay before that.
+    fn tell_deadline(&self, deadline: Option<Instant>) {
+        let needed = deadline.map(|it| it - self.dialer.round_trip / 2);
+        for &(_, place) in &self.lines {
+            self.crowd.borrow_mut().lines[place].turns.needed = needed;
+        }
     }
 
     fn forget(&mut self, socket: Socket) {

@@ -1,0 +1,93 @@
+//! In which rounds a line is read.
+//!
+//! A read costs about the same whatever it brings. A quiet line is read whenever the system says that
+//! it has something. A busy one always has, so it is read in every fourth round, and otherwise only
+//! when its client is about to speak or awaits an answer. So its probes say what they would have said.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::ROUND;
+
+/// A busy line is read once in this many rounds.
+const ROUNDS_APART: usize = 4;
+/// A line is busy once this many reads in a row have brought something, with no pause between them.
+const BUSY_AFTER: u8 = 16;
+const PAUSE: Duration = Duration::from_millis(100);
+/// How long after a message its answer is looked for.
+const ANSWER_WAIT: Duration = Duration::from_millis(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Rate {
+    Quiet,
+    Busy,
+}
+
+pub(super) struct Turns {
+    rate: Rate,
+    /// When a read last brought something, and how many in a row had by then.
+    streak: (Instant, u8),
+    /// The time as of which the client must next have all that had come.
+    pub(super) needed: Option<Instant>,
+    /// Until when an answer is looked for.
+    awaited: Instant,
+}
+
+impl Turns {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            rate: Rate::Quiet,
+            streak: (now, 0),
+            needed: None,
+            awaited: now,
+        }
+    }
+
+    pub(super) fn got_bytes(&mut self, now: Instant) {
+        let (last, reads) = self.streak;
+        let reads = if now < last + PAUSE { reads } else { 0 };
+        self.streak = (now, reads.saturating_add(1));
+    }
+
+    pub(super) fn will_send(&mut self, at: Instant) {
+        self.awaited = at + ANSWER_WAIT;
+    }
+
+    /// The line has been read. Gives its rate, if that is a new one.
+    pub(super) fn was_read(&mut self, now: Instant) -> Option<Rate> {
+        self.needed.take_if(|it| *it <= now + ROUND);
+        let rate = match self.streak {
+            (last, BUSY_AFTER..) if now < last + PAUSE => Rate::Busy,
+            _ => Rate::Quiet,
+        };
+        (std::mem::replace(&mut self.rate, rate) != rate).then_some(rate)
+    }
+
+    /// Whether it is busy, and is to be read in this round.
+    pub(super) fn is_due(&self, round: usize, now: Instant) -> bool {
+        let is_needed = now < self.awaited || self.needed.is_some_and(|it| it <= now + ROUND);
+        self.rate == Rate::Busy && (round.is_multiple_of(ROUNDS_APART) || is_needed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_line_is_read_seldom_but_always_around_its_clients_messages() {
+        let now = Instant::now();
+        let mut turns = Turns::new(now);
+        let due = |turns: &Turns| {
+            Vec::from_iter((0..12).filter(|&it| turns.is_due(it as usize, now + it * ROUND)))
+        };
+        (0..BUSY_AFTER).for_each(|_| turns.got_bytes(now));
+        assert!(due(&turns).is_empty() && turns.was_read(now) == Some(Rate::Busy));
+        assert_eq!(due(&turns), [0, 4, 8]);
+        turns.will_send(now);
+        turns.needed = Some(now + 11 * ROUND);
+        assert_eq!(due(&turns), [0, 1, 2, 3, 4, 5, 8, 10, 11]);
+        assert_eq!(turns.was_read(now + PAUSE), Some(Rate::Quiet));
+    }
+}
