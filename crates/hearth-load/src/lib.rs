@@ -24,6 +24,6 @@ pub mod workload;
 pub use gauge::{Counts, Spent, ThreadTime};
 pub use measure::{CheckResult, Coverage, Figure, MetricResult, Summary};
 pub use plan::Sent;
-pub use report::{Complaints, Injected, Outcome, ProcessReport, Report, Work, Yield};
+pub use report::{Complaints, Injected, Outcome, Pooled, ProcessReport, Report, Work, Yield};
 pub use run::{Options, run};
 pub use worker::{Specimen, work};

@@ -64,14 +64,9 @@ impl Layout {
         }
 
         fs::create_dir_all(&spec.folder)?;
-        let mut command = Command::new(&spec.hearth);
-        command
-            .args(["cluster", "init", "--anyone-may-found", "--dir"])
-            .arg(&spec.folder);
-        command.arg(format!("--replicas={}", spec.replicas));
-        for node in &layout.nodes {
-            command.arg("--node").arg(node.to_string());
-        }
+        let nodes = layout.nodes.iter().map(Addresses::to_string);
+        let shape = (spec.replicas, spec.shards, spec.zones);
+        let mut command = init_command(&spec.hearth, &spec.folder, shape, nodes);
         if spec.tls {
             layout.certify(&spec.folder)?;
             command.args(tls_arguments(&spec.folder));
@@ -117,6 +112,29 @@ impl Layout {
         let nodes = self.nodes.iter().map(|node| node.client.ip());
         certify(folder, nodes.chain(self.relay_ips()))
     }
+}
+
+/// The command that writes a cluster of these nodes into `folder`.
+pub(crate) fn init_command(
+    hearth: &Path,
+    folder: &Path,
+    (replicas, shards, zones): (u32, Option<u16>, u32),
+    nodes: impl Iterator<Item = String>,
+) -> Command {
+    let mut command = Command::new(hearth);
+    command.args(["cluster", "init", "--anyone-may-found", "--dir"]);
+    command.arg(folder).arg(format!("--replicas={replicas}"));
+    command.args(shards.map(|shards| format!("--shards={shards}")));
+    for (place, addresses) in nodes.enumerate() {
+        let zone = (zones > 1).then(|| format!(",zone={}", zone_of(place, zones)));
+        command.arg(format!("--node={addresses}{}", zone.unwrap_or_default()));
+    }
+    command
+}
+
+/// The zone of the node at `place`, from 1.
+pub(crate) fn zone_of(place: usize, zones: u32) -> usize {
+    place % zones as usize + 1
 }
 
 /// Writes one certificate for all these addresses into `folder`, with its key.

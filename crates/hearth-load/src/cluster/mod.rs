@@ -53,6 +53,10 @@ pub struct Spec {
     pub folder: PathBuf,
     /// Replicas of each group.
     pub replicas: u32,
+    /// The shards, if not as many as `hearth cluster init` chooses.
+    pub shards: Option<u16>,
+    /// The zones, to which the nodes belong in turn.
+    pub zones: u32,
     /// Each node's cores. An empty list pins nothing.
     pub node_cores: Vec<Vec<usize>>,
     /// Each relay's cores.
@@ -79,6 +83,8 @@ impl Spec {
             launcher: None,
             folder: folder.to_owned(),
             replicas: nodes,
+            shards: None,
+            zones: 1,
             node_cores: vec![Vec::new(); nodes as usize],
             relay_cores: Vec::new(),
             tls: false,

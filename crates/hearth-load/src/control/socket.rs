@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use socket2::{SockRef, TcpKeepalive};
 
 use super::TOKEN_VARIABLE;
 
@@ -15,6 +16,9 @@ const MESSAGE_BYTES: usize = 1 << 30;
 /// How long a caller waits for a coordinator to start, and between its tries.
 const CALL_LIMIT: Duration = Duration::from_secs(120);
 const CALL_PAUSE: Duration = Duration::from_millis(100);
+
+/// How often a silent machine is probed. It is given up after about a minute.
+const PROBE_PERIOD: Duration = Duration::from_secs(5);
 
 /// The word that all the processes of a run on several machines were given.
 pub(crate) fn token() -> Result<String> {
@@ -36,8 +40,18 @@ pub(crate) fn call(address: &str) -> Result<TcpStream> {
         }
     };
     let socket = socket.with_context(|| format!("cannot reach the coordinator at {address}"))?;
-    socket.set_nodelay(true)?;
+    prepare(&socket)?;
     Ok(socket)
+}
+
+/// Has a socket send at once, and fail if the other machine goes silent without closing it.
+pub(crate) fn prepare(socket: &TcpStream) -> std::io::Result<()> {
+    let probes = TcpKeepalive::new().with_time(PROBE_PERIOD);
+    SockRef::from(socket).set_tcp_keepalive(&probes.with_interval(PROBE_PERIOD))?;
+    // Probes are sent only while nothing else waits to be acknowledged.
+    #[cfg(target_os = "linux")]
+    SockRef::from(socket).set_tcp_user_timeout(Some(12 * PROBE_PERIOD))?;
+    socket.set_nodelay(true)
 }
 
 /// Appends one message to `buffer`.

@@ -168,19 +168,15 @@ impl Plan {
 
     fn found_cluster(&self, folder: &Path) -> Result<()> {
         layout::certify(folder, self.servers().map(|it| it.address.into()))?;
-        let mut init = Command::new(super::hearth()?);
-        init.args(["cluster", "init", "--anyone-may-found", "--dir"]);
-        init.arg(folder).args(layout::tls_arguments(folder));
-        init.arg(format!(
-            "--replicas={}",
-            self.workload()?.population.replicas
-        ));
-        for node in self.all(Role::Node) {
+        let people = self.workload()?.population;
+        let shape = (people.replicas, people.shards, people.zones);
+        let addresses = |node| {
             let ports = [Port::Client, Port::Peer, Port::Admin];
-            let addresses = ports.map(|port| self.socket(node, port).to_string());
-            init.arg("--node").arg(addresses.join(","));
-        }
-        run_to_end(&mut init)?;
+            ports.map(|it| self.socket(node, it).to_string()).join(",")
+        };
+        let nodes = self.all(Role::Node).map(addresses);
+        let mut init = layout::init_command(&super::hearth()?, folder, shape, nodes);
+        run_to_end(init.args(layout::tls_arguments(folder)))?;
         let mut relay = Command::new(super::hearth()?);
         relay.args(["relay", "credentials", "--authority", "authority"]);
         run_to_end(relay.args(["--out", RELAY_CREDENTIALS]).current_dir(folder)).map(drop)

@@ -18,8 +18,8 @@ use hearth_core::{Did, Seq};
 
 pub use self::coverage::Coverage;
 pub(crate) use self::lag::Lag;
-pub(crate) use self::scoreboard::Scoreboard;
 pub use self::scoreboard::{CheckResult, MetricResult};
+pub(crate) use self::scoreboard::{Samples, Scoreboard};
 pub(crate) use self::tally::Tally;
 pub use self::tally::{Figure, Summary};
 use crate::clock::{Micros, NEVER, SECOND};

@@ -1,6 +1,6 @@
 //! Sorts samples by metric, block and second, and judges the workload's checks.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::tally::{Figure, Summary, Tally};
 use crate::clock::{self, Micros, NEVER, SECOND};
@@ -57,6 +57,10 @@ pub(crate) struct Scoreboard {
     /// When the run was stopped. What would have started later is no sample.
     pub(crate) stopped: Micros,
 }
+
+/// For each series and second, how often each value came.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Samples(Vec<Vec<Vec<(i64, u64)>>>);
 
 #[derive(Default)]
 struct Series {
@@ -140,6 +144,22 @@ impl Scoreboard {
         &mut self.series[block * METRICS.len() + metric as usize]
     }
 
+    /// All its samples, for another copy's board.
+    pub(crate) fn samples(&self) -> Samples {
+        let pack = |series: &Series| series.by_second.iter().map(Tally::counts).collect();
+        Samples(self.series.iter().map(pack).collect())
+    }
+
+    /// Adds another copy's samples to the metrics. Each copy judges its own checks.
+    pub(crate) fn pool(&mut self, Samples(samples): Samples) {
+        for (series, seconds) in self.series.iter_mut().zip(samples) {
+            for (second, counts) in seconds.into_iter().enumerate() {
+                let tally = series.second(second);
+                (counts.into_iter()).for_each(|(value, count)| tally.add_many(value, count));
+            }
+        }
+    }
+
     /// The checks, in the workload's order.
     pub(crate) fn checks(&self) -> Vec<CheckResult> {
         let mut watches: Vec<&Watch> = self
@@ -185,12 +205,15 @@ impl Scoreboard {
 }
 
 impl Series {
-    fn add(&mut self, start: Micros, value: i64) {
-        let second = (start.max(0) / SECOND) as usize;
+    fn second(&mut self, second: usize) -> &mut Tally {
         if second >= self.by_second.len() {
             self.by_second.resize_with(second + 1, Tally::default);
         }
-        self.by_second[second].add(value);
+        &mut self.by_second[second]
+    }
+
+    fn add(&mut self, start: Micros, value: i64) {
+        self.second((start.max(0) / SECOND) as usize).add(value);
         for watch in &mut self.checks {
             if (watch.window[0]..=watch.window[1]).contains(&start) {
                 watch.tally.add(value);
@@ -232,6 +255,21 @@ mod tests {
             28 * SECOND + 550 * MILLISECOND,
         );
         assert_eq!(passed(&board), [false, true, false]);
+    }
+
+    #[test]
+    fn pooled_figures_are_those_of_one_board_with_all_the_samples() {
+        let [mut first, mut second, mut both] = [(); 3].map(|()| failover());
+        for n in 1..=1000 {
+            let start = n % 3 * SECOND;
+            let end = if n == 1000 { NEVER } else { start + n * n };
+            let own = if n < 900 { &mut first } else { &mut second };
+            own.add_span(Metric::VerdictMs, 0, start, end);
+            both.add_span(Metric::VerdictMs, 0, start, end);
+        }
+        first.pool(second.samples());
+        let text = |board: &Scoreboard| serde_json::to_string(&board.metrics()).unwrap();
+        assert_eq!(text(&first), text(&both));
     }
 
     #[test]

@@ -66,15 +66,29 @@ impl Default for Tally {
 
 impl Tally {
     pub(crate) fn add(&mut self, value: i64) {
+        self.add_many(value, 1);
+    }
+
+    pub(super) fn add_many(&mut self, value: i64, count: u64) {
         if value == NEVER {
-            self.unfinished += 1;
+            self.unfinished += count;
             return;
         }
         let value = value.max(0) as u64;
         self.largest = self.largest.max(value);
         self.finished
-            .record(value)
+            .record_n(value, count)
             .expect("the histogram grows to fit");
+    }
+
+    /// How often each value came, as it is rounded.
+    pub(super) fn counts(&self) -> Vec<(i64, u64)> {
+        let buckets = self.finished.iter_recorded();
+        let counts = buckets.map(|it| {
+            let value = it.value_iterated_to().min(self.largest);
+            (value as i64, it.count_at_value())
+        });
+        counts.chain([(NEVER, self.unfinished)]).collect()
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {

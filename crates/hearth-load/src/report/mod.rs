@@ -1,5 +1,6 @@
 //! What a run found: for people as text, and for programs as JSON.
 
+mod pooled;
 mod text;
 mod work;
 
@@ -9,6 +10,7 @@ use std::path::Path;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
+pub use self::pooled::Pooled;
 pub use self::work::{Work, Yield};
 use crate::check;
 use crate::measure::{CheckResult, Coverage, MetricResult, Summary};
@@ -50,8 +52,10 @@ pub struct Report {
     pub texts: Option<check::TextCensus>,
     /// How many readers each rule was checked on.
     pub readers: Coverage,
-    /// How each copy ended, if each had a coordinator of its own. All else is this copy's alone.
+    /// How each copy ended, if each had a coordinator of its own.
     pub copies: Vec<Outcome>,
+    /// Their figures together, in the first copy's report. All else is this copy's alone.
+    pub pooled: Option<Pooled>,
     /// Each check beside its figure.
     pub checks: Vec<CheckResult>,
     /// Every metric that has samples.

@@ -3,44 +3,42 @@
 use std::fmt;
 
 use super::{EXAMPLES, Injected, ProcessReport, Report, work};
-use crate::measure::{CheckResult, Summary};
+use crate::measure::{CheckResult, MetricResult, Summary};
+
+fn write_row(f: &mut fmt::Formatter, name: &str, summary: &Summary) -> fmt::Result {
+    let Summary {
+        samples,
+        p50,
+        p99,
+        max,
+        ..
+    } = summary;
+    writeln!(f, "{name:<34}{samples:>12}{p50:>11}{p99:>11}{max:>11}")
+}
+
+fn write_table(f: &mut fmt::Formatter, title: &str, metrics: &[MetricResult]) -> fmt::Result {
+    writeln!(
+        f,
+        "{title:<34}{:>12}{:>11}{:>11}{:>11}",
+        "samples", "p50", "p99", "max"
+    )?;
+    metrics.iter().try_for_each(|result| {
+        let of = result.of.as_deref().unwrap_or_default();
+        write_row(f, &format!("{} {of}", result.metric), &result.summary)
+    })
+}
 
 impl Report {
     fn write_metrics(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        writeln!(
-            f,
-            "{:<34}{:>12}{:>11}{:>11}{:>11}",
-            "metric", "samples", "p50", "p99", "max"
-        )?;
-        let metrics = self.metrics.iter().map(|result| {
-            (
-                format!(
-                    "{} {}",
-                    result.metric,
-                    result.of.as_deref().unwrap_or_default()
-                ),
-                &result.summary,
-            )
-        });
+        write_table(f, "metric", &self.metrics)?;
         let lags = [
             ("tool behind schedule, ms", &self.schedule_lag_ms),
             ("timed readers behind, ms", &self.reader_lag_ms),
             ("unsampled readers behind, ms", &self.crowd_lag_ms),
         ];
-        for (name, summary) in metrics.chain(
-            lags.into_iter()
-                .filter_map(|(name, lag)| Some((name.to_owned(), lag.as_ref()?))),
-        ) {
-            let Summary {
-                samples,
-                p50,
-                p99,
-                max,
-                ..
-            } = summary;
-            writeln!(f, "{name:<34}{samples:>12}{p50:>11}{p99:>11}{max:>11}")?;
-        }
-        Ok(())
+        (lags.into_iter())
+            .filter_map(|(name, lag)| Some((name, lag.as_ref()?)))
+            .try_for_each(|(name, lag)| write_row(f, name, lag))
     }
 
     fn write_load(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -237,6 +235,12 @@ impl fmt::Display for Report {
         }
         if self.copies.is_empty() {
             return f.write_str(&self.outcome().summary);
+        }
+        if let Some(pooled) = &self.pooled {
+            let title = format!("{} copies together", pooled.copies);
+            write_table(f, &title, &pooled.metrics)?;
+            let best = pooled.saved_by_second.iter().max().unwrap_or(&0);
+            writeln!(f, "they saved {best} edits in the best second\n")?;
         }
         for (number, copy) in (1..).zip(&self.copies) {
             writeln!(f, "copy {number}: {}", copy.summary)?;

@@ -46,7 +46,7 @@ impl Recruit {
 
     fn greet(mut writer: TcpStream, token: &str, clock: Clock) -> Result<Self> {
         writer.set_nonblocking(false)?;
-        writer.set_nodelay(true)?;
+        socket::prepare(&writer)?;
         writer.set_read_timeout(Some(GREETING_LIMIT))?;
         let mut reader = BufReader::with_capacity(1 << 18, writer.try_clone()?);
         ensure!(

@@ -12,6 +12,7 @@ use hearth_core::GroupId;
 use super::stage::Stage;
 use crate::check::Outage;
 use crate::clock::{self, Clock, MILLISECOND, Micros, NEVER};
+use crate::cluster::layout::zone_of;
 use crate::report::{Injected, Report};
 use crate::workload::{Fault, FaultKind, Part, Who, Workload};
 
@@ -23,6 +24,7 @@ pub(super) struct Faults {
     clock: Clock,
     zero: Micros,
     majority: usize,
+    zones: u32,
     /// What is left to do, the latest first. Each step is a fault, and whether to undo it.
     steps: Vec<(Micros, bool, usize)>,
     faults: Vec<Planned>,
@@ -74,6 +76,7 @@ impl Faults {
             clock,
             zero,
             majority,
+            zones: workload.population.zones,
             steps,
             faults: workload.fault.iter().map(plan).collect(),
             outages: Vec::new(),
@@ -170,7 +173,7 @@ impl Faults {
             group,
             struck,
         } = &mut self.faults[place];
-        let chosen = choose(cluster, fault.who, *group)?;
+        let chosen = choose(cluster, fault.who, *group, self.zones)?;
         let at_s = (self.clock.now() - self.zero) as f64 / 1e6;
         cluster.begin(&chosen, place, fault)?;
         let (nodes, relays): (Vec<_>, Vec<_>) =
@@ -225,7 +228,7 @@ impl Faults {
 }
 
 /// The places that `who` names now.
-fn choose(cluster: &mut dyn Stage, who: Who, group: GroupId) -> Result<Vec<usize>> {
+fn choose(cluster: &mut dyn Stage, who: Who, group: GroupId, zones: u32) -> Result<Vec<usize>> {
     let part = match who {
         Who::Number(number) => return Ok(vec![number as usize - 1]),
         Who::Part(Part::All) => return Ok((0..cluster.nodes()).collect()),
@@ -252,6 +255,9 @@ fn choose(cluster: &mut dyn Stage, who: Who, group: GroupId) -> Result<Vec<usize
             .into_iter()
             .chain(followers)
             .take(placement.replicas.len() / 2 + 1)
+            .collect(),
+        Part::Zone => (0..cluster.nodes())
+            .filter(|&node| zone_of(node, zones) == zone_of(leader, zones))
             .collect(),
         Part::Leader | Part::All | Part::Relay => vec![leader],
     })

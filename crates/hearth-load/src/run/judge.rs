@@ -87,12 +87,12 @@ impl Run<'_> {
         );
     }
 
-    pub(super) fn judge(&mut self, copies: &[Copy], played: &Played) -> Result<()> {
+    pub(super) fn judge(&mut self, copies: &[Copy], played: &Played) -> Result<Scoreboard> {
         let (seconds, failure) = self.logbook.close();
         (self.report.work, self.report.work_by_second) = (Work::total(&seconds), seconds);
         let failure = failure.map(|error| format!("not every second was written: {error}"));
         self.report.incomplete.extend(failure);
-        self.measure(copies, played);
+        let board = self.measure(copies, played);
         self.count(copies);
         if let Some(path) = &self.options.report {
             // Checking takes minutes, and may be cut short.
@@ -114,7 +114,7 @@ impl Run<'_> {
             self.report.deaths.extend(cluster.deaths());
         }
         self.weigh_entries();
-        Ok(())
+        Ok(board)
     }
 
     fn weigh_entries(&mut self) {
@@ -127,7 +127,7 @@ impl Run<'_> {
             (stored_mib > 0.0 && entries > 0).then(|| stored_mib * MIB / copies);
     }
 
-    fn measure(&mut self, copies: &[Copy], played: &Played) {
+    fn measure(&mut self, copies: &[Copy], played: &Played) -> Scoreboard {
         let mut board = Scoreboard::new(&self.workload);
         board.stopped = self.report.stopped_at_s.map_or(NEVER, clock::seconds);
         let outages = played.faults.excuses();
@@ -170,6 +170,7 @@ impl Run<'_> {
             );
         }
         (self.report.checks, self.report.metrics) = (board.checks(), board.metrics());
+        board
     }
 
     fn count(&mut self, copies: &[Copy]) {

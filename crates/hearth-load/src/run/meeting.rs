@@ -60,6 +60,17 @@ impl Meeting {
             }
         }
     }
+
+    /// Gives the first copy what each of the others brings, but for those that have failed.
+    pub(super) fn hand_in<T: Serialize + DeserializeOwned>(&mut self, own: &T) -> Vec<T> {
+        match self {
+            Self::Guest(chair) => {
+                socket::send(chair, own).ok();
+                Vec::new()
+            }
+            Self::Chair(guests) => guests.iter_mut().flat_map(socket::receive).collect(),
+        }
+    }
 }
 
 /// Listens until each guest has called with the token and its number, from 1. They come in that order.
@@ -95,7 +106,7 @@ pub(super) fn admit(
 
 fn seat(mut guest: TcpStream, token: &str, seats: &mut [Option<TcpStream>]) -> Result<()> {
     guest.set_nonblocking(false)?;
-    guest.set_nodelay(true)?;
+    socket::prepare(&guest)?;
     guest.set_read_timeout(Some(GREETING_LIMIT))?;
     let (theirs, copy): (String, usize) = socket::receive(&mut guest)?;
     ensure!(theirs == token, "its token is not this run's");

@@ -45,7 +45,7 @@ use crate::cluster::cores::{self, Cores};
 use crate::cluster::{Cluster, Process};
 use crate::control::{Briefing, Command};
 use crate::plan::World;
-use crate::report::Report;
+use crate::report::{Pooled, Report};
 use crate::worker::{Servers, share_of_memory};
 use crate::workload::Workload;
 
@@ -112,12 +112,15 @@ pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
         run.report.loading_s, run.workload.duration_s
     );
     let played = run.play(&mut copies, &groups)?;
-    run.judge(&copies, &played)?;
+    let board = run.judge(&copies, &played)?;
     run.keep(copies)?;
     run.report.conclude();
     if options.outside.copy.is_some() && run.report.stopped_at_s.is_none() {
         let outcomes = run.meeting.pool(run.report.outcome());
         run.report.include(outcomes);
+        let own = (board.samples(), run.report.saved_by_second.clone());
+        let others = run.meeting.hand_in(&own);
+        run.report.pooled = (!others.is_empty()).then(|| Pooled::of(board, own.1, others));
     }
     Ok(run.report)
 }

@@ -49,6 +49,8 @@ pub(super) fn spec(workload: &Workload, programs: &Programs, cores: &Cores) -> S
         launcher: Some(programs.tool.clone()),
         folder: "cluster".into(),
         replicas: workload.population.replicas,
+        shards: workload.population.shards,
+        zones: workload.population.zones,
         node_cores: cores.nodes.clone(),
         relay_cores: cores.relays.clone(),
         tls: workload.population.tls,

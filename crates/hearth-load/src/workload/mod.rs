@@ -75,6 +75,11 @@ pub struct Population {
     pub group_servers: u32,
     /// Replicas of each group.
     pub replicas: u32,
+    /// The cluster's shards, if not as many as `hearth cluster init` chooses.
+    pub shards: Option<u16>,
+    /// The zones, to which the nodes belong in turn.
+    #[serde(default = "first")]
+    pub zones: u32,
     /// Groups.
     pub groups: u32,
     /// Channels in each group.
@@ -302,7 +307,7 @@ pub enum FaultKind {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(
     untagged,
-    expecting = r#"expected "leader", "follower", "majority", "all", "relay" or a number"#
+    expecting = r#"expected "leader", "follower", "majority", "zone", "all", "relay" or a number"#
 )]
 pub enum Who {
     /// Nodes named by their part in a group.
@@ -321,6 +326,8 @@ pub enum Part {
     Follower,
     /// A majority of its replicas, with the leader.
     Majority,
+    /// Every node in its leader's zone.
+    Zone,
     /// Every node.
     All,
     /// The relay with the most readers.

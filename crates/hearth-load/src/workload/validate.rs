@@ -59,6 +59,12 @@ pub(super) fn validate(workload: &Workload) -> Result<()> {
 
 fn population(people: &Population) -> Result<()> {
     positive("replicas", people.replicas.into())?;
+    (people.shards).map_or(Ok(()), |shards| positive("shards", shards.into()))?;
+    positive("zones", people.zones.into())?;
+    ensure!(
+        people.zones <= people.group_servers,
+        "zones must not exceed group_servers"
+    );
     positive("groups", people.groups.into())?;
     positive("channels", people.channels.into())?;
     positive("personal_servers", people.personal_servers.into())?;
@@ -184,6 +190,10 @@ fn fault(fault: &Fault, workload: &Workload) -> Result<()> {
     ensure!(
         fault.who != Who::Part(Part::Relay) || workload.machines.relays > 0,
         "who is a relay, and [machines] has no relays"
+    );
+    ensure!(
+        fault.who != Who::Part(Part::Zone) || people.zones >= 3 && people.replicas >= 3,
+        "who is a zone, which needs at least three zones and three replicas"
     );
     match (fault.kind, fault.mbit_s) {
         (FaultKind::Throttle, Some(speed)) => positive("mbit_s", speed)?,

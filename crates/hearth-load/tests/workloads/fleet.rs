@@ -4,6 +4,7 @@
 use std::fs;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::process::{Command, Output};
+use std::time::Duration;
 
 use serde_json::Value;
 
@@ -28,12 +29,10 @@ fn claim_subnet() -> (u8, UdpSocket) {
     free.unwrap()
 }
 
-#[test]
-fn one_command_runs_two_copies_with_faults_and_gathers_their_reports() {
-    let bench = Bench::new();
+/// Writes the file of machines with these roles. Their addresses are its own while the socket is open.
+fn write_machines(bench: &Bench, roles: &[&str]) -> UdpSocket {
     let folder = bench.folder.path();
-    let (subnet, _claim) = claim_subnet();
-    let roles = ["node", "node", "node", "relay", "load", "load"];
+    let (subnet, claim) = claim_subnet();
     let machines = roles.iter().zip(1..).map(|(role, number)| {
         format!(
             "[[machine]]\nrole = {role:?}\naddress = \"127.200.{subnet}.{number}\"\n\
@@ -41,6 +40,14 @@ fn one_command_runs_two_copies_with_faults_and_gathers_their_reports() {
         )
     });
     fs::write(folder.join("machines.toml"), machines.collect::<String>()).unwrap();
+    claim
+}
+
+#[test]
+fn one_command_runs_two_copies_with_faults_and_gathers_their_reports() {
+    let bench = Bench::new();
+    let folder = bench.folder.path();
+    let _claim = write_machines(&bench, &["node", "node", "node", "relay", "load", "load"]);
     let workload = small("silence").replace("vanish", "kill")
         + "[[check]]\nmetric = \"rss_mib\"\nmax = 100000\n";
     fs::write(folder.join("workload.toml"), workload).unwrap();
@@ -60,6 +67,11 @@ fn one_command_runs_two_copies_with_faults_and_gathers_their_reports() {
     assert!(number(&metric(&report(6), "verdict_ms", "steady")["max"]) >= 1000.0);
     let first = report(5);
     assert!(number(&first["texts"]["kept"]) > 0.0);
+    let samples = |report: &Value| number(&metric(report, "verdict_ms", "steady")["samples"]);
+    assert_eq!(
+        samples(&first["pooled"]),
+        samples(&first) + samples(&report(6))
+    );
     let seconds = first["work_by_second"].as_array().unwrap();
     for name in ["node-1", "node-2", "node-3", "relay-1"] {
         let is_gauged = |second: &Value| {
@@ -82,4 +94,46 @@ fn one_command_runs_two_copies_with_faults_and_gathers_their_reports() {
     let partial = fleet(&bench, "gather out/machine-5.json out/machine-6.json");
     assert!(last_line(&partial).starts_with("INCOMPLETE"));
     assert_eq!(partial.status.code(), Some(1));
+}
+
+#[test]
+fn the_other_copies_are_reported_when_a_load_machine_is_lost() {
+    let bench = Bench::new();
+    let folder = bench.folder.path();
+    let _claim = write_machines(&bench, &["node", "node", "node", "load", "load"]);
+    let mut workload: toml::Table = small("silence").parse().unwrap();
+    workload.retain(|key, _| key != "fault" && key != "check");
+    workload["duration_s"] = 3.into();
+    fs::write(folder.join("workload.toml"), workload.to_string()).unwrap();
+    let words = "plan workload.toml --machines machines.toml --scale --out plan.json";
+    assert_eq!(last_line(&fleet(&bench, words)), "");
+
+    let mut machines = [1, 2, 3, 4, 5].map(|number| {
+        let data = folder.join(number.to_string());
+        fs::create_dir(&data).unwrap();
+        let mut command = Command::new(TOOL);
+        command.args(["fleet", "play", "plan.json", &format!("--machine={number}")]);
+        command.stdout(fs::File::create(data.with_extension("json")).unwrap());
+        command.current_dir(folder).env("TMPDIR", data);
+        command.spawn().unwrap()
+    });
+    let has_begun = || {
+        let mut runs = fs::read_dir(folder.join("5")).unwrap().flatten();
+        runs.any(|run| {
+            let log = fs::read_to_string(run.path().join("coordinator.log"));
+            log.is_ok_and(|log| log.contains("time 0 is"))
+        })
+    };
+    while !has_begun() && machines[4].try_wait().unwrap().is_none() {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    machines[4].kill().unwrap();
+    machines.iter_mut().for_each(|it| drop(it.wait()));
+
+    let gathered = fleet(&bench, "gather 1.json 2.json 3.json 4.json 5.json");
+    assert_eq!(last_line(&gathered), "INCOMPLETE: 0 of 1 reports passed");
+    let report = fs::read(folder.join("4.report.json")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    assert_eq!(report["copies"][0]["passed"], true);
+    assert_eq!(report["copies"][1]["summary"], "it ended without a result");
 }

@@ -5,13 +5,15 @@ use crate::cluster::Placement;
 /// Three nodes whose leader changes at every fault, and two relays.
 #[derive(Default)]
 struct Pretence {
+    /// How many more nodes there are, which hold no group.
+    spares: usize,
     faults_begun: usize,
     vanished: Vec<usize>,
 }
 
 impl Stage for Pretence {
     fn nodes(&self) -> usize {
-        3
+        3 + self.spares
     }
 
     fn relay_sockets(&mut self) -> Result<Vec<usize>> {
@@ -86,6 +88,16 @@ fn faults_strike_the_leader_of_the_moment_and_the_busiest_relay_and_excuse_nothi
     let wanted: [(&[usize], &[usize]); 4] = [(&[3], &[]), (&[1], &[]), (&[], &[1]), (&[3], &[])];
     assert_eq!(struck.collect::<Vec<_>>(), wanted);
     assert_eq!(faults.excuses(), []);
+}
+
+#[test]
+fn a_zone_is_the_leader_and_every_third_node() {
+    let mut stage = Pretence {
+        spares: 7,
+        ..Pretence::default()
+    };
+    let struck = choose(&mut stage, Who::Part(Part::Zone), GroupId([0; 20]), 3);
+    assert_eq!(struck.unwrap(), [2, 5, 8]);
 }
 
 #[test]
