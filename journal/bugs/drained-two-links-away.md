@@ -6,4 +6,4 @@
 - **Fix.** A node is away only if every node that cannot be asked is away too.
 - **Test.** `dropping::a_node_whose_only_neighbour_cannot_be_asked_is_not_called_drained`, which failed before.
 - **Cost.** A dead node is not drained while the asked node lacks a link to some running node, nor removed while the catalog's leader does. Edits do not pass this way.
-  A model testing this fix reported that as a regression (`dead-node-outlasts-broken-link`). The fix is kept, since a wait is better than texts that no retraction reaches. Asking by way of a third node was not tried.
+  A model testing this fix reported that as a regression (`dead-node-outlasts-broken-link`). The fix is kept, since a wait is better than texts that no retraction reaches. That node is now asked by way of a third, which ends the wait.

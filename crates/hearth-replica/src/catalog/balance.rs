@@ -1,8 +1,8 @@
 //! Which shards should move next, as a pure function of the catalog and of how things stand.
 //!
 //! *Repairs* come first: leaving nodes that are drained or dead, reaching the wanted number of
-//! replicas, and spreading them over zones. Then, only while all is calm, replicas and last leaders
-//! are *evened out*. Each such move narrows a gap between two nodes, so the moves come to an end.
+//! replicas, and spreading them over zones. Then replicas and last leaders are *evened out*, among the
+//! shards that have a leader and all their nodes. Each such move narrows a gap between two nodes, so the moves come to an end.
 //! They begin only once a gap passes a margin, so small changes of load cause none.
 //!
 //! A working replica that is moved away stays on as a *lender*, with no vote, until the others have
@@ -81,7 +81,8 @@ pub fn balance(catalog: &Catalog, outlook: &Outlook) -> Vec<Change> {
     }
     if board.is_calm() {
         while board.even_replicas().is_some() {}
-        if board.moves.is_empty() && outlook.shards.keys().all(|it| board.is_settled(*it)) {
+        let is_still = |shard: &ShardId| board.is_settled(*shard) || !board.is_whole(*shard);
+        if board.moves.is_empty() && outlook.shards.keys().all(is_still) {
             while board.moves.len() < LEADS && board.even_leaders().is_some() {}
         }
     }
@@ -356,8 +357,7 @@ impl<'a> Board<'a> {
         {
             nodes.extend([first, second]);
         }
-        let is_whole = nodes.iter().all(|node| !self.is_away_for(*node, 0));
-        if nodes == self.placed(shard) && self.is_settled(shard) && is_whole {
+        if nodes == self.placed(shard) && self.is_settled(shard) && self.is_whole(shard) {
             let crowding = |node: &NodeId| (self.neighbours(*node, &nodes), self.share(*node).held);
             let crowded = nodes.iter().copied().max_by_key(crowding)?;
             let others = without(&nodes, crowded);
@@ -369,20 +369,26 @@ impl<'a> Board<'a> {
         Some(nodes)
     }
 
-    /// Whether nothing is failing over, surging, or waiting for a repair.
+    /// Whether nothing is surging or waiting for a repair.
     fn is_calm(&self) -> bool {
-        let is_in_doubt = |node| self.is_away_for(node, 0) && !self.is_dead(node);
-        let is_sound = |(shard, placement): (&ShardId, &Placement)| {
-            self.outlook.shards.contains_key(shard)
-                && placement.nodes.len() == self.catalog.policy.replicas
-                && !(placement.nodes.iter()).any(|it| self.must_leave(*it) || is_in_doubt(*it))
+        let needs_no_repair = |shard: &ShardId| {
+            let nodes = self.placed(*shard);
+            nodes.len() == self.catalog.policy.replicas
+                && !nodes.iter().any(|it| self.must_leave(*it))
         };
-        !self.outlook.surge && self.outlook.living(self.catalog).all(is_sound)
+        !self.outlook.surge && self.outlook.shards.keys().all(needs_no_repair)
     }
 
-    /// The shards that have no change under way, with their weights and nodes.
+    /// Whether none of a shard's nodes is away.
+    fn is_whole(&self, shard: ShardId) -> bool {
+        !(self.placed(shard).iter()).any(|node| self.is_away_for(*node, 0))
+    }
+
+    /// The shards that have all their nodes and no change under way, with their weights and nodes.
     fn movable(&self) -> impl Iterator<Item = (ShardId, u64, &'a [NodeId])> {
-        let is_still = |shard: &ShardId| !self.moves.contains_key(shard) && self.is_settled(*shard);
+        let is_still = |shard: &ShardId| {
+            !self.moves.contains_key(shard) && self.is_settled(*shard) && self.is_whole(*shard)
+        };
         let still = self.catalog.placements.keys().copied().filter(is_still);
         still.map(|shard| (shard, self.weights[&shard], self.placed(shard)))
     }

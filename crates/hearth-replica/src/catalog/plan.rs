@@ -1,13 +1,13 @@
 //! The plan for a new cluster, and the placement that follows from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_store::ShardId;
 use serde::{Deserialize, Serialize};
 
 use super::{NodeId, NodeInfo, Placement};
 
-/// The usual number of data shards.
+/// The usual number of data shards in a small cluster.
 pub const DEFAULT_SHARDS: u16 = 64;
 /// The most data shards that a cluster can have.
 pub const MAX_SHARDS: u16 = 1024;
@@ -38,6 +38,21 @@ pub enum PlanError {
 }
 
 impl Plan {
+    /// The usual number of shards for so many nodes. Ten times as many nodes could each lead one.
+    pub fn usual_shards(nodes: usize) -> u16 {
+        let shards = nodes.saturating_mul(10);
+        shards.clamp(DEFAULT_SHARDS.into(), MAX_SHARDS.into()) as u16
+    }
+
+    /// The zones that hold a majority of some shard's replicas.
+    pub fn vital_zones(&self) -> BTreeSet<&str> {
+        let vital = |placement: Placement| {
+            let zones = || placement.nodes.iter().map(|it| &self.nodes[it].zone[..]);
+            zones().find(|zone| 2 * zones().filter(|it| it == zone).count() > self.replicas)
+        };
+        self.placements().into_values().filter_map(vital).collect()
+    }
+
     /// Checks the plan's numbers.
     pub fn check(&self) -> Result<(), PlanError> {
         if !super::is_replicas(self.replicas) {

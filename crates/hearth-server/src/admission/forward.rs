@@ -64,6 +64,8 @@ struct Batch {
     proposed: Option<Instant>,
     /// The node that has it and has not answered.
     sent_to: Option<NodeId>,
+    /// Which of the links to that node it took.
+    opening: u64,
 }
 
 impl Batch {
@@ -219,6 +221,7 @@ impl<'a> Forwarder<'a> {
                 made: now,
                 proposed: None,
                 sent_to: None,
+                opening: 0,
             };
             self.batches.insert(self.next_id, batch);
             self.by_shard.insert((shard, self.next_id));
@@ -236,7 +239,8 @@ impl<'a> Forwarder<'a> {
         if std::mem::replace(&mut self.openings, openings) != openings {
             // A link that broke and came back has lost what was on it.
             for batch in self.batches.values_mut() {
-                if batch.sent_to.take().is_some() {
+                let is_new = |to: &mut NodeId| node.peers().openings_to(*to) != batch.opening;
+                if batch.sent_to.take_if(is_new).is_some() {
                     count!("proposal_retries.link_reopened", batch.edits);
                 }
             }
@@ -348,6 +352,7 @@ impl<'a> Forwarder<'a> {
                     given_up.push((id, Wait::Busy));
                 } else {
                     batch.sent_to = Some(leader);
+                    batch.opening = self.node.peers().openings_to(leader);
                     count!("edits_proposed", batch.edits);
                     match batch.tempo {
                         Tempo::Live => count!("commands_proposed.live"),
@@ -461,6 +466,7 @@ mod tests {
             made: Instant::now(),
             proposed: None,
             sent_to: None,
+            opening: 0,
         });
         let mut rooms = HashMap::from_iter([(shard, 512)]);
         live.take_up(&mut rooms);

@@ -67,6 +67,30 @@ impl Request for Reaches {
     type Reply = bool;
 }
 
+/// Has the receiver ask that of the node `to`.
+#[derive(Serialize, Deserialize)]
+struct ReachesOnward {
+    to: NodeId,
+    node: NodeId,
+}
+
+impl Request for ReachesOnward {
+    const NAME: &'static str = "reaches node onward";
+    /// The answer, if one came.
+    type Reply = Option<bool>;
+}
+
+/// Whether `to`, which this node has no link to, may have one to `node`. It may if it runs and does not say.
+pub(super) async fn may_reach_from_afar(this: &Node, to: NodeId, node: NodeId) -> bool {
+    let ways = ways_to(this, to).await;
+    for via in &ways {
+        if let Ok(Some(reaches)) = this.peers().ask(*via, &ReachesOnward { to, node }).await {
+            return reaches;
+        }
+    }
+    !ways.is_empty()
+}
+
 /// Those of this node and its peers that may have a link to `node`. One that does not say may.
 pub(super) async fn ways_to(this: &Node, node: NodeId) -> Vec<NodeId> {
     let peers = this.peers();
@@ -110,8 +134,11 @@ pub(super) fn serve(peers: &std::sync::Arc<Peers>) {
         async move { peers.ask(to, &leave).await.unwrap_or(false) }
     });
     let own = peers.clone();
-    peers.on_request(move |_, Reaches(node)| {
-        ready(own.is_heard(node) || own.linked().contains(&node))
+    peers.on_request(move |_, Reaches(node)| ready(own.is_heard(node) || own.is_linked(node)));
+    let own = peers.clone();
+    peers.on_request(move |_, ReachesOnward { to, node }| {
+        let peers = own.clone();
+        async move { peers.ask(to, &Reaches(node)).await.ok() }
     });
 }
 

@@ -50,15 +50,13 @@ impl Bodies {
         ways.is_empty() && self.is_away(node).await
     }
 
-    /// Whether no node has a link to `node`. One that runs but cannot be asked from here may have.
+    /// Whether no node has a link to `node`. Those that only others can reach are asked by way of them.
     pub(crate) async fn is_away(&self, node: NodeId) -> bool {
         let (catalog, linked) = (self.node.catalog(), self.node.peers().linked());
-        let is_unasked = |it: &NodeId| *it != self.node.id() && *it != node && !linked.contains(it);
-        let unasked = catalog.nodes().keys().copied().filter(is_unasked);
-        let ways = unasked
-            .chain([node])
-            .map(|it| detour::ways_to(&self.node, it));
-        join_all(ways).await.iter().all(Vec::is_empty)
+        let is_far = |it: &NodeId| *it != self.node.id() && *it != node && !linked.contains(it);
+        let far = catalog.nodes().keys().copied().filter(is_far);
+        let far = join_all(far.map(|it| detour::may_reach_from_afar(&self.node, it, node)));
+        detour::ways_to(&self.node, node).await.is_empty() && !far.await.contains(&true)
     }
 
     pub(super) async fn leave(self: Arc<Self>, Leave { revision }: Leave) -> bool {

@@ -6,22 +6,24 @@
 //! other's certificate is from the cluster's authority and names the number that it expects. A
 //! node that has been removed is turned away, and the links that it has are closed.
 //!
-//! A node that has lost its disk may not know the lower numbers. So a node that is not dialled
-//! *knocks*, and says where it is.
+//! Dials to a node that stays away become rarer, and a node that has lost its disk may not know the
+//! lower numbers. So a node that is not dialled *knocks*, and says where it is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_client::{addresses_of, first_to_answer};
-use hearth_replica::NodeId;
+use hearth_client::{addresses_of, count, first_to_answer};
+use hearth_core::backoff::Backoff;
+use hearth_replica::{NodeId, ShardId};
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::{TlsAcceptor, TlsStream};
 
 use super::Node;
@@ -48,7 +50,9 @@ const REMOVED: u8 = 2;
 pub(super) const HANDSHAKE_WAIT: Duration = Duration::from_secs(3);
 /// Callers past this many, not yet known to be nodes, are hung up on.
 pub(super) const HANDSHAKES: usize = 256;
-const REDIAL_WAIT: Duration = Duration::from_millis(100);
+/// The pause between two dials. It doubles after so many failures, and so stays a small part of the outage.
+const REDIAL: Backoff = Backoff::new(100, 1_600);
+const FAILURES_PER_DOUBLING: u32 = 8;
 
 type Stream = TlsStream<BufReader<TcpStream>>;
 
@@ -197,6 +201,8 @@ pub(super) struct Mesh {
     pub(super) quick: Handle,
     /// A thread of its own for [`Lane::Bulk`], so that bodies do not wait behind clients.
     pub(super) bulk: Handle,
+    /// Tells those who wait to dial a node that it has shown itself.
+    pub(super) signs_of_life: Mutex<BTreeMap<NodeId, Arc<Notify>>>,
 }
 
 impl Mesh {
@@ -234,35 +240,61 @@ impl Mesh {
         }
     }
 
+    fn sign_of_life(&self, peer: NodeId) -> Arc<Notify> {
+        self.signs_of_life.lock().entry(peer).or_default().clone()
+    }
+
+    /// Whether this node keeps dialling `peer` quickly. A node whose disk is from before it had peers cannot
+    /// knock, and waits only half a second to be told that it is old. The catalog's voters see to that too.
+    fn is_on_call_for(&self, peer: NodeId) -> bool {
+        let (catalog, me) = (self.node.catalog(), self.node.id());
+        let mut placements = catalog.placements().iter();
+        placements.any(|(shard, it)| {
+            it.nodes.contains(&me) && (*shard == ShardId::CATALOG || it.nodes.contains(&peer))
+        })
+    }
+
     async fn keep_dialling(self: Arc<Self>, peer: NodeId, lane: Lane) {
-        let mut last_failure = None;
+        let (mut last_failure, mut failures) = (None, 0_u32);
+        let sign_of_life = self.sign_of_life(peer);
         while !self.node.is_removed(peer) {
+            let (began, has_shown_itself) = (Instant::now(), sign_of_life.notified());
             let dialled = timeout(HANDSHAKE_WAIT, self.dialer.dial(peer, lane as u8)).await;
             match dialled.unwrap_or_else(|late| Err(late.into())) {
-                Ok(stream) => self.serve(peer, lane, stream).await,
+                Ok(stream) => {
+                    self.serve(peer, lane, stream).await;
+                    failures = 0;
+                }
                 Err(error) => {
                     let is_news = last_failure.replace(error.kind()) != Some(error.kind());
                     if is_news && lane == Lane::Quick {
                         tracing::info!(%peer, %error, "cannot reach a node yet");
                     }
+                    count!("node_dials_failed");
+                    failures = match lane == Lane::Quick && self.is_on_call_for(peer) {
+                        true => 0,
+                        false => failures.saturating_add(1),
+                    };
                 }
             }
-            sleep(REDIAL_WAIT).await;
+            sleep(Duration::from_millis(REDIAL.first_ms)).await;
+            let pause = Duration::from_millis(REDIAL.ms(failures / FAILURES_PER_DOUBLING));
+            drop(timeout_at(began + pause, has_shown_itself).await);
         }
     }
 
     async fn keep_knocking(self: Arc<Self>, peer: NodeId) {
         while !self.node.is_removed(peer) {
-            sleep(KNOCK_PERIOD).await;
-            let own = self.node.catalog().nodes().get(&self.node.id()).cloned();
-            if let Some(own) = own.filter(|_| !self.node.peers.linked().contains(&peer)) {
+            if !self.node.peers.is_linked(peer) {
+                let own = self.node.catalog().nodes().get(&self.node.id()).cloned();
                 let knock = async {
                     let mut stream = self.dialer.dial(peer, KNOCK).await?;
-                    stream.write_all(own.address.as_bytes()).await?;
+                    (stream.write_all(own.unwrap_or_default().address.as_bytes())).await?;
                     stream.shutdown().await
                 };
                 drop(timeout(HANDSHAKE_WAIT, knock).await);
             }
+            sleep(KNOCK_PERIOD).await;
         }
     }
 
@@ -303,10 +335,11 @@ impl Mesh {
                 let mut address = String::new();
                 (stream.take(MAX_ADDRESS_BYTES).read_to_string(&mut address)).await?;
                 self.node.directory.send_if_modified(|directory| {
-                    let is_news = !directory.addresses.contains_key(&peer);
-                    directory.addresses.entry(peer).or_insert(address);
+                    let is_news = !address.is_empty() && !directory.addresses.contains_key(&peer);
+                    (directory.addresses).extend(is_news.then_some((peer, address)));
                     is_news
                 });
+                self.sign_of_life(peer).notify_waiters();
                 return Ok(());
             }
             JOIN if greeting == GREETING => {
@@ -342,6 +375,7 @@ impl Mesh {
     async fn serve(&self, peer: NodeId, lane: Lane, stream: Stream) {
         let (peers, outlet) = (self.node.peers(), Arc::new(Outlet::default()));
         peers.attach(peer, lane, outlet.clone());
+        self.sign_of_life(peer).notify_waiters();
         if lane == Lane::Quick {
             tracing::info!(%peer, "linked to a node");
             self.node.tell(Input::LinkUp(peer));

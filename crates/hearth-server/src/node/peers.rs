@@ -88,6 +88,12 @@ impl Peers {
         on_both_lanes.map(|pair| pair[0]).collect()
     }
 
+    /// Whether `node` is one of those.
+    pub(crate) fn is_linked(&self, node: NodeId) -> bool {
+        let outlets = self.outlets.read();
+        outlets.contains_key(&(node, Lane::Quick)) && outlets.contains_key(&(node, Lane::Bulk))
+    }
+
     /// Whether `node` is another that is linked, and seems neither frozen nor cut off.
     pub(crate) fn is_heard(&self, node: NodeId) -> bool {
         let outlets = self.outlets.read();
@@ -122,7 +128,7 @@ impl Peers {
     }
 
     /// How many quick links have been opened to one node.
-    pub(super) fn openings_to(&self, node: NodeId) -> u64 {
+    pub(crate) fn openings_to(&self, node: NodeId) -> u64 {
         self.openings_to.lock().get(&node).copied().unwrap_or(0)
     }
 

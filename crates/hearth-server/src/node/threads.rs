@@ -212,6 +212,7 @@ impl Opened {
             newcomers,
             quick: quick.handle().clone(),
             bulk: bulk.handle().clone(),
+            signs_of_life: Default::default(),
         };
         let (running, stopped) = oneshot::channel::<()>();
         threads.spawn("bulk", Priority::Working, move |_| {

@@ -4,6 +4,7 @@ pub mod admin;
 pub(crate) mod backup;
 pub mod cluster;
 pub mod commands;
+pub(crate) mod founding;
 pub(crate) mod moved;
 mod orders;
 pub(crate) mod recovery;

@@ -186,6 +186,18 @@ async fn a_node_whose_only_neighbour_cannot_be_asked_is_not_called_drained() {
 }
 
 #[tokio::test]
+async fn a_dead_node_is_called_drained_beside_a_broken_link() {
+    let (mut cluster, wires, _running) = with_leavers(5, &[(4, 1)]).await;
+    cluster.kill(5);
+    wires[0].carries.send_replace(false);
+    let is_down = async || (!is_linked(&cluster, 1, 4).await).then_some(());
+    eventually("the link is down", is_down).await;
+    let admin = cluster.admin_client(1);
+    let is_drained = || admin.post::<bool>("/cluster/drained", &5).unwrap();
+    eventually("it is drained", async || is_drained().then_some(())).await;
+}
+
+#[tokio::test]
 async fn an_order_to_erase_that_comes_after_an_undrain_is_refused() {
     let (cluster, wires, _running) = with_a_leaver().await;
     let status = cluster.admin(1, "/status").await;

@@ -78,6 +78,43 @@ async fn an_empty_folder_never_founds_a_cluster() {
     );
 }
 
+#[tokio::test]
+async fn the_operator_founds_a_cluster_without_a_zone_which_joins_later() {
+    let mut cluster = Cluster::write(6, |layout| {
+        let zones = ["a", "b", "c"].into_iter().cycle();
+        (layout.nodes.iter_mut().zip(zones)).for_each(|(node, zone)| node.zone = zone.into());
+    });
+    let found = |cluster: &Cluster, node| cluster.admin_client(node).post::<()>("/found", &());
+    let refusal = |cluster: &Cluster, node| format!("{:#}", found(cluster, node).unwrap_err());
+    [1, 4].into_iter().for_each(|node| cluster.start_node(node));
+    assert!(refusal(&cluster, 1).contains("start more of these nodes: 2, 3"));
+    [2, 5].into_iter().for_each(|node| cluster.start_node(node));
+    assert!(refusal(&cluster, 2).contains("only node 1"));
+    eventually("it is founded", async || found(&cluster, 1).ok()).await;
+
+    let (owner, mut client, mut groups) = (Member::new(), cluster.connect(5).await, Vec::new());
+    for _ in 0..4 {
+        groups.push(client.found(&owner).await);
+    }
+    [3, 6].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.ready().await;
+    [1, 4].into_iter().for_each(|node| cluster.kill(node));
+    for group in groups {
+        assert_eq!(client.save(&owner.posts(group, 1)).await, [3]);
+    }
+}
+
+#[test]
+fn a_cluster_of_too_many_nodes_is_not_written() {
+    let node = |port| format!("127.0.0.1:1,127.0.0.1:{port},127.0.0.1:2").parse();
+    let nodes: Vec<Addresses> = (1000..1257).map(|port| node(port).unwrap()).collect();
+    assert_eq!(Layout::new(nodes[..24].to_vec()).shards, 240);
+    let folder = tempfile::tempdir().unwrap();
+    let error = Layout::new(nodes).write(folder.path()).unwrap_err();
+    assert!(error.to_string().contains("at most 256 nodes"), "{error}");
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
+
 #[test]
 fn a_cluster_is_never_written_over_another() {
     let cluster = Cluster::write(1, |_| {});

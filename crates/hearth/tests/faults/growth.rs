@@ -133,3 +133,21 @@ fn a_dead_node_is_replaced_and_once_removed_cannot_come_back() {
     scene.undo(&[1, 2], Fault::Kill);
     scene.finish();
 }
+
+#[test]
+fn twelve_nodes_outlast_the_loss_of_each_zone() {
+    let mut scene = Scene::with(12, 4, |spec| {
+        (spec.replicas, spec.shards, spec.zones) = (3, Some(12), 3);
+    });
+    for (zone, fault) in [Fault::Isolate, Fault::Kill, Fault::Pause]
+        .into_iter()
+        .enumerate()
+    {
+        let nodes = Vec::from_iter((zone..12).step_by(3));
+        scene.inject(&nodes, fault);
+        scene.progress();
+        scene.undo(&nodes, fault);
+        scene.recover();
+    }
+    scene.finish();
+}

@@ -306,18 +306,27 @@ fn a_node_whose_disk_may_return_is_given_no_only_copy() {
 }
 
 #[test]
-fn evening_out_waits_for_a_failover_or_a_surge_to_end() {
-    let mut world = World::new(&[""; 3], 3);
+fn evening_out_waits_for_a_surge_and_passes_over_shards_that_are_failing_over() {
+    let (mut world, away) = (World::new(&[""; 3], 3), NodeId(2));
     world.join("");
     world.outlook.surge = true;
     assert!(world.is_still());
     world.outlook.surge = false;
-    world.outlook.nodes.insert(NodeId(2), Health::Away(3));
+    world.outlook.nodes.insert(away, Health::Away(3));
     assert!(world.is_still());
-    world.outlook.nodes.insert(NodeId(2), Health::Up);
-    assert!(!world.is_still());
-    world.outlook.shards.remove(&ShardId(7));
-    assert!(world.is_still());
+    world.outlook.nodes.insert(away, Health::Up);
+    world.outlook.shards.remove(&ShardId(0));
+    assert_eq!(world.start_moves(), Some(4));
+    assert_eq!(world.catalog.placements()[&ShardId(0)].version, 0);
+
+    let mut world = World::new(&[""; 6], 3);
+    let (new, before) = (world.join(""), world.catalog.clone());
+    world.outlook.nodes.insert(away, Health::Away(3));
+    world.settle();
+    assert!(world.held(new) >= 25);
+    for (shard, was) in before.placements() {
+        assert!(!was.nodes.contains(&away) || world.catalog.placements()[shard] == *was);
+    }
 }
 
 #[test]

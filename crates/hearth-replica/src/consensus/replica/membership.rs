@@ -89,10 +89,10 @@ impl Replica {
         }
     }
 
-    /// Whether a recovery has left one voter to gather the others. It does not wait for a minority
-    /// that is away or unfit, or that may need a snapshot which it cannot give.
-    fn is_gathering(&self) -> bool {
-        !self.members.is_formed && self.epoch() > 0
+    /// Whether a recovery or a short-handed founding has left one voter to gather the others. It does
+    /// not wait for a minority that is away or unfit, or that may need a snapshot which it cannot give.
+    fn is_gathering(&self, host: &Host) -> bool {
+        !self.members.is_formed && (self.epoch() > 0 || host.is_short_handed)
     }
 
     fn next_members(&self, host: &Host) -> Option<Members> {
@@ -105,7 +105,7 @@ impl Replica {
             imposed_by: None,
             is_formed: now.is_formed
                 || voters.len() >= self.placement(host).nodes.len()
-                || self.is_gathering() && !outgoing.is_empty(),
+                || self.is_gathering(host) && !outgoing.is_empty(),
         };
         if !now.outgoing.is_empty() {
             // A leader that is on its way out hands over, and its successor ends the swap.
@@ -131,7 +131,7 @@ impl Replica {
         let is_awaited = |node: &&NodeId| {
             let is_fit = host.peers.fitness(**node, host.now_ms) > Fitness::Unfit;
             let can_catch_up = is_fit && self.ailment().is_none();
-            !self.is_gathering() || can_catch_up || voter_on(node).is_some()
+            !self.is_gathering(host) || can_catch_up || voter_on(node).is_some()
         };
         let awaited = placement.nodes.iter().filter(is_awaited);
         let mut voters: Vec<_> = awaited.map(voter_on).collect::<Option<_>>()?;

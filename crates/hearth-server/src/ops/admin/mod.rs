@@ -81,6 +81,7 @@ impl AdminListener {
         let actions = Router::new()
             .merge(cluster::admin::actions())
             .route("/epoch", get(actions::last_epoch).post(actions::epoch))
+            .route("/found", post(crate::ops::founding::found))
             .route("/moved", post(crate::ops::moved::spread))
             .route("/give-up", post(giving_up::give_up))
             .route("/set-aside", post(set_aside::survey))

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use hearth_client::Address;
 use hearth_replica::NodeId;
-use hearth_replica::catalog::{DEFAULT_SHARDS, NodeInfo, Plan};
+use hearth_replica::catalog::{MAX_NODES, NodeInfo, Plan};
 
 use crate::Config;
 use crate::credentials::Authority;
@@ -136,7 +136,7 @@ impl Layout {
     pub fn new(nodes: Vec<Addresses>) -> Self {
         Self {
             replicas: if nodes.len() < 3 { 1 } else { 3 },
-            shards: DEFAULT_SHARDS,
+            shards: Plan::usual_shards(nodes.len()),
             config: Config::default(),
             nodes,
         }
@@ -177,6 +177,10 @@ impl Layout {
     }
 
     pub(crate) fn plan(&self) -> Result<Plan> {
+        ensure!(
+            self.nodes.len() <= MAX_NODES,
+            "a cluster can have at most {MAX_NODES} nodes; run relays on the other machines"
+        );
         let mut plan = Plan {
             nodes: Default::default(),
             replicas: self.replicas,

@@ -40,6 +40,8 @@ pub(crate) enum Command {
     Restore(Box<RestoreArgs>),
     /// Goes on in a new epoch from the replicas that are left, after a majority's disks are lost.
     Recover(RecoverArgs),
+    /// Founds a new cluster without the nodes that have not started. Never use it if any of those has run.
+    Found(AdminArgs),
     /// Goes on after most nodes' data folders were moved with all that they held. Never use it after old images.
     Moved(AdminArgs),
     /// Lets foundings and backups go on without shards of which no copy is left.
@@ -131,6 +133,7 @@ impl Command {
                 .with_context(|| format!("cannot restore {}", args.file.display()))
             }),
             Self::Recover(args) => args.run(),
+            Self::Found(node) => crate::ops::founding::run(&node),
             Self::Moved(node) => crate::ops::moved::run(&node),
             Self::GiveUp(args) => args.run(),
             Self::SetAside(args) => args.run(),

@@ -11,7 +11,6 @@ use anyhow::{Result, ensure};
 use clap::builder::BoolishValueParser;
 use clap::{Args, Subcommand};
 use hearth_core::Did;
-use hearth_replica::catalog::DEFAULT_SHARDS;
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::relay::RelayArgs;
@@ -140,9 +139,9 @@ pub(crate) struct InitArgs {
     /// How many nodes hold each group: 1, 3 or 5 [default: 3, or 1 with one node; two nodes need `--replicas 1`]
     #[arg(long)]
     replicas: Option<usize>,
-    /// How many replicated logs the groups are spread over.
-    #[arg(long, default_value_t = DEFAULT_SHARDS)]
-    shards: u16,
+    /// How many replicated logs the groups are spread over, up to 1024. It cannot be changed later [default: 10 for each node, and at least 64]
+    #[arg(long)]
+    shards: Option<u16>,
     /// A member who may found groups. Repeat it for each.
     #[arg(long = "founder", value_name = "DID")]
     founders: Vec<Did>,
@@ -185,7 +184,7 @@ impl InitArgs {
              with it; add a third node, or accept that with `--replicas 1`"
         );
         layout.replicas = self.replicas.unwrap_or(layout.replicas);
-        layout.shards = self.shards;
+        layout.shards = self.shards.unwrap_or(layout.shards);
         layout.config.founders = self.founders.clone();
         layout.config.anyone_may_found = self.anyone_may_found;
         self.tls.apply(&mut layout.config)?;
@@ -203,6 +202,13 @@ impl InitArgs {
                 "This cluster has only one replica of each group. A group is down while its node is, and \
                  is lost with that node's disk unless you have a backup. {remedy}"
             );
+        } else if layout.nodes.iter().any(|node| !node.zone.is_empty()) {
+            for zone in layout.plan()?.vital_zones() {
+                println!(
+                    "Some groups take no writes while the zone {zone:?} is down. With nodes in \
+                     three zones, any one can be lost."
+                );
+            }
         }
         if layout.config.founders.is_empty() && !layout.config.anyone_may_found {
             println!("Nobody may found groups yet: add DIDs to `founders` in each file.");
