@@ -58,6 +58,22 @@ Unfollowing later would have mended that one case. A change of node leaves the s
 
 A review found that a restart forgot that a group had been set aside, so a tab looked for mentions only in the posts that happened to be held. A stored view that has only its core now says so.
 
+## A signed mark
+
+Two faults had one cause: the server believed that it had heard everything because nobody had said otherwise. A relay could leave a member's own retraction out of a summary,
+and a server that was away longer than a feed remembers witnessed nothing of the gap. Now the view stores a mark, up to which the host has signed that nothing is untold.
+`getSummary` moves it every 60 to 120 s, and at once after a gap or a jump. Polls are only the fast path.
+
+| Option | Why it was kept or left |
+|---|---|
+| Sign each poll's summary | Left. A relay has no key, so each poll would go to a node: by estimate 20 µs a second for each server, which is the whole budget. |
+| One signed list of all retractions for each stretch, which relays could cache | Left. It is 140 retractions a second for every reader, over 1 kB/s. |
+| Sweep with `getOwnPosts` now and then | Left. It searches the log from a member's oldest post, for each member, and finds nothing to witness. |
+| **The same summary, of any range, signed by a node** | Kept. Nodes read each stretch of 16,384 entries once for all who ask, with the code that feeds use. |
+
+Only the last was built. It made three things needless: a new feed's reading of its last 4,096 entries, the sweep after a gap or a jump, and the polls that covered a jump.
+The stored view also has the group's bucket, so a restart no longer forgets that a group is busy. Catching up still does not count towards that, for the reason above.
+
 ## What it gained
 
 Each figure is one run of a release build, on eight or nine cores of a busy machine. The later build also has that day's changes to feeds and relays.

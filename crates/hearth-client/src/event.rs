@@ -114,8 +114,10 @@ pub struct Applied {
 pub struct Hints {
     /// The last entry that the channels' [counts](crate::Client::count) cover, or 0 if that has not moved.
     pub last: Seq,
-    /// Whether some entries were in no summary.
+    /// Whether some entries will be in no summary, since the server gives none.
     pub has_gap: bool,
+    /// Whether the host has signed them. The view should then be stored again, since it holds how far that is done.
+    pub is_signed: bool,
     /// The retractions that this client is to witness.
     pub witness: Vec<Seq>,
     /// The posts that are no longer hidden.

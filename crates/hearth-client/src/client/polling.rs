@@ -27,6 +27,11 @@ impl Client {
         self.followers.get(&group).is_some_and(|it| it.is_aside())
     }
 
+    /// Whether a group has skipped entries, and the host has yet to say which of them concern the members here.
+    pub fn has_untold(&self, group: GroupId) -> bool {
+        self.followers.get(&group).is_some_and(|it| it.has_untold())
+    }
+
     /// How many posts a channel is known to have, even if its group is set aside.
     pub fn count(&self, group: GroupId, channel: ChannelNo) -> Option<u32> {
         self.followers.get(&group)?.count(channel)

@@ -3,6 +3,8 @@
 //! Each group has a leaky bucket. Its live frames fill that, and it drains by the group's share of one
 //! budget for the connection. A group whose bucket is full is *busy*.
 
+use crate::view::Rationing;
+
 /// How long a group counts as looked at after the last sign of that.
 const LOOK_MS: u64 = 15_000;
 /// What a connection's groups may bring in the long run, in bytes a second.
@@ -50,6 +52,21 @@ impl Attention {
         }
     }
 
+    /// Goes on from what was stored with the view.
+    pub(super) fn resumed(mut self, stored: Rationing) -> Self {
+        self.note_frame(stored.level_bytes);
+        self.is_busy |= stored.is_busy;
+        if stored.is_aside {
+            self.until_ms = 0;
+        }
+        self
+    }
+
+    /// What the bucket holds, and whether the group is busy.
+    pub(super) fn level(&self) -> (u64, bool) {
+        (self.level_bytes, self.is_busy)
+    }
+
     pub(super) fn look(&mut self, now_ms: u64) {
         self.until_ms = now_ms + LOOK_MS;
     }
@@ -59,7 +76,8 @@ impl Attention {
     }
 
     pub(crate) fn is_absent(&self, now_ms: u64) -> bool {
-        self.is_rationed && !self.is_required && now_ms >= self.until_ms
+        // The probes of a busy group tell the host how far its readers lag.
+        self.is_rationed && !(self.is_required && self.is_busy) && now_ms >= self.until_ms
     }
 
     pub(super) fn may_set_aside(&self, now_ms: u64) -> bool {

@@ -402,15 +402,9 @@ impl Follower {
         (proven.pages).retain(|(key, _)| !self.options.light && follows(channels, key.channel()));
         let regains = self.view.is_suspect && why == Reload::Start && self.options.frames;
         let regaining = (regains && !self.options.light).then(|| Regaining::from(&mut self.view));
-        let heard_since = self.view.heard_since;
+        let heard_since = (self.cover_jump(session, why, seq)).then_some(self.view.heard_since);
         self.view.rebase(proven);
-        match &self.summaries {
-            Some(_) if why == Reload::Skipped => {
-                self.view.heard_since = heard_since;
-                session.poll_soon();
-            }
-            _ => self.summaries = None,
-        }
+        self.view.heard_since = heard_since.unwrap_or(seq);
         self.view.seen = Some(reply.header.into());
         // Oldest first, since those give way first.
         for body in reply.bodies.into_iter().rev() {

@@ -40,7 +40,7 @@ pub(crate) use self::skim::Outline;
 pub use self::summary::WITNESSES;
 use crate::link::Owed;
 use crate::session::Session;
-use crate::view::Bodies;
+use crate::view::{Bodies, Rationing};
 use crate::{Event, Reload, View};
 
 /// The pause after a refusal or fault.
@@ -107,10 +107,15 @@ impl Follower {
         view.set_channels(options.channels.take());
         options.max_pages = options.max_pages.max(PAGES_MIN);
         options.max_body_bytes = options.max_body_bytes.max(4 * limits::BODY_BYTES);
+        let Rationing { mark, is_aside, .. } = view.rationing;
+        let mut summaries = mark.map(|it| summary::Summaries::new(it, is_aside, now_ms));
+        summaries
+            .iter_mut()
+            .for_each(|it| it.note_jump(view.began()));
         Self {
-            attention: Attention::new(options.unattended, now_ms),
+            attention: Attention::new(options.unattended, now_ms).resumed(view.rationing),
             polled: Default::default(),
-            summaries: None,
+            summaries,
             options,
             view,
             entries_taken: 0,
@@ -288,7 +293,7 @@ impl Follower {
             return self.loaded(session, reply);
         }
         if self.summaries.as_ref().is_some_and(|it| it.awaits(token)) {
-            return self.fetched_own(session, token, reply);
+            return self.take_for_summaries(session, token, reply);
         }
         // A refusal, or a stale reply, says nothing of whether a body can be had.
         if matches!(&reply, Reply::GetBodies(reply) if !reply.stale) {
@@ -390,7 +395,8 @@ impl Follower {
         }
         self.ask_for_pages(session);
         self.ask_for_own(session);
-        if self.summaries.as_ref().is_some_and(|it| !it.has_terms) {
+        self.ask_for_proof(session);
+        if (self.summaries.as_ref()).is_some_and(|it| it.is_aside && !it.has_terms) {
             session.poll_soon();
         }
         if self.is_aside() {
@@ -444,14 +450,15 @@ impl Follower {
             [probe_ms, pages_ms, self.missing.deadline_ms()]
         };
         let asks_ms = asks_ms.into_iter().filter(|_| session.hello.is_some());
-        let overdue_ms = self.summaries.as_ref().map(|it| it.overdue_ms());
+        let overdue_ms = self.summaries.as_ref().and_then(|it| it.overdue_ms());
         let overdue_ms = overdue_ms.filter(|&at_ms| at_ms > session.now_ms);
         asks_ms.chain([stale_ms, overdue_ms]).flatten().min()
     }
 
     /// Whether it waits for something that a working server would give at once.
     pub(crate) fn owed(&self, now_ms: u64) -> Owed {
-        let is_overdue = (self.summaries.as_ref()).is_some_and(|it| it.overdue_ms() <= now_ms);
+        let overdue_ms = self.summaries.as_ref().and_then(|it| it.overdue_ms());
+        let is_overdue = overdue_ms.is_some_and(|at_ms| at_ms <= now_ms);
         if is_overdue || self.unavailable || self.subscribed && self.freshness.is_waiting() {
             return Owed::Progress;
         }

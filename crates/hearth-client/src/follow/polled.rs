@@ -27,7 +27,9 @@ impl Follower {
     }
 
     pub(crate) fn require(&mut self, now_ms: u64, is_required: bool) {
-        if !std::mem::replace(&mut self.attention.is_required, is_required) && is_required {
+        let was_absent = self.attention.is_absent(now_ms);
+        self.attention.is_required = is_required;
+        if was_absent && !self.attention.is_absent(now_ms) {
             self.attend(now_ms);
         }
     }
@@ -61,9 +63,7 @@ impl Follower {
     }
 
     pub(crate) fn renew_terms(&mut self) {
-        self.summaries
-            .iter_mut()
-            .for_each(|it| it.has_terms = false);
+        self.summaries.iter_mut().for_each(|it| it.renew_terms());
     }
 
     /// A poll is answered. For a group that it confirms, it was as good as a probe.

@@ -4,34 +4,66 @@
 //! withdrawn. Each poll brings a summary in place of frames. That is not signed, so the entries which it
 //! names as the members' own are fetched in signed frames before the caller hears of them.
 //!
-//! When someone looks, the view jumps to the head. Summaries go on until they have covered that jump, so
-//! the members' retractions are all known, and the host need not search its log for them.
+//! A relay may leave something out of a summary, and a server forgets what is old. So a mark is stored with
+//! the view: the host has signed that nothing up to it is untold. A signed summary moves that mark every minute
+//! or two, and at once when entries were skipped, be it in a gap between summaries or in a jump of the view.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearth_core::wire::call::GetLog;
+use hearth_core::wire::call::{GetLog, GetSummary, SummaryFor};
 use hearth_core::wire::{self, Call, Reply, Summarise, Terms};
-use hearth_core::{ChannelNo, Entry, Invalid, Page, PageKey, Seq, limits};
+use hearth_core::{ChannelNo, Entry, Hash, Invalid, Page, PageKey, Seq, limits};
+
+use rand::Rng;
 
 use super::Follower;
 use crate::session::Session;
-use crate::{Applied, Event, Hints, Reload};
+use crate::view::Rationing;
+use crate::{Applied, Event, Hints, Reload, View};
 
 /// How many of a group's members witness a retraction, on average, beside the owner. Each costs the host two calls.
 pub const WITNESSES: u32 = 16;
 /// A server that brings no current summary for this long owes one at once.
 const OVERDUE_MS: u64 = 8_000;
+/// The longest time between two signed summaries of a group that is set aside.
+const PROOF_MS: u64 = 120_000;
 /// Entries that are no further apart than this are fetched in one call.
 const GAP: Seq = 16;
 /// Such calls at once.
 const CALLS: usize = 16;
+/// How many named entries are remembered. One that is forgotten may be fetched again.
+const NAMED: usize = 4 << 10;
+/// More entries than one signed summary covers.
+const LONG_GAP: Seq = 1 << 20;
+
+/// Whether the server in use, if there is one, gives summaries for all the members here.
+fn can_summarise(session: &Session) -> Option<bool> {
+    let fits = session.outbox.held.len() <= limits::CALL_ITEMS;
+    session.hello.as_ref().map(|it| it.polls && fits)
+}
 
 /// How far a group's summaries have come.
 pub(super) struct Summaries {
     /// Whether the group is still set aside. If not, they only have the jump to cover.
     pub(super) is_aside: bool,
-    /// The last entry that they have covered.
+    /// The last entry that a poll's has covered.
     after: Seq,
+    /// The last entry that signed ones have covered, without a gap.
+    signed: Seq,
+    /// The same, as of when none of the members' entries was still to be fetched. This is the mark that is stored.
+    mark: Seq,
+    /// The last entry that neither a frame nor a poll has told of.
+    skipped: Seq,
+    /// When the next signed one is due, if nothing is skipped.
+    proof_ms: u64,
+    /// None is asked for until then, since the last was false.
+    doubted_ms: u64,
+    /// The call for it: its token, and the hash of its question.
+    proving: Option<(u64, Hash)>,
+    /// The entries after `signed` that have been named, so that none is fetched twice.
+    named: BTreeSet<Seq>,
+    /// Which retractions are witnessed here: the share and the lot.
+    draw: Option<(u32, u32)>,
     /// The head that the last one came with.
     head: Seq,
     /// When one last reached the head before it.
@@ -46,10 +78,53 @@ pub(super) struct Summaries {
 }
 
 impl Summaries {
+    pub(super) fn new(mark: Seq, is_aside: bool, now_ms: u64) -> Box<Self> {
+        Box::new(Self {
+            is_aside,
+            after: mark,
+            signed: mark,
+            mark,
+            skipped: mark,
+            proof_ms: now_ms + PROOF_MS,
+            doubted_ms: 0,
+            proving: None,
+            named: BTreeSet::new(),
+            draw: None,
+            head: 0,
+            current_ms: now_ms,
+            has_terms: false,
+            counts: BTreeMap::new(),
+            own: BTreeSet::new(),
+            calls: BTreeMap::new(),
+        })
+    }
+
+    /// The view has jumped to this entry.
+    pub(super) fn note_jump(&mut self, seq: Seq) {
+        if !self.is_aside {
+            self.skipped = self.skipped.max(seq);
+        }
+    }
+
+    /// What has been asked may not name the right members.
+    pub(super) fn renew_terms(&mut self) {
+        (self.has_terms, self.proving) = (false, None);
+    }
+
+    fn draw(&mut self, view: &View, session: &mut Session) -> (u32, u32) {
+        *self.draw.get_or_insert_with(|| {
+            // Servers that began together do not ask together.
+            self.proof_ms -= session.rng.random_range(0..PROOF_MS * 7 / 8);
+            let share = view.core().map_or(1, |it| it.active / WITNESSES);
+            (share, session.rng.random())
+        })
+    }
+
     /// The calls so far will get no reply, and the next server knows no terms.
     pub(super) fn restart(&mut self, now_ms: u64) {
         (self.own).extend(std::mem::take(&mut self.calls).into_values().flatten());
-        (self.has_terms, self.current_ms) = (false, now_ms);
+        self.renew_terms();
+        self.current_ms = now_ms;
     }
 
     fn count(&mut self, counts: impl Iterator<Item = (ChannelNo, u32)>) {
@@ -60,17 +135,22 @@ impl Summaries {
     }
 
     pub(super) fn awaits(&self, token: u64) -> bool {
-        self.calls.contains_key(&token)
+        self.calls.contains_key(&token) || self.proving.is_some_and(|it| it.0 == token)
     }
 
-    pub(super) fn overdue_ms(&self) -> u64 {
-        self.current_ms + OVERDUE_MS
+    pub(super) fn overdue_ms(&self) -> Option<u64> {
+        self.is_aside.then_some(self.current_ms + OVERDUE_MS)
     }
 }
 
 impl Follower {
     pub(crate) fn is_aside(&self) -> bool {
         self.summaries.as_ref().is_some_and(|it| it.is_aside)
+    }
+
+    /// Whether entries have been skipped, of which a signed summary has yet to tell.
+    pub(crate) fn has_untold(&self) -> bool {
+        (self.summaries.as_ref()).is_some_and(|it| it.mark < it.skipped)
     }
 
     /// How many posts a channel has, by the view or else by the summaries.
@@ -87,36 +167,47 @@ impl Follower {
         let is_spared = self.attention.may_set_aside(session.now_ms)
             && !self.freshness.is_requested()
             && self.view.core().is_none_or(|it| it.seal.is_none());
-        let can_summarise = session
-            .hello
-            .as_ref()
-            .map(|it| it.polls && session.outbox.held.len() <= limits::CALL_ITEMS);
-        let is_placed = self.loading.is_settled();
+        let (can_summarise, is_placed) = (can_summarise(session), self.loading.is_settled());
+        let is_ready = is_placed && self.view.core().is_some() && can_summarise == Some(true);
         match &mut self.summaries {
-            None if is_spared
-                && is_placed
-                && self.view.core().is_some()
-                && can_summarise == Some(true) =>
-            {
-                self.set_aside(session)
-            }
-            None => {}
             Some(it) if can_summarise == Some(false) => {
                 // Nothing will cover the jump.
                 let is_aside = it.is_aside;
                 self.end_summaries(session, is_aside || !is_placed);
             }
-            Some(it) if it.is_aside && !is_spared => {
+            Some(it) if it.is_aside && is_spared => {}
+            Some(it) if it.is_aside => {
                 it.is_aside = false;
                 self.reload(session, Reload::Skipped);
             }
-            Some(it) => {
-                let is_fetched = it.own.is_empty() && it.calls.is_empty();
-                if !it.is_aside && is_placed && is_fetched && it.after >= self.view.began() {
-                    self.summaries = None;
-                }
-            }
+            _ if is_spared && is_ready => self.set_aside(session),
+            Some(it) if is_placed && it.mark >= it.skipped => self.summaries = None,
+            _ => {}
         }
+        let (level_bytes, is_busy) = self.attention.level();
+        self.view.rationing = Rationing {
+            level_bytes,
+            is_busy,
+            is_aside: self.summaries.as_ref().is_some_and(|it| {
+                it.is_aside || self.view.rationing.is_aside && !self.loading.is_settled()
+            }),
+            mark: self.summaries.as_ref().map(|it| it.mark),
+        };
+    }
+
+    /// The view is about to jump. Says whether summaries will tell of what it skips.
+    pub(super) fn cover_jump(&mut self, session: &Session, why: Reload, seq: Seq) -> bool {
+        if matches!(why, Reload::Start | Reload::Epoch) {
+            self.summaries = None;
+        } else if why == Reload::Behind
+            && self.attention.is_rationed()
+            && can_summarise(session) == Some(true)
+        {
+            let new = || Summaries::new(self.view.seq, false, session.now_ms);
+            self.summaries.get_or_insert_with(new);
+        }
+        self.summaries.iter_mut().for_each(|it| it.note_jump(seq));
+        self.summaries.is_some()
     }
 
     fn end_summaries(&mut self, session: &mut Session, must_jump: bool) {
@@ -137,16 +228,10 @@ impl Follower {
     }
 
     fn set_aside(&mut self, session: &mut Session) {
-        self.summaries = Some(Box::new(Summaries {
-            is_aside: true,
-            after: self.view.seq,
-            head: 0,
-            current_ms: session.now_ms,
-            has_terms: false,
-            counts: BTreeMap::new(),
-            own: BTreeSet::new(),
-            calls: BTreeMap::new(),
-        }));
+        let new = || Summaries::new(self.view.seq, true, session.now_ms);
+        let it = self.summaries.get_or_insert_with(new);
+        (it.is_aside, it.after) = (true, self.view.seq);
+        (it.has_terms, it.current_ms) = (false, session.now_ms);
         self.unsubscribe(session);
         self.freshness.revoke();
         self.keep_only_counts();
@@ -168,15 +253,17 @@ impl Follower {
     }
 
     /// What to ask of this group in a poll.
-    pub(crate) fn wish(&mut self, session: &Session) -> Option<Summarise> {
+    pub(crate) fn wish(&mut self, session: &mut Session) -> Option<Summarise> {
         let it = self
             .summaries
             .as_mut()
-            .filter(|_| session.now_ms >= self.paused_ms)?;
+            .filter(|it| it.is_aside && session.now_ms >= self.paused_ms)?;
+        let (share, lot) = it.draw(&self.view, session);
         let (after, has_terms) = (it.after, std::mem::replace(&mut it.has_terms, true));
         let terms = (!has_terms).then(|| Terms {
             members: session.outbox.held.keys().copied().collect(),
-            share: self.view.core().map_or(1, |it| it.active / WITNESSES),
+            share,
+            lot: Some(lot),
             pass: self.pass(session).map(|it| *it),
         });
         let (group, terms) = (self.view.group, terms.map(Box::new));
@@ -187,55 +274,159 @@ impl Follower {
         })
     }
 
+    /// Takes the summary that a poll has brought.
     pub(crate) fn summary(&mut self, session: &mut Session, summary: wire::Summary) {
         match self.in_epoch(session, summary.head.epoch) {
             Ok(true) => {}
             Ok(false) => return,
             Err(invalid) => return self.fault(session, invalid),
         }
-        let is_placed = self.loading.is_settled();
         // One that is passed over is asked for again, so the entries that wait are bounded.
-        let Some(it) = self
-            .summaries
-            .as_mut()
-            .filter(|it| it.own.len() < wire::Summary::ITEMS)
-        else {
+        let has_room =
+            |it: &&mut Box<Summaries>| it.is_aside && it.own.len() < wire::Summary::ITEMS;
+        let Some(it) = self.summaries.as_mut().filter(has_room) else {
             return;
         };
-        if summary.items() >= wire::Summary::ITEMS {
+        if summary.is_full() {
             session.poll_soon();
         }
         if summary.last >= std::mem::replace(&mut it.head, summary.head.seq) {
             (it.current_ms, self.unavailable, self.setbacks) = (session.now_ms, false, 0);
         }
-        // What the view has applied since its jump is told by frames.
-        let until = if is_placed && !it.is_aside {
-            self.view.began()
-        } else {
-            Seq::MAX
-        };
-        let (after, has_gap) = (it.after, summary.after.min(until) > it.after);
-        let is_new = |seq: &Seq| (after + 1..=until).contains(seq);
-        it.own.extend(summary.own.into_iter().filter(is_new));
-        let counts = summary.counts.iter().map(|it| (it.channel, it.posts));
-        it.count(counts.filter(|(channel, _)| usize::from(*channel) < limits::CHANNELS));
-        it.after = after.max(summary.last);
-        self.attention.note_skipped(it.after - after);
-        if has_gap {
-            self.view.heard_since = self.view.heard_since.max(summary.after.min(until));
+        let gap = summary.after.saturating_sub(it.after);
+        if gap > 0 {
+            it.skipped = it.skipped.max(summary.after);
         }
-        if it.is_aside && (has_gap || summary.reshaped) {
+        self.take_summary(session, summary, false);
+        // The counts and the core need not wait until all of a long gap has been searched.
+        if gap > LONG_GAP {
             self.reload(session, Reload::Skipped);
         }
+    }
+
+    fn take_summary(&mut self, session: &mut Session, summary: wire::Summary, is_signed: bool) {
+        let Some(it) = &mut self.summaries else {
+            return;
+        };
+        // What the view has applied since its jump is told by frames.
+        let until = match self.loading.is_settled() && !it.is_aside {
+            true => self.view.began(),
+            false => Seq::MAX,
+        };
+        let (mut own, mut witness) = (summary.own, summary.witness);
+        for seqs in [&mut own, &mut witness] {
+            seqs.retain(|seq| (it.signed + 1..=until).contains(seq) && it.named.insert(*seq));
+        }
+        it.own.extend(own);
+        if is_signed {
+            it.signed = it.signed.max(summary.last.min(until));
+        }
+        while (it.named.first()).is_some_and(|&seq| seq <= it.signed || it.named.len() > NAMED) {
+            it.named.pop_first();
+        }
+        let counts = summary.counts.iter().map(|it| (it.channel, it.posts));
+        it.count(counts.filter(|(channel, _)| usize::from(*channel) < limits::CHANNELS));
+        if it.is_aside {
+            self.attention
+                .note_skipped(summary.last.saturating_sub(it.after));
+        }
+        it.after = it.after.max(summary.last);
         let hints = Hints {
-            // After a gap the counts are right only once the view has jumped.
-            last: if has_gap { 0 } else { summary.last },
-            has_gap,
-            witness: summary.witness.into_iter().filter(is_new).collect(),
+            last: if it.is_aside && it.signed >= it.skipped {
+                it.after
+            } else {
+                0
+            },
+            has_gap: false,
+            is_signed,
+            witness,
             reshown: summary.reshown,
             closing: summary.closing,
         };
+        if it.is_aside && summary.reshaped {
+            self.reload(session, Reload::Skipped);
+        }
         self.tell(session, Vec::new(), hints);
+    }
+
+    /// Asks for a signed summary, if one is due.
+    pub(super) fn ask_for_proof(&mut self, session: &mut Session) {
+        let is_idle = |it: &&mut Box<Summaries>| {
+            it.proving.is_none() && it.mark == it.signed && session.now_ms >= it.doubted_ms
+        };
+        let Some(it) = self.summaries.as_mut().filter(is_idle) else {
+            return;
+        };
+        if it.signed < it.skipped || it.is_aside && session.now_ms >= it.proof_ms {
+            let ((share, lot), token) = (it.draw(&self.view, session), session.token());
+            let question = GetSummary {
+                group: self.view.group,
+                after: it.signed,
+                members: session.outbox.held.keys().copied().collect(),
+                share,
+                lot,
+            };
+            it.proving = Some((token, question.hash()));
+            self.call(session, token, Call::GetSummary(question));
+        }
+    }
+
+    /// Takes in the reply to a call that the summaries await.
+    pub(super) fn take_for_summaries(&mut self, session: &mut Session, token: u64, reply: Reply) {
+        let it = self.summaries.as_mut().expect("they await the reply");
+        match (it.proving.take_if(|it| it.0 == token), reply) {
+            (None, reply) => self.fetched_own(session, token, reply),
+            (_, Reply::Problem(problem)) => self.refused(session, problem),
+            (Some((_, asked)), reply) => {
+                if let Err(invalid) = self.take_proof(session, asked, reply) {
+                    let until_ms = session.now_ms + OVERDUE_MS;
+                    self.summaries
+                        .iter_mut()
+                        .for_each(|it| it.doubted_ms = until_ms);
+                    self.fault(session, invalid);
+                }
+            }
+        }
+        let is_fetched = |it: &&mut Box<Summaries>| it.own.is_empty() && it.calls.is_empty();
+        if let Some(it) = self.summaries.as_mut().filter(is_fetched) {
+            it.mark = it.signed;
+        }
+    }
+
+    fn take_proof(
+        &mut self,
+        session: &mut Session,
+        asked: Hash,
+        reply: Reply,
+    ) -> Result<(), Invalid> {
+        let Reply::GetSummary(reply) = reply else {
+            return Err(Invalid::Shape("the reply is for another kind of call"));
+        };
+        let host = self.host(session);
+        let SummaryFor {
+            v,
+            asked: answered,
+            summary,
+        } = reply.signed.verify(host)?;
+        Invalid::known_version(v)?;
+        session.signed_by(host, reply.signed.serial())?;
+        if answered != asked {
+            return Err(Invalid::Mismatch("the question of a summary"));
+        }
+        let is_current = self.in_epoch(session, summary.head.epoch)?;
+        let Some(it) = self.summaries.as_mut().filter(|_| is_current) else {
+            self.pause(session, false);
+            return Ok(());
+        };
+        // One that ends early is followed by the next at once.
+        if summary.last >= summary.head.seq {
+            it.proof_ms = session.now_ms + session.jitter(PROOF_MS);
+            if summary.last < it.skipped {
+                self.pause(session, true);
+            }
+        }
+        self.take_summary(session, summary, true);
+        Ok(())
     }
 
     fn tell(&self, session: &mut Session, entries: Vec<Applied>, hints: Hints) {

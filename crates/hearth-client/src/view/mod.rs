@@ -25,6 +25,7 @@ use self::history::History;
 use self::pages::Pages;
 pub use self::parts::Changes;
 use self::recent::Recent;
+pub(crate) use self::saved::Rationing;
 use crate::Applied;
 
 /// The posts that are [barred](crate::Client::bar).
@@ -46,6 +47,7 @@ pub struct View {
     began: Seq,
     /// The caller hears of every retraction by its own members after this entry, by frames or by summaries.
     pub(crate) heard_since: Seq,
+    pub(crate) rationing: Rationing,
     /// The last entry that may have changed a hidden member's row in a reactors page.
     recounted: Seq,
     /// Whether an earlier release kept it, which passed over what its rules lacked. It must then be loaded anew.
@@ -76,6 +78,7 @@ impl View {
             seq: 0,
             began: 0,
             heard_since: 0,
+            rationing: Rationing::default(),
             recounted: 0,
             is_suspect: false,
             to_regain: Vec::new(),

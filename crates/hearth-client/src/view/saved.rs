@@ -10,6 +10,17 @@ use serde::{Deserialize, Serialize};
 
 use super::{History, Pages, Recent, View};
 
+/// What a follower stores with its view, so that a restart forgets neither that the group is busy nor what is untold.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Rationing {
+    pub(crate) level_bytes: u64,
+    pub(crate) is_busy: bool,
+    /// Whether the view has only its core, because the group was set aside.
+    pub(crate) is_aside: bool,
+    /// The entry after which signed summaries must go on, if any are needed.
+    pub(crate) mark: Option<Seq>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Saved {
     v: u8,
@@ -20,6 +31,10 @@ pub(super) struct Saved {
     seq: Seq,
     #[serde(default)]
     began: Seq,
+    #[serde(default)]
+    heard_since: Option<Seq>,
+    #[serde(default)]
+    rationing: Rationing,
     #[serde(default)]
     knows_seals: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -73,6 +88,8 @@ impl View {
             seen: self.seen.clone(),
             seq: self.seq,
             began: self.began,
+            heard_since: Some(self.heard_since),
+            rationing: self.rationing,
             knows_seals: !self.is_suspect,
             to_regain: self.to_regain.clone(),
             channels: self.channels.clone(),
@@ -97,7 +114,8 @@ impl View {
             seen: saved.seen,
             seq: saved.seq,
             began: saved.began,
-            heard_since: saved.began,
+            heard_since: saved.heard_since.unwrap_or(saved.began),
+            rationing: saved.rationing,
             recounted: saved.seq,
             is_suspect: !saved.knows_seals,
             to_regain: saved.to_regain,

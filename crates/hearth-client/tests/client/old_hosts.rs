@@ -79,8 +79,20 @@ fn what_is_written_offline_keeps_its_order_if_the_host_has_been_upgraded_meanwhi
     let member = device("ann").author;
     let ban = world.write("owner", Action::Ban { member, on: true });
     let post = world.post("owner", "behind");
+    let (group, owner) = (world.host.group, device("owner").author);
+    let may_entrust = world.client.may_entrust(group, owner, ban);
     world.client.connect();
     world.drain();
+    // A carrier would let it pass, unless it is chained to the invite.
+    let runs = world.sent.iter().filter_map(|it| match it {
+        hearth_core::wire::ClientMessage::Submit(it) => Some(&it.runs),
+        _ => None,
+    });
+    let runs = runs
+        .flatten()
+        .flat_map(|it| hearth_core::Run::open(&it.run));
+    let sent = runs.flat_map(|it| it.edits).find(|it| it.0 == ban);
+    assert_eq!(may_entrust, sent.unwrap().1.after == Some(invite));
     assert!([invite, ban, post].map(|it| world.seq_of(it)).is_sorted());
 }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 pub use super::attest::{Attestations, GetAttestations, Proof, Readers};
 pub use super::keep::{KeepTexts, Keeping, KeptTexts, OwnText, Paid, PaidTexts};
 pub use super::own::{GetOwnPosts, OwnPost, OwnPosts, PostList};
+pub use super::poll::{GetSummary, SignedSummary, SummaryFor};
 use super::{PostView, Problem};
 use crate::page::{Core, Member};
 use crate::proof::ViewHeader;
@@ -122,6 +123,8 @@ calls! {
     GetVerdicts -> Verdicts,
     /// The ids of the asker's own posts.
     GetOwnPosts -> OwnPosts,
+    /// A summary of a range of the log, under the host's signature.
+    GetSummary -> SignedSummary,
     /// Proof of the verdicts on the asker's own edits.
     GetAttestations -> Attestations,
     /// Whether the asker's own texts are safe with the host.

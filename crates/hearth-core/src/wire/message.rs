@@ -194,6 +194,7 @@ impl Hello {
     /// Whether the server can read a call. It would end the connection on one that it cannot.
     pub fn knows(&self, call: &Call) -> bool {
         match call {
+            Call::GetSummary(_) => self.polls,
             Call::KeepTexts(_) => self.rules >= Some(super::keep::SINCE_RULES),
             _ => true,
         }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Pass;
-use crate::{ChannelNo, Did, EditId, GroupId, Seq};
+use crate::{ChannelNo, Did, EditId, GroupId, Hash, Seq, Signable, Signed, cbor};
 
 /// Asks for a confirmed head of every group that the connection follows, and for summaries of others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +34,9 @@ pub struct Terms {
     pub members: Vec<Did>,
     /// It witnesses one in so many of other members' retractions.
     pub share: u32,
+    /// They are those whose numbers leave the same remainder by `share` as this. If absent, the server draws it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lot: Option<u32>,
     /// Needed for a private group.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pass: Option<Pass>,
@@ -66,7 +69,7 @@ pub struct GroupHead {
     pub seq: Seq,
 }
 
-/// What a reader must know of a range of a group's log. It is not signed, so it only says where to look.
+/// What a reader must know of a range of a group's log. It only says where to look.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     /// A head that a majority confirmed after the poll arrived.
@@ -108,8 +111,71 @@ impl Summary {
     /// The most items in its lists together, beside the counts. A summary that has so many ends early.
     pub const ITEMS: usize = 1024;
 
-    /// How many it has.
-    pub fn items(&self) -> usize {
-        self.own.len() + self.witness.len() + self.reshown.len()
+    /// One of no entries.
+    pub fn empty(head: GroupHead, after: Seq) -> Self {
+        Self {
+            head,
+            after,
+            last: after,
+            counts: Vec::new(),
+            own: Vec::new(),
+            witness: Vec::new(),
+            reshown: Vec::new(),
+            closing: None,
+            reshaped: false,
+        }
     }
+
+    /// Whether it has as many as it may.
+    pub fn is_full(&self) -> bool {
+        self.own.len() + self.witness.len() + self.reshown.len() >= Self::ITEMS
+    }
+}
+
+/// Asks for a summary that no relay can shorten unseen, and that reaches back as far as the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetSummary {
+    /// The group.
+    pub group: GroupId,
+    /// The summary begins after this entry.
+    pub after: Seq,
+    /// As in [`Terms`].
+    pub members: Vec<Did>,
+    /// As in [`Terms`].
+    pub share: u32,
+    /// As in [`Terms`].
+    pub lot: u32,
+}
+
+impl GetSummary {
+    /// What ties an answer to this question.
+    pub fn hash(&self) -> Hash {
+        Hash::of(&[&cbor::encode(self)])
+    }
+}
+
+/// A summary under the host's signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedSummary {
+    /// The last entry applied.
+    pub seq: Seq,
+    /// Whether the server could not confirm that it is current. The summary is true of its range all the same.
+    pub stale: bool,
+    /// The summary.
+    pub signed: Signed<SummaryFor>,
+}
+
+/// The host's statement that a summary leaves out nothing that was asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SummaryFor {
+    /// The format version.
+    pub v: u8,
+    /// The [hash](GetSummary::hash) of the question.
+    pub asked: Hash,
+    /// Its head is the replica's, and need not be confirmed.
+    pub summary: Summary,
+}
+
+impl Signable for SummaryFor {
+    const LABEL: &'static [u8] = b"hearth.summary.1\0";
 }

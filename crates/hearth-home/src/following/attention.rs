@@ -56,6 +56,9 @@ impl Link {
         (self.notes).extend(reshown.map(|post| Note::Reshown(group, post)));
         if let Some(followed) = self.followed(group) {
             followed.problem = None;
+            if hints.is_signed {
+                followed.upkeep.change();
+            }
             followed.tell(News::Changed);
         }
     }

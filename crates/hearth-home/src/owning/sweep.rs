@@ -73,7 +73,14 @@ impl Home {
         };
         let sweep = async |group| _ = self.sweep(group, owner).await;
         let sweeps = stream::iter(unseen).for_each_concurrent(SWEEPS_AT_ONCE, sweep);
-        tokio::time::timeout(CONFIRM_PATIENCE, sweeps).await.ok();
+        let told = |link: &mut Link| {
+            let groups = link.memberships(&owner);
+            let is_told = !groups.iter().any(|it| link.client().has_untold(it.group));
+            (is_told || link.trouble().is_some()).then_some(())
+        };
+        let deadline = Instant::now() + CONFIRM_PATIENCE;
+        tokio::time::timeout_at(deadline, sweeps).await.ok();
+        self.until(deadline, told).await;
     }
 
     /// Asks for a list of a member's posts, and notes those that are retracted. There is none if the

@@ -5,22 +5,21 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hearth_core::Seq;
-use hearth_core::wire::{GroupHead, Problem, Summary, Terms};
+use hearth_core::wire::{GroupHead, Pass, Problem, Summary, Terms};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
-use super::digest::{Digest, Interest};
+use super::digest::Digest;
 use super::{Feed, Feeds, State};
 use crate::door::Admitted;
 use crate::pass::Passes;
-use crate::read::Caller;
+use crate::read::{Caller, Interest};
 use crate::upstream::Confirmed;
 
 pub(crate) struct Glance {
     feed: Arc<Feed>,
     caller: Arc<Caller>,
-    terms: Terms,
-    /// Made once the feed is open.
-    interest: Option<Interest>,
+    pass: Option<Pass>,
+    interest: Interest,
     /// The reader could read the group as of this entry.
     checked: Option<Seq>,
     /// The judgment of their access that is under way.
@@ -30,18 +29,18 @@ pub(crate) struct Glance {
 impl Glance {
     pub(crate) fn new(
         group: hearth_core::GroupId,
-        mut terms: Terms,
+        terms: Terms,
         caller: Arc<Caller>,
         feeds: &Arc<Feeds>,
     ) -> Result<Self, Problem> {
         caller.check_route(&group)?;
-        terms.pass.take_if(|pass| !Passes::is_plausible(pass));
+        let lot = terms.lot.unwrap_or_else(rand::random);
         let feed = feeds.open_for(group, &caller.reads, |it| &it.glances);
         let mut glance = Self {
             feed,
             caller,
-            terms,
-            interest: None,
+            interest: Interest::new(&terms.members, terms.share, lot),
+            pass: terms.pass.filter(Passes::is_plausible),
             checked: None,
             checking: None,
         };
@@ -79,15 +78,13 @@ impl Glance {
             return Ok(None);
         };
         self.checked = Some(admitted.until());
-        let (group, Terms { members, share, .. }) = (feed.group, &mut self.terms);
-        let interest = (self.interest)
-            .get_or_insert_with(|| digest.interest(&std::mem::take(members), *share));
+        let group = feed.group;
         let head = GroupHead { group, epoch, seq };
-        Ok(Some(digest.summary(head, after, interest, admitted)))
+        Ok(Some(digest.summary(head, after, &self.interest, admitted)))
     }
 
     fn admit(&self, digest: &Digest) -> Option<Admitted> {
-        let pass = self.terms.pass.as_ref();
+        let pass = self.pass.as_ref();
         let checked = match digest.exclusions.is_public() {
             true => digest.head(),
             // A revocation in another group leaves no entry in this one.
@@ -100,7 +97,7 @@ impl Glance {
     fn check(&mut self) {
         self.checking.get_or_insert_with(|| {
             let (caller, group) = (self.caller.clone(), self.feed.group);
-            let (pass, (sender, receiver)) = (self.terms.pass.clone(), oneshot::channel());
+            let (pass, (sender, receiver)) = (self.pass.clone(), oneshot::channel());
             let judge = async move { sender.send(caller.access(group, pass).await).ok() };
             self.caller.reads.runtime.spawn(judge);
             receiver

@@ -15,8 +15,8 @@ use futures_util::future::select;
 use hearth_client::count;
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::call::{GetGroup, Method};
-use hearth_core::wire::{CatchUp, Problem, ProblemCode, ServerMessage};
-use hearth_core::{Checkpoint, Effect, Entry, Frame, FrameHeader, GroupId, Seq, Signed};
+use hearth_core::wire::{Problem, ProblemCode, ServerMessage};
+use hearth_core::{Checkpoint, Effect, Frame, FrameHeader, GroupId, Seq, Signed};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout, timeout_at};
 
 use super::buffer::{self, Buffer};
@@ -38,8 +38,6 @@ pub(super) const FRAME_ENTRIES: u32 = 1024;
 /// A feed that is at most this far behind is filled at once. To wait its turn among reads, which give
 /// way to writes, would leave it ever further behind on a busy node.
 const NEWEST_ENTRIES: Seq = 16 << 10;
-/// How far back the digest of a new feed reaches, if the feed is opened for summaries.
-const RECALLED_ENTRIES: Seq = 4 << 10;
 /// How often a pump lets go of old frames and looks whether its supplier is still the right one.
 const TICK: Duration = Duration::from_secs(1);
 /// How long an upstream may leave a probe unanswered before another is tried.
@@ -157,8 +155,7 @@ impl Pump<'_> {
         }
         let (public, seal) = (found.core.profile.public, found.core.seal.clone());
         let exclusions = door::Exclusions::new(found.seq, public, seal);
-        let recalled = self.recall(found.seq).await;
-        *self.feed.digest.write() = Some(Digest::new(found.seq, &recalled, exclusions));
+        *self.feed.digest.write() = Some(Digest::new(found.seq, exclusions));
         let contents = Contents {
             buffer: Buffer::new(found.seq, found.core.profile.public, found.core.seal),
             checkpoint: None,
@@ -196,35 +193,6 @@ impl Pump<'_> {
                 }
             }
         }
-    }
-
-    /// The entries up to `head` that a reader of summaries is likely to lack, if the feed is opened for one.
-    /// They may come from a server that has failed, and a gap would cost them a jump and a search of the log.
-    async fn recall(&self, head: Seq) -> Vec<Entry> {
-        let is_wanted = self.feed.glances.load(Relaxed) > 0;
-        let (mut after, mut entries) = (head.saturating_sub(RECALLED_ENTRIES), Vec::new());
-        while is_wanted && after < head {
-            let ask = CatchUp {
-                token: 0,
-                group: self.feed.group,
-                after,
-                limit: (head - after).min(FRAME_ENTRIES.into()) as u32,
-                bodies_as_of: None,
-            };
-            let frame = self.reads.source.catch_up(ask, Line::Feeds).await;
-            let opened = frame.ok().flatten().and_then(|frame| {
-                let all = frame.entries(&frame.header.unverified().ok()?, None).ok()?;
-                Some(Vec::from_iter(all.into_iter().map(|it| it.entry)))
-            });
-            let before = entries.len();
-            let new = opened.into_iter().flatten();
-            entries.extend(new.filter(|it| (after + 1..=head).contains(&it.seq)));
-            match entries[before..].last() {
-                Some(last) => after = last.seq,
-                None => return Vec::new(),
-            }
-        }
-        entries
     }
 
     /// Seals frames for as long as this node answers for the group.

@@ -8,9 +8,9 @@ use hearth_core::page::{Core, Mark, PAGE_ROWS, Reactor, Wrapper};
 use hearth_core::proof::sign_view;
 use hearth_core::rules::Barred;
 use hearth_core::wire::call::{
-    Bodies, EditVerdict, GetLog, GetMembers, GetOwnPosts, GetPages, GetPosts, GetVerdicts, GetView,
-    Group, KeptTexts, Log, MemberView, Members, OwnPost, OwnPosts, Pages, Parts, PostList, Posts,
-    Verdicts,
+    Bodies, EditVerdict, GetLog, GetMembers, GetOwnPosts, GetPages, GetPosts, GetSummary,
+    GetVerdicts, GetView, Group, KeptTexts, Log, MemberView, Members, OwnPost, OwnPosts, Pages,
+    Parts, PostList, Posts, SignedSummary, SummaryFor, Verdicts,
 };
 use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply};
 use hearth_core::{
@@ -21,6 +21,7 @@ use hearth_replica::machine::GroupReader;
 
 use super::access::unreadable;
 use super::limits::{DEFAULT_ROWS, LOG_ENTRIES, PAYLOAD_BYTES, SEARCHED_ENTRIES};
+use super::summaries::Summaries;
 use super::{access, attest};
 use crate::door::{Draft, Version};
 use crate::pass::Asker;
@@ -35,6 +36,7 @@ pub(super) struct Answerer<'a> {
     pub(super) prover: &'a SigningKey,
     /// Whether a member has revoked a key in any group on this host.
     pub(super) is_revoked: &'a dyn Fn(&Did, PublicKey) -> bool,
+    pub(super) summaries: &'a Summaries,
     pub(super) epoch: u32,
     pub(super) stale: bool,
 }
@@ -96,6 +98,7 @@ impl Answerer<'_> {
             Call::GetLog(get) => Reply::GetLog(self.log(get)?.into()),
             Call::GetVerdicts(get) => Reply::GetVerdicts(self.verdicts(get)?.into()),
             Call::GetOwnPosts(get) => Reply::GetOwnPosts(self.own_posts(get)?.into()),
+            Call::GetSummary(get) => Reply::GetSummary(self.summary(get)?.into()),
             Call::GetAttestations(get) => Reply::GetAttestations(self.attestations(get)?.into()),
             Call::KeepTexts(_) => {
                 access::check_author(self.group, self.asker, self.stale)?;
@@ -356,6 +359,19 @@ impl Answerer<'_> {
             cursor: list.more.then_some(last),
             signed: Signed::new(&list, self.host),
             posts: list.posts,
+        })
+    }
+
+    fn summary(&self, get: &GetSummary) -> Result<SignedSummary, Problem> {
+        let statement = SummaryFor {
+            v: FORMAT_VERSION,
+            asked: get.hash(),
+            summary: self.summaries.of(self.group, self.epoch, get)?,
+        };
+        Ok(SignedSummary {
+            seq: statement.summary.head.seq,
+            stale: self.stale,
+            signed: Signed::new(&statement, self.host),
         })
     }
 

@@ -17,6 +17,7 @@ pub(super) fn check(call: &Call) -> Result<(), Invalid> {
     let (what, count) = match call {
         Call::GetGroup(_) | Call::GetLog(_) => return Ok(()),
         Call::GetOwnPosts(get) => ("the number of posts asked about", get.rejected.len()),
+        Call::GetSummary(get) => ("the number of members", get.members.len()),
         Call::GetAttestations(get) => ("the number of edits asked about", get.ids.len()),
         Call::KeepTexts(keep) => ("the number of texts asked about", keep.texts.len()),
         Call::GetMembers(get) => ("the number of members asked for", rows(get.limit)),

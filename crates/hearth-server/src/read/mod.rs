@@ -8,6 +8,7 @@
 mod answer;
 mod attest;
 mod caller;
+mod digest;
 mod fresh;
 mod limits;
 mod listing;
@@ -15,6 +16,7 @@ mod replica;
 mod rounds;
 mod source;
 mod stranded;
+mod summaries;
 
 use std::sync::Arc;
 
@@ -23,6 +25,7 @@ use hearth_core::wire::{Hello, Problem};
 use tokio::runtime::Handle;
 
 pub(crate) use self::caller::{Caller, Origin};
+pub(crate) use self::digest::{Digest, Interest};
 pub(crate) use self::replica::{Replica, Replicas};
 pub(crate) use self::rounds::Rounds;
 pub(crate) use self::source::{Place, Source};

@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 use super::answer::Answerer;
 use super::fresh::Confirmations;
 use super::stranded::Stranded;
+use super::summaries::Summaries;
 use super::{Place, access};
 use crate::bodies::Bodies;
 use crate::door::access::unreadable;
@@ -40,6 +41,7 @@ pub(crate) struct Replicas {
     dialer: Dialer,
     confirmations: Mutex<HashMap<ShardId, Arc<Confirmations>>>,
     peers: Mutex<HashMap<NodeId, Arc<Upstream>>>,
+    summaries: Summaries,
     pub(super) turns: Turns,
     pub(super) stranded: Arc<Stranded>,
     /// Where confirmations run.
@@ -61,6 +63,7 @@ impl Replicas {
             dialer,
             confirmations: Mutex::default(),
             peers: Mutex::default(),
+            summaries: Summaries::default(),
             turns,
             runtime: Handle::current(),
         })
@@ -331,6 +334,7 @@ impl Replica {
                 host: &replica.all.node.signing_key(),
                 prover: &replica.all.node.proof_key(),
                 is_revoked: &|did, key| replica.all.node.revocations.has(did, key),
+                summaries: &replica.all.summaries,
                 epoch: replica.epoch(),
                 stale,
             };
@@ -435,6 +439,7 @@ impl Replica {
         let group = self.all.node.machine().group(self.shard, self.group);
         let result = work(self, &group.map_err(unreadable)?);
         if !self.all.node.route(self.shard).answers {
+            self.all.summaries.forget(self.group);
             return Err(unreadable("it is being rebuilt"));
         }
         result

@@ -257,6 +257,7 @@ fn holds_bodies(message: &ServerMessage) -> bool {
         | Reply::GetLog(_)
         | Reply::GetVerdicts(_)
         | Reply::GetOwnPosts(_)
+        | Reply::GetSummary(_)
         | Reply::ListGroups(_)
         | Reply::GetAttestations(_)
         | Reply::KeepTexts(_)

@@ -12,7 +12,7 @@ use data_encoding::BASE64URL_NOPAD;
 use hearth_core::cbor;
 use hearth_core::wire::call::{
     GetAttestations, GetBodies, GetGroup, GetLog, GetMembers, GetOwnPosts, GetPages, GetParts,
-    GetPosts, GetVerdicts, GetView, KeepTexts, ListGroups, Method,
+    GetPosts, GetSummary, GetVerdicts, GetView, KeepTexts, ListGroups, Method,
 };
 use hearth_core::wire::{Pass, Problem, ProblemCode};
 use serde::de::DeserializeOwned;
@@ -32,6 +32,7 @@ pub(crate) fn routes(reads: Arc<Reads>) -> Router {
         ("getLog", get(query::<GetLog>)),
         ("getOwnPosts", get(query::<GetOwnPosts>)),
         ("getAttestations", post(procedure::<GetAttestations>)),
+        ("getSummary", post(procedure::<GetSummary>)),
         ("getView", post(procedure::<GetView>)),
         ("getPages", post(procedure::<GetPages>)),
         ("getBodies", post(procedure::<GetBodies>)),

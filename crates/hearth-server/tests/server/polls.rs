@@ -1,6 +1,7 @@
 //! Polls and summaries, at a replica, at a node without one, and at the far end of two relays.
 
 use futures_util::future::join_all;
+use hearth_core::wire::call::GetSummary;
 use hearth_core::wire::{
     ClientMessage, Heads, Poll, Problem, ProblemCode, ServerMessage, Summarise, Summary, Terms,
 };
@@ -35,6 +36,7 @@ impl Client {
             let terms = by.take().map(|it| Terms {
                 members: vec![it.device.author],
                 share: 1,
+                lot: None,
                 pass: Some(self.pass(&it.device)),
             });
             let (group, terms) = (group.id, terms.map(Box::new));
@@ -92,11 +94,23 @@ async fn a_summary_names_what_concerns_its_reader_and_ends_with_their_membership
         assert_eq!(refusal.unwrap_err().error, ProblemCode::Forbidden);
         let mut client = connect(address).await;
         let first = client.summary(group, 1, Some(&member)).await.unwrap();
+        assert_eq!(first.last, start);
+        let question = GetSummary {
+            group: group.id,
+            after: 1,
+            members: Vec::new(),
+            share: 1,
+            lot: 0,
+        };
+        let refusal = client.call(question.clone(), Some(&stranger)).await;
+        assert_eq!(refusal.unwrap_err().error, ProblemCode::Forbidden);
+        let signed = client.call(question, Some(&member)).await.unwrap().signed;
+        let first = signed.unverified().unwrap().summary;
         let counts = Vec::from_iter(first.counts.iter().map(|it| (it.channel, it.posts)));
         assert_eq!(
             (first.after, counts),
             (1, vec![(0, 2)]),
-            "a new feed looks back"
+            "a signed summary looks back"
         );
         client
     };

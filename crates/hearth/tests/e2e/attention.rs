@@ -122,11 +122,12 @@ fn a_group_that_was_set_aside_before_a_restart_opens_with_its_mentions() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_record_is_erased_though_a_summary_leaves_its_retraction_out() {
     let mut dev = Dev::start();
     let leave_out_own = |frame: &mut [u8]| {
-        if let Some(at) = memchr::memmem::find(frame, b"\x63own\x81") {
+        // A change to a signed summary is no omission: it is seen, and the server is left.
+        let is_unsigned = memchr::memmem::find(frame, b"#heads").is_some();
+        if let Some(at) = memchr::memmem::find(frame, b"\x63own\x81").filter(|_| is_unsigned) {
             frame[at + 3] = b'x';
         }
     };
@@ -145,5 +146,30 @@ fn a_record_is_erased_though_a_summary_leaves_its_retraction_out() {
     }
     until_witnessed(&member);
     member.fresh(&["read", group, "--limit", "1"]);
-    assert!(member.records(group).is_empty(), "known issue");
+    assert!(member.records(group).is_empty());
+}
+
+#[test]
+fn a_server_that_was_away_witnesses_what_no_feed_remembers_and_keeps_the_group_aside() {
+    let mut dev = Dev::start();
+    let ((owner, _), (witness, tap)) = (dev.members(), lone_home(&mut dev));
+    let group = &owner.found_with(&[&witness]);
+    let mut writer = Writer::new(&dev, &owner, group);
+    let bob = writer.join();
+    let post = writer.post(&bob, "to regret", None);
+    dev.kill("home-a");
+    flood(&dev, &mut writer, &bob, &witness, group);
+
+    dev.kill("lone");
+    writer.write(&bob, Action::Retract { post });
+    (0..4200).for_each(|_| _ = writer.post(&bob, "chatter", None));
+    writer.flush();
+    drop(writer);
+    dev.kill("node-1");
+    dev.restart("node-1");
+    tap.take();
+    dev.restart("lone");
+    until_witnessed(&witness);
+    let bytes = tap.take().bytes[1];
+    assert!(bytes < 20_000, "{bytes} bytes came");
 }

@@ -176,11 +176,8 @@ fn a_witness_leaves_a_host_that_has_no_seals_and_brings_the_retraction_once_it_i
     dev.reroute("home-b", upgraded.address);
     let newcomer = dev.add_home("newcomer");
     eventually("it is back", || newcomer.texts(group) == ["(retracted)"]);
-    assert!(
-        [old, upgraded]
-            .iter()
-            .any(|it| it.has_sent(b"\x69witnessed"))
-    );
+    let was_given_grounds = [old, upgraded].map(|it| it.has_sent(b"\x69witnessed"));
+    assert_eq!(was_given_grounds, [false, true]);
 }
 
 #[test]

@@ -31,8 +31,6 @@ fn a_simulated_personal_server_has_the_traffic_of_a_real_one() {
     let host = dev.xrpc("describeServer").text("host").parse().unwrap();
     let node = dev.process("node-1").address.parse().unwrap();
     let taps = [Tap::to(node), Tap::to(node)];
-    // A simulated server has no peers, and one that listens for them probes every group.
-    dev.drop_option("home-b", "--peer-listen");
     dev.reroute("home-b", taps[0].address);
     let mut simulated = Specimen::start(&taps[1].address.to_string(), host, &ids).unwrap();
     // A view that has had a frame shows it to the host on returning.
