@@ -200,7 +200,13 @@ const authorization = `Bearer ${Buffer.from(encode(pass)).toString("base64url")}
 const own = await send("getOwnPosts", { group, cursor: 0 }, { authorization });
 assert(own.posts.length > 0, "getOwnPosts gave no posts");
 await assertFails("getOwnPosts", { group }, "AuthRequired");
-const summary = await call("getSummary", { group, after: 0, members: [owner.did], share: 1, lot: 0 });
+const summary = await call("getSummary", {
+  group,
+  after: 0,
+  members: [owner.did],
+  share: 1,
+  lot: 0,
+});
 assert(summary.seq > 0, "getSummary gave no number");
 const asked = { group, ids: [idToText(post)], closingsAfter: 0 };
 const attested = await send("getAttestations", asked, { authorization });
