@@ -17,6 +17,8 @@
 - **The third fix:** A review forged receipts of the true epoch, which needs no view. The member's server kept the thief's `saved` after the key was replaced, so her post was never sent.
   It already asked the host about every verdict under a new key, and passed over those that the host lacked. It now sends them again. A proof by the present key is left alone, since that halts a host which went back in time.
   The first version of that passed its test twice, and then failed 10 of 20 runs. It kept a forged number if a carrier had delivered the edit meanwhile, and it read the present key from the disk, which can lag behind the greeting.
-  A forged rejection with no proof of this epoch stays, since it looks like a true one that a restore lost. She sees it, and can send the edit again.
+  A forged rejection with no proof of this epoch stayed, since it looks like a true one that a restore lost.
+- **The fourth fix:** Every true receipt for a rejection has such a proof, so one without it is no longer believed. A forged rejection can now stay only if a disaster comes before she meets the host under its new key.
+  It then has the same bytes as a true one that was lost.
 - **Still true:** Until the operator replaces the key, its thief can halt the host, by this way or directly.
 - **Tests:** those in `e2e/cut_off.rs`.

@@ -4,8 +4,8 @@
 use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::Body;
 use hearth_core::{
-    Action, ChannelNo, EditId, Entry, Frame, GroupId, Invalid, PageKey, PostAt, Receipt, Signed,
-    limits,
+    Action, ChannelNo, EditId, Entry, Frame, GroupId, Invalid, PageKey, PostAt, PublicKey, Receipt,
+    Signed, Verdict, limits,
 };
 
 use super::access::{Access, Clearance, first_members};
@@ -228,7 +228,10 @@ impl<L: Line> Session<L> {
             Invalid::within("the number of receipts", receipts.len(), some.len())?;
             for signed in receipts {
                 let receipt = signed.verify(host)?;
-                if (receipt.group, receipt.epoch) == (group, epoch) && signed.serial() >= serial {
+                if (receipt.group, receipt.epoch) == (group, epoch)
+                    && signed.serial() >= serial
+                    && is_whole(&receipt, host)
+                {
                     proven.push((receipt, signed));
                 }
             }
@@ -308,4 +311,15 @@ fn unavailable(client: &mut Client, group: GroupId, channel: ChannelNo) -> Vec<P
             index: post.index,
         })
         .collect()
+}
+
+/// A rejection counts only with its attestation. That is kept and names its key, so the rejection can
+/// be taken back if the key proves to have been stolen. Without it, it would pass for one that a restore lost.
+fn is_whole(receipt: &Receipt, host: PublicKey) -> bool {
+    let is_attested = || {
+        let said = receipt.attestation.as_ref()?.verify(host).ok()?;
+        let edits = said.edits.iter().map(|it| (it.id, it.verdict));
+        Some(said.epoch == receipt.epoch && edits.eq([(receipt.id, receipt.verdict)]))
+    };
+    matches!(receipt.verdict, Verdict::Saved(_)) || is_attested() == Some(true)
 }

@@ -294,6 +294,34 @@ fn forge_verdicts_of_the_true_epoch(is_carried: bool) {
 }
 
 #[test]
+fn a_rejection_that_is_forged_with_no_attestation_costs_no_edit() {
+    let mut dev = Dev::start();
+    let stolen = key_of(&dev, "node-1");
+    let (member, peer, ref name) = behind_a_peer(&mut dev);
+    let (group, liar) = (name.parse().unwrap(), peer.root());
+    dev.kill("home-b");
+    let post = member.queue(&["post", name, "general", "mine"]);
+    let rejected = Verdict::Rejected(Rejection {
+        reason: Reason::Banned,
+        cause: None,
+    });
+    let id = post.text("id").parse().unwrap();
+    let mut receipt = forge((group, 1), (id, rejected), &stolen)
+        .unverified()
+        .unwrap();
+    receipt.attestation = None;
+    let lies = crate::false_peers::Lies {
+        receipts: vec![Signed::new(&receipt, &stolen)],
+        ..Default::default()
+    };
+    assert!(lies.tell(&member, &liar, group));
+
+    replace_key(&dev);
+    dev.go_online("home-a");
+    eventually("it is saved", || member.edit(&post)["status"] == "saved");
+}
+
+#[test]
 fn a_peers_epoch_under_the_present_key_halts_a_host_that_lacks_it() {
     let mut dev = Dev::start();
     let key = key_of(&dev, "node-1");
