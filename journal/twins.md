@@ -30,6 +30,7 @@ since the bar may come from a rejected edit. It already did so for a void post.
 
 - **The log's blocks** write a channel's id once, and a revision's post once for both the edit and the entry. An edit that used the other name would have been read back with the wrong id, and a signature that no longer held. Those are now kept whole.
 - **The personal server** files a record under the post that its edit names, and is asked for it under the twin. It now looks under the other saved sendings, and a retraction erases them all.
+  That needed a sync with the device that had sent the twin, and until then an uncached revision was `unavailable`. For the host alone, it now also finds such a record by its hash. A peer is not served that way, since it could name any post.
 
 ## What a review found
 

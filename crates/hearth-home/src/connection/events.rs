@@ -127,7 +127,9 @@ impl Home {
         // Until the disk has heard of a new epoch, it cannot tell which bodies are withheld.
         refs.retain(|_| !self.link.lock().returns.reopening);
         let wanted = refs.clone();
-        let found = self.db.read(move |db| records::get_all(db, group, &wanted));
+        let found = self
+            .db
+            .read(move |db| records::get_wanted(db, group, &wanted));
         let found = found.await.inspect_err(|error| tracing::error!("{error}"));
         let (mut bodies, mut link) = (found.unwrap_or_default(), self.link.lock());
         bodies.extend(refs.iter().filter_map(|it| link.cargo.body(group, it)));

@@ -101,6 +101,30 @@ pub(crate) fn get_all(
         .collect()
 }
 
+/// The same for the host, which asks only for what its log pins. It may name a twin that another device
+/// has sent and that is unknown here, so a record that no cache holds is also found by its hash alone.
+pub(crate) fn get_wanted(
+    db: &Connection,
+    group: GroupId,
+    refs: &[BodyRef],
+) -> Result<Vec<Body>, Error> {
+    let get = |&BodyRef { uri, cid }: &BodyRef| {
+        let found = get_shown(db, group, &BodyRef { uri, cid })?;
+        if found.is_some() || is_retracted(db, group, &uri)? {
+            return Ok(found);
+        }
+        let sql = "SELECT post FROM records WHERE uncached AND cid = ? AND owner = ? AND grp = ?";
+        let params = (cid.0.0, uri.owner.as_str(), group.0);
+        let Some(post) = rows(db, sql, params, |row| Ok(EditId(row.get(0)?)))?.pop() else {
+            return Ok(None);
+        };
+        let filed = PostUri { post, ..uri };
+        let found = get_shown(db, group, &BodyRef { uri: filed, cid })?;
+        Ok(found.map(|body| Body { uri, ..body }))
+    };
+    refs.iter().filter_map(|at| get(at).transpose()).collect()
+}
+
 /// Those of the parts of a record's attachments that are here.
 pub(crate) fn parts(db: &Connection, group: GroupId, record: &Body) -> Result<Vec<Blob>, Error> {
     let (uri, pinned) = (record.uri, Record::parts_of(&record.bytes));

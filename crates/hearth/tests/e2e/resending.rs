@@ -380,10 +380,21 @@ fn what_was_lost_with_such_a_copy_goes_to_the_one_that_is_shown() {
     dev.until_noticed("laptop");
     let twin = laptop.queue(&resend);
     assert_eq!(laptop.verdict(&twin)["status"], "saved");
+    // So the device that has the text never hears of that sending.
+    dev.kill("laptop");
     dev.restart("home-b");
     until_saved_again(&dev, "home-b", &b, &revision);
     eventually("its owner gives the text", || a.texts(group) == [text]);
+    // For a while, the nodes have in memory the text that came with the edit.
+    for node in crate::harness::NODES {
+        dev.kill(node);
+        crate::disasters::start_restored(&mut dev, node);
+    }
+    let newcomer = dev.add_home("home-c");
+    newcomer.ok(&["join", group]);
+    eventually("it does so again", || newcomer.texts(group) == [text]);
     assert_eq!(a.fresh(&["audit", group])["sound"], true);
+    dev.restart("laptop");
     laptop.ok(&["retract", &twin.text("uri")]);
     for name in ["home-b", "laptop"] {
         dev.until_erased(name, text);

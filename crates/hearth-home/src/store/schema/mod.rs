@@ -92,6 +92,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("11-view-parts.sql"),
             // Listing the edits that are not saved.
             include_str!("11-outbox.sql"),
+            // Finding a record by its hash alone.
+            include_str!("11-uncached.sql"),
         ],
     ),
 ];

@@ -1,0 +1,1 @@
+CREATE INDEX uncached_records ON records (cid) WHERE uncached;
