@@ -107,6 +107,7 @@ impl Service for Host {
 /// The parts of a running server. The fields are dropped in this order.
 struct Running {
     host: Arc<Host>,
+    dialer: Dialer,
     _threads: Threads,
     _send_threads: SendThreads,
     runtime: Runtime,
@@ -144,7 +145,7 @@ impl Running {
         crate::ops::recovery::serve(&node, config);
         let backup_lag = crate::ops::backup::serve(&node);
         let dialer = Dialer::new(node.clone(), config);
-        let replicas = Replicas::new(node.clone(), bodies.clone(), dialer, turns);
+        let replicas = Replicas::new(node.clone(), bodies.clone(), dialer.clone(), turns);
         let reads = Reads::new(
             Passes::of_node(&node),
             Source::Node(replicas),
@@ -204,6 +205,7 @@ impl Running {
         drop(entered);
         Ok(Self {
             host,
+            dialer,
             _threads: threads,
             _send_threads: send_threads,
             runtime,
@@ -231,6 +233,7 @@ impl Running {
             let bodies = self.host.bodies.leave_for_good();
             let secrets = node.credentials.keyring.erase();
             secrets.context("this node was removed, and cannot erase its key and its token")?;
+            self.runtime.block_on(self.dialer.say_erased());
             bodies.context("this node was removed, and cannot erase its cached bodies")?;
         }
         served

@@ -22,6 +22,8 @@ pub(super) struct Directory {
     /// Where the nodes that are not removed are dialled.
     pub(super) addresses: BTreeMap<NodeId, String>,
     pub(super) removed: BTreeSet<NodeId>,
+    /// Those that have said, since this node started, that they have erased their secrets.
+    pub(super) erased: BTreeSet<NodeId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,7 +100,9 @@ impl Node {
     fn learn(&self, listing: Listing) {
         self.directory.send_if_modified(|directory| {
             let before = directory.clone();
-            let Directory { addresses, removed } = directory;
+            let Directory {
+                addresses, removed, ..
+            } = directory;
             for (node, address) in listing.addresses {
                 addresses.entry(node).or_insert(address);
             }
@@ -131,6 +135,12 @@ impl Node {
     pub(super) async fn removal_of(&self, node: NodeId) {
         let mut directory = self.directory.subscribe();
         drop(directory.wait_for(|it| it.removed.contains(&node)).await);
+    }
+
+    /// Waits until `node` has said that it has erased its secrets.
+    pub(crate) async fn erasure_by(&self, node: NodeId) {
+        let mut directory = self.directory.subscribe();
+        drop(directory.wait_for(|it| it.erased.contains(&node)).await);
     }
 
     pub(super) fn stop_as_removed(&self) {

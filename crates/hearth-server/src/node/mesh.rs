@@ -42,6 +42,8 @@ const READS: u8 = 2;
 const JOIN: u8 = 3;
 /// In place of a lane: a node that waits to be dialled, and gives its address.
 const KNOCK: u8 = 4;
+/// In place of a lane: a removed node that has erased its secrets.
+const ERASED: u8 = 5;
 const KNOCK_PERIOD: Duration = Duration::from_secs(3);
 const MAX_ADDRESS_BYTES: u64 = 512;
 /// The listener's last word in a handshake.
@@ -94,6 +96,17 @@ impl Dialer {
     /// A connection on which `peer` serves reads, in the clients' protocol.
     pub(crate) async fn for_reads(&self, peer: NodeId) -> io::Result<Stream> {
         self.dial(peer, READS).await
+    }
+
+    /// Tells every other node that this one, which was removed, has erased its secrets.
+    pub(crate) async fn say_erased(&self) {
+        let say = |peer| timeout(HANDSHAKE_WAIT, self.dial(peer, ERASED));
+        let others = self
+            .node
+            .addresses()
+            .into_keys()
+            .filter(|it| *it != self.node.id());
+        futures_util::future::join_all(others.map(say)).await;
     }
 
     async fn dial(&self, peer: NodeId, lane: u8) -> io::Result<Stream> {
@@ -341,6 +354,12 @@ impl Mesh {
                 });
                 self.sign_of_life(peer).notify_waiters();
                 return Ok(());
+            }
+            ERASED if greeting == GREETING => {
+                let mut stream = accept(&self.node.credentials.acceptor, peer, stream).await?;
+                (self.node.directory).send_if_modified(|directory| directory.erased.insert(peer));
+                stream.write_u8(REMOVED).await?;
+                return stream.flush().await;
             }
             JOIN if greeting == GREETING => {
                 (self.newcomers)(peer, stream);

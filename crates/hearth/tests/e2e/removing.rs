@@ -80,17 +80,35 @@ fn the_key_and_the_token_of_a_node_that_is_removed_while_away_are_void() {
     assert_refused(&dev, &stolen);
 }
 
+/// Starts a fourth node that holds no shard, and gives its credentials' folder.
+fn start_empty_fourth(dev: &mut Dev) -> PathBuf {
+    let credentials = join(dev);
+    dev.order("node-1", &["drain", "4", "--no-wait"]);
+    start_fourth(dev, &credentials);
+    eventually("it is up", || {
+        let node = &look(dev, "node-1", "/cluster")["nodes"][3];
+        node["node"] == 4 && node["awayS"].is_null()
+    });
+    credentials
+}
+
+/// To the others, this looks just like a node that dies at the last moment.
+#[test]
+fn both_are_replaced_if_a_node_runs_to_the_end_and_then_does_not_erase_them() {
+    let mut dev = Dev::start();
+    let key = start_empty_fourth(&mut dev).join("signing.key");
+    let stolen = steal_token(&dev);
+    fs::rename(&key, key.with_extension("kept")).unwrap();
+    fs::create_dir(&key).unwrap();
+    dev.order("node-1", &["remove", "4"]);
+    assert_refused(&dev, &stolen);
+}
+
 #[test]
 fn a_node_that_is_removed_while_it_runs_erases_them_and_nothing_is_replaced() {
     let mut dev = Dev::start();
-    let credentials = join(&mut dev);
     let serial = look(&dev, "node-1", "/status")["serial"].take();
-    dev.order("node-1", &["drain", "4", "--no-wait"]);
-    start_fourth(&mut dev, &credentials);
-    eventually("it is up", || {
-        let node = &look(&dev, "node-1", "/cluster")["nodes"][3];
-        node["node"] == 4 && node["awayS"].is_null()
-    });
+    let credentials = start_empty_fourth(&mut dev);
     dev.order("node-1", &["remove", "4"]);
     eventually("both are erased", || {
         ["signing.key", "signing.share", "admin.token"]

@@ -1,5 +1,7 @@
 //! The admin port's requests about the whole cluster.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
@@ -7,6 +9,7 @@ use hearth_core::wire::ProblemCode;
 use hearth_replica::catalog::{Amendment, Catalog, Duty, Health, NodeInfo, Policy, is_at_rest};
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::census::Census;
 use super::door::Deposit;
@@ -84,6 +87,7 @@ pub(crate) fn actions() -> Router<Admin> {
         .route("/cluster/node", post(change_node))
         .route("/cluster/adopt", post(adopt))
         .route("/cluster/drained", post(drained))
+        .route("/cluster/erased", post(erased))
         .route("/cluster/policy", post(change_policy))
 }
 
@@ -203,6 +207,17 @@ async fn drained(State(Admin { steward, .. }): State<Admin>, Json(node): Json<u1
         return Json(is_drained && away_s > 0 && steward.bodies.is_away(node).await);
     }
     Json(is_drained && steward.bodies.dismiss(node, catalog.revision()).await)
+}
+
+/// Whether a node that has just been removed says that it has erased its secrets.
+async fn erased(State(Admin { node, .. }): State<Admin>, Json(removed): Json<u16>) -> Json<bool> {
+    /// It finds out that it is removed by being turned away, within a second or two.
+    const WAIT: Duration = Duration::from_secs(6);
+    Json(
+        timeout(WAIT, node.erasure_by(NodeId(removed)))
+            .await
+            .is_ok(),
+    )
 }
 
 async fn change_policy(

@@ -247,7 +247,7 @@ impl Removal {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Ending {
     Stays,
-    /// It was removed while it ran, so it erases its secrets.
+    /// It was removed, and has said that it has erased its secrets.
     Left,
     /// It was removed, and may never hear of that.
     Unseen,
@@ -257,9 +257,6 @@ impl Emptying {
     fn run(&self, args: &AdminArgs, duty: Duty, out: &mut impl Write) -> Result<Ending> {
         let (node, admin) = (self.node, args.client()?);
         let before: Overview = admin.get("/cluster")?;
-        let of = |member: &Member| member.away_s.map_or(Ending::Left, |_| Ending::Unseen);
-        let member = before.nodes.iter().find(|it| it.node.0 == node);
-        let mut ending = member.map_or(Ending::Unseen, of);
         ensure!(
             duty != Duty::Leaving || before.node.0 != node,
             "node {node} cannot see its own removal through; ask another node"
@@ -268,14 +265,19 @@ impl Emptying {
         if self.no_wait {
             return Ok(Ending::Stays);
         }
-        let mut said = String::new();
+        let (mut said, mut was_away) = (String::new(), false);
         loop {
             let overview: Overview = admin.get("/cluster")?;
             let Some(member) = overview.nodes.iter().find(|it| it.node.0 == node) else {
                 ensure!(duty == Duty::Leaving, "node {node} was removed");
-                return Ok(ending);
+                let has_erased = !was_away && admin.post("/cluster/erased", &node)?;
+                return Ok(if has_erased {
+                    Ending::Left
+                } else {
+                    Ending::Unseen
+                });
             };
-            ending = of(member);
+            was_away = member.away_s > Some(0);
             ensure!(member.duty == duty, "node {node} was given another duty");
             if duty == Duty::Draining
                 && member.shards + overview.moving + overview.leaderless == overview.given_up
