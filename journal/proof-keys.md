@@ -46,7 +46,8 @@ The first option came along for nothing: `remove` spares every key from before a
 - A thief who starts a stolen disk as a node, reaches the peers' port and links before the removal, is given the shares. `remove` cannot know that, so it takes `replace-key --exposed all`.
   Before, `remove` alone shut such a thief out. What he keeps admits edits only on a host that has had a disaster.
 - Only two signatures on each proof would outlast the theft of one node's memory.
-- A restore that has `host.key` but not the authority's `signing.key` spares nothing from before the last replacement. Backups do not carry the list.
+- Backups do not carry the list. A restore with neither the authority's newest `signing.key` nor the operator's folder of orders spares nothing from before a replacement that its backup knows of.
+  That backup has the edits of those days, unless an earlier disaster took them and they are still away.
 - If an order to replace a key reaches a restored cluster only after a `remove` there, that key stays spared until the next `replace-key`.
 
 The tests are in `e2e/proofs.rs`. Each has a true proof and one that is signed by the key on a disk.

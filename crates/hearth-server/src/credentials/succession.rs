@@ -93,14 +93,21 @@ impl Succession {
 
 /// What a restored cluster inherits: all that the `last` known key had spared, and the proof keys of
 /// that and of other `serials`. Those count anyway until the first replacement, and so can outlast it.
+/// The operator may have `noted` what a later key spared.
 pub(crate) fn inherit(
     host: &HostKey,
     last: Option<KeyFile>,
+    noted: Option<Spared>,
     least_serial: u32,
     serials: &[u32],
 ) -> Spared {
     let (mut spared, keys) = last.map_or_else(Default::default, |it| (it.spared, it.proof_keys));
     spared.keys.extend(keys.keys());
+    if let Some(mut noted) = noted.filter(|it| it.as_of > spared.as_of) {
+        spared.heed(noted.as_of);
+        noted.keys.append(&mut spared.keys);
+        spared = noted;
+    }
     spared.heed(least_serial);
     for &serial in serials {
         if serial >= spared.as_of && !spared.keys.iter().any(|it| it.serial == serial) {

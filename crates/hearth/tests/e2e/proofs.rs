@@ -160,6 +160,12 @@ fn a_restore_keeps_what_a_replacement_before_it_had_spared() {
         let absent = Absent::new(&mut dev, |_| {});
         let authority = format!("--authority={}/authority", dev.dir().display());
         dev.order("node-1", &["replace-key", "--exposed", exposed, &authority]);
+        // Either of the two records of that is enough.
+        match exposed {
+            "one-disk" => fs::remove_file(dev.dir().join("authority/signing.key")),
+            _ => fs::remove_dir_all(dev.dir().join("orders")),
+        }
+        .unwrap();
         dev.lose_all_since_the_backup();
         absent.assert_returns(&mut dev, expected);
     }

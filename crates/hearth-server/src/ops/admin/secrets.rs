@@ -154,6 +154,7 @@ fn replace(
     if record.has_authority(&client)? {
         file.save(authority)?;
     }
+    record.note_spared(&file);
     let done = format!("The signing key is now {key}, serial {serial}.");
     record.give(&client, Order::ReplaceKey(serial), &done)?;
     if matches!(exposed, Exposed::AbsentDisks | Exposed::OneDisk) {

@@ -128,7 +128,8 @@ pub(crate) fn restore(
         true => KeyFile::with_serial(&key.key(), Warrant::TRIAL_SERIAL),
         false => KeyFile::issue(&key, serial, nodes_from(NodeId(1))),
     };
-    signing_key.spared = succession::inherit(&key, last, orders.last_serial(), &serials);
+    let spared = record.spared_by(host, orders.last_serial());
+    signing_key.spared = succession::inherit(&key, last, spared, orders.last_serial(), &serials);
     for (holder, node) in holders.clone().zip(nodes_from(NodeId(1))) {
         write_all(&holder, signing_key.share_file(node).into_iter().collect())?;
     }

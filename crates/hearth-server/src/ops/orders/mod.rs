@@ -20,6 +20,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use hearth_core::format::trust::Spared;
 use hearth_core::{Hash, PublicKey};
 use hearth_replica::catalog::{Order, OrderBook};
 use serde::Deserialize;
@@ -166,6 +167,17 @@ impl OwnRecord {
         })
     }
 
+    /// Where the last replacement of the host's signing key has noted what it spared.
+    fn spared_note(&self, host: PublicKey) -> Option<PathBuf> {
+        Some(self.folder()?.join(format!("{host}.spared")))
+    }
+
+    /// What the replacement by the key with this serial spared, if that was noted.
+    pub(crate) fn spared_by(&self, host: PublicKey, serial: u32) -> Option<Spared> {
+        let noted = serde_json::from_slice::<Spared>(&fs::read(self.spared_note(host)?).ok()?);
+        noted.ok().filter(|it| it.as_of == serial)
+    }
+
     /// Gives each file of an earlier release its digest. A damaged one is reported when it is needed.
     fn upgrade(&self, host: PublicKey, authority: Option<&Path>) {
         let restored = self.of_restored(host).into_values();
@@ -271,6 +283,18 @@ impl OrderArgs {
         let authority = self.authority(host)?.map(|(folder, _)| folder);
         let reached = Reached { serial: 0, epoch }.max(client.get("/status")?);
         self.own.note(host, authority.as_deref(), reached)
+    }
+
+    /// Notes what a new key spares, for a restore that has these orders but an older authority's folder.
+    pub(crate) fn note_spared(&self, key: &KeyFile) {
+        let write = |path: PathBuf| {
+            make_room(&path)?;
+            files::write_private(&path, &serde_json::to_vec(&key.spared)?)
+                .with_context(|| format!("cannot write {}", path.display()))
+        };
+        if let Some(Err(error)) = self.own.spared_note(key.host).map(write) {
+            eprintln!("warning: {error:#}");
+        }
     }
 
     /// The highest serial and epoch that have been noted for the cluster.
