@@ -21,5 +21,5 @@ mod words;
 pub use cluster::{Cluster, Damage, Machine, Outcome, Settings, Weather};
 pub use edits::{Edits, Server};
 pub use overload::{Recovery, overload};
-pub use run::{Summary, Workload, run, run_grown};
+pub use run::{Summary, Workload, run, run_grown, run_wide};
 pub use tally::{Commands, Tally};

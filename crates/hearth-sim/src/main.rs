@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use clap::{Parser, ValueEnum};
-use hearth_sim::{Commands, Edits, Recovery, Summary, overload, run};
+use hearth_sim::{Commands, Edits, Recovery, Summary, overload, run, run_wide};
 use tracing_subscriber::EnvFilter;
 
 /// Simulates Hearth clusters under seeded faults. Set RUST_LOG=info to watch one.
@@ -31,6 +31,10 @@ enum Kind {
     Commands,
     /// The same, on a cluster whose first node may go back to when it was alone.
     Grown,
+    /// The same as `commands`, on 15 nodes of which most share no shard.
+    Wide,
+    /// The same on 300 nodes.
+    Widest,
     /// Members' edits and views, on the real machine and real clients.
     Edits,
     /// A crowd of real clients, on a model of nodes that run short of CPU.
@@ -48,6 +52,8 @@ fn main() -> ExitCode {
     let failed = match args.workload {
         Kind::Commands => try_seeds(&args, run::<Commands>, describe_clusters),
         Kind::Grown => try_seeds(&args, hearth_sim::run_grown, describe_clusters),
+        Kind::Wide => try_seeds(&args, |seed| run_wide(seed, 15), describe_clusters),
+        Kind::Widest => try_seeds(&args, |seed| run_wide(seed, 300), describe_clusters),
         Kind::Edits => try_seeds(&args, run::<Edits>, describe_clusters),
         Kind::Overload => try_seeds(&args, overload, describe_overloads),
     };

@@ -92,6 +92,25 @@ pub fn run_grown(seed: u64) -> Summary {
     endure(cluster, workload, chaos, rng)
 }
 
+/// The same for [`Commands`], on so many nodes that most share no shard. The first packet to an idle
+/// peer may be seconds late.
+///
+/// # Panics
+/// As [`run`] does.
+pub fn run_wide(seed: u64, nodes: u16) -> Summary {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let settings = Settings {
+        replicas: 3,
+        shards: nodes / 2,
+        ..Settings::small(nodes)
+    };
+    let mut cluster = Cluster::new(settings, rng.random());
+    cluster.set_waking_ms([0, 3_000][seed as usize % 2]);
+    let workload = Commands::new(&mut cluster, StdRng::from_rng(&mut rng));
+    let chaos = Chaos::new(StdRng::from_rng(&mut rng));
+    endure(cluster, workload, chaos, rng)
+}
+
 fn draw_settings(rng: &mut StdRng) -> Settings {
     let (nodes, replicas) = SHAPES[rng.random_range(0..SHAPES.len())];
     let mut settings = Settings {

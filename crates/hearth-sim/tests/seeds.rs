@@ -32,6 +32,11 @@ fn a_grown_cluster_keeps_one_log_though_its_first_node_goes_back_to_when_it_was_
     most_of(40, |seed| hearth_sim::run_grown(seed).snapshots);
 }
 
+#[test]
+fn a_cluster_keeps_one_log_though_most_nodes_get_few_heartbeats() {
+    most_of(8, |seed| hearth_sim::run_wide(seed, 15).snapshots);
+}
+
 /// In the first, a survey must prefer the copy that has state. In the second, a moved folder must
 /// remember a snapshot whose volume is away. A new kind of fault changes what they draw.
 #[test]

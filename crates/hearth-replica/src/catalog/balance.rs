@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use hearth_store::ShardId;
 
-use super::{Catalog, Change, Duty, NodeId, Placement};
+use super::{Catalog, Change, Duty, NEIGHBOURS, NodeId, Placement};
 
 /// The most shards that a node is copying at once.
 const ARRIVALS: usize = 4;
@@ -151,6 +151,8 @@ struct Board<'a> {
     takers: Vec<NodeId>,
     weights: BTreeMap<ShardId, u64>,
     shares: BTreeMap<NodeId, Share>,
+    /// For each node, the others that it shares shards with, and how many.
+    neighbours: BTreeMap<NodeId, BTreeMap<NodeId, i64>>,
     moves: BTreeMap<ShardId, Vec<NodeId>>,
 }
 
@@ -171,6 +173,7 @@ impl<'a> Board<'a> {
             takers: catalog.with_duty(Duty::Serving).filter(is_up).collect(),
             weights: catalog.placements.keys().map(weigh).collect(),
             shares: BTreeMap::new(),
+            neighbours: BTreeMap::new(),
             moves: BTreeMap::new(),
         };
         for (shard, placement) in &catalog.placements {
@@ -193,6 +196,11 @@ impl<'a> Board<'a> {
             if progress.is_some_and(|it| !it.voters.contains(node)) {
                 share.arrivals = share.arrivals.saturating_add_signed(sign as isize);
             }
+            let neighbours = self.neighbours.entry(*node).or_default();
+            for other in nodes.iter().filter(|other| *other != node) {
+                *neighbours.entry(*other).or_default() += sign;
+            }
+            neighbours.retain(|_, shards| *shards > 0);
         }
     }
 
@@ -287,10 +295,20 @@ impl<'a> Board<'a> {
     }
 
     /// How many of `nodes`, apart from `node` itself, are in its zone.
-    fn neighbours(&self, node: NodeId, nodes: &[NodeId]) -> usize {
+    fn zone_mates(&self, node: NodeId, nodes: &[NodeId]) -> usize {
         let zone = |node| self.catalog.nodes.get(node).map(|info| &info.zone);
         let others = nodes.iter().filter(|other| **other != node);
         others.filter(|other| zone(*other) == zone(&node)).count()
+    }
+
+    /// How many neighbours too many would be made if `node` came to share a shard with `nodes`.
+    fn excess(&self, node: NodeId, nodes: &[NodeId]) -> usize {
+        let is_extra = |(own, other): &(NodeId, NodeId)| {
+            let known = self.neighbours.get(own);
+            known.is_some_and(|it| it.len() >= NEIGHBOURS && !it.contains_key(other))
+        };
+        let pairs = nodes.iter().flat_map(|it| [(node, *it), (*it, node)]);
+        pairs.filter(is_extra).count()
     }
 
     /// Whether `nodes` would keep the only copy in a folder that its node's own may yet hide.
@@ -304,8 +322,9 @@ impl<'a> Board<'a> {
         free.copied().min_by_key(|node| {
             (
                 self.outlook.stand_ins.contains(node),
-                self.neighbours(*node, nodes),
+                self.zone_mates(*node, nodes),
                 !voters.contains(node),
+                self.excess(*node, nodes),
                 self.share(*node).held,
             )
         })
@@ -331,7 +350,7 @@ impl<'a> Board<'a> {
         while nodes.len() > wanted {
             let worst = nodes.iter().copied().max_by_key(|node| {
                 let troubles = (self.must_leave(*node), self.is_away_for(*node, 0));
-                let crowding = (self.neighbours(*node, &nodes), self.share(*node).held);
+                let crowding = (self.zone_mates(*node, &nodes), self.share(*node).held);
                 (troubles, !voters.contains(node), crowding)
             })?;
             nodes.retain(|node| *node != worst);
@@ -358,11 +377,11 @@ impl<'a> Board<'a> {
             nodes.extend([first, second]);
         }
         if nodes == self.placed(shard) && self.is_settled(shard) && self.is_whole(shard) {
-            let crowding = |node: &NodeId| (self.neighbours(*node, &nodes), self.share(*node).held);
+            let crowding = |node: &NodeId| (self.zone_mates(*node, &nodes), self.share(*node).held);
             let crowded = nodes.iter().copied().max_by_key(crowding)?;
             let others = without(&nodes, crowded);
             let recruit = self.recruit(&others, voters)?;
-            if self.neighbours(recruit, &others) < self.neighbours(crowded, &others) {
+            if self.zone_mates(recruit, &others) < self.zone_mates(crowded, &others) {
                 nodes = [others, vec![recruit]].concat();
             }
         }
@@ -413,8 +432,9 @@ impl<'a> Board<'a> {
             let worthwhile = all.filter_map(|((shard, weight, nodes), from)| {
                 let gain = gain(self.share(from).held, self.share(to).held, weight, margin)?;
                 let others = without(nodes, from);
-                let keeps_zones = self.neighbours(to, &others) <= self.neighbours(from, &others);
-                keeps_zones.then_some((gain, from != nodes[0], Reverse(shard), others))
+                let keeps_zones = self.zone_mates(to, &others) <= self.zone_mates(from, &others);
+                let excess = Reverse(self.excess(to, &others));
+                keeps_zones.then_some((excess, gain, from != nodes[0], Reverse(shard), others))
             });
             let (.., Reverse(shard), others) = worthwhile.max()?;
             Some((to, shard, [others, vec![to]].concat()))

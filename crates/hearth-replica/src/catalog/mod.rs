@@ -24,7 +24,7 @@ use hearth_core::GroupId;
 use hearth_store::ShardId;
 pub use heritage::Heritage;
 pub use orders::{Order, Orders};
-pub use plan::{DEFAULT_SHARDS, MAX_SHARDS, Plan, PlanError};
+pub use plan::{DEFAULT_SHARDS, MAX_SHARDS, NEIGHBOURS, Plan, PlanError};
 pub use resumption::Resumption;
 pub use roster::{Amendment, Duty, MAX_NODES, NodeId, NodeInfo, Objection, Policy};
 use serde::{Deserialize, Serialize};
@@ -49,7 +49,7 @@ pub struct Placement {
 /// A change to the catalog. Making one twice is the same as making it once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Fills the empty catalog.
+    /// Fills the empty catalog, with each shard's replicas on any of the nodes.
     Found(Plan),
     /// Gives a group the shard that has fewest, unless it has one.
     AddGroup(GroupId),
@@ -89,6 +89,8 @@ pub enum Change {
     ClaimFolder(NodeId, FolderName),
     /// The same on the operator's word, whatever folder the node has had.
     AdoptFolder(NodeId, FolderName),
+    /// The same as `Found`, with each shard's replicas in one of this many [cells](Plan::cells).
+    FoundInCells(Plan, usize),
 }
 
 /// One node's copy of the catalog. It is empty until the node has heard of the cluster's founding.
@@ -224,6 +226,23 @@ impl Catalog {
         })
     }
 
+    fn found(&mut self, plan: Plan, cells: usize) {
+        self.epoch = 1;
+        self.placements = plan.deal(cells);
+        self.group_counts = vec![0; plan.shards.into()];
+        self.policy = Policy {
+            // Too few nodes for three replicas is no wish for fewer.
+            replicas: if plan.nodes.len() < 3 {
+                3
+            } else {
+                plan.replicas
+            },
+            replace_after_s: REPLACE_AFTER_S,
+        };
+        self.duties = plan.nodes.keys().map(|it| (*it, Duty::Serving)).collect();
+        self.nodes = plan.nodes;
+    }
+
     fn add_group(&mut self, group: GroupId, shunned: &[ShardId]) {
         let counts = self.group_counts.iter_mut().zip((0..).map(ShardId));
         let counts = counts.filter(|(_, shard)| !self.given_up.contains(shard));
@@ -239,6 +258,11 @@ impl Catalog {
     pub fn lacks(&self, change: &Change) -> bool {
         match change {
             Change::Found(plan) => !self.is_founded() && plan.check().is_ok(),
+            Change::FoundInCells(plan, cells) => {
+                !self.is_founded()
+                    && plan.check().is_ok()
+                    && (1..=plan.nodes.len() / plan.replicas).contains(cells)
+            }
             _ if !self.is_founded() => false,
             Change::AddGroup(group) | Change::AddGroupApartFrom(group, _) => {
                 !self.is_regrouping && !self.groups.contains_key(group)
@@ -280,22 +304,8 @@ impl Catalog {
             return;
         }
         match change {
-            Change::Found(plan) => {
-                self.epoch = 1;
-                self.placements = plan.placements();
-                self.group_counts = vec![0; plan.shards.into()];
-                self.policy = Policy {
-                    // Too few nodes for three replicas is no wish for fewer.
-                    replicas: if plan.nodes.len() < 3 {
-                        3
-                    } else {
-                        plan.replicas
-                    },
-                    replace_after_s: REPLACE_AFTER_S,
-                };
-                self.duties = plan.nodes.keys().map(|it| (*it, Duty::Serving)).collect();
-                self.nodes = plan.nodes;
-            }
+            Change::Found(plan) => self.found(plan, 1),
+            Change::FoundInCells(plan, cells) => self.found(plan, cells),
             Change::AddGroup(group) => self.add_group(group, &[]),
             Change::AddGroupApartFrom(group, shunned) => self.add_group(group, &shunned),
             Change::TakeBack(shard) => drop(self.given_up.remove(&shard)),

@@ -11,6 +11,8 @@ use super::{NodeId, NodeInfo, Placement};
 pub const DEFAULT_SHARDS: u16 = 64;
 /// The most data shards that a cluster can have.
 pub const MAX_SHARDS: u16 = 1024;
+/// The most nodes that one node should share shards with.
+pub const NEIGHBOURS: usize = 10;
 
 /// What a cluster is founded with.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,33 +68,63 @@ impl Plan {
         }
     }
 
-    /// Deals out the shards. Nodes lead in turn. Each further replica goes to the zone that has
-    /// fewest of this shard's, and there to the node that holds fewest shards.
+    /// Into how many cells the nodes are divided. Each shard begins within one, so a node has few
+    /// neighbours. They are as small as they can be with the replicas still spread over the zones.
+    pub fn cells(&self) -> usize {
+        if self.nodes.len() <= NEIGHBOURS + 1 {
+            return 1;
+        }
+        let crowding = |cells| -> usize {
+            let zone = |node: NodeId| &self.nodes[&node].zone;
+            let pairs = |nodes: &[NodeId]| -> usize {
+                let beside = |a| nodes.iter().filter(|b| zone(**b) == zone(a)).count();
+                nodes.iter().copied().map(beside).sum()
+            };
+            self.deal(cells).values().map(|it| pairs(&it.nodes)).sum()
+        };
+        let (least, mut counts) = (crowding(1), 2..=self.nodes.len() / self.replicas);
+        counts.rfind(|cells| crowding(*cells) <= least).unwrap_or(1)
+    }
+
     pub(crate) fn placements(&self) -> BTreeMap<ShardId, Placement> {
+        self.deal(self.cells())
+    }
+
+    /// Deals out the shards. Nodes lead in turn. Each further replica goes, within its leader's cell,
+    /// to the zone that has fewest of this shard's, and there to the node that holds fewest shards.
+    /// Logs are replayed through this, so what it gives must never change.
+    pub(super) fn deal(&self, cells: usize) -> BTreeMap<ShardId, Placement> {
         let ids: Vec<NodeId> = self.nodes.keys().copied().collect();
+        let zones = Vec::from_iter(self.nodes.values().map(|it| &it.zone));
+        let mut by_zone = Vec::from_iter(0..ids.len());
+        by_zone.sort_by_key(|at| zones[*at]);
+        let mut cell_of = vec![0; ids.len()];
+        (by_zone.into_iter().zip(0..)).for_each(|(at, rank)| cell_of[at] = rank % cells);
+
         let leads = |at| (at..usize::from(self.shards)).step_by(ids.len()).count();
         let mut held: Vec<_> = (0..ids.len()).map(leads).collect();
         let mut placements = BTreeMap::new();
         let shards = (0..self.shards).map(ShardId).chain([ShardId::CATALOG]);
         for (turn, shard) in shards.enumerate() {
-            let mut nodes = vec![ids[turn % ids.len()]];
-            while nodes.len() < self.replicas {
+            let leader = turn % ids.len();
+            let mut cell = Vec::from_iter(0..ids.len());
+            cell.retain(|at| cell_of[*at] == cell_of[leader]);
+            // Ties go to a node that shifts each round, so that the shards of a dead leader
+            // do not all pass to one successor.
+            let first = (cell.partition_point(|at| *at < leader) + turn / ids.len()) % cell.len();
+            cell.rotate_left(first);
+            let mut chosen = vec![leader];
+            while chosen.len() < self.replicas {
                 let cost = |at: &usize| {
-                    let zone = &self.nodes[&ids[*at]].zone;
-                    let in_zone = nodes.iter().filter(|node| self.nodes[node].zone == *zone);
+                    let in_zone = chosen.iter().filter(|other| zones[**other] == zones[*at]);
                     (in_zone.count(), held[*at])
                 };
-                // Ties go to a node that shifts each round, so that the shards of a dead leader
-                // do not all pass to one successor.
-                let first = turn + turn / ids.len();
-                let free = (first..first + ids.len()).map(|at| at % ids.len());
-                let free = free.filter(|at| !nodes.contains(&ids[*at]));
-                let at = free
-                    .min_by_key(cost)
-                    .expect("a checked plan has enough nodes");
+                let free = cell.iter().copied().filter(|at| !chosen.contains(at));
+                let at = free.min_by_key(cost).expect("a cell has enough nodes");
                 held[at] += 1;
-                nodes.push(ids[at]);
+                chosen.push(at);
             }
+            let nodes = chosen.into_iter().map(|at| ids[at]).collect();
             placements.insert(shard, Placement { version: 0, nodes });
         }
         placements

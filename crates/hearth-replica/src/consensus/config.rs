@@ -7,7 +7,7 @@ pub const MAX_COMMAND_BYTES: usize = 8 << 20;
 /// The largest encoded [`Packet`](super::Packet), given snapshot chunks no larger than a command.
 pub const MAX_PACKET_BYTES: usize = 16 << 20;
 
-/// How often each peer gets a heartbeat, and things that may have been lost are sent again.
+/// How often each near peer gets a heartbeat, and things that may have been lost are sent again.
 pub(super) const BEAT_MS: u64 = 100;
 /// A peer that is silent for this long is taken for dead.
 pub(super) const SILENCE_MS: u64 = 1_000;
@@ -38,6 +38,8 @@ pub struct Config {
     pub checkpoint_ms: u64,
     /// It gets one sooner after commands of this size.
     pub checkpoint_bytes: usize,
+    /// In a cluster of at most this many nodes, each gets every other's heartbeats.
+    pub small_cluster_nodes: usize,
 }
 
 impl Default for Config {
@@ -52,6 +54,7 @@ impl Default for Config {
             reserve_bytes: 256 << 20,
             checkpoint_ms: 4_000,
             checkpoint_bytes: 32 << 20,
+            small_cluster_nodes: crate::catalog::NEIGHBOURS + 1,
         }
     }
 }

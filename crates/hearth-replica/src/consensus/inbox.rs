@@ -3,6 +3,7 @@
 use hearth_store::ShardId;
 use rand::Rng;
 
+use super::host::Host;
 use super::packet::{Body, MAX_NUMBER, Message, Notice, Packet, Standing};
 use super::peers::Peer;
 use super::replica::Replica;
@@ -18,6 +19,7 @@ pub(super) enum Input {
     LinkUp(NodeId),
     LinkDown(NodeId),
     Receiving(NodeId),
+    Doubt(NodeId),
     Packet(NodeId, Packet),
     JobDone(hearth_store::wal::Done),
 }
@@ -28,6 +30,7 @@ impl Consensus {
             Input::LinkUp(node) if node != self.host.node => {
                 let peer = self.host.peers.all.entry(node).or_default();
                 (peer.linked, peer.owed_packet) = (true, true);
+                self.host.peers.doubt(node, self.host.now_ms);
             }
             Input::LinkDown(node) if node != self.host.node => {
                 let peer = self.host.peers.all.entry(node).or_default();
@@ -52,6 +55,7 @@ impl Consensus {
                     peer.receiving_ms = self.host.now_ms;
                 }
             }
+            Input::Doubt(node) => self.host.peers.doubt(node, self.host.now_ms),
             Input::JobDone(done) => self.on_job_done(done),
             Input::LinkUp(_) | Input::LinkDown(_) | Input::Packet(..) => {}
         }
@@ -79,7 +83,9 @@ impl Consensus {
         if matches!(finding, Finding::Known | Finding::Restarted) {
             peer.owed_packet |= peer.heard_ms.is_none();
             peer.hear(host.now_ms);
-            peer.trip.hear(&packet.timing, host.now_ms);
+            peer.owed_packet |= peer.tie.hear(packet.interest, host.now_ms);
+            peer.suspect_ms.take_if(|_| peer.tie.may_pause);
+            (peer.trip).hear(&packet.timing, peer.tie.near_since_ms(), host.now_ms);
             peer.fitness = packet.fitness;
             peer.ailments.clone_from(&packet.ailments);
             self.clocks.hear(from, packet.wall_ms);
@@ -131,7 +137,7 @@ impl Consensus {
             replica.on_peer_gone(&mut self.host, peer);
             self.touched.insert(*shard);
         }
-        self.drop_hints(|hint| hint.leader == peer);
+        self.drop_hints(|_, hint| hint.leader == peer);
     }
 
     /// Stands against each leader that has been silent for too long. If it was only late, its next
@@ -150,8 +156,8 @@ impl Consensus {
         }
     }
 
-    pub(super) fn drop_hints(&mut self, is_stale: impl Fn(&Hint) -> bool) {
-        let dropped = self.hints.extract_if(.., |_, hint| is_stale(hint));
+    pub(super) fn drop_hints(&mut self, is_stale: impl Fn(&Host, &Hint) -> bool) {
+        let dropped = self.hints.extract_if(.., |_, it| is_stale(&self.host, it));
         self.touched.extend(dropped.map(|(shard, _)| shard));
     }
 
@@ -173,6 +179,9 @@ impl Consensus {
             // Every node follows the catalog, even before its leader knows of the node.
             is_wanted = !matches!(notice.standing, Standing::Stranger { .. })
                 || shard != ShardId::CATALOG && self.leftovers.contains_key(&shard);
+        }
+        if let Body::Resigned(_) = body {
+            self.host.peers.doubt(from, self.host.now_ms);
         }
         if is_wanted {
             self.hold(shard);

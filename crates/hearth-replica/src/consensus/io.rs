@@ -151,6 +151,8 @@ pub enum Event {
     /// The nodes that have a shard's voters changed, as this node's replica knows them. There are
     /// none at first, and none while it has no replica.
     Voters(ShardId, Vec<NodeId>),
+    /// Whether a peer sends a heartbeat ten times a second from now on, as each does at first.
+    Near(NodeId, bool),
     /// The node must stop.
     Failed(Failure),
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log::{self, Position, kind};
 use super::members::{Members, ReplicaId};
+use super::neighbours::Interest;
 use super::replica::Lineage;
 use super::trips::Timing;
 use super::witness::Testimony;
@@ -30,6 +31,7 @@ pub struct Packet {
     /// The sender's wall clock, in milliseconds since 1970.
     pub(super) wall_ms: u64,
     pub(super) timing: Timing,
+    pub(super) interest: Interest,
     pub(super) messages: Vec<Message>,
 }
 

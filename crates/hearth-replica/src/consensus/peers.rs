@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use hearth_core::backoff::RetryBudget;
 
 use super::config::{CALM_MS, SILENCE_MS, SUSPICION};
+use super::neighbours::Tie;
 use super::packet::{Ailment, Fitness, Message};
 use super::trips::{Trip, rival_ms};
 use crate::{NodeId, ShardId};
@@ -21,6 +22,7 @@ pub(super) struct Peer {
     /// When more of a long packet last came from it. All else that it sent stands behind that.
     pub(super) receiving_ms: u64,
     pub(super) trip: Trip,
+    pub(super) tie: Tie,
     pub(super) fitness: Fitness,
     pub(super) ailments: BTreeMap<ShardId, Ailment>,
     /// Whether it gets a packet at the next poll even if there is no message.
@@ -39,6 +41,7 @@ impl Default for Peer {
             linked: false,
             heard_ms: None,
             trip: Trip::default(),
+            tie: Tie::default(),
             fitness: Fitness::default(),
             ailments: BTreeMap::new(),
             owed_packet: false,
@@ -57,6 +60,7 @@ impl Peer {
             .heard_ms
             .replace(now_ms)
             .map(|last_ms| now_ms - last_ms)
+            && !self.tie.may_pause
         {
             // A gap that came close counts too, so that jitter need not cost an election to be known.
             match 5 * gap_ms > 4 * SUSPICION.ms(self.budget.doublings()) {
@@ -122,8 +126,8 @@ impl Peers {
 
     /// Whether the line to every present peer stays slow, while one of them reaches another quickly.
     pub(super) fn are_all_far_off(&self, now_ms: u64) -> bool {
-        let trips =
-            || (self.all.keys()).filter_map(|node| Some((*node, self.trip(*node, now_ms)?)));
+        let near = || (self.all.iter()).filter(|(_, peer)| peer.tie.near_since_ms().is_some());
+        let trips = || near().filter_map(|(node, _)| Some((*node, self.trip(*node, now_ms)?)));
         let is_near_another = |trip: &Trip| {
             let within_ms = rival_ms(trip.took_ms);
             trips().any(|(other, _)| trip.reaches(other, within_ms))
@@ -142,9 +146,16 @@ impl Peers {
         self.all.keys().filter(is_fit).filter_map(trip).collect()
     }
 
-    pub(super) fn linked(&self) -> Vec<NodeId> {
-        let linked = self.all.iter().filter(|(_, peer)| peer.linked);
+    /// The linked peers whose ties are `wanted`.
+    pub(super) fn linked(&self, wanted: impl Fn(&Tie) -> bool) -> Vec<NodeId> {
+        let linked = (self.all.iter()).filter(|(_, peer)| peer.linked && wanted(&peer.tie));
         linked.map(|(node, _)| *node).collect()
+    }
+
+    pub(super) fn doubt(&mut self, node: NodeId, now_ms: u64) {
+        if let Some(peer) = self.all.get_mut(&node) {
+            peer.owed_packet |= peer.tie.doubt(now_ms);
+        }
     }
 
     pub(super) fn send(&mut self, to: NodeId, message: Message) {

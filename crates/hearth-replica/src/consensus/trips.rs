@@ -57,10 +57,12 @@ pub(super) struct Trip {
 }
 
 impl Trip {
-    pub(super) fn hear(&mut self, timing: &Timing, now_ms: u64) {
+    /// Only a packet that left while the peer was near is repeated soon enough to measure anything.
+    pub(super) fn hear(&mut self, timing: &Timing, near_since_ms: Option<u64>, now_ms: u64) {
         self.echo_ms = Some(timing.sent_ms);
         self.onward.clone_from(&timing.trips);
-        self.took_ms = timing.echo_ms.map_or(0, |at| now_ms.saturating_sub(at));
+        let echo_ms = (timing.echo_ms).filter(|at| near_since_ms.is_some_and(|since| *at >= since));
+        self.took_ms = echo_ms.map_or(0, |at| now_ms.saturating_sub(at));
         if !self.is_slow() {
             self.slow_since_ms = None;
         } else if now_ms - *self.slow_since_ms.get_or_insert(now_ms) >= SPELL_MS {

@@ -4,7 +4,7 @@
 use hearth_store::wal::Job;
 
 use super::Consensus;
-use super::config::{BEAT_MS, SILENCE_MS};
+use super::config::BEAT_MS;
 use super::packet::{Ailment, Fitness};
 use super::replica::{Replica, is_hung};
 use super::writer::key;
@@ -161,6 +161,7 @@ impl Consensus {
     }
 
     fn beat(&mut self) {
+        self.review_ties();
         self.judge_fitness();
         self.trim_log();
         self.claim_folder();
@@ -178,15 +179,13 @@ impl Consensus {
         host.catch_up_bytes = host.config.batch_bytes * (CATCH_UP_BATCHES / lagging.max(1)).max(1);
         host.writer.retry();
         host.writer.look |= host.is_disk_full();
-        for peer in host.peers.all.values_mut() {
-            peer.owed_packet = true;
-        }
         for (shard, replica) in replicas {
             replica.beat(host);
             self.touched.insert(*shard);
         }
-        let now_ms = host.now_ms;
-        self.drop_hints(|hint| now_ms - hint.heard_ms >= SILENCE_MS);
+        self.drop_hints(|host, hint| {
+            (host.peers.all[&hint.leader].tie).has_lapsed(hint.heard_ms, host.now_ms)
+        });
     }
 
     fn judge_fitness(&mut self) {
@@ -219,6 +218,8 @@ impl Consensus {
 
     /// If the write-ahead log is over its budget, compacts what its oldest segment holds.
     fn trim_log(&mut self) {
+        let is_away = |node: &NodeId| self.is_neighbour(*node) && !self.host.is_present(*node);
+        let is_any_away = self.host.catalog.nodes().keys().any(is_away);
         let host = &mut self.host;
         let Some(space) = &host.writer.space else {
             return;
@@ -231,10 +232,9 @@ impl Consensus {
                 .get(shard)
                 .is_some_and(|r| r.is_needed_by_follower(host, *index))
         };
-        let is_away = |node: &_| !host.is_present(*node);
         let budget_bytes = if host.is_disk_full() {
             0
-        } else if host.catalog.nodes().keys().any(is_away) || oldest.iter().any(is_needed) {
+        } else if is_any_away || oldest.iter().any(is_needed) {
             host.config.lagging_log_bytes
         } else {
             host.config.log_bytes

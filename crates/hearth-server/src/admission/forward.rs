@@ -329,6 +329,9 @@ impl<'a> Forwarder<'a> {
                 age > STUCK && (self.answered.get(&shard)).is_none_or(|at| now - *at > STUCK);
             self.is_stuck |= is_stuck && is_live && !is_strained;
             let leader = self.node.route(shard).leader;
+            if let Some(leader) = leader.filter(|_| age > OVERDUE) {
+                self.node.peers().doubt(leader);
+            }
             let is_lost = leader.is_none()
                 && now - *self.leaderless.entry(shard).or_insert(now) > LEADER_WAIT;
             if is_lost && !is_strained {

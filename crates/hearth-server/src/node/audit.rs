@@ -1,7 +1,7 @@
 //! Replicas compare the digests of their checkpoints. One that differs from a majority of its
 //! shard's voters stops serving, and is rebuilt. One with a bad block first tries to mend it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -59,14 +59,17 @@ pub(super) fn start(node: &Arc<Node>) {
     });
 }
 
-/// The digests that each linked peer has of each shard.
+/// The digests that each voter of this node's shards has of each shard.
 async fn gather(node: &Node) -> BTreeMap<(NodeId, ShardId), Vec<Digest>> {
     let ask = |peer| async move {
         let digests = node.peers.ask(peer, &GetDigests {}).await;
         let digests = digests.unwrap_or_default().into_iter();
         digests.map(move |(shard, digests)| ((peer, shard), digests))
     };
-    let replies = join_all(node.peers.linked().into_iter().map(ask)).await;
+    let replicas = node.status().await.replicas.into_values();
+    let mut voters = BTreeSet::from_iter(replicas.flat_map(|it| it.voters));
+    voters.remove(&node.id());
+    let replies = join_all(voters.into_iter().map(ask)).await;
     replies.into_iter().flatten().collect()
 }
 

@@ -218,6 +218,9 @@ impl Driver {
         for (shard, report) in self.herald.take_reports() {
             self.consensus.report(shard, report);
         }
+        for peer in self.node.peers.take_doubts() {
+            self.consensus.doubt(peer);
+        }
         self.read_clocks();
         let output = self.consensus.poll(now_ms);
         self.keep_time();
@@ -292,6 +295,7 @@ impl Driver {
                 }
                 Event::Failed(failure) => self.node.fail(failure),
                 Event::Catalog(catalog) => self.node.orders.take_catalog(catalog),
+                Event::Near(peer, is_near) => self.node.peers.nearness(peer).set(is_near),
                 Event::Voters(shard, nodes) => self.node.take_voters(shard, nodes),
                 Event::Route(shard, route) => self.node.routes.send_modify(|routes| {
                     routes.insert(shard, route);

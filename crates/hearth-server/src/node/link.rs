@@ -1,6 +1,8 @@
 //! One open connection between two nodes. It carries parcels both ways, each after its length.
 
 use std::io::{self, ErrorKind};
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
@@ -18,10 +20,13 @@ const PARCEL_BYTES: usize = MAX_PACKET_BYTES + (1 << 20);
 const QUEUE_BYTES: usize = 32 << 20;
 /// An empty parcel is sent after this long with nothing to say.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
+/// The same to a far node, and how long its link may bring nothing.
+const FAR_KEEP_ALIVE: Duration = Duration::from_secs(20);
+const FAR_SILENCE: Duration = Duration::from_secs(45);
 /// How often a parcel that is still arriving counts as a sign of life.
 const RECEIVING_PERIOD: Duration = Duration::from_millis(100);
 /// Nothing that can do without a node waits for one that has been silent for this long.
-const QUIET: Duration = Duration::from_millis(350);
+pub(super) const QUIET: Duration = Duration::from_millis(350);
 /// A quick link is strained for this long after bytes came late. Others' traffic may leave it a packet
 /// in a second or two.
 const STRAINED: Duration = Duration::from_secs(4);
@@ -39,9 +44,34 @@ pub enum Lane {
     Bulk,
 }
 
+/// Since when a node has been *near*, and so sends heartbeats. The silence of a far one means nothing.
+#[derive(Clone)]
+pub(super) struct Nearness(Arc<Mutex<Option<Instant>>>);
+
+impl Default for Nearness {
+    fn default() -> Self {
+        Self(Arc::new(Some(Instant::now()).into()))
+    }
+}
+
+impl Nearness {
+    pub(super) fn set(&self, is_near: bool) {
+        *self.0.lock() = is_near.then(Instant::now);
+    }
+
+    pub(super) fn since(&self) -> Option<Instant> {
+        *self.0.lock()
+    }
+
+    pub(super) fn has_lasted(&self, time: Duration) -> bool {
+        self.since().is_some_and(|it| it.elapsed() >= time)
+    }
+}
+
 /// The parcels that wait to be written to one link.
 #[derive(Default)]
 pub(super) struct Outlet {
+    pub(super) nearness: Nearness,
     queue: Mutex<(Vec<Bytes>, usize)>,
     filled: Notify,
     closed: Notify,
@@ -52,6 +82,13 @@ pub(super) struct Outlet {
 }
 
 impl Outlet {
+    pub(super) fn new(nearness: Nearness) -> Self {
+        Self {
+            nearness,
+            ..Self::default()
+        }
+    }
+
     /// Queues a parcel, or gives `false` if there is no room.
     pub(super) fn push(&self, parcel: Bytes) -> bool {
         {
@@ -76,6 +113,7 @@ impl Outlet {
     /// some seconds later.
     pub(super) fn is_quiet(&self) -> bool {
         self.heard.lock()[0].is_some_and(|at| at.elapsed() > QUIET)
+            && self.nearness.has_lasted(QUIET)
     }
 
     /// Whether a quick link still brings something, but slowly.
@@ -86,7 +124,8 @@ impl Outlet {
     /// Bytes came, perhaps of a parcel that `is_slow` in coming.
     fn hear(&self, is_slow: bool) -> Instant {
         let ([last, late], now) = (&mut *self.heard.lock(), Instant::now());
-        let is_late = last.replace(now).is_some_and(|at| now - at > LATE);
+        let was_near = |at| self.nearness.since().is_some_and(|since| since <= at);
+        let is_late = (last.replace(now)).is_some_and(|at| now - at > LATE && was_near(at));
         *late = (is_slow || is_late).then_some(now).or(*late);
         now
     }
@@ -114,10 +153,16 @@ impl Outlet {
 
     async fn write(&self, writer: impl AsyncWrite + Unpin) -> io::Result<()> {
         let mut writer = BufWriter::with_capacity(64 << 10, writer);
+        let mut idle = Duration::ZERO;
         loop {
             if timeout(KEEP_ALIVE, self.filled.notified()).await.is_err() {
+                idle += KEEP_ALIVE;
+                if idle < FAR_KEEP_ALIVE && self.nearness.since().is_none() {
+                    continue;
+                }
                 writer.write_u32_le(0).await?;
             }
+            idle = Duration::ZERO;
             let (parcels, size_bytes) = std::mem::take(&mut *self.queue.lock());
             count!("bytes_sent.to_nodes", size_bytes);
             for parcel in parcels {
@@ -136,8 +181,16 @@ impl Outlet {
     ) -> io::Result<()> {
         let mut reader = self.ear.on(reader);
         loop {
-            let parcel = self.read_parcel(&mut reader, &receiving);
-            let parcel = self.ear.within(SILENCE, parcel).await??;
+            let mut reading = pin!(self.read_parcel(&mut reader, &receiving));
+            let mut silent = SILENCE;
+            let parcel = loop {
+                match self.ear.within(SILENCE, &mut reading).await {
+                    Err(_) if silent < FAR_SILENCE && !self.nearness.has_lasted(SILENCE) => {
+                        silent += SILENCE;
+                    }
+                    read => break read??,
+                }
+            };
             self.ear.rest();
             if !parcel.is_empty() {
                 deliver(parcel);

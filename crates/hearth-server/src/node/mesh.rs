@@ -392,7 +392,8 @@ impl Mesh {
     }
 
     async fn serve(&self, peer: NodeId, lane: Lane, stream: Stream) {
-        let (peers, outlet) = (self.node.peers(), Arc::new(Outlet::default()));
+        let peers = self.node.peers();
+        let outlet = Arc::new(Outlet::new(peers.nearness(peer)));
         peers.attach(peer, lane, outlet.clone());
         self.sign_of_life(peer).notify_waiters();
         if lane == Lane::Quick {

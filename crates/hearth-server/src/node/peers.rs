@@ -4,6 +4,7 @@
 //! the node starts. Messages on one [`Lane`] arrive in order, but any may be lost when a link is
 //! down or full. A node can send to itself.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -18,12 +19,14 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use super::link::{Lane, Outlet};
+use super::link::{Lane, Nearness, Outlet, QUIET};
 
 /// How long a request waits for its reply on a silent link.
 const REPLY_WAIT: Duration = Duration::from_secs(10);
 /// How often [`Peers::until_quiet`] looks.
 const QUIET_PERIOD: Duration = Duration::from_millis(50);
+/// A node that is doubted is near within this time.
+const NEARING: Duration = Duration::from_millis(200);
 /// The name of all replies.
 const REPLY: &str = "";
 
@@ -64,6 +67,9 @@ pub struct Peers {
     openings: AtomicU64,
     /// How many of those were to each node.
     openings_to: Mutex<HashMap<NodeId, u64>>,
+    nearness: Mutex<HashMap<NodeId, Nearness>>,
+    /// The doubts that consensus has yet to hear of.
+    doubted: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Peers {
@@ -76,6 +82,8 @@ impl Peers {
             waiting: Default::default(),
             openings: 0.into(),
             openings_to: Default::default(),
+            nearness: Default::default(),
+            doubted: Default::default(),
             next_request: rand::random::<u64>().into(),
         }
     }
@@ -94,7 +102,39 @@ impl Peers {
         outlets.contains_key(&(node, Lane::Quick)) && outlets.contains_key(&(node, Lane::Bulk))
     }
 
-    /// Whether `node` is another that is linked, and seems neither frozen nor cut off.
+    /// The linked nodes that send this one quick heartbeats.
+    pub(crate) fn near(&self) -> Vec<NodeId> {
+        let mut nodes = self.linked();
+        nodes.retain(|it| self.nearness(*it).since().is_some());
+        nodes
+    }
+
+    pub(super) fn nearness(&self, node: NodeId) -> Nearness {
+        self.nearness.lock().entry(node).or_default().clone()
+    }
+
+    /// Has a node send heartbeats for a while, if it does not already, so that its silence will show.
+    pub(crate) fn doubt(&self, node: NodeId) {
+        self.doubted.lock().insert(node);
+    }
+
+    pub(super) fn take_doubts(&self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.doubted.lock())
+    }
+
+    /// Those of `nodes` that are heard, once each has had to show it.
+    pub(crate) async fn sound_out(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+        nodes.retain(|it| self.is_heard(*it));
+        if !nodes.iter().all(|it| self.nearness(*it).has_lasted(QUIET)) {
+            self.doubted.lock().extend(&nodes);
+            tokio::time::sleep(NEARING + QUIET).await;
+            nodes.retain(|it| self.is_heard(*it));
+        }
+        nodes
+    }
+
+    /// Whether `node` is another that is linked, and seems neither frozen nor cut off. One that is no
+    /// neighbour seems so only once it is [doubted](Self::doubt), or after some seconds.
     pub(crate) fn is_heard(&self, node: NodeId) -> bool {
         let outlets = self.outlets.read();
         (outlets.get(&(node, Lane::Quick))).is_some_and(|it| !it.is_quiet())
@@ -104,6 +144,7 @@ impl Peers {
     pub(crate) async fn until_quiet(&self, node: NodeId) {
         while self.is_heard(node) {
             tokio::time::sleep(QUIET_PERIOD).await;
+            self.doubt(node);
         }
     }
 
@@ -112,6 +153,7 @@ impl Peers {
     pub(crate) fn are_strained(&self) -> bool {
         let outlets = self.outlets.read();
         let quick = outlets.iter().filter(|((_, lane), _)| *lane == Lane::Quick);
+        let quick = quick.filter(|(_, it)| it.nearness.since().is_some());
         2 * quick.clone().filter(|(_, it)| it.is_strained()).count() > quick.count()
     }
 

@@ -46,6 +46,11 @@ impl<M: Machine> Cluster<M> {
         }
     }
 
+    /// From now on, the first packet on a way that has been idle is up to this late. No healing ends that.
+    pub fn set_waking_ms(&mut self, waking_ms: u64) {
+        self.network.waking_ms = waking_ms;
+    }
+
     /// Closes the link between two nodes, and opens another.
     pub fn reconnect(&mut self, a: NodeId, b: NodeId) {
         for (from, to) in [(a, b), (b, a)] {

@@ -53,6 +53,7 @@ impl Settings {
             reserve_bytes: 32 << 10,
             checkpoint_ms: 300,
             checkpoint_bytes: 8 << 10,
+            small_cluster_nodes: 3,
         };
         Self {
             nodes,
@@ -270,7 +271,7 @@ impl<M: Machine> Cluster<M> {
                 }
                 Event::CatalogRead(token) => self.oracle.close(token, Outcome::At(0)),
                 Event::Failed(failure) => return Err(failure.into()),
-                Event::Catalog(_) | Event::Route(..) | Event::Voters(..) => {}
+                Event::Catalog(_) | Event::Route(..) | Event::Voters(..) | Event::Near(..) => {}
             }
         }
         Ok(())

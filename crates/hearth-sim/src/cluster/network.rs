@@ -5,6 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use hearth_replica::NodeId;
 use rand::Rng;
 
+/// A large network forgets a way that has carried nothing for this long.
+const IDLE_MS: u64 = 2_000;
+
 /// How the network treats packets.
 #[derive(Clone, Copy, Debug)]
 pub struct Weather {
@@ -40,6 +43,10 @@ pub(super) struct Network {
     pub(super) cuts: BTreeSet<(NodeId, NodeId)>,
     /// What passes from the first of each pair to the second takes this much longer.
     pub(super) lags_ms: BTreeMap<(NodeId, NodeId), u64>,
+    /// A packet on a way that has been idle for [`IDLE_MS`] is up to this late, and so is all behind it.
+    pub(super) waking_ms: u64,
+    /// When each way was last used, or will have woken.
+    awake_ms: BTreeMap<(NodeId, NodeId), u64>,
     /// By receiver, time of arrival and order of sending.
     in_flight: BTreeMap<(NodeId, u64, u64), (NodeId, Arrival)>,
     sent: u64,
@@ -51,6 +58,8 @@ impl Network {
             weather: Weather::FAIR,
             cuts: BTreeSet::new(),
             lags_ms: BTreeMap::new(),
+            waking_ms: 0,
+            awake_ms: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             sent: 0,
         }
@@ -68,7 +77,15 @@ impl Network {
         if self.cuts.contains(&(from, to)) || rng.random_bool(weather.loss) {
             return;
         }
-        let lag_ms = self.lags_ms.get(&(from, to)).copied().unwrap_or(0);
+        let mut lag_ms = self.lags_ms.get(&(from, to)).copied().unwrap_or(0);
+        if self.waking_ms > 0 {
+            let awake_ms = self.awake_ms.entry((from, to)).or_insert(now_ms);
+            *awake_ms = match now_ms >= *awake_ms + IDLE_MS {
+                true => now_ms + rng.random_range(0..=self.waking_ms),
+                false => now_ms.max(*awake_ms),
+            };
+            lag_ms += *awake_ms - now_ms;
+        }
         let repeat = rng.random_bool(weather.repeats).then(|| bytes.clone());
         for bytes in repeat.into_iter().chain([bytes]) {
             let is_straggler = rng.random_bool(weather.stragglers);

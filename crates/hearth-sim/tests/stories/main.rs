@@ -8,6 +8,7 @@ mod disks;
 mod failover;
 mod forgetting;
 mod forks;
+mod neighbours;
 mod recovery;
 mod replication;
 

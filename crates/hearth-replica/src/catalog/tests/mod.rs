@@ -25,11 +25,13 @@ fn founded(zones: &[&str], replicas: usize) -> Catalog {
     let nodes = (1..).map(NodeId).zip(zones);
     let nodes = nodes.map(|(node, zone)| (node, info(node, zone))).collect();
     let mut catalog = Catalog::default();
-    catalog.apply(Change::Found(Plan {
+    let plan = Plan {
         nodes,
         replicas,
-        shards: DEFAULT_SHARDS,
-    }));
+        shards: Plan::usual_shards(zones.len()),
+    };
+    let cells = plan.cells();
+    catalog.apply(Change::FoundInCells(plan, cells));
     catalog
 }
 

@@ -433,3 +433,38 @@ fn fewer_replicas_keep_the_nodes_that_stay() {
     assert_eq!(world.settle(), 0);
     world.assert_shares(65..=65, 65..=65);
 }
+
+#[test]
+fn a_node_keeps_few_neighbours_as_its_cluster_loses_nodes_and_doubles() {
+    let most_neighbours = |world: &World| {
+        let count = |node| {
+            let placements = world.catalog.placements().values();
+            let shared = placements.filter(|it| it.nodes.contains(node));
+            BTreeSet::from_iter(shared.flat_map(|it| &it.nodes)).len()
+        };
+        world.catalog.nodes().keys().map(count).max().unwrap() - 1
+    };
+    let zones = ["a", "b", "c"].repeat(8);
+    let mut world = World::new(&zones, 3);
+    assert!(world.is_still() && world.is_in_three_zones());
+    assert_eq!(most_neighbours(&world), 2);
+    for zone in zones {
+        world.join(zone);
+    }
+    world.settle();
+    world.assert_shares(14..=16, 4..=6);
+    assert!(most_neighbours(&world) <= NEIGHBOURS + 1);
+    (world.outlook.nodes).extend([1, 5, 30].map(|it| (NodeId(it), Health::Away(9999))));
+    world.settle();
+    assert!(world.is_in_three_zones());
+    assert!(most_neighbours(&world) <= NEIGHBOURS + 1);
+}
+
+#[test]
+fn uneven_zones_each_get_a_replica_of_every_shard() {
+    for sizes in [[10, 10, 4], [34, 33, 33], [12, 1, 1]] {
+        let zones = ["a", "b", "c"].into_iter().zip(sizes);
+        let zones = Vec::from_iter(zones.flat_map(|(zone, size)| vec![zone; size]));
+        assert!(World::new(&zones, 3).is_in_three_zones(), "{sizes:?}");
+    }
+}

@@ -32,6 +32,8 @@ const OUTDONE_AGAIN_BEATS: u64 = 300;
 /// What only a leader keeps. It lasts for one term.
 pub(super) struct Lead {
     term: u64,
+    /// Whether far peers have yet to hear of it.
+    is_new: bool,
     /// The identity that each node last said it has.
     identities: BTreeMap<NodeId, ReplicaId>,
     followers: BTreeMap<NodeId, Follower>,
@@ -78,6 +80,7 @@ impl Replica {
             let was_slow = |id| Self::trip(host, id).is_some_and(|it| it.was_slow(host.now_ms));
             self.lead = Some(Lead {
                 term,
+                is_new: true,
                 identities: BTreeMap::new(),
                 followers: BTreeMap::new(),
                 last_at_beat: 0,
@@ -165,7 +168,7 @@ impl Replica {
         let is_too_slow = self.judge_line(host);
         let is_there = |id: ReplicaId| host.is_present(id.node()) && !self.is_given_up(id);
         if gives_way || is_too_slow || !self.members.has_majority(is_there) {
-            for peer in host.peers.linked() {
+            for peer in host.peers.linked(|_| true) {
                 host.send(peer, self.shard, Body::Resigned(self.raft.term));
             }
             if gives_way {
@@ -173,7 +176,7 @@ impl Replica {
             }
             return self.step_down();
         }
-        for peer in host.peers.linked() {
+        for peer in host.peers.linked(|tie| tie.is_due) {
             let need = self.assess(host, peer);
             self.notify(host, peer, need);
         }
@@ -314,6 +317,7 @@ impl Replica {
     /// Tells each node of a new leader, and each follower of new commits, without waiting for the
     /// heartbeat.
     pub(super) fn announce_commits(&mut self, host: &mut Host) {
+        let is_new = (self.lead.as_mut()).is_some_and(|lead| std::mem::take(&mut lead.is_new));
         let Some(lead) = &self.lead else { return };
         let is_owed = |peer: &NodeId| {
             let matched = self.member_on(*peer).map_or(0, |id| self.matched(id));
@@ -322,8 +326,8 @@ impl Replica {
                 .get(peer)
                 .is_none_or(|f| f.told_commit < commit)
         };
-        let linked = host.peers.all.iter().filter(|(_, peer)| peer.linked);
-        let owed: Vec<NodeId> = linked.map(|(node, _)| *node).filter(is_owed).collect();
+        let mut owed = (host.peers).linked(|tie| is_new || tie.near_since_ms().is_some());
+        owed.retain(is_owed);
         for peer in owed {
             self.notify(host, peer, Need::Nothing);
         }

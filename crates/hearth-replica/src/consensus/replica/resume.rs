@@ -138,6 +138,14 @@ impl Replica {
         self.possible_members().any(|it| it.votes(self.id()))
     }
 
+    /// The nodes that take part in any of those. Every node learns the catalog, so there only voters count.
+    pub(in crate::consensus) fn fellows(&self) -> impl Iterator<Item = NodeId> {
+        let learners = self.possible_members().flat_map(|it| &it.learners).copied();
+        let learners = learners.take_while(|_| self.shard != ShardId::CATALOG);
+        let voters = self.possible_members().flat_map(Members::all_voters);
+        voters.chain(learners).map(ReplicaId::node)
+    }
+
     fn voting_nodes(&self) -> BTreeSet<NodeId> {
         let voters = self.possible_members().flat_map(Members::all_voters);
         voters.map(ReplicaId::node).collect()

@@ -75,7 +75,7 @@ pub(super) fn start(node: &Arc<Node>) {
     node.peers().on_request(move |_, PassOn(obey, nodes)| {
         let node = this.clone();
         async move {
-            let heard = nodes.into_iter().filter(|it| node.peers().is_heard(*it));
+            let heard = node.peers().sound_out(nodes).await.into_iter();
             Vec::from_iter(ask_soon(&node, heard, &obey).await.0)
         }
     });

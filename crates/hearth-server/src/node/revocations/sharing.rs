@@ -302,6 +302,8 @@ impl Node {
         let heard = peers.entry(from).or_default();
         let is_news = std::mem::replace(&mut heard.place, next) != next;
         if !is_last {
+            // This node stops serving until the rest has come, or its sender is found silent.
+            self.peers.doubt(from);
             is_news.then(|| self.ask(from, asked, next));
         } else if part.orders == self.orders.digest() {
             self.take_word(from, heard, asked, &left);

@@ -46,6 +46,7 @@ pub(super) async fn status(
         "backupLagSeconds": backup_lag.get().map(|lag| lag.as_secs_f64()),
         "erasing": bodies.erasing(),
         "linked": node.peers().linked(),
+        "near": node.peers().near(),
         "groups": catalog.groups().len(),
         "shards": shards.collect::<Value>(),
         "connections": places.occupancy(),

@@ -1,6 +1,6 @@
-//! The last minutes of the whole cluster's writing, as each node knows them.
+//! The last minutes of the whole cluster's writing.
 //!
-//! Once a second, a node that had work sends the others a sample of it. Each adds them up, so the
+//! Once a second, a node that had work sends a sample of it to a few *keepers*. Each adds them up, so the
 //! plots keep the share of a node that has died, and an idle cluster sends nothing.
 
 use std::cmp::Reverse;
@@ -9,15 +9,17 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
+use futures_util::future::join_all;
 use hearth_core::GroupId;
-use hearth_replica::ShardId;
 use hearth_replica::catalog::MAX_SHARDS;
 use hearth_replica::machine::Applied;
+use hearth_replica::{NodeId, ShardId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::metrics::{LIVE_WAIT, Waits};
-use crate::node::{Message, Node, Observer};
+use crate::node::{Message, Node, Observer, Request};
 
 /// How far back the plots go.
 pub(super) const PAST_S: u64 = 300;
@@ -25,6 +27,10 @@ pub(super) const PAST_S: u64 = 300;
 pub(super) const RECENT_S: u64 = 10;
 /// How many groups a sample, and the page, names.
 pub(super) const BUSIEST: usize = 10;
+/// The keepers are this many nodes, with the lowest numbers.
+const KEEPERS: usize = 5;
+/// How long another node waits for a keeper.
+const KEEPER_WAIT: Duration = Duration::from_secs(1);
 
 /// One second's work.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -43,10 +49,21 @@ impl Message for Sample {
 }
 
 /// All nodes' samples of one second, added up.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Second {
     pub(super) saved: u64,
     pub(super) waits: Waits,
+}
+
+/// Each known one of the last [`PAST_S`] seconds, oldest first, and the recent samples.
+type Reading = (Vec<Option<Second>>, Vec<Sample>);
+
+#[derive(Serialize, Deserialize)]
+struct Read;
+
+impl Request for Read {
+    const NAME: &'static str = "read pulse";
+    type Reply = Reading;
 }
 
 #[derive(Default)]
@@ -54,6 +71,8 @@ struct Past {
     seconds: BTreeMap<u64, Second>,
     /// The samples that the tables are made from.
     recent: Vec<Sample>,
+    /// Nothing is known of the time before this second.
+    started: u64,
 }
 
 pub(crate) struct Pulse {
@@ -61,8 +80,6 @@ pub(crate) struct Pulse {
     /// lock is contended once a second at most.
     counts: Vec<Mutex<HashMap<GroupId, u64>>>,
     past: Mutex<Past>,
-    /// Nothing is known of the time before this second.
-    started: u64,
 }
 
 impl Observer for Pulse {
@@ -80,8 +97,10 @@ impl Pulse {
         let pulse = Arc::new(Self {
             counts: (0..MAX_SHARDS).map(|_| Mutex::default()).collect(),
             past: Mutex::default(),
-            started: now().as_secs(),
         });
+        pulse.past.lock().started = now().as_secs();
+        let keeper = pulse.clone();
+        (node.peers()).on_request(move |_, Read| std::future::ready(keeper.read_own()));
         let hearer = pulse.clone();
         node.peers().on_message(move |_, sample| hearer.add(sample));
         tokio::spawn(pulse.clone().keep_sampling(node.clone()));
@@ -94,9 +113,12 @@ impl Pulse {
             let rest = Duration::from_secs(began.as_secs() + 1) - began;
             tokio::time::sleep(rest).await;
             let sample = self.take_sample(&node, began.as_secs());
+            let keepers = keepers(&node);
+            if !keepers.contains(&node.id()) {
+                self.past.lock().started = now().as_secs();
+            }
             if !sample.shards.is_empty() || !sample.waits.is_empty() {
-                let everyone = node.peers().linked().into_iter().chain([node.id()]);
-                node.peers().send_to_all(everyone, &sample);
+                node.peers().send_to_all(keepers, &sample);
             }
         }
     }
@@ -131,18 +153,33 @@ impl Pulse {
         past.recent.retain(|it| it.second.abs_diff(end) <= RECENT_S);
     }
 
-    /// Each known one of the last [`PAST_S`] seconds, oldest first, and the recent samples.
-    pub(super) fn read(&self) -> (Vec<Option<Second>>, Vec<Sample>) {
+    /// This node's reading if it is a keeper, and otherwise that of the keeper that knows most.
+    pub(super) async fn read(&self, node: &Node) -> Reading {
+        let mut keepers = keepers(node);
+        let is_keeper = keepers.contains(&node.id());
+        keepers.retain(|it| !is_keeper && node.peers().is_heard(*it));
+        let ask = |keeper| timeout(KEEPER_WAIT, node.peers().ask(keeper, &Read));
+        let readings = join_all(keepers.into_iter().map(ask)).await;
+        let readings = readings.into_iter().flatten().flatten();
+        let best = readings.max_by_key(|(seconds, _)| seconds.iter().flatten().count());
+        best.unwrap_or_else(|| self.read_own())
+    }
+
+    fn read_own(&self) -> Reading {
         let (past, end) = (self.past.lock(), last_second());
         let last = |count| (end + 1).saturating_sub(count)..=end;
         let second = |it| past.seconds.get(&it).cloned().unwrap_or_default();
-        let seconds = last(PAST_S).map(|it| (it >= self.started).then(|| second(it)));
+        let seconds = last(PAST_S).map(|it| (it >= past.started).then(|| second(it)));
         let recent = past
             .recent
             .iter()
             .filter(|it| last(RECENT_S).contains(&it.second));
         (seconds.collect(), recent.cloned().collect())
     }
+}
+
+fn keepers(node: &Node) -> Vec<NodeId> {
+    node.all_known().into_iter().take(KEEPERS).collect()
 }
 
 /// The groups with the highest counts, highest first.

@@ -130,7 +130,7 @@ pub(super) struct Group {
 
 impl Survey {
     pub(super) async fn take(Admin { node, pulse, .. }: &Admin) -> Self {
-        let (catalog, (past, recent)) = (node.catalog(), pulse.read());
+        let (catalog, (past, recent)) = (node.catalog(), pulse.read(node).await);
         let (mut by_shard, mut by_group) = (BTreeMap::new(), BTreeMap::new());
         let mut recent_waits = Waits::default();
         for sample in recent {
