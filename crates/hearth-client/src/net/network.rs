@@ -11,11 +11,12 @@ use futures_util::future::BoxFuture;
 use hearth_core::{Blob, Hash, limits, wire};
 use parking_lot::RwLock;
 use rand::seq::SliceRandom;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, crypto::aws_lc_rs};
 use tokio_websockets::{ClientBuilder, Limits, WebSocketStream};
 
 use super::buffered::Buffered;
@@ -179,7 +180,7 @@ impl Network {
         socket: &WebSocket,
         hello: &wire::Hello,
     ) -> io::Result<()> {
-        (self.vetting.read()).check(address, socket.get_ref().session, hello)
+        (self.vetting.read()).check(address, socket.get_ref().sessions, hello)
     }
 
     /// Learns from a greeting that has been vetted, and that names the right host.
@@ -238,16 +239,16 @@ impl Network {
         let ear = Ear::default();
         let heard = ear.on(self.dialer.dial(&place).await?);
         how.has_reached.store(true, Relaxed);
-        let mut session = None;
+        let (mut sessions, mut is_direct) = (None, false);
         let stream: Box<dyn Stream> = if address.tls {
             let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
             let tls = self.tls.as_ref().map_or_else(|| &*SYSTEM, |(_, tls)| tls);
-            let protocols = [b"http/1.1", wire::PATIENT_ALPN].map(<[u8]>::to_vec);
-            let tls = tls.with_alpn(protocols.into_iter().filter(|_| how.is_patient).collect());
-            let stream = Box::new(Box::pin(tls.connect(name, Buffered::new(heard))).await?);
+            let (stream, early) =
+                Box::pin(shake_hands(tls, name, Buffered::new(heard), how)).await?;
             let (_, tls) = stream.get_ref();
             let exported = tls.export_keying_material([0; 32], wire::SESSION_LABEL, None);
-            session = Some(Hash(exported.map_err(io::Error::other)?));
+            sessions = Some([early, Hash(exported.map_err(io::Error::other)?)]);
+            is_direct = tls.alpn_protocol() == Some(wire::DIRECT_ALPN);
             stream
         } else {
             Box::new(heard)
@@ -258,12 +259,39 @@ impl Network {
         let watched = Watched {
             stream,
             ear,
-            session,
+            sessions,
             is_drained: false,
         };
+        if is_direct {
+            return Ok(builder.take_over(watched));
+        }
         let upgraded = builder.connect_on(watched).await;
         Ok(upgraded.map_err(io::Error::other)?.0)
     }
+}
+
+/// Begins TLS on `stream`. Also returns its [early session](wire::early_session).
+async fn shake_hands<S: Stream>(
+    tls: &TlsConnector,
+    name: ServerName<'static>,
+    stream: S,
+    how: &Dialling,
+) -> io::Result<(Box<TlsStream<S>>, Hash)> {
+    let mut protocols = vec![wire::DIRECT_ALPN.into(), b"http/1.1".into()];
+    protocols.extend(how.is_patient.then(|| wire::PATIENT_ALPN.into()));
+    let mut hello = Vec::new();
+    let take_hello = |tls: &mut ClientConnection| {
+        while tls.wants_write() && tls.write_tls(&mut hello).is_ok() {}
+    };
+    let mut rest = tls
+        .with_alpn(protocols)
+        .connect_with(name, stream, take_hello);
+    if let Some(stream) = rest.get_mut() {
+        stream.write_all(&hello).await?;
+        stream.flush().await?;
+    }
+    let early = wire::early_session(&hello);
+    Ok((Box::new(rest.await?), early))
 }
 
 fn connector(roots: RootCertStore) -> TlsConnector {
@@ -283,8 +311,8 @@ const FIRST_READ_BYTES: usize = 2 << 10;
 pub struct Watched {
     stream: Box<dyn Stream>,
     ear: Ear,
-    /// What was exported from its TLS session, if it has one.
-    session: Option<Hash>,
+    /// The names of its TLS session, if it has one: before the handshake ended, and after.
+    sessions: Option<[Hash; 2]>,
     /// Whether the last read found nothing, so that the next is likely to begin a message.
     is_drained: bool,
 }

@@ -30,17 +30,17 @@ impl Vetting {
         self.is_required = false;
     }
 
-    /// Judges the greeting that came from `address` in this TLS `session`. Without TLS, anyone on the
+    /// Judges the greeting that came from `address` in a TLS session with these names. Without TLS, anyone on the
     /// way can read the connection, whoever is at its end.
     pub(super) fn check(
         &self,
         address: &Address,
-        session: Option<Hash>,
+        sessions: Option<[Hash; 2]>,
         hello: &Hello,
     ) -> io::Result<()> {
         let refuse = |why: &str| Err(io::Error::other(why));
         let identity = match &hello.identity {
-            _ if session.is_none() => return Ok(()),
+            _ if sessions.is_none() => return Ok(()),
             // A stranger can take the identity out of a greeting, but cannot shorten a challenge that works.
             None if !self.is_required && hello.challenge.len() < CHALLENGE_BYTES => return Ok(()),
             None => {
@@ -53,6 +53,9 @@ impl Vetting {
         };
         identity.verify(hello).map_err(io::Error::other)?;
         let approach = &identity.approach;
+        let is_ours = sessions
+            .zip(approach.session)
+            .is_some_and(|(ours, it)| ours.contains(&it));
         let names = |url: &str| approach.urls.iter().any(|it| it == url);
         let is_named = names(&address.to_string()) || self.revoked.is_empty() && names(ANY_PROXY);
         if (identity.relay).is_some_and(|(key, _)| self.revoked.contains(&key)) {
@@ -61,7 +64,7 @@ impl Vetting {
             && hello.warrant.is_some_and(|it| it.serial < self.serial)
         {
             return refuse("it is a trial restore, or signs with a key that the host has replaced");
-        } else if approach.session != session && !is_named {
+        } else if !is_ours && !is_named {
             return refuse(
                 "something that the host does not name ends TLS at this address; if that is the \
                  operator's proxy, they must give its URL to the server with --proxy-url",

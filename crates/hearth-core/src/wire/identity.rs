@@ -22,7 +22,7 @@ pub const CHALLENGE_BYTES: usize = 100;
 /// The ways by which a client may have reached a server with no stranger between them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Approach {
-    /// What was exported from the TLS session, if the server ends one itself.
+    /// What was exported from the TLS session, or its [`early_session`], if the server ends one itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub session: Option<Hash>,
     /// The URLs of the operator's proxies in front of the server, each with its port.
@@ -86,6 +86,14 @@ impl Identity {
         let (message, sig) = (message(&self.approach, &hello.challenge), self.sig);
         verify_device(grant, std::iter::once(Claim { key, message, sig }))
     }
+}
+
+/// What stands for a TLS session that can export nothing yet, given all that the client has sent.
+///
+/// Those bytes hold the client's key share. A server signs them only into a greeting that is encrypted
+/// under that share, so whoever copies them into a handshake of their own cannot read the signature.
+pub fn early_session(client_hello: &[u8]) -> Hash {
+    Hash::of(&[b"hearth.early.1\0", client_hello])
 }
 
 /// Who gave a challenge out: a relay's key, or the host's for any node. It follows the time.

@@ -17,7 +17,8 @@ mod submit;
 
 pub use self::call::{Call, Reply};
 pub use self::identity::{
-    ANY_PROXY, Approach, CHALLENGE_BYTES, Identity, RevokedRelays, SESSION_LABEL, issuer_of,
+    ANY_PROXY, Approach, CHALLENGE_BYTES, Identity, RevokedRelays, SESSION_LABEL, early_session,
+    issuer_of,
 };
 pub use self::message::*;
 pub use self::pass::Pass;
@@ -31,3 +32,6 @@ pub const CONNECT_PATH: &str = "/xrpc/example.hearth.connect";
 /// A client offers this protocol in a TLS handshake, after `http/1.1`, if nobody waits for the
 /// connection. It is never chosen.
 pub const PATIENT_ALPN: &[u8] = b"hearth-patient";
+/// If a server chooses this protocol in a TLS handshake, the WebSocket's frames follow with no HTTP
+/// before them, and the greeting may come with the server's half of the handshake.
+pub const DIRECT_ALPN: &[u8] = b"hearth-direct";

@@ -9,11 +9,10 @@ use humantime::format_rfc3339_seconds;
 use parking_lot::RwLock;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::server::{ClientHello, ResolvesServerCert, ServerConfig};
 use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio_rustls::TlsAcceptor;
 use x509_cert::der::Decode;
 
 use crate::credentials;
@@ -39,7 +38,7 @@ impl ResolvesServerCert for Shown {
 }
 
 /// Ends clients' TLS with these files. It must be called inside the runtime that is to serve.
-pub(super) fn acceptor(tls: &Tls) -> Result<TlsAcceptor> {
+pub(super) fn server_config(tls: &Tls) -> Result<ServerConfig> {
     let hangups = signal(SignalKind::hangup())?;
     let certified = read(tls)?;
     // This is no reason not to start: a node's shards need it, and its clock may be what is wrong.
@@ -48,11 +47,11 @@ pub(super) fn acceptor(tls: &Tls) -> Result<TlsAcceptor> {
     }
     let shown = Arc::new(Shown(RwLock::new(certified.into())));
     tokio::spawn(keep_renewing(tls.clone(), Arc::downgrade(&shown), hangups));
-    let config = rustls::ServerConfig::builder_with_provider(credentials::provider())
+    let config = ServerConfig::builder_with_provider(credentials::provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_cert_resolver(shown);
-    Ok(Arc::new(config).into())
+    Ok(config)
 }
 
 async fn keep_renewing(tls: Tls, shown: Weak<Shown>, mut hangups: Signal) {

@@ -74,18 +74,26 @@ struct Connection<S> {
     is_placed: bool,
 }
 
+/// What a connection begins with.
+pub(super) struct Opening {
+    /// They are made before the greeting, so that they notice whatever outdates it.
+    pub(super) parts: Vec<Box<dyn Part>>,
+    /// What the greeting is to show, unless that has been sent.
+    pub(super) ungreeted: Option<Approach>,
+}
+
 pub(super) async fn serve<S>(
     stream: S,
     service: &dyn Service,
     place: Option<Arc<Place>>,
-    approach: Approach,
+    Opening { parts, ungreeted }: Opening,
 ) where
     S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
 {
     let limits = Limits::default().max_payload_len(Some(CLIENT_MESSAGE_BYTES));
     let mut connection = Connection {
         socket: Socket::new(ServerBuilder::new().limits(limits).serve(stream)),
-        parts: service.parts(),
+        parts,
         place,
         pieces: Pieces::default(),
         charge: Charge::default(),
@@ -100,7 +108,9 @@ pub(super) async fn serve<S>(
     }
     let outlet = connection.socket.outlet();
     (connection.parts.iter_mut()).for_each(|part| part.share(&outlet));
-    connection.queue(greeting(service, approach)).ok();
+    if let Some(approach) = ungreeted {
+        connection.queue(greeting(service, approach)).ok();
+    }
     let Err(mut end) = connection.run().await;
     if let End::Moves(threads) = end {
         // The set ends the task if this one is dropped.
@@ -121,7 +131,7 @@ pub(super) async fn serve<S>(
     }
 }
 
-fn greeting(service: &dyn Service, approach: Approach) -> Vec<u8> {
+pub(super) fn greeting(service: &dyn Service, approach: Approach) -> Vec<u8> {
     let mut hello = service.hello();
     service.identify(&mut hello, approach);
     ServerMessage::Hello(hello).encode()

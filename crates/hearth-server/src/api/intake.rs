@@ -169,6 +169,8 @@ pub(super) struct Metered {
     pub(super) place: Arc<Place>,
     /// Whether the last write went nowhere. The account is not troubled with others.
     pub(super) is_blocked: bool,
+    /// All that has been read, until TLS has its first message. TLS bounds that.
+    pub(super) opening: Option<Vec<u8>>,
 }
 
 impl AsyncRead for Metered {
@@ -181,6 +183,9 @@ impl AsyncRead for Metered {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.tcp).poll_read(cx, buffer))?;
         let read_bytes = buffer.filled().len() - before;
+        if let Some(opening) = &mut self.opening {
+            opening.extend_from_slice(&buffer.filled()[before..]);
+        }
         self.place.meter.add(read_bytes, cx.waker());
         self.place.traffic.read(read_bytes);
         Poll::Ready(Ok(()))

@@ -14,36 +14,30 @@ use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::{FutureExt, TryFutureExt};
-use hearth_client::{Address, count};
-use hearth_core::Hash;
-use hearth_core::wire::{
-    ANY_PROXY, Approach, CONNECT_PATH, PATIENT_ALPN, ProblemCode, SESSION_LABEL,
-};
+use hearth_client::Address;
+use hearth_core::wire::{ANY_PROXY, Approach, CONNECT_PATH, ProblemCode};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::{sleep, timeout};
-use tokio_rustls::server::TlsStream;
-use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor};
+use tokio::time::sleep;
 use tungstenite::handshake::server::create_response_with_body;
 
-use super::certificate::acceptor;
+use super::certificate::server_config;
+use super::connection::Opening;
+use super::handshake::{HANDSHAKE_WAIT, Handshakes, Sequel};
 use super::intake::Metered;
 use super::outflow::guarded;
 use super::places::{Limits, Place, Places};
 use super::xrpc::{self, Failure};
 use super::{Service, connection};
 use crate::Tls;
-use crate::schedule::{Class, Scheduler};
+use crate::schedule::Scheduler;
 
 /// Room for a region's personal servers to return in the same second.
 const BACKLOG: u32 = 16_384;
-/// How long a client may take over TLS, or over the head of its next request.
-const HANDSHAKE_WAIT: Duration = Duration::from_secs(30);
-/// How long a handshake for which nobody waits is put off at most.
-const PATIENT_WAIT: Duration = Duration::from_secs(60);
 /// The most URLs of proxies, which every greeting carries.
 const PROXY_URLS: usize = 16;
 /// The largest head of a request.
@@ -59,7 +53,7 @@ const UNREAD_WAIT: Duration = Duration::from_secs(120);
 /// A bound socket for clients.
 pub struct Listener {
     socket: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Option<ServerConfig>,
     proxy_urls: Vec<String>,
     pub(crate) places: Arc<Places>,
     /// Where handshakes wait for their turns. Without one, none waits.
@@ -80,7 +74,7 @@ impl Listener {
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(UNREAD_WAIT))?;
         Ok(Self {
-            tls: tls.map(acceptor).transpose()?,
+            tls: tls.map(server_config).transpose()?,
             places: Places::new(limits, behind_proxy),
             proxy_urls: Vec::new(),
             scheduler: None,
@@ -111,11 +105,18 @@ impl Listener {
 
     /// Serves clients until it is dropped. Open connections last as long as the runtime.
     pub async fn serve(self, service: Arc<dyn Service>) {
-        self.serve_routes(router(service)).await;
+        self.serve_all(router(service.clone()), Some(service)).await;
     }
 
     /// Serves plain HTTP requests in the same way.
     pub(crate) async fn serve_routes(self, router: Router) {
+        self.serve_all(router, None).await;
+    }
+
+    async fn serve_all(self, router: Router, service: Option<Arc<dyn Service>>) {
+        let tls = self
+            .tls
+            .map(|it| Handshakes::new(it, service.clone(), self.scheduler));
         loop {
             let (tcp, caller) = accept(&self.socket).await;
             let Some(place) = self.places.take(caller.ip()) else {
@@ -126,26 +127,33 @@ impl Listener {
                 tcp,
                 place,
                 is_blocked: false,
+                opening: None,
             };
             let (router, place) = (router.clone(), Some(stream.place.clone()));
-            let mut approach = Approach {
+            let approach = Approach {
                 session: None,
                 urls: self.proxy_urls.clone(),
             };
-            match self.tls.clone() {
-                None => tokio::spawn(serve_http(stream, router, place, approach)),
-                Some(tls) => {
-                    let handshake = shake_hands(tls, stream, self.scheduler.clone());
-                    tokio::spawn(async move {
-                        if let Ok(stream) = Box::pin(handshake).await {
-                            let (_, tls) = stream.get_ref();
-                            let exported = tls.export_keying_material([0; 32], SESSION_LABEL, None);
-                            approach.session = exported.ok().map(Hash);
-                            serve_http(stream, router, place, approach).await;
-                        }
-                    })
-                }
+            let Some(tls) = tls.clone() else {
+                tokio::spawn(serve_http(stream, router, place, approach));
+                continue;
             };
+            let service = service.clone();
+            tokio::spawn(async move {
+                match (Box::pin(tls.shake(stream, approach)).await, service) {
+                    (Ok((stream, Sequel::Http(approach))), _) => {
+                        Box::pin(serve_http(stream, router, place, approach)).await;
+                    }
+                    // A task of its own, which does not keep the handshake's memory.
+                    (Ok((stream, Sequel::WebSocket(opening))), Some(service)) => {
+                        let stream = Box::new(stream);
+                        tokio::spawn(async move {
+                            connection::serve(stream, &*service, place, opening).await
+                        });
+                    }
+                    _ => {}
+                }
+            });
         }
     }
 }
@@ -162,40 +170,6 @@ pub(crate) fn proxy_urls(urls: &[String]) -> Result<Vec<String>> {
         Ok(address.with_context(wrong)?.to_string())
     };
     urls.iter().map(spell).collect()
-}
-
-/// The dear part is the answer to the caller's first message. That is made in its turn, which comes
-/// later if the caller says that nobody waits, and costs nothing if the caller has left by then.
-async fn shake_hands(
-    tls: TlsAcceptor,
-    stream: Metered,
-    scheduler: Option<Arc<Scheduler>>,
-) -> io::Result<TlsStream<Metered>> {
-    let start = LazyConfigAcceptor::new(Default::default(), stream);
-    let start = timeout(HANDSHAKE_WAIT, start).await??;
-    let is_patient =
-        (start.client_hello().alpn()).is_some_and(|mut all| all.any(|it| it == PATIENT_ALPN));
-    let answer = move || {
-        let peeked = start.io.tcp.peek(&mut [0]).now_or_never();
-        if peeked.is_some_and(|it| !matches!(it, Ok(1))) {
-            count!("handshakes.caller_gone");
-            return Err(io::Error::from(io::ErrorKind::ConnectionAborted));
-        }
-        match is_patient {
-            true => count!("handshakes.patient"),
-            false => count!("handshakes.at_once"),
-        }
-        Ok(start.into_stream(tls.config().clone()))
-    };
-    let (class, patience) = match is_patient {
-        true => (Class::PatientHandshake, PATIENT_WAIT),
-        false => (Class::Handshake, HANDSHAKE_WAIT),
-    };
-    let rest = match scheduler {
-        Some(it) => (it.run(class, patience, answer).await).map_err(io::Error::other)?,
-        None => answer(),
-    };
-    timeout(HANDSHAKE_WAIT, rest?).await?
 }
 
 fn router(service: Arc<dyn Service>) -> Router {
@@ -286,7 +260,14 @@ fn upgrade(mut request: Request, service: Arc<dyn Service>) -> Result<Response, 
     let upgrading = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
         if let Ok(stream) = upgrading.await {
-            connection::serve(TokioIo::new(stream), &*service, place, approach).await;
+            let (parts, ungreeted) = (service.parts(), Some(approach));
+            connection::serve(
+                TokioIo::new(stream),
+                &*service,
+                place,
+                Opening { parts, ungreeted },
+            )
+            .await;
         }
     });
     Ok(accepted)

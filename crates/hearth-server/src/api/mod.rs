@@ -5,6 +5,7 @@
 
 mod certificate;
 mod connection;
+mod handshake;
 mod intake;
 mod listener;
 mod outflow;

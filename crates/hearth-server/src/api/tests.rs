@@ -82,7 +82,11 @@ impl Service for [Puppet; 2] {
 async fn greeted() -> (WebSocketStream<DuplexStream>, [Puppet; 2]) {
     let ((near, far), parts) = (tokio::io::duplex(1024), <[Puppet; 2]>::default());
     let service = parts.clone();
-    tokio::spawn(async move { connection::serve(far, &service, None, Default::default()).await });
+    let opening = connection::Opening {
+        parts: service.parts(),
+        ungreeted: Some(Approach::default()),
+    };
+    tokio::spawn(async move { connection::serve(far, &service, None, opening).await });
     let mut client = ClientBuilder::new().take_over(near);
     next(&mut client).await;
     (client, parts)
