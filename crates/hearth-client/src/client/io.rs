@@ -1,10 +1,8 @@
 //! The client as its driver sees it: the time and messages in, outputs and events out.
 
+use hearth_core::Invalid;
 use hearth_core::log::compact::CompactFrame;
-use hearth_core::wire::{
-    Call, ClientMessage, Hello, Hold, Problem, ProblemCode, Reply, ServerMessage, Servers,
-};
-use hearth_core::{Invalid, limits};
+use hearth_core::wire::{Call, Hello, Problem, ProblemCode, Reply, ServerMessage, Servers};
 
 use super::Client;
 use crate::follow::Outline;
@@ -245,14 +243,8 @@ impl Client {
     pub(super) fn switch(&mut self, hello: Option<Hello>) {
         self.session.switch(hello);
         self.show_attestations();
-        let held = self.session.outbox.held.values();
-        let passes = held.filter_map(|it| self.session.pass(it));
-        for passes in passes.collect::<Vec<_>>().chunks(limits::CALL_ITEMS) {
-            let passes = passes.to_vec();
-            (self.session).send(ClientMessage::Hold(Hold {
-                passes,
-                ..Hold::default()
-            }));
+        if let Some(hello) = &self.session.hello {
+            self.session.uplink.offer(&self.session.outbox, hello);
         }
         // The last server may have crashed with the only copies.
         self.debts.patient_ms = 0;

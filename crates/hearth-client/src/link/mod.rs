@@ -43,6 +43,9 @@ const HEDGE_PATIENT: Backoff = Backoff::new(10_000, 30_000);
 const FEW_SERVERS: usize = 5;
 /// The pause between rounds of attempts, which doubles twice with each. Within a round it is the first.
 const ROUND: Backoff = Backoff::new(20, 3_000);
+/// When a settled connection is lost and nobody waits for the next, that is dialled at some time within this
+/// long. A server's whole crowd loses it at once, and those who do wait should have the others to themselves.
+const SPREAD_MS: u64 = 1_000;
 /// Advice is followed at most this often.
 const ADVICE_MS: u64 = 30_000;
 /// So long a spell of timely answers takes back one doubling.
@@ -88,6 +91,8 @@ pub(crate) struct Link {
     /// The servers that were dialled in this round. The others come first.
     tried: Vec<usize>,
     next_dial_ms: u64,
+    /// Nothing is dialled before this while nobody waits.
+    patient_ms: u64,
     /// Attempts that failed and connections that did not last, in a row.
     failures: u32,
     /// Moves in a row that did not help.
@@ -115,6 +120,7 @@ impl Link {
             stride: first_server.map_or_else(|| draw_stride(servers, rng), |_| 1),
             tried: Vec::new(),
             next_dial_ms: 0,
+            patient_ms: 0,
             failures: 0,
             moves: 0,
             budget: RetryBudget::new(CALM_MS),
@@ -191,7 +197,7 @@ impl Link {
 
     pub(crate) fn hurry(&mut self) {
         if self.current.is_none() && self.attempts.is_empty() {
-            self.next_dial_ms = 0;
+            (self.next_dial_ms, self.patient_ms) = (0, 0);
         }
     }
 
@@ -202,7 +208,7 @@ impl Link {
             self.outputs.push_back(Output::Close { socket });
             self.next_server = server;
         }
-        (self.wanted, self.next_dial_ms) = (false, 0);
+        (self.wanted, self.next_dial_ms, self.patient_ms) = (false, 0, 0);
         (self.failures, self.moves) = (0, 0);
     }
 
@@ -309,7 +315,7 @@ impl Link {
             count!("connections_ended.lost");
             old.count_if_brief(now_ms);
             if old.has_settled(now_ms) {
-                self.failures = 0;
+                (self.failures, self.patient_ms) = (0, now_ms + rng.random_range(0..SPREAD_MS));
             }
         } else {
             return false;
@@ -441,7 +447,7 @@ impl Link {
         if is_awaited && !was_awaited && self.attempts.iter().any(|it| it.is_patient) {
             self.next_dial_ms = now_ms;
         }
-        if self.next_dial_ms <= now_ms
+        if self.dial_ms() <= now_ms
             && let Some(server) = self.candidate()
         {
             self.count_dial();
@@ -460,6 +466,14 @@ impl Link {
                 false => server + self.stride,
             };
             self.next_dial_ms = now_ms + HEDGE.ms(self.hedge_doublings());
+        }
+    }
+
+    /// The earliest time for the next attempt.
+    fn dial_ms(&self) -> u64 {
+        match self.is_awaited || self.current.is_some() {
+            true => self.next_dial_ms,
+            false => self.next_dial_ms.max(self.patient_ms),
         }
     }
 
@@ -498,7 +512,7 @@ impl Link {
     pub(crate) fn deadline_ms(&self) -> Option<u64> {
         let dial_ms = self
             .candidate()
-            .map(|_| self.suspect_ms().max(self.next_dial_ms));
+            .map(|_| self.suspect_ms().max(self.dial_ms()));
         let next_ms = |it: &Attempt| it.give_up_ms().unwrap_or(u64::MAX).min(it.ends_ms());
         let give_up_ms = self.attempts.iter().map(next_ms).min();
         let ping_ms = self.current.as_ref().and_then(Current::ping_due_ms);

@@ -9,12 +9,15 @@ mod window;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use hearth_core::wire::{ClientMessage, Piece};
-use hearth_core::{Blob, limits};
+use hearth_core::wire::{ClientMessage, Hello, Hold, Pass, Piece};
+use hearth_core::{Blob, Did, PublicKey, limits};
 
 use self::window::Window;
 use crate::link::Owed;
 use crate::outbox::{MESSAGE_BYTES, Outbox};
+
+/// The passes in one offer. It then fits a new connection's window, and does not go in pieces.
+const OFFERED_MEMBERS: usize = 12;
 
 /// The kinds of message, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,13 +40,21 @@ struct Long {
     live_runs: usize,
 }
 
+/// A control message that waits.
+enum Waiting {
+    Message(ClientMessage),
+    /// A new connection's offer of these members' bodies. A large server has thousands, so they are signed
+    /// only as they leave, and live edits go first.
+    Offers(Vec<Did>, PublicKey, Blob),
+}
+
 /// The sending side of one connection.
 pub(crate) struct Uplink {
     window: Window,
     /// Whether the server takes `#piece`.
     cuts: bool,
     /// Control messages that wait for room.
-    control: VecDeque<ClientMessage>,
+    control: VecDeque<Waiting>,
     /// Only the first is under way. No message passes one that is at least as urgent.
     long: VecDeque<Long>,
     /// When the last piece of one was sent.
@@ -74,7 +85,47 @@ impl Uplink {
     }
 
     pub(crate) fn queue(&mut self, message: ClientMessage) {
-        self.control.push_back(message);
+        // Edits pass the offers, and must not pass a `#seen`.
+        let is_seen = matches!(message, ClientMessage::Seen(_));
+        let mut waiting = self.control.iter().take_while(|_| is_seen);
+        let offers = waiting.position(|it| matches!(it, Waiting::Offers(..)));
+        self.control.insert(
+            offers.unwrap_or(self.control.len()),
+            Waiting::Message(message),
+        );
+    }
+
+    /// Offers the bodies of all the members in `outbox` to the server that has said `hello`.
+    pub(crate) fn offer(&mut self, outbox: &Outbox, hello: &Hello) {
+        let members = Vec::from_iter(outbox.held.keys().copied());
+        if !members.is_empty() {
+            self.control.push_back(Waiting::Offers(
+                members,
+                hello.host,
+                hello.challenge.clone(),
+            ));
+        }
+    }
+
+    fn next_control(&mut self, outbox: &Outbox) -> Option<ClientMessage> {
+        match self.control.pop_front()? {
+            Waiting::Message(message) => Some(message),
+            Waiting::Offers(mut members, host, challenge) => {
+                let next = members.drain(members.len().saturating_sub(OFFERED_MEMBERS)..);
+                let held = next.filter_map(|member| outbox.held.get(&member));
+                let passes = held
+                    .map(|it| Pass::new(it, host, challenge.clone()))
+                    .collect();
+                if !members.is_empty() {
+                    self.control
+                        .push_front(Waiting::Offers(members, host, challenge));
+                }
+                Some(ClientMessage::Hold(Hold {
+                    passes,
+                    ..Hold::default()
+                }))
+            }
+        }
     }
 
     /// Returns the time up to which all that was sent has arrived, if the pong shows that.
@@ -161,35 +212,36 @@ impl Uplink {
         outbox: &mut Outbox,
     ) -> Option<(Urgency, ClientMessage)> {
         use Urgency::{Bulk, Control, Live, Urgent};
-        [Control, Urgent, Live, Bulk]
-            .into_iter()
-            .find_map(|urgency| {
-                let is_behind = self.long.iter().any(|long| long.urgency <= urgency);
-                if is_behind || !self.may_send(urgency, is_open) || !has_room && urgency != Control
-                {
-                    return None;
-                }
-                // Every run costs a signature, so runs stay long where pieces can be passed.
-                let most_bytes = match self.cuts && urgency != Urgent {
-                    true => self.window.bytes().max(MESSAGE_BYTES),
-                    false => self.window.stretch_bytes(),
-                };
-                let submit = |outbox: &mut Outbox| {
-                    let submit = outbox.poll_submit(now_ms, urgency, most_bytes);
-                    submit.map(ClientMessage::Submit)
-                };
-                let supply = |outbox: &mut Outbox| outbox.poll_supply().map(ClientMessage::Supply);
-                let message = match urgency {
-                    Control => self.control.pop_front(),
-                    Urgent | Live => submit(outbox),
-                    Bulk if self.supplies_first => supply(outbox).or_else(|| submit(outbox)),
-                    Bulk => submit(outbox).or_else(|| supply(outbox)),
-                }?;
-                if urgency == Bulk {
-                    self.supplies_first = matches!(message, ClientMessage::Submit(_));
-                }
-                Some((urgency, message))
-            })
+        let order = match self.control.front() {
+            Some(Waiting::Offers(..)) => [Urgent, Live, Control, Bulk],
+            _ => [Control, Urgent, Live, Bulk],
+        };
+        order.into_iter().find_map(|urgency| {
+            let is_behind = self.long.iter().any(|long| long.urgency <= urgency);
+            if is_behind || !self.may_send(urgency, is_open) || !has_room && urgency != Control {
+                return None;
+            }
+            // Every run costs a signature, so runs stay long where pieces can be passed.
+            let most_bytes = match self.cuts && urgency != Urgent {
+                true => self.window.bytes().max(MESSAGE_BYTES),
+                false => self.window.stretch_bytes(),
+            };
+            let submit = |outbox: &mut Outbox| {
+                let submit = outbox.poll_submit(now_ms, urgency, most_bytes);
+                submit.map(ClientMessage::Submit)
+            };
+            let supply = |outbox: &mut Outbox| outbox.poll_supply().map(ClientMessage::Supply);
+            let message = match urgency {
+                Control => self.next_control(outbox),
+                Urgent | Live => submit(outbox),
+                Bulk if self.supplies_first => supply(outbox).or_else(|| submit(outbox)),
+                Bulk => submit(outbox).or_else(|| supply(outbox)),
+            }?;
+            if urgency == Bulk {
+                self.supplies_first = matches!(message, ClientMessage::Submit(_));
+            }
+            Some((urgency, message))
+        })
     }
 
     /// An urgent message is sealed to fit a stretch, and must not wait for another's last piece
