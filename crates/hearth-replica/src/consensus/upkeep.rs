@@ -28,8 +28,8 @@ const DISK_STALL_MS: u64 = 1_200;
 const MACHINE_STALL_MS: u64 = 5_000;
 /// A node gets its shards back once it has been fit for this long.
 const REST_MS: u64 = 2_000;
-/// The batches that lagging followers share. One busy shard needs several to outrun its writers.
-const CATCH_UP_BATCHES: usize = 8;
+/// The batches that lagging followers share. Answers to proposals wait behind them on the link.
+const CATCH_UP_BATCHES: usize = 4;
 /// The most snapshots that a node fetches at once.
 const MAX_FETCHES: usize = 8;
 /// The most shards that a node returns to their preferred leaders on one heartbeat.
@@ -176,7 +176,7 @@ impl Consensus {
         host.spare_fetches = MAX_FETCHES.saturating_sub(fetches);
         host.spare_returns = MAX_RETURNS;
         let lagging: usize = replicas.values().map(|r| r.lagging_followers(host)).sum();
-        host.catch_up_bytes = host.config.batch_bytes * (CATCH_UP_BATCHES / lagging.max(1)).max(1);
+        host.catch_up_bytes = host.config.batch_bytes * CATCH_UP_BATCHES / lagging.max(1);
         host.writer.retry();
         host.writer.look |= host.is_disk_full();
         for (shard, replica) in replicas {

@@ -347,12 +347,16 @@ impl Replica {
             .collect()
     }
 
+    /// How much is read from disk for a follower at once. A heartbeat's worth of writes for each round
+    /// trip outruns the writers, however fast.
+    fn load_bytes(&self, host: &Host) -> usize {
+        let beat_bytes = self.lead.as_ref().map_or(0, |lead| lead.bytes_per_beat);
+        host.catch_up_bytes
+            .max(beat_bytes.min(host.config.backlog_bytes / 4))
+    }
+
     pub(super) fn load_for_followers(&self, host: &mut Host) {
-        let Some(lead) = &self.lead else { return };
-        // A heartbeat's worth of writes for each round trip outruns the writers, however fast.
-        let max_bytes = host
-            .catch_up_bytes
-            .max(lead.bytes_per_beat.min(host.config.backlog_bytes / 4));
+        let max_bytes = self.load_bytes(host);
         for (_, first_index) in self.followers_fed_from_disk(host) {
             self.load(host, first_index, max_bytes);
         }
@@ -389,10 +393,23 @@ impl Replica {
         if !host.cache_full {
             let sent = self
                 .live_followers(host)
+                .filter(|(_, p)| !self.is_far_behind(host, p.next_idx))
                 .map(|(_, p)| p.next_idx.saturating_sub(1));
             index = sent.fold(index.min(self.feed.given_index), u64::min);
         }
         self.raft.mut_store().evict(index);
+    }
+
+    /// Whether a follower that needs `next_index` has more than two loads to come from disk. All that was kept
+    /// in memory for it meanwhile would then be sent at once, and overflow its link.
+    fn is_far_behind(&self, host: &Host, next_index: u64) -> bool {
+        let stubs = (next_index..self.log().first_cached())
+            .rev()
+            .map_while(|at| self.log().stub(at));
+        let mut sizes = stubs.map(|stub| size_of::<Item>() + stub.size_bytes as usize);
+        sizes
+            .try_fold(2 * self.load_bytes(host), usize::checked_sub)
+            .is_none()
     }
 
     /// How many followers are so far behind that their items come from disk.
