@@ -1,9 +1,10 @@
 //! How many workers a copy has, and which readers each one hosts.
 //!
-//! Personal servers, timed readers and the crowd keep apart, so that none waits behind another.
+//! Personal servers, timed readers, visitors and the crowd keep apart, so that none waits behind another.
 
 use foldhash::HashMap;
 
+use crate::clock::NEVER;
 use crate::control::ReaderPlan;
 use crate::plan::SAMPLED_READERS;
 use crate::population::Group;
@@ -30,6 +31,8 @@ pub(super) struct Staffing {
     pub(super) homes: usize,
     readers: usize,
     crowd: usize,
+    /// For cold readers that soon leave. Joining takes eight turns, and among busy timed readers each would be late.
+    visitors: usize,
 }
 
 impl Staffing {
@@ -52,6 +55,11 @@ impl Staffing {
             ),
             readers,
             crowd: workers(crowd, LEAST_CROWD_PER_WORKER, cores / 2),
+            visitors: workers(
+                visitors_at_once(workload),
+                LEAST_READERS_PER_WORKER,
+                readers,
+            ),
         }
     }
 
@@ -76,17 +84,19 @@ impl Staffing {
             homes,
             readers: rest - crowd,
             crowd,
+            visitors: 0,
         }
     }
 
     pub(super) fn total(self) -> usize {
-        self.homes + self.readers + self.crowd
+        self.homes + self.readers + self.crowd + self.visitors
     }
 
     /// Each worker's readers. A kind that has no workers shares those of the kind before it.
     pub(super) fn deal(self, plans: &[ReaderPlan]) -> Vec<Vec<ReaderPlan>> {
         let end = self.homes + self.readers;
         let mut for_readers = (self.homes.min(end - 1)..end).cycle();
+        let mut for_visitors = (end + self.crowd..self.total()).cycle();
         let mut hands = vec![Vec::new(); self.total()];
         let mut dealt = HashMap::<Group, usize>::default();
         for plan in plans {
@@ -96,11 +106,23 @@ impl Staffing {
                 *dealt += 1;
                 end + (plan.group as usize + *dealt / CROWD_TOGETHER) % self.crowd
             });
+            let is_visitor = plan.mode == Mode::Cold && plan.leave != NEVER;
+            let worker = worker.or_else(|| is_visitor.then(|| for_visitors.next())?);
             let worker = worker.or_else(|| for_readers.next());
             hands[worker.expect("a copy has a worker")].push(plan.clone());
         }
         hands
     }
+}
+
+/// About how many visitors are there at one time.
+fn visitors_at_once(workload: &Workload) -> usize {
+    let cold = workload.readers.iter().filter(|it| it.mode == Mode::Cold);
+    let counts = cold.filter_map(|block| {
+        let share = block.stay_s? / (block.start_s[1] - block.start_s[0]);
+        Some(f64::from(block.count) * share.min(1.0))
+    });
+    counts.sum::<f64>().ceil() as usize
 }
 
 /// How many readers are outside the crowd, and how many in it.
