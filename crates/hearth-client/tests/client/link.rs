@@ -413,3 +413,41 @@ fn a_busy_server_is_asked_for_few_views_and_is_not_left() {
     assert!((6..20).contains(&world.sent.iter().filter(is_call).count()));
     assert_eq!(world.dials, 1);
 }
+
+#[test]
+fn a_live_edit_passes_a_large_servers_offers_but_not_what_its_view_has_seen() {
+    let mut world = World::following(Host::new(), Following::default());
+    (0..300).for_each(|it| world.client.hold(device(&format!("member {it}"))));
+    world.run(1000);
+    (world.health[0], world.delay_ms) = (Health::Dead, 40);
+    world.post("ann", "hello");
+    world.until(|world| !world.client.is_connected());
+    world.sent.clear();
+    assert!(world.drain() <= 100);
+    world.run(1000);
+    let place = |is_it: fn(&ClientMessage) -> bool| world.sent.iter().position(is_it).unwrap();
+    assert!(
+        place(|it| matches!(it, ClientMessage::Seen(_)))
+            < place(|it| matches!(it, ClientMessage::Submit(_)))
+    );
+    let offered = world.sent.iter().map(|it| match it {
+        ClientMessage::Hold(hold) => hold.passes.len(),
+        _ => 0,
+    });
+    assert_eq!(offered.sum::<usize>(), 300);
+}
+
+#[test]
+fn a_lost_servers_idle_clients_return_over_a_second_and_one_who_writes_returns_at_once() {
+    let away_ms = |seed, writes: bool| {
+        let mut world = World::with(Host::new(), Config { seed, ..config() });
+        world.client.connect();
+        world.run(6_000);
+        world.health[0] = Health::Dead;
+        world.run(30);
+        writes.then(|| world.post("ann", "hello"));
+        world.until(|world| world.client.is_connected())
+    };
+    assert!((0..20).all(|seed| away_ms(seed, true) < 10 && away_ms(seed, false) < 1_000));
+    assert!((0..20).filter(|seed| away_ms(*seed, false) > 300).count() > 8);
+}

@@ -19,6 +19,7 @@ mod founding;
 mod giving_up;
 mod guests;
 mod handover;
+mod handshakes;
 mod inheriting;
 mod joining;
 mod keeping;
