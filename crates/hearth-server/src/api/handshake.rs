@@ -13,6 +13,7 @@ use hearth_client::count;
 use hearth_core::Hash;
 use hearth_core::wire::{Approach, DIRECT_ALPN, PATIENT_ALPN, SESSION_LABEL, early_session};
 use rustls::{HandshakeKind, ProtocolVersion, ServerConfig, ServerConnection};
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -40,8 +41,8 @@ pub(super) struct Handshakes {
     http: Arc<ServerConfig>,
     /// Absent on a listener that has no WebSockets.
     direct: Option<(Arc<ServerConfig>, Arc<dyn Service>)>,
-    /// Without one, no handshake waits.
-    scheduler: Option<Arc<Scheduler>>,
+    /// For callers who wait, at the listener's own priority, and for the others. Without them, no handshake waits.
+    schedulers: Option<[Arc<Scheduler>; 2]>,
 }
 
 impl Handshakes {
@@ -57,7 +58,7 @@ impl Handshakes {
         Arc::new(Self {
             http,
             direct: service.map(|it| (config.into(), it)),
-            scheduler,
+            schedulers: scheduler.map(|it| [Scheduler::new(Handle::current(), None), it]),
         })
     }
 
@@ -102,7 +103,11 @@ impl Handshakes {
             true => (Class::PatientHandshake, PATIENT_WAIT),
             false => (Class::Handshake, HANDSHAKE_WAIT),
         };
-        let (rest, is_greeted) = match &self.scheduler {
+        let scheduler = self
+            .schedulers
+            .as_ref()
+            .map(|it| &it[usize::from(is_patient)]);
+        let (rest, is_greeted) = match scheduler {
             Some(it) => (it.run(class, patience, answer).await).map_err(io::Error::other)?,
             None => answer(),
         }?;

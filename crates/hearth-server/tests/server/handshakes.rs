@@ -9,7 +9,7 @@ use hearth_core::wire::{DIRECT_ALPN, SESSION_LABEL, ServerMessage, early_session
 use hearth_server::Tls;
 use rustls::crypto::aws_lc_rs::{default_provider, kx_group};
 use rustls::version::{TLS12, TLS13};
-use rustls::{ClientConfig, ClientConnection, RootCertStore};
+use rustls::{ClientConfig, ClientConnection, HandshakeKind, RootCertStore};
 use tungstenite::protocol::frame::FrameSocket;
 
 use crate::support::{Cluster, DEADLINE};
@@ -37,13 +37,16 @@ async fn a_client_is_greeted_early_only_if_its_first_message_has_fixed_the_keys(
     roots.add(made.cert.der().clone()).unwrap();
 
     for (version, first_group, is_early) in [
-        (&TLS13, kx_group::X25519MLKEM768, true),
+        (&TLS13, None, true),
         // The server lacks this one, and asks for another key share.
-        (&TLS13, kx_group::MLKEM768, false),
-        (&TLS12, kx_group::X25519, false),
+        (&TLS13, Some(kx_group::MLKEM768), false),
+        (&TLS12, None, false),
     ] {
         let mut provider = default_provider();
-        provider.kx_groups = vec![first_group, kx_group::SECP256R1];
+        provider.kx_groups = first_group
+            .into_iter()
+            .chain([kx_group::X25519MLKEM768, kx_group::SECP256R1])
+            .collect();
         let config = ClientConfig::builder_with_provider(provider.into());
         let config = config.with_protocol_versions(&[version]).unwrap();
         let mut config = config
@@ -64,6 +67,10 @@ async fn a_client_is_greeted_early_only_if_its_first_message_has_fixed_the_keys(
             assert_eq!(signed_session(tls.reader()), Some(early_session(&first)));
         } else {
             let signed = signed_session(rustls::Stream::new(&mut tls, &mut tcp));
+            assert!(
+                version == &TLS12
+                    || tls.handshake_kind() == Some(HandshakeKind::FullWithHelloRetryRequest)
+            );
             let exported = tls.export_keying_material([0; 32], SESSION_LABEL, None);
             assert_eq!(signed, Some(Hash(exported.unwrap())));
         }
