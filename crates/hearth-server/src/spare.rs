@@ -16,14 +16,19 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// The idle time that pays for one edit of a backlog while live edits are on time, and at most.
 const EDIT_US: f64 = 5.0;
-const DEAREST_EDIT_US: f64 = 100.0;
+const DEAREST_EDIT_US: f64 = 200.0;
 /// The price has doubled when live edits are this late, and grows with the square of that.
-const DOUBLING_MS: f64 = 5.0;
+const DOUBLING_MS: f64 = 1.5;
 /// The edits that each core earns in a second, however busy it is.
 const LEAST_EDITS_S: f64 = 1_000.0;
 /// The edits that each core can save up.
 const SAVED_EDITS: f64 = 400.0;
-/// Retractions count as backlog and never wait. Without this bound, a storm's would shut out the rest.
+/// The queued retractions, and edits of short backlogs, that each core lets in every second beyond what is spare.
+/// Most have a signature to themselves, and a storm brings tens of thousands at once.
+const PROMPT_EDITS_S: f64 = 1_000.0;
+/// How many of those can be saved up.
+const SAVED_PROMPT_EDITS: f64 = 100.0;
+/// They count as backlog too. Without this bound, a storm's would shut out the rest for long.
 const MOST_DEBT_EDITS: f64 = 512.0;
 /// The system adds up other threads' time only about this often.
 const READING: Duration = Duration::from_millis(4);
@@ -35,7 +40,9 @@ const ANSWERS: f64 = 16.0;
 const LULL: Duration = Duration::from_secs(1);
 /// Live edits are very late once the replicas need this much longer than usual.
 const LATE: Duration = Duration::from_millis(50);
-/// A rest is this part of their lateness, up to a limit.
+/// Views and patient handshakes rest from this lateness on.
+const REST_FROM: Duration = Duration::from_millis(15);
+/// A rest is this part of the lateness, up to a limit.
 const REST_PART: u32 = 16;
 const LONGEST_REST: Duration = Duration::from_millis(20);
 
@@ -48,6 +55,8 @@ struct Ledger {
     idle_cores: f64,
     /// What backlog may spend. It may overdraw once.
     credit_edits: f64,
+    /// What queued retractions and short backlogs may spend once that is gone.
+    prompt_edits: f64,
     /// When the processor time was last read, and what it was.
     reading: (Instant, Duration),
     /// When a live edit was last applied.
@@ -73,6 +82,11 @@ impl Spare {
         self.0.lock().allows(Instant::now(), processor_time)
     }
 
+    /// Whether queued retractions and short backlogs may be, even if no other backlog may.
+    pub(crate) fn allows_prompt(&self) -> bool {
+        self.0.lock().prompt_edits > 0.0
+    }
+
     /// Counts this many edits of backlog as let in.
     pub(crate) fn charge(&self, edits: usize) {
         self.0.lock().charge(edits);
@@ -90,8 +104,8 @@ impl Spare {
 
     /// How long to pause after a view or a patient handshake, if live edits are very late.
     pub(crate) fn rest(&self) -> Option<Duration> {
-        let late = self.0.lock().great_lateness(Instant::now())?;
-        Some((late / REST_PART).min(LONGEST_REST))
+        let late = self.0.lock().lateness(Instant::now());
+        (late > REST_FROM).then(|| (late / REST_PART).min(LONGEST_REST))
     }
 }
 
@@ -101,6 +115,7 @@ impl Ledger {
             cores,
             idle_cores: 0.0,
             credit_edits: 0.0,
+            prompt_edits: 0.0,
             reading: (now, used),
             live: None,
             late: (Duration::ZERO, now),
@@ -108,7 +123,7 @@ impl Ledger {
     }
 
     fn allows(&mut self, now: Instant, used: impl FnOnce() -> Duration) -> bool {
-        let is_late = self.great_lateness(now).is_some();
+        let is_late = self.lateness(now) > LATE;
         let (then, used_then) = self.reading;
         if now - then >= READING {
             self.reading = (now, used());
@@ -123,6 +138,8 @@ impl Ledger {
                 (earning_cores * 1e6 / self.price_us(now)).max(LEAST_EDITS_S * self.cores);
             let credit_edits = self.credit_edits + edits_s * span.as_secs_f64();
             self.credit_edits = credit_edits.min(SAVED_EDITS * self.cores);
+            let prompt_edits = PROMPT_EDITS_S * self.cores * span.as_secs_f64();
+            self.prompt_edits = (self.prompt_edits + prompt_edits).min(SAVED_PROMPT_EDITS);
         }
         self.credit_edits > 0.0 || !is_late && self.live.is_none_or(|at| now - at > LULL)
     }
@@ -138,6 +155,9 @@ impl Ledger {
     }
 
     fn charge(&mut self, edits: usize) {
+        if self.credit_edits <= 0.0 {
+            self.prompt_edits = (self.prompt_edits - edits as f64).max(-MOST_DEBT_EDITS);
+        }
         self.credit_edits = (self.credit_edits - edits as f64).max(-MOST_DEBT_EDITS);
     }
 
@@ -153,9 +173,9 @@ impl Ledger {
     }
 
     /// It counts for as long as it took, since answers that are very late are also far apart.
-    fn great_lateness(&self, now: Instant) -> Option<Duration> {
+    fn lateness(&self, now: Instant) -> Duration {
         let (late, seen) = self.late;
-        (late > LATE && now < seen + late).then_some(late)
+        late * u32::from(now < seen + late.max(LATE))
     }
 }
 
@@ -193,8 +213,8 @@ mod tests {
             let part = |late_ms| {
                 taken(live_cores, Duration::from_millis(late_ms), cost_us) / (CORES - live_cores)
             };
-            let parts = [0, 10, 40].map(part);
-            let expected = [0.8..0.99, 0.5..0.8, 0.2..0.45];
+            let parts = [0, 3, 40].map(part);
+            let expected = [0.8..0.99, 0.5..0.8, 0.1..0.3];
             assert!(
                 parts
                     .iter()
@@ -214,6 +234,23 @@ mod tests {
                 "{edits_s}"
             );
         }
+    }
+
+    #[test]
+    fn queued_retractions_keep_a_steady_pace_when_nothing_is_spare() {
+        let start = Instant::now();
+        let (mut ledger, mut edits) = (Ledger::new(CORES, start, Duration::ZERO), 0.0);
+        for now in (1..=250).map(|step| start + READING * step) {
+            ledger.note_lateness(LULL, now);
+            while ledger.allows(now, Duration::default) || ledger.prompt_edits > 0.0 {
+                ledger.charge(1);
+                edits += 1.0;
+            }
+        }
+        assert!(
+            (0.95..1.05).contains(&(edits / CORES / PROMPT_EDITS_S)),
+            "{edits}"
+        );
     }
 
     #[test]

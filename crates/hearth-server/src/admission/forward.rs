@@ -48,6 +48,9 @@ const SHARD_EDITS: usize = 49_152;
 const LIVE_SHARD_EDITS: usize = 512;
 /// How long a shard counts as having live edits after the last one.
 const LIVE_SPELL: Duration = Duration::from_millis(500);
+/// The same two for a shard whose live edits come all the time.
+const HOT_SHARD_EDITS: usize = 128;
+const HOT_SPELL: Duration = Duration::from_millis(20);
 const NO_MAJORITY_DELAY_MS: u32 = 100;
 const BUSY_DELAY_MS: u32 = 1000;
 const DISK_FULL_DELAY_MS: u32 = 2000;
@@ -178,12 +181,13 @@ impl<'a> Forwarder<'a> {
     /// All the nodes' backlog for a shard stands in one queue, on nodes that may be far busier than
     /// this one. So each gate has only its share, and a late batch goes on counting against that.
     pub(super) fn backlog_rooms(&mut self, now: Instant) -> HashMap<ShardId, usize> {
-        let is_live = |sent: &Instant| now.saturating_duration_since(*sent) < LIVE_SPELL;
+        let age = |sent: &Instant| now.saturating_duration_since(*sent);
         let catalog = self.node.catalog();
         let sharers = self.id_step as usize * self.node.pressure.beats() as usize;
-        let most_edits = |shard| match self.live_shards.get(shard).is_some_and(is_live) {
-            true => LIVE_SHARD_EDITS,
-            false => SHARD_EDITS / catalog.nodes().len().max(1),
+        let most_edits = |shard| match self.live_shards.get(shard).map(age) {
+            Some(age) if age < HOT_SPELL => HOT_SHARD_EDITS,
+            Some(age) if age < LIVE_SPELL => LIVE_SHARD_EDITS,
+            _ => SHARD_EDITS / catalog.nodes().len().max(1),
         };
         let shards = catalog.placements().keys();
         let mut rooms: HashMap<_, _> = shards

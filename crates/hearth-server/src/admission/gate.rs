@@ -186,6 +186,7 @@ impl<'a> Gate<'a> {
         self.is_blocked = [false; 2];
         self.shipper.release(&mut self.courier);
         self.forwarder.review(&mut self.courier);
+        self.hurry();
         self.inbox.is_stuck.store(self.forwarder.is_stuck, Relaxed);
         if self.foundings.is_empty() {
             return;
@@ -196,6 +197,20 @@ impl<'a> Gate<'a> {
         let mut placed = placed.into_iter().peekable();
         while placed.peek().is_some() {
             self.check_and_forward(Tempo::Live, fill_round(ROUND.edits, &mut placed));
+        }
+    }
+
+    /// Moves to the live queue the retractions and moderation that a live edit may be waiting for.
+    fn hurry(&mut self) {
+        let senders = std::mem::take(&mut self.courier.kept_waiting);
+        if !senders.is_empty() {
+            let is_awaited = |it: &Ticket| it.class.is_urgent() && senders.contains(&it.sender.id);
+            for ticket in self.piles.expire(&is_awaited) {
+                assert!(
+                    self.live.push(ticket).is_none(),
+                    "only live runs are refused"
+                );
+            }
         }
     }
 
@@ -265,7 +280,9 @@ impl<'a> Gate<'a> {
             if is_spare {
                 self.admit(has_room, is_due, storm, now);
             }
-            let Some(key) = self.piles.next(has_room, is_spare.then_some(is_due), storm) else {
+            let is_open = is_spare || node.spare.allows_prompt();
+            let may_go = |key| is_open && has_room(key);
+            let Some(key) = self.piles.next(may_go, is_spare.then_some(is_due), storm) else {
                 self.is_blocked[Tempo::Backlog as usize] = self.has_backlog();
                 break;
             };

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
+use foldhash::HashSet;
 use hearth_core::wire::call::Proof;
 use hearth_core::wire::{Answered, Outcome, Submission};
 use hearth_core::{Answer, Did, GroupId, PublicKey, Retry, Wait};
@@ -236,6 +237,8 @@ pub(super) struct Courier {
     pub(super) held: Vec<Decided>,
     /// The saved texts whose senders want word of them.
     pub(super) debts: Vec<Debt>,
+    /// The senders that have had a live edit told to wait for another, since the gate's last review.
+    pub(super) kept_waiting: HashSet<u64>,
     /// How long backlog has lately waited for its turn, and when that was last seen.
     backlog_wait: (Duration, Instant),
     /// How long the last live run waited for its verdicts.
@@ -249,6 +252,7 @@ impl Courier {
             wakers: Vec::new(),
             held: Vec::new(),
             debts: Vec::new(),
+            kept_waiting: HashSet::default(),
             backlog_wait: (Duration::ZERO, Instant::now()),
             live_wait: Duration::ZERO,
         }
@@ -312,7 +316,12 @@ impl Courier {
                 retry.delay_ms = storm_wait.map_or(retry.delay_ms, put_off_ms);
             }
         }
-        if ticket.class.tempo() == Tempo::Live && matches!(outcome, Outcome::Answers(_)) {
+        if ticket.class.tempo() == Tempo::Live
+            && let Outcome::Answers(answers) = &mut outcome
+        {
+            if answers.iter_mut().any(|it| waiting(it).is_some()) {
+                self.kept_waiting.insert(ticket.sender.id);
+            }
             self.live_wait = ticket.arrived.elapsed();
             crate::metrics::LIVE_WAIT.observe(self.live_wait.as_secs_f64());
         }
