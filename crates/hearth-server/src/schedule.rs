@@ -175,12 +175,21 @@ impl Scheduler {
         done.map_err(|_| Undone::Stopping)
     }
 
-    fn rest(&self) -> Option<Duration> {
-        self.spare.as_ref()?.rest()
+    /// Notes that a piece is done, and says how long its thread is to pause.
+    fn rest_after(&self, class: Class) -> Option<Duration> {
+        let spare = self
+            .spare
+            .as_ref()
+            .filter(|_| SHARES[class as usize].rests)?;
+        if class == Class::PatientHandshake {
+            spare.note_arrival();
+            return spare.rest();
+        }
+        spare.rest().max(spare.wave_rest())
     }
 
     fn begin(&self) -> Option<(Class, Piece)> {
-        let is_resting = self.rest().is_some();
+        let is_resting = self.spare.as_ref().is_some_and(|it| it.rest().is_some());
         self.lines.lock().begin(is_resting)
     }
 
@@ -191,7 +200,7 @@ impl Scheduler {
             if let Some(work) = take(&piece) {
                 // Its asker hears of a panic, and the thread must still be given back.
                 catch_unwind(AssertUnwindSafe(work)).ok();
-                if let Some(rest) = self.rest().filter(|_| SHARES[class as usize].rests) {
+                if let Some(rest) = self.rest_after(class) {
                     hearth_client::count!("rests_for_live_edits");
                     std::thread::sleep(rest);
                 }

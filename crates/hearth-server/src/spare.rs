@@ -7,7 +7,9 @@
 //!
 //! A thin network or a slow disk leaves the cores idle. It shows only in live edits that are very late,
 //! and while they are, backlog keeps to its least share, and views and patient handshakes rest.
-//! `journal/classes.md` has the figures.
+//!
+//! Backlog and views also give way while a wave of servers is connecting, since a member who writes must wait
+//! for that server's connection. `journal/classes.md` and `journal/first-seconds.md` have the figures.
 
 use std::time::{Duration, Instant};
 
@@ -46,6 +48,13 @@ const REST_FROM: Duration = Duration::from_millis(15);
 const REST_PART: u32 = 16;
 const LONGEST_REST: Duration = Duration::from_millis(20);
 
+/// Servers return in a *wave* while each core greets more than this many a second for which nobody waits.
+const WAVE_ARRIVALS_S: f64 = 100.0;
+/// It begins once they are this far ahead of that pace, and they count as at most twice as far.
+const WAVE_LEAD: Duration = Duration::from_millis(100);
+/// The rest after a view during a wave.
+const WAVE_REST: Duration = Duration::from_millis(4);
+
 /// A node's account of that.
 pub(crate) struct Spare(Mutex<Ledger>);
 
@@ -63,6 +72,8 @@ struct Ledger {
     live: Option<Instant>,
     /// How late live edits have lately been, and when that was last seen.
     late: (Duration, Instant),
+    /// When the last arrival would have come, at the pace from which they are a wave.
+    arrived: Instant,
 }
 
 impl Default for Spare {
@@ -102,7 +113,20 @@ impl Spare {
         self.0.lock().note_lateness(late, Instant::now());
     }
 
-    /// How long to pause after a view or a patient handshake, if live edits are very late.
+    /// A client for which nobody waits has been greeted.
+    pub(crate) fn note_arrival(&self) {
+        self.0.lock().note_arrival(Instant::now());
+    }
+
+    /// How long to pause after a view, if a wave is arriving.
+    pub(crate) fn wave_rest(&self) -> Option<Duration> {
+        self.0
+            .lock()
+            .is_in_wave(Instant::now())
+            .then_some(WAVE_REST)
+    }
+
+    /// How long to pause after a view or a patient handshake, if live edits are late.
     pub(crate) fn rest(&self) -> Option<Duration> {
         let late = self.0.lock().lateness(Instant::now());
         (late > REST_FROM).then(|| (late / REST_PART).min(LONGEST_REST))
@@ -119,6 +143,7 @@ impl Ledger {
             reading: (now, used),
             live: None,
             late: (Duration::ZERO, now),
+            arrived: now,
         }
     }
 
@@ -133,7 +158,11 @@ impl Ledger {
                 span.div_duration_f64(MEMORY),
             );
             self.idle_cores += (idle_cores - self.idle_cores) * weight.min(1.0);
-            let earning_cores = if is_late { 0.0 } else { self.idle_cores };
+            let earning_cores = if is_late || self.is_in_wave(now) {
+                0.0
+            } else {
+                self.idle_cores
+            };
             let edits_s =
                 (earning_cores * 1e6 / self.price_us(now)).max(LEAST_EDITS_S * self.cores);
             let credit_edits = self.credit_edits + edits_s * span.as_secs_f64();
@@ -142,6 +171,15 @@ impl Ledger {
             self.prompt_edits = (self.prompt_edits + prompt_edits).min(SAVED_PROMPT_EDITS);
         }
         self.credit_edits > 0.0 || !is_late && self.live.is_none_or(|at| now - at > LULL)
+    }
+
+    fn note_arrival(&mut self, now: Instant) {
+        let gap = Duration::from_secs_f64(1.0 / WAVE_ARRIVALS_S / self.cores);
+        self.arrived = (self.arrived.max(now) + gap).min(now + 2 * WAVE_LEAD);
+    }
+
+    fn is_in_wave(&self, now: Instant) -> bool {
+        self.arrived > now + WAVE_LEAD
     }
 
     fn price_us(&self, now: Instant) -> f64 {
@@ -251,6 +289,20 @@ mod tests {
             (0.95..1.05).contains(&(edits / CORES / PROMPT_EDITS_S)),
             "{edits}"
         );
+    }
+
+    #[test]
+    fn a_wave_begins_and_ends_within_moments_and_a_trickle_is_none() {
+        for (gap_us, is_wave) in [(750, true), (3_000, false)] {
+            let mut now = Instant::now();
+            let mut ledger = Ledger::new(CORES, now, Duration::ZERO);
+            for count in 0..3_000 {
+                now += Duration::from_micros(gap_us);
+                ledger.note_arrival(now);
+                assert!(count < 100 || ledger.is_in_wave(now) == is_wave);
+            }
+            assert!(!ledger.is_in_wave(now + WAVE_LEAD));
+        }
     }
 
     #[test]
