@@ -442,7 +442,7 @@ fn a_lost_servers_idle_clients_return_over_a_second_and_one_who_writes_returns_a
     let away_ms = |seed, writes: bool| {
         let mut world = World::with(Host::new(), Config { seed, ..config() });
         world.client.connect();
-        world.run(6_000);
+        world.run(20_000);
         world.health[0] = Health::Dead;
         world.run(30);
         writes.then(|| world.post("ann", "hello"));
