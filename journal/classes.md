@@ -97,6 +97,6 @@ So it was worse. We think that the lanes' bug explains the first row, since view
 
 ## Next
 
-- A connection costs three round trips before its first edit. A greeting sent with the server's half of the TLS handshake would save one, for every writer on demand and after every failure.
-- Queued retractions wait for nothing, and 75,000 come in the first three seconds. That is when live edits wait longest to be applied.
+[The next page](first-seconds.md) found why newcomers got no view, paced the queued retractions, and [saved a round trip](early-greeting.md). This is left:
+
 - Echo live moderation into the live chain, as is done for a backlog.

@@ -30,8 +30,22 @@ worse, with four times as many requests for bodies, so we kept the third. With o
 
 A sixth of the workload on a sixth of the rate is no model of it: heartbeats and packets do not shrink.
 
+## Slow handshakes as the sign
+
+A node's links count as strained only while late bytes come. Once they fall silent it looks cut off, and it sends its clients away. So we let clients' TLS handshakes, which cross the same queue, prolong that state.
+Meanwhile the node kept its runs, let in no backlog, and greeted ten patient clients a second (`experiments/collapse/slow-handshakes-show-a-full-network.patch`, which also has other trials' switches).
+
+| One run each, on one machine | Saved while squeezed | Retries for `no_majority` a second, 10 to 20 s in | Slowest retraction |
+|---|---|---|---|
+| Without it: the whole file, on 13 cores, with the load tool's own cores full | Next to nothing | 2,000 to 15,500 | 92 s |
+| With it, and with [the other changes](first-seconds.md): 55 s and 90 readers, on 20 cores | Nothing after 2 s | 300 to 1,400 | 30.8 s |
+
+The two runs are not comparable, but neither had a majority, so we did not keep it. Clients still began 2,500 to 11,000 dials a second, and 300 of those ended in a move with all its edits sent again. Two thirds of
+all dials were hedges beside a slow dial. Clients wrote only 2.5 to 3 MB a second of the 7.5 that the three links carry, so handshakes that are given up, and TCP's own repeats, must be the rest. We did not confirm that.
+
 ## What we would try next
 
+- A client whose dial has been slow to reach its server should make no second dial, and should remember that across connections until it has had a verdict.
 - Retries that back off by delay settle where the queue is just long enough to hold them back, and that is too long for Raft. The demand must fall below the link whatever the delay. A node should **keep** a run
   that is sent a second time, until it has a majority, so that nothing is uploaded again and verdicts set the pace.
 - A first credit of a few edits, with the backlog's length as a number, would halve the first burst.
