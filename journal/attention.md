@@ -74,6 +74,16 @@ and a server that was away longer than a feed remembers witnessed nothing of the
 Only the last was built. It made three things needless: a new feed's reading of its last 4,096 entries, the sweep after a gap or a jump, and the polls that covered a jump.
 The stored view also has the group's bucket, so a restart no longer forgets that a group is busy. Catching up still does not count towards that, for the reason above.
 
+**A review found that unsigned summaries could still defeat the signed ones,** since the client kept what both had said in the same fields. The only test had a relay that left a number out. These three add one:
+
+| The relay's lie | What happened | Now |
+|---|---|---|
+| It names the member's retraction as one to witness. | The number counted as named, so it was dropped from the signed summary, and the mark passed it for good. | A number is remembered with its kind. |
+| It names an own entry beyond the head. | That was never fetched, so the mark stood still and no more signed summaries were asked for. | The mark waits only for entries up to itself. |
+| It claims a gap beyond the head. | The group had untold entries until a restart, even once the lies had ended. | A signed summary that reaches its head drops what polls have said of later entries. |
+
+The tests are in the client's `summaries.rs`, in virtual time. Each of the three failed before the fix.
+
 ## What it gained
 
 Each figure is one run of a release build, on eight or nine cores of a busy machine. The later build also has that day's changes to feeds and relays.

@@ -60,8 +60,8 @@ pub(super) struct Summaries {
     doubted_ms: u64,
     /// The call for it: its token, and the hash of its question.
     proving: Option<(u64, Hash)>,
-    /// The entries after `signed` that have been named, so that none is fetched twice.
-    named: BTreeSet<Seq>,
+    /// The entries after `signed` that have been named, and whether as the members' own, so that none is fetched twice.
+    named: BTreeSet<(Seq, bool)>,
     /// Which retractions are witnessed here: the share and the lot.
     draw: Option<(u32, u32)>,
     /// The head that the last one came with.
@@ -125,6 +125,20 @@ impl Summaries {
         (self.own).extend(std::mem::take(&mut self.calls).into_values().flatten());
         self.renew_terms();
         self.current_ms = now_ms;
+    }
+
+    /// Drops what only polls have said of the entries after `head`, which may not exist. Later polls say it again.
+    fn forget_after(&mut self, head: Seq) {
+        (self.after, self.skipped) = (self.after.min(head), self.skipped.min(head));
+        self.named.retain(|it| it.0 <= head);
+        self.own.retain(|it| *it <= head);
+        (self.calls.values_mut()).for_each(|seqs| seqs.retain(|it| *it <= head));
+    }
+
+    /// Whether none of the members' entries up to `signed` is still to be fetched.
+    fn has_fetched_signed(&self) -> bool {
+        let mut awaited = self.own.iter().chain(self.calls.values().flatten());
+        awaited.all(|it| *it > self.signed)
     }
 
     fn count(&mut self, counts: impl Iterator<Item = (ChannelNo, u32)>) {
@@ -314,14 +328,16 @@ impl Follower {
             false => Seq::MAX,
         };
         let (mut own, mut witness) = (summary.own, summary.witness);
-        for seqs in [&mut own, &mut witness] {
-            seqs.retain(|seq| (it.signed + 1..=until).contains(seq) && it.named.insert(*seq));
+        for (seqs, is_own) in [(&mut own, true), (&mut witness, false)] {
+            seqs.retain(|&seq| it.signed < seq && seq <= until && it.named.insert((seq, is_own)));
         }
         it.own.extend(own);
         if is_signed {
             it.signed = it.signed.max(summary.last.min(until));
+            it.skipped = it.skipped.min(until);
         }
-        while (it.named.first()).is_some_and(|&seq| seq <= it.signed || it.named.len() > NAMED) {
+        while (it.named.first()).is_some_and(|&(seq, _)| seq <= it.signed || it.named.len() > NAMED)
+        {
             it.named.pop_first();
         }
         let counts = summary.counts.iter().map(|it| (it.channel, it.posts));
@@ -387,8 +403,7 @@ impl Follower {
                 }
             }
         }
-        let is_fetched = |it: &&mut Box<Summaries>| it.own.is_empty() && it.calls.is_empty();
-        if let Some(it) = self.summaries.as_mut().filter(is_fetched) {
+        if let Some(it) = self.summaries.as_mut().filter(|it| it.has_fetched_signed()) {
             it.mark = it.signed;
         }
     }
@@ -421,6 +436,7 @@ impl Follower {
         // One that ends early is followed by the next at once.
         if summary.last >= summary.head.seq {
             it.proof_ms = session.now_ms + session.jitter(PROOF_MS);
+            it.forget_after(summary.last.max(self.view.seq));
             if summary.last < it.skipped {
                 self.pause(session, true);
             }

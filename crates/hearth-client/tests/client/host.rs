@@ -337,6 +337,21 @@ impl Host {
         self.pages(&ask).checkpoint
     }
 
+    /// Names the retractions of `members` as their own, and all others as to be witnessed.
+    pub(crate) fn summary(&self, after: Seq, members: &[Did]) -> wire::Summary {
+        let (group, epoch, seq) = (self.group, self.epoch, self.head());
+        let mut summary = wire::Summary::empty(wire::GroupHead { group, epoch, seq }, after);
+        for entry in self.ledger.entries.iter().filter(|it| it.seq > after) {
+            summary.last = entry.seq;
+            match (&entry.effect, members.contains(&entry.author)) {
+                (Effect::Retract { .. }, true) => summary.own.push(entry.seq),
+                (Effect::Retract { .. }, false) => summary.witness.push(entry.seq),
+                _ => {}
+            }
+        }
+        summary
+    }
+
     pub(crate) fn reply(&mut self, call: &Call) -> Reply {
         let (seq, stale) = (self.head(), false);
         match call {
@@ -351,6 +366,15 @@ impl Host {
                     evidence: Vec::new(),
                     precedents: Vec::new(),
                 }))
+            }
+            Call::GetSummary(ask) => {
+                let statement = call::SummaryFor {
+                    v: FORMAT_VERSION,
+                    asked: ask.hash(),
+                    summary: self.summary(ask.after, &ask.members),
+                };
+                let signed = Signed::new(&statement, &self.key);
+                Reply::GetSummary(Box::new(call::SignedSummary { seq, stale, signed }))
             }
             Call::KeepTexts(keep) => Reply::KeepTexts(Box::new(call::KeptTexts {
                 stale: false,

@@ -15,6 +15,7 @@ mod parts;
 mod random;
 mod replay;
 mod sockets;
+mod summaries;
 mod uplink;
 mod views;
 mod world;

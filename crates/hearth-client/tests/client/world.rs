@@ -48,6 +48,8 @@ struct Line {
     feed: Option<Feed>,
     /// The number of the last checkpoint sent.
     checkpoint: Seq,
+    /// Those whom the last terms of a poll named.
+    members: Vec<Did>,
 }
 
 /// One `#follow`, and what its compact frames have defined.
@@ -70,6 +72,8 @@ pub(crate) struct World {
     uplink_free_us: u64,
     /// Whether servers take `#piece`.
     pub(crate) pieces: bool,
+    /// Whether servers give summaries.
+    pub(crate) polls: bool,
     /// Whether servers send compact frames to those who ask.
     pub(crate) compact: bool,
     /// How many such frames have arrived.
@@ -130,6 +134,7 @@ impl World {
             uplink_bytes_s: None,
             uplink_free_us: 0,
             pieces: true,
+            polls: false,
             compact: true,
             compact_frames: 0,
             meddler: Box::new(|_| true),
@@ -346,6 +351,7 @@ impl World {
                         follow: None,
                         feed: None,
                         checkpoint: 0,
+                        members: Vec::new(),
                     };
                     self.lines.insert(socket, line);
                     self.dials += 1;
@@ -411,7 +417,7 @@ impl World {
                 revoked: Vec::new(),
                 node: self.is_balanced.then_some(line.server as _),
                 pieces: self.pieces,
-                polls: false,
+                polls: self.polls,
                 rules: Some(host.rules),
                 identity: None,
                 revocations: None,
@@ -470,6 +476,20 @@ impl World {
                         token,
                         epoch: host.epoch,
                         seq: host.head(),
+                    }));
+                }
+                ClientMessage::Poll(poll) => {
+                    let summaries = poll.summaries.into_iter().map(|wish| {
+                        if let Some(terms) = wish.terms {
+                            line.members = terms.members;
+                        }
+                        host.summary(wish.after, &line.members)
+                    });
+                    said.push(ServerMessage::Heads(Heads {
+                        token: poll.token,
+                        heads: Vec::new(),
+                        unconfirmed: Vec::from_iter(line.follow.as_ref().map(|it| it.group)),
+                        summaries: summaries.collect(),
                     }));
                 }
                 ClientMessage::Call(request) => said.push(ServerMessage::Reply(Response {

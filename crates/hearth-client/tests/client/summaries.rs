@@ -1,0 +1,82 @@
+//! Whatever a relay says in a poll's summary, the host's signed ones put right.
+
+use hearth_client::{Event, Following, Unattended};
+use hearth_core::wire::{ServerMessage, Summary};
+use hearth_core::{Action, Seq};
+
+use crate::host::device;
+use crate::world::World;
+
+/// Longer than the time between two signed summaries.
+const PATIENCE_MS: u64 = 150_000;
+const FAR_AHEAD: Seq = 100_000;
+
+/// Ann's client has set the group aside, and gets summaries to which `lie` has been done.
+fn lied_to(lie: fn(&mut Summary)) -> World {
+    let mut world = World::offline();
+    world.polls = true;
+    world.client.hold(device("ann"));
+    world.client.connect();
+    let following = Following {
+        unattended: Unattended::Busy,
+        ..Following::default()
+    };
+    world.client.follow(world.host.group, following);
+    world.until(|world| world.client.is_aside(world.host.group));
+    world.meddler = Box::new(move |message| {
+        if let ServerMessage::Heads(heads) = message {
+            heads.summaries.iter_mut().for_each(lie);
+        }
+        true
+    });
+    world
+}
+
+/// Ann retracts a post on another device.
+fn assert_hears_of_a_retraction(world: &mut World) {
+    let post = world.host.post("ann", 0, "to regret");
+    world.host.write("ann", Action::Retract { post });
+    let seq = world.host.head();
+    world.run(PATIENCE_MS);
+    let tells = |event: &Event| match event {
+        Event::Summary { entries, .. } => entries.iter().any(|it| it.entry.seq == seq),
+        _ => false,
+    };
+    assert_eq!(world.count(tells), 1);
+}
+
+/// The lies end after ten seconds.
+fn assert_recovers_from(lie: fn(&mut Summary)) {
+    let mut world = lied_to(lie);
+    world.run(10_000);
+    world.meddler = Box::new(|_| true);
+    (0..2).for_each(|_| assert_hears_of_a_retraction(&mut world));
+    assert!(!world.client.has_untold(world.host.group));
+    let (dials, sent) = (world.dials, world.sent.len());
+    world.run(30_000);
+    assert_eq!(world.dials, dials);
+    assert!(world.sent.len() - sent < 20, "{:?}", &world.sent[sent..]);
+}
+
+#[test]
+fn an_own_retraction_is_told_once_though_two_summaries_name_it() {
+    assert_recovers_from(|_| {});
+}
+
+#[test]
+fn an_own_retraction_is_told_though_a_relay_names_it_as_anothers() {
+    assert_hears_of_a_retraction(&mut lied_to(|it| it.witness.append(&mut it.own)));
+}
+
+#[test]
+fn a_relay_that_names_an_entry_beyond_the_head_stops_no_signed_summary() {
+    let lie = |it: &mut Summary| it.own = vec![FAR_AHEAD];
+    let mut world = lied_to(lie);
+    (0..2).for_each(|_| assert_hears_of_a_retraction(&mut world));
+    assert_recovers_from(lie);
+}
+
+#[test]
+fn a_relay_that_claims_a_gap_beyond_the_head_does_no_lasting_harm() {
+    assert_recovers_from(|it| (it.after, it.last) = (FAR_AHEAD, FAR_AHEAD));
+}
