@@ -51,3 +51,12 @@ The first option came along for nothing: `remove` spares every key from before a
 - If an order to replace a key reaches a restored cluster only after a `remove` there, that key stays spared until the next `replace-key`.
 
 The tests are in `e2e/proofs.rs`. Each has a true proof and one that is signed by the key on a disk.
+
+## What a review found
+
+- **The linked thief's key never expires.** A test removes his node, takes a backup, restores that, and bans an author. A proof by the key from before the removal still admits her post.
+  It is an expected failure, and the README had not listed it. Against that, a thief who stayed linked and pretended to erase his secrets kept the signing key before this design too.
+- **A restore could drop the keys that its backup makes needless,** which would leave him only older backups and recoveries. That was not built. A backup's serial does not show that it has those keys' edits, since a shard may have been given up, or an
+  earlier disaster may have taken them.
+- **By reading only:** no verdict waits for a share while a second holder answers, and a key of an earlier release has no holders to wait for. A node with under two shares that hears a holder, but cannot ask it, answers `busy` for as long as that lasts.
+  An upgraded host has no proof keys until its operator replaces the key, and nothing reminds them.

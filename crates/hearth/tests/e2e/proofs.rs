@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use hearth_core::{Attestation, EditId, Signed, SigningKey, cbor};
+use data_encoding::HEXLOWER;
+use hearth_core::{Attestation, EditId, Hash, SecretKey, Signed, SigningKey, cbor};
 use serde_json::Value;
 
 use crate::harness::{Cli, Dev, Fields, NODES, eventually};
@@ -46,22 +47,28 @@ impl Absent {
         }
     }
 
-    /// Bans the author and starts their server, and checks which posts are saved again.
     fn assert_returns(&self, dev: &mut Dev, expected: [bool; 2]) {
+        assert_eq!(self.returns(dev), expected);
+    }
+
+    /// Bans the author and starts their server, and says which posts are saved again.
+    fn returns(&self, dev: &mut Dev) -> [bool; 2] {
         dev.until_noticed("home-a");
         let ban = self.owner.queue(&["ban", &self.group, &self.did]);
         assert_eq!(self.owner.verdict(&ban)["status"], "saved");
         let before = self.posts.each_ref().map(|it| stored_seq(&self.author, it));
         dev.restart("home-b");
-        for ((post, before), is_saved) in self.posts.iter().zip(before).zip(expected) {
+        [0, 1].map(|place| {
+            let (post, before) = (&self.posts[place], before[place]);
             eventually("it has a new verdict", || {
                 let edit = self.author.edit(post);
                 edit["status"] != "pending" && edit["seq"] != before
             });
             let edit = self.author.edit(post);
-            assert_eq!(edit["status"] == "saved", is_saved, "{edit}");
+            let is_saved = edit["status"] == "saved";
             assert_eq!(edit["reason"] == "banned", !is_saved, "{edit}");
-        }
+            is_saved
+        })
     }
 }
 
@@ -169,4 +176,36 @@ fn a_restore_keeps_what_a_replacement_before_it_had_spared() {
         dev.lose_all_since_the_backup();
         absent.assert_returns(&mut dev, expected);
     }
+}
+
+/// A key that any node can make once it has linked to the first two, and so can a thief who runs one.
+fn key_in_memory(dev: &Dev) -> SigningKey {
+    let shares = ["node-1", "node-2"].map(|it| HEXLOWER.decode(share_of(dev, it).as_bytes()));
+    let [first, second] = shares.map(Result::unwrap);
+    let key = SecretKey::from_seed(&Hash::of(&[b"hearth.shares.1\0", &first, &second]).0);
+    let text = fs::read_to_string(dev.process("node-1").dir.join("credentials/signing.key"));
+    let file: toml::Table = text.unwrap().parse().unwrap();
+    let (host, warrant) = (
+        file["host"].clone(),
+        file["proof_keys"]["warrants"][0].clone(),
+    );
+    SigningKey::new(host.try_into().unwrap(), key, warrant.try_into().unwrap()).unwrap()
+}
+
+/// The backup is from after the removal, so it has every edit that the old key has truly proved.
+#[test]
+#[should_panic = "known issue"]
+fn a_thief_who_has_linked_forges_no_proof_once_his_node_is_removed() {
+    let mut dev = Dev::start();
+    let authority = format!("--authority={}/authority", dev.dir().display());
+    join_by(&mut dev, &authority);
+    let stolen = key_in_memory(&dev);
+    dev.order("node-1", &["remove", "4", &authority]);
+    assert!(key_of(&dev, "node-1").warrant().serial > stolen.warrant().serial);
+    let absent = Absent::new(&mut dev, |_| {});
+    sign_proof_again(&absent.author, &absent.posts[1], &stolen);
+    dev.lose_all_since_the_backup();
+    let [proved, forged] = absent.returns(&mut dev);
+    assert!(proved);
+    assert!(!forged, "known issue");
 }
