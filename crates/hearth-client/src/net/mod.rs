@@ -2,6 +2,7 @@
 
 mod address;
 mod buffered;
+mod ciphers;
 mod connection;
 mod network;
 pub(crate) mod peer;
@@ -11,6 +12,7 @@ mod vetting;
 use rustix::time::{ClockId, clock_gettime};
 
 pub use self::address::Address;
+pub use self::ciphers::tls_provider;
 pub use self::connection::Connection;
 pub use self::network::{Dial, Network, Stream, Tcp, Watched, WebSocket};
 pub use self::race::{addresses_of, first_to_answer};

@@ -16,7 +16,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
-use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, crypto::aws_lc_rs};
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore};
 use tokio_websockets::{ClientBuilder, Limits, WebSocketStream};
 
 use super::buffered::Buffered;
@@ -295,7 +295,7 @@ async fn shake_hands<S: Stream>(
 }
 
 fn connector(roots: RootCertStore) -> TlsConnector {
-    let config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+    let config = ClientConfig::builder_with_provider(super::tls_provider().into())
         .with_safe_default_protocol_versions()
         .expect("the default provider has the default versions")
         .with_root_certificates(roots)

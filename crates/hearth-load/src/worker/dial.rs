@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::BoxFuture;
-use hearth_client::{Address, Config, Connection, Dial, Network, Stream, Tcp};
-use rustls::crypto::aws_lc_rs;
+use hearth_client::{Address, Config, Connection, Dial, Network, Stream, Tcp, tls_provider};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
@@ -106,7 +105,7 @@ impl Servers {
             Some(pem) => CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?,
             None => rustls_native_certs::load_native_certs().certs,
         });
-        let config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        let config = ClientConfig::builder_with_provider(tls_provider().into())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots);
         Ok(Some(config.with_no_client_auth().into()))

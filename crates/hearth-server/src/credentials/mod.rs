@@ -31,7 +31,7 @@ use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
 use hearth_core::Hash;
 use hearth_replica::NodeId;
 use rustls::client::WantsClientCert;
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
@@ -158,7 +158,7 @@ pub(crate) fn new_admin_token() -> String {
 }
 
 pub(crate) fn provider() -> Arc<CryptoProvider> {
-    Arc::new(aws_lc_rs::default_provider())
+    Arc::new(hearth_client::tls_provider())
 }
 
 fn roots_of(authority: &str) -> Result<Arc<RootCertStore>> {
