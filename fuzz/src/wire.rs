@@ -1,7 +1,7 @@
 //! What clients and servers send each other. The quick codecs must also agree with `serde`.
 
 use hearth_client::{Client, Config, Following, Output, Start, View};
-use hearth_core::log::compact::{CompactFrame, Legend, Packed, Told};
+use hearth_core::log::compact::{CompactFrame, Legend, Packed, ROWS, Told};
 use hearth_core::rules::{Terms, admit};
 use hearth_core::wire::call::GetPages;
 use hearth_core::wire::*;
@@ -182,8 +182,8 @@ pub const FRAMES: Target = Target {
         let (whole, mut common) = (SAMPLE.frame(), SAMPLE.frame());
         common.sections.truncate(1);
         let packed = [
-            Packed::new(&whole, None, None, true),
-            Packed::new(&common, None, Some(&[]), true),
+            Packed::new(&whole, None, None, true, ROWS),
+            Packed::new(&common, None, Some(&[]), true, ROWS),
         ];
         let message = |it: Option<Packed>| it.expect("it packs").message(&mut Told::default());
         packed.map(|it| message(it).to_vec()).into()

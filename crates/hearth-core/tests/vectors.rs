@@ -67,14 +67,21 @@ fn compact_frames(group: GroupId, log: &[Outgoing], body: &[u8], host: &SecretKe
     let (mut authors, mut steady) = (AuthorTable::default(), Told::default());
     let mut pack = |frame: &Frame| {
         let entries = frame.entries(&frame.header.unverified().unwrap(), None);
-        Packed::new(frame, authors.cast(&entries.unwrap()).as_ref(), None, true).unwrap()
+        Packed::new(
+            frame,
+            authors.cast(&entries.unwrap()).as_ref(),
+            None,
+            true,
+            None,
+        )
+        .unwrap()
     };
     let [first, second, mut common] = [&log[..3], &log[3..], &log].map(seal);
     common.sections.truncate(1);
     let packed = [
         pack(&first),
         pack(&second),
-        Packed::new(&common, None, Some(&[]), true).unwrap(),
+        Packed::new(&common, None, Some(&[]), true, None).unwrap(),
     ];
     let row = |reader: &str, frame: &Frame, message: &[u8]| json!({"reader": reader, "message": hex(message), "frame": hex(&cbor::encode(frame))});
     json!([

@@ -6,7 +6,7 @@ mod traffic;
 use std::hint::black_box;
 
 use hearth_client::{Client, Config, Following, Output, Start};
-use hearth_core::log::compact::{AuthorTable, CompactFrame, Legend, Packed, Told};
+use hearth_core::log::compact::{AuthorTable, CompactFrame, Legend, Packed, ROWS, Told};
 use hearth_core::wire::ServerMessage;
 use hearth_core::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -114,7 +114,7 @@ fn compact(frames: &[Frame]) -> Vec<Vec<u8>> {
     let (mut authors, mut told) = (AuthorTable::default(), Told::default());
     let message = |frame: &Frame| {
         let entries = frame.entries(&frame.header.unverified().ok()?, None).ok()?;
-        let packed = Packed::new(frame, authors.cast(&entries).as_ref(), None, true)?;
+        let packed = Packed::new(frame, authors.cast(&entries).as_ref(), None, true, ROWS)?;
         Some(packed.message(&mut told).into())
     };
     frames

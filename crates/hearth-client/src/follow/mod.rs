@@ -17,7 +17,7 @@ mod skim;
 mod summary;
 
 use hearth_core::backoff::Backoff;
-use hearth_core::log::compact::Legend;
+use hearth_core::log::compact::{Legend, ROWS};
 use hearth_core::log::frame::follows;
 use hearth_core::wire::call::{Body, BodyRef, GetBodies};
 use hearth_core::wire::{
@@ -409,6 +409,7 @@ impl Follower {
                 channels: self.view.channels.clone(),
                 bodies: self.options.bodies,
                 compact: self.options.compact,
+                rows: ROWS.filter(|_| self.options.compact),
                 pass: self.pass(session),
             };
             session.send(ClientMessage::Follow(follow));

@@ -102,6 +102,7 @@ fn pack(message: &ServerMessage, feed: &Feed) -> Option<Vec<u8>> {
         cast.as_ref(),
         follow.channels.as_deref(),
         follow.bodies,
+        follow.rows,
     )?;
     Some(packed.message(told).into())
 }

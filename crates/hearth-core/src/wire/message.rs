@@ -241,6 +241,9 @@ pub struct Follow {
     /// Whether the reader takes [compact frames](crate::log::compact) as well as plain ones.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub compact: bool,
+    /// The last kind of row that it knows in those; 5, if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rows: Option<u8>,
     /// Needed for a private group.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pass: Option<Box<Pass>>,

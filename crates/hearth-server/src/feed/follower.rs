@@ -97,7 +97,7 @@ impl Follower {
             seat,
             caller,
             pass: order.pass.filter(|pass| Passes::is_plausible(pass)),
-            filter: Filter::new(order.channels, order.bodies, order.compact),
+            filter: Filter::new(order.channels, order.bodies, order.compact).with_rows(order.rows),
             told: Told::default(),
             cursor: order.after,
             checked: 0,

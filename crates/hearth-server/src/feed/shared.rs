@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use hearth_core::log::compact::{Cast, Packed, Told};
+use hearth_core::log::compact::{Cast, Packed, ROWS, Told};
 use hearth_core::log::frame::follows;
 use hearth_core::wire::{Problem, ServerMessage};
 use hearth_core::{ChannelNo, Frame, Section, Seq};
@@ -27,6 +27,8 @@ pub(crate) struct Filter {
     pub(super) bodies: bool,
     /// Whether compact frames are.
     compact: bool,
+    /// The last kind of row that is known, if that is this version's own.
+    rows: Option<u8>,
 }
 
 impl Filter {
@@ -41,7 +43,14 @@ impl Filter {
             channels,
             bodies,
             compact,
+            rows: None,
         }
+    }
+
+    /// The same, for a reader that knows the kinds of row up to this one.
+    pub(crate) fn with_rows(self, rows: Option<u8>) -> Self {
+        let rows = ROWS.filter(|_| rows >= ROWS);
+        Self { rows, ..self }
     }
 
     /// The same channels, and bodies only if those are `allowed`.
@@ -51,6 +60,7 @@ impl Filter {
             bodies: self.bodies && allowed,
             // A compact frame without bodies does not tell a light reader whose it should ask for.
             compact: self.compact && (allowed || !self.bodies),
+            rows: self.rows,
         }
     }
 
@@ -68,7 +78,15 @@ impl Filter {
             header: frame.header.clone(),
             sections: sections.collect(),
         };
-        let pack = || Packed::new(&frame, cast, self.channels.as_deref(), self.bodies);
+        let pack = || {
+            Packed::new(
+                &frame,
+                cast,
+                self.channels.as_deref(),
+                self.bodies,
+                self.rows,
+            )
+        };
         match self.compact.then(pack).flatten() {
             Some(packed) => Encoded::Compact(packed),
             None => Encoded::Plain(ServerMessage::Frame(frame).encode().into()),

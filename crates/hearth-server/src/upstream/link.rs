@@ -258,6 +258,7 @@ impl Link {
             channels: None,
             bodies: true,
             compact: false,
+            rows: None,
             pass: Some(self.operator.clone().into()),
         }))?;
         waiting.groups.insert(group, sender);

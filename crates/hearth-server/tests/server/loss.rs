@@ -49,6 +49,7 @@ pub(crate) async fn header_after(
         channels: None,
         bodies: false,
         compact: false,
+        rows: None,
         pass: None,
     };
     client.send(ClientMessage::Follow(follow)).await;

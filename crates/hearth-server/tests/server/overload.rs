@@ -30,6 +30,7 @@ async fn crowd_of_readers(cluster: &Cluster, node: usize, group: Group) -> Vec<C
             channels: Some(Vec::new()),
             bodies: false,
             compact: false,
+            rows: None,
             pass: None,
         };
         reader.send(ClientMessage::Follow(follow)).await;

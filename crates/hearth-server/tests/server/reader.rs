@@ -116,6 +116,7 @@ pub(crate) fn after(group: Group, after: Seq) -> Follow {
         channels: None,
         bodies: true,
         compact: false,
+        rows: None,
         pass: None,
     }
 }

@@ -61,6 +61,7 @@ fn overheard(server: &str, group: &str, after: u64) -> Vec<u8> {
         channels: None,
         bodies: true,
         compact: false,
+        rows: None,
         pass: None,
     });
     let listen = async {

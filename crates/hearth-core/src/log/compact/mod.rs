@@ -29,6 +29,8 @@ type Slot = u16;
 
 /// The slots in a table. It bounds what a reader holds for a group to about a megabyte.
 pub const SLOTS: usize = 1 << 14;
+/// The last kind of row that this version reads, as a `#follow` gives it.
+pub const ROWS: Option<u8> = Some(rows::RETRACT_UNSEEN);
 /// The most entries in a compact frame.
 const MOST_ENTRIES: usize = 4096;
 /// The first byte of the message. Every other message begins with a CBOR map.

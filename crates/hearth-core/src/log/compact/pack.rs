@@ -8,6 +8,10 @@ use super::{AuthorTable, Cast, CompactFrame, MARK, tag_of};
 use crate::log::frame::follows;
 use crate::{ChannelNo, Frame, Seq, Warrant};
 
+/// How far into its memory a message begins. TLS copies it for each reader, to a few bytes past the start
+/// of a page, and some AMD processors copy many times slower to just past the source's place in a page.
+const LEAD_BYTES: usize = 128;
+
 /// A compact frame with all its definitions. Each reader is sent a prefix of it.
 #[derive(Clone)]
 pub struct Packed {
@@ -35,7 +39,7 @@ pub struct Told {
 impl Packed {
     /// Packs a frame that has just the sections of `channels` (of all, if `None`). `cast` is that of
     /// the whole frame; without it, or with only some channels, all its authors are defined in it.
-    /// `bodies` says whether its readers want those.
+    /// `bodies` says whether its readers want those, and `rows` is the last kind of row that they know.
     ///
     /// A frame that a reader would not rebuild byte for byte, such as one with a field that this
     /// version does not know, gives `None` and must be sent plain.
@@ -44,6 +48,7 @@ impl Packed {
         cast: Option<&Cast>,
         channels: Option<&[ChannelNo]>,
         bodies: bool,
+        rows: Option<u8>,
     ) -> Option<Self> {
         let header = frame.header.unverified().ok()?;
         let entries = frame.entries(&header, channels).ok()?;
@@ -54,13 +59,13 @@ impl Packed {
         let cast = shared.or(own.as_ref().and_then(Option::as_ref));
         let mut roles = cast.iter().flat_map(|cast| &cast.roles);
 
-        let (mut writer, mut slots) = (RowWriter::new(header.first), Vec::new());
+        let (mut writer, mut slots) = (RowWriter::new(header.first, rows.unwrap_or(0)), Vec::new());
         let (mut definitions, mut latest, mut lacking) = (Vec::new(), None, 0u32);
         for incoming in &entries {
             let (entry, mut is_new_author) = (&incoming.entry, false);
             if rows::has_slot(entry) {
                 let &(slot, used) = roles.next()?;
-                is_new_author = latest.replace(slot) != Some(slot);
+                is_new_author = writer.uses_slot(entry) && latest.replace(slot) != Some(slot);
                 slots.extend(is_new_author.then_some(slot.to_be_bytes()));
                 // A reader that keeps no table must still be able to ask for the body.
                 let lacks = bodies && entry.content().is_some() && incoming.body.is_none();
@@ -103,7 +108,7 @@ impl Packed {
             .rebuild_with(header.group, frame.header.by, author_in, &mut buffer)
             .ok()?;
         (rebuilt.frame.header == frame.header).then(|| Self {
-            bytes: Bytes::copy_from_slice(&out.0),
+            bytes: Bytes::from([&[0; LEAD_BYTES], &out.0[..]].concat()).slice(LEAD_BYTES..),
             least,
             used: definitions[new..].iter().map(|(used, ..)| *used).collect(),
             follows: shared.and_then(|cast| cast.follows),

@@ -15,6 +15,8 @@ const REACT: u8 = 3;
 const RETRACT: u8 = 4;
 /// Not an entry: the numbers of some that are left out.
 const SKIP: u8 = 5;
+/// A retraction of a post that is not in the log. Readers must ask for this kind.
+pub(super) const RETRACT_UNSEEN: u8 = 6;
 // The other bits are flags. These two are for every kind that has an author.
 const NEW_AUTHOR: u8 = 0x08;
 const NEW_TIME: u8 = 0x10;
@@ -33,11 +35,12 @@ fn kind_of(entry: &Entry) -> u8 {
         Effect::Revise(_) => REVISE,
         Effect::React(_) => REACT,
         Effect::Retract { at: Some(_), .. } => RETRACT,
+        Effect::Retract { at: None, .. } => RETRACT_UNSEEN,
         _ => VERBATIM,
     }
 }
 
-/// Whether the entry's row names its author by slot. Rare kinds are sent as they are signed.
+/// Whether the entry's author gets a slot. Rare kinds are sent as they are signed.
 pub(super) fn has_slot(entry: &Entry) -> bool {
     kind_of(entry) != VERBATIM
 }
@@ -152,19 +155,30 @@ impl<'a> Input<'a> {
 pub(super) struct RowWriter<'a> {
     pub(super) rows: Output,
     before: Before<'a>,
+    /// The last kind that its readers know.
+    last_kind: u8,
 }
 
 impl<'a> RowWriter<'a> {
-    pub(super) fn new(first: Seq) -> Self {
+    pub(super) fn new(first: Seq, last_kind: u8) -> Self {
         let mut writer = Self::default();
-        writer.before.seq = first;
+        (writer.before.seq, writer.last_kind) = (first, last_kind.max(SKIP));
         writer
+    }
+
+    /// Whether the entry's row would name its author by slot.
+    pub(super) fn uses_slot(&self, entry: &Entry) -> bool {
+        (POST..=self.last_kind).contains(&kind_of(entry))
     }
 
     /// Adds an entry whose number is higher than those before.
     pub(super) fn push(&mut self, incoming: &'a Incoming, is_new_author: bool) {
         let Incoming { entry, bytes, body } = incoming;
-        let (out, before, kind) = (&mut self.rows, &mut self.before, kind_of(entry));
+        let kind = match self.uses_slot(entry) {
+            true => kind_of(entry),
+            false => VERBATIM,
+        };
+        let (out, before) = (&mut self.rows, &mut self.before);
         if entry.seq > before.seq {
             out.raw(&[SKIP]).number(entry.seq - before.seq);
         }
@@ -187,6 +201,10 @@ impl<'a> RowWriter<'a> {
         }
         out.id(&entry.id, before.created_us());
         let created_us = *before.created_us.insert(entry.id.created_us());
+        if let Effect::Retract { post, at: None } = &entry.effect {
+            out.id(post, created_us).0[start] |= flags;
+            return;
+        }
         let (Effect::Post(Posted { at, .. })
         | Effect::Revise(Revised { at, .. })
         | Effect::React(Reacted { at, .. })
@@ -260,6 +278,23 @@ pub(super) fn read<'a>(
         }
         let id = input.id(before.created_us())?;
         let created_us = *before.created_us.insert(id.created_us());
+        let (time_ms, author) = (before.time_ms, author?);
+        let mut push = |effect, body| {
+            let entry = Entry {
+                seq,
+                time_ms,
+                id,
+                author: *author,
+                effect,
+            };
+            let bytes = &[];
+            entries.push(Incoming { entry, bytes, body });
+        };
+        if kind == RETRACT_UNSEEN {
+            let post = input.id(created_us)?;
+            push(Effect::Retract { post, at: None }, None);
+            continue;
+        }
         let channel = input.number()?;
         let mut index = before.next_index(channel);
         if kind != POST || !has(IS_NEXT) {
@@ -318,15 +353,7 @@ pub(super) fn read<'a>(
             }
             _ => return None,
         };
-        let entry = Entry {
-            seq,
-            time_ms: before.time_ms,
-            id,
-            author: *author?,
-            effect,
-        };
-        let bytes = &[];
-        entries.push(Incoming { entry, bytes, body });
+        push(effect, body);
     }
     (input.0.is_empty() && authors.next().is_none()).then_some(entries)
 }

@@ -125,7 +125,7 @@ impl Log {
         };
         let frame = seal(&Vec::from_iter(authors.map(react)), &host());
         let cast = self.table.cast(&entries_of(&frame, None));
-        Packed::new(&frame, cast.as_ref(), None, true).unwrap()
+        Packed::new(&frame, cast.as_ref(), None, true, ROWS).unwrap()
     }
 }
 
@@ -215,7 +215,8 @@ fn every_reader_rebuilds_the_plain_frame_whenever_it_joins_and_whatever_it_misse
                     _ => Some(&cast),
                 };
                 let frame = part_of(&whole, channels, bodies);
-                let packed = Packed::new(&frame, cast, channels, bodies).unwrap();
+                let rows = ROWS.filter(|_| seed % 2 == 0);
+                let packed = Packed::new(&frame, cast, channels, bodies, rows).unwrap();
                 let message = packed.message(&mut reader.0);
                 let plain = taken(entries_of(&frame, channels));
                 let rebuilt = read(&message, &mut reader.1, channels);
@@ -246,7 +247,7 @@ fn a_damaged_frame_is_refused_or_says_the_same_and_never_grows_tenfold() {
         let channels = (round % 2 == 0).then_some(&[0, 1][..]);
         let (whole, _) = log.frame(&[0, 0, 1, 2, 1, 3].map(did), &host());
         let frame = part_of(&whole, channels, true);
-        let packed = Packed::new(&frame, None, channels, true).unwrap();
+        let packed = Packed::new(&frame, None, channels, true, ROWS).unwrap();
         let sound = packed.message(&mut Told::default());
         for _ in 0..200 {
             let (mut message, place) = (sound.to_vec(), rng.random_range(0..sound.len()));
@@ -269,9 +270,32 @@ fn a_damaged_frame_is_refused_or_says_the_same_and_never_grows_tenfold() {
 }
 
 #[test]
+fn the_retraction_of_an_unseen_post_has_a_short_row_only_for_a_reader_that_knows_it() {
+    let mut log = Log::new(1);
+    let (mut entry, _) = log.entry(did(0));
+    let (post, at) = (log.id(), None);
+    entry.effect = Effect::Retract { post, at };
+    let (signed, frame) = (cbor::encode(&entry), seal(&[(entry, None)], &host()));
+    let is_verbatim = |rows| {
+        let packed = Packed::new(&frame, None, None, true, rows).unwrap();
+        let message = packed.message(&mut Told::default());
+        message.windows(signed.len()).any(|it| it == signed)
+    };
+    let verbatim = [None, Some(0), Some(5), ROWS, Some(255)].map(is_verbatim);
+    assert_eq!(verbatim, [true, true, true, false, false]);
+}
+
+#[test]
 fn a_server_cannot_leave_out_a_channel_that_is_followed() {
     let (whole, _) = Log::new(1).frame(&[did(0); 30], &host());
-    let packed = Packed::new(&part_of(&whole, Some(&[0]), true), None, Some(&[0]), true).unwrap();
+    let packed = Packed::new(
+        &part_of(&whole, Some(&[0]), true),
+        None,
+        Some(&[0]),
+        true,
+        ROWS,
+    )
+    .unwrap();
     let message = packed.message(&mut Told::default());
     let is_taken = |channels| read(&message, &mut Legend::default(), channels).is_some();
     assert_eq!(
@@ -323,7 +347,7 @@ fn what_would_not_be_rebuilt_exactly_is_not_packed() {
         };
         let frame = Frame::seal(GROUP, 1, [outgoing], &host()).unwrap();
         assert_eq!(entries_of(&frame, None).len(), 1);
-        Packed::new(&frame, None, None, true).is_some()
+        Packed::new(&frame, None, None, true, ROWS).is_some()
     };
     let mut bytes = cbor::encode(&entry);
     assert!(is_packed(&bytes));

@@ -2,7 +2,7 @@
 
 use futures_util::{SinkExt, StreamExt};
 use hearth_client::{Config, Event, Following, Start};
-use hearth_core::log::compact::{AuthorTable, Packed, Told};
+use hearth_core::log::compact::{AuthorTable, Packed, ROWS, Told};
 use hearth_core::log::entry::Posted;
 use hearth_core::log::frame::Outgoing;
 use hearth_core::wire::{Call, ClientMessage, Head, Hello, ServerMessage};
@@ -74,7 +74,14 @@ fn compact(missed: usize) -> Vec<Vec<u8>> {
     let (mut table, mut told) = (AuthorTable::default(), Told::default());
     let packed = Vec::from_iter((0..FRAMES).map(frame).map(|frame| {
         let entries = frame.entries(&frame.header.unverified().unwrap(), None);
-        Packed::new(&frame, table.cast(&entries.unwrap()).as_ref(), None, true).unwrap()
+        Packed::new(
+            &frame,
+            table.cast(&entries.unwrap()).as_ref(),
+            None,
+            true,
+            ROWS,
+        )
+        .unwrap()
     }));
     Vec::from_iter(
         packed[missed..]
