@@ -54,7 +54,7 @@ impl Staffing {
                 cores.saturating_sub(readers + 1).max(cores * 2 / 3),
             ),
             readers,
-            crowd: workers(crowd, LEAST_CROWD_PER_WORKER, cores / 2),
+            crowd: workers(crowd, LEAST_CROWD_PER_WORKER, cores * 2 / 3),
             visitors: workers(
                 visitors_at_once(workload),
                 LEAST_READERS_PER_WORKER,
