@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::node::{Message, Node};
 
 /// The copies of backlog entries that one server or relay is asked to send each second.
-const COPIES_PER_SECOND: f64 = 20e6;
+const COPIES_PER_SECOND: f64 = 15e6;
 /// The most backlog entries that one of a crowd is asked to take each second: about 20 Mbit.
 const ENTRIES_PER_SECOND: f64 = 10e3;
 /// A group with fewer readers than this on any one server or relay is not paced.
@@ -32,9 +32,9 @@ const NEWS_PERIOD: Duration = Duration::from_millis(50);
 const NEWS_LASTS: Duration = Duration::from_secs(3);
 /// Another node counts as draining a group for this long after it last said so.
 const DRAINING_LASTS: Duration = Duration::from_millis(500);
-/// How long the pace takes to rise from nothing, and the part of it that it starts at.
-const RISE: Duration = Duration::from_secs(10);
-const FIRST_PART: f64 = 0.1;
+/// How long the pace takes to rise from nothing, slowly at first, and the part of it that it starts at.
+const RISE: Duration = Duration::from_secs(8);
+const FIRST_PART: f64 = 0.05;
 /// It starts anew once no node has been offered backlog for this long.
 const LULL: Duration = Duration::from_secs(5);
 /// How far ahead of its pace a group may get.
@@ -91,7 +91,7 @@ impl Pace {
     fn cost(&self, edits: usize, now: Instant) -> Duration {
         let limits = self.limits.values().map(|(limit, _)| *limit);
         let age = self.spell.map_or(Duration::ZERO, |(since, _)| now - since);
-        let part = (FIRST_PART + age.div_duration_f64(RISE)).min(1.0);
+        let part = (FIRST_PART + age.div_duration_f64(RISE).powi(2)).min(1.0);
         let all = limits.fold(ENTRIES_PER_SECOND, f64::min) * part;
         let others = (self.others.values()).filter(|(_, at)| now - *at < DRAINING_LASTS);
         let (nodes, taken) = others.fold((1.0, 0.0), |sum, it| (sum.0 + 1.0, sum.1 + it.0));
@@ -274,8 +274,8 @@ mod tests {
         let (pacer, start) = (Pacer::default(), Instant::now());
         pacer.hear(NODE, &[(HOT, 10e3)], start);
         let seconds = [0, 1, 2, 5, 9, 10, 20];
-        let rates = seconds.map(|it| passed(&pacer, HOT, start + it * SECOND, false) / 1000);
-        assert_eq!(rates, [1, 2, 3, 6, 10, 10, 1]);
+        let rates = seconds.map(|it| passed(&pacer, HOT, start + it * SECOND, false) / 500);
+        assert_eq!(rates, [1, 1, 3, 10, 20, 20, 1]);
     }
 
     #[test]
@@ -305,7 +305,7 @@ mod tests {
             )
         };
         let limits = [(49, 100), (50, 100), (5000, 100), (5000, 25)].map(limit);
-        assert_eq!(limits, [None, Some(10e3), Some(4e3), Some(1e3)]);
+        assert_eq!(limits, [None, Some(10e3), Some(3e3), Some(750.0)]);
     }
 
     #[test]

@@ -32,6 +32,9 @@ const REPORT_LASTS: Duration = Duration::from_secs(3);
 /// of the readers whose turns may come before its own.
 const LATE: Duration = Duration::from_millis(25);
 const TURN: Duration = Duration::from_micros(5);
+/// A late reader counts in proportion to how late it is, and in full from this much on. So jitter, which
+/// less backlog would not cure, counts for little, and a queue that grows soon counts in full.
+const VERY_LATE: Duration = Duration::from_millis(75);
 /// A reader who is late this often in a row may only have a slow line, and counts for a quarter.
 const SLOW_AFTER: u8 = 3;
 /// No more than this of a reader's lag is put down to its distance.
@@ -46,7 +49,7 @@ const LEAST_ROOM: u8 = 10;
 const REGAINED: f32 = 30.0;
 /// Each review takes away the share of the room by which the late readers pass the first of these,
 /// but no more than the second.
-const LATE_SHARE: (f32, f32) = (0.02, 0.15);
+const LATE_SHARE: (f32, f32) = (0.01, 0.15);
 /// A server's readers have their full say if the largest crowd is at most this many times as many.
 const FULL_SAY: u64 = 4;
 
@@ -54,7 +57,7 @@ const FULL_SAY: u64 = 4;
 pub(super) fn frame_for(readers: usize) -> Duration {
     match readers {
         ..=FEW_READERS => Duration::ZERO,
-        _ => Duration::from_micros((160.0 * (readers as f64).sqrt()) as u64)
+        _ => Duration::from_micros((62.0 * (readers as f64).powf(2.0 / 3.0)) as u64)
             .clamp(SHORTEST_FRAME, LONGEST_FRAME),
     }
 }
@@ -66,8 +69,8 @@ pub(super) fn frame_for(readers: usize) -> Duration {
 pub(super) fn round_for(busy: Duration) -> Duration {
     /// The round at which they are busy for half of the time.
     const HALF_BUSY_S: f64 = 0.003;
-    /// They leave the rest for newcomers, probes and missing bodies.
-    const MOST_BUSY: f64 = 0.75;
+    /// They leave at least the rest for newcomers, probes and missing bodies, whose threads are their equals.
+    const MOST_BUSY: f64 = 0.9;
     let busy = busy.as_secs_f64();
     let round = busy / 2.0 + (busy * busy / 4.0 + HALF_BUSY_S * busy).sqrt();
     Duration::from_secs_f64(round.max(busy / MOST_BUSY))
@@ -75,12 +78,12 @@ pub(super) fn round_for(busy: Duration) -> Duration {
 
 /// The readers that a crowd's frames are paced for, when it has this much room.
 ///
-/// Backlog gives way first. If readers are still late, frames get up to five times as long, which
-/// spares both them and their server most of the sends and signatures.
+/// Backlog gives way first. If readers are still late, frames get up to twice as long, which
+/// spares both them and their server half of the sends and signatures.
 pub(super) fn weight_of(readers: u32, room: u8) -> usize {
     const SHORT_FRAMES_ROOM: f64 = 60.0;
-    let stretch = (SHORT_FRAMES_ROOM / f64::from(room)).clamp(1.0, 5.0);
-    (f64::from(readers) * stretch * stretch) as usize
+    let stretch = (SHORT_FRAMES_ROOM / f64::from(room)).clamp(1.0, 2.0);
+    (f64::from(readers) * stretch.powf(1.5)) as usize
 }
 
 /// How long something may wait that this many readers would otherwise each ask for.
@@ -124,17 +127,14 @@ impl Progress {
         }
         (self.usual, self.heard) = (self.usual.min(*lag.end()), Some(now));
         crate::metrics::READER_LAG.observe(lag.start().as_secs_f64());
-        let is_late = *lag.start() > self.usual + LATE + TURN * readers as u32;
-        self.late = if is_late {
-            self.late.saturating_add(1)
-        } else {
-            0
+        let allowed = self.usual + LATE + TURN * readers as u32;
+        let excess = lag.start().saturating_sub(allowed).min(VERY_LATE);
+        self.late = match excess.is_zero() {
+            true => 0,
+            false => self.late.saturating_add(1),
         };
-        Some(match self.late {
-            0 => 0.0,
-            1..SLOW_AFTER => 1.0,
-            _ => 0.25,
-        })
+        let say = if self.late < SLOW_AFTER { 1.0 } else { 0.25 };
+        Some(say * excess.div_duration_f32(VERY_LATE))
     }
 }
 
@@ -223,7 +223,7 @@ mod tests {
     #[test]
     fn a_few_readers_wait_for_nothing_and_a_crowd_for_a_few_milliseconds() {
         let frames_ms = [8, 9, 2500, 15_000].map(|readers| frame_for(readers).as_millis());
-        assert_eq!(frames_ms, [0, 2, 8, 19]);
+        assert_eq!(frames_ms, [0, 2, 11, 37]);
         assert_eq!(frame_for(weight_of(1_000_000, LEAST_ROOM)), 200 * MS);
         assert_eq!(
             [1, 1_000_000].map(body_wait_for),
@@ -232,15 +232,15 @@ mod tests {
     }
 
     #[test]
-    fn the_walkers_rest_for_at_least_a_quarter_of_each_round() {
+    fn the_walkers_rest_for_at_least_a_tenth_of_each_round() {
         let rounds_ms = [0, 1, 5, 31, 301].map(|busy| round_for(busy * MS).as_millis());
-        assert_eq!(rounds_ms, [0, 2, 7, 41, 401]);
+        assert_eq!(rounds_ms, [0, 2, 7, 34, 334]);
     }
 
     #[test]
     fn a_crowd_that_stays_late_gets_longer_frames() {
         let frame_ms = |room| frame_for(weight_of(2500, room)).as_millis();
-        assert_eq!([100, 60, 30, LEAST_ROOM].map(frame_ms), [8, 8, 16, 40]);
+        assert_eq!([100, 60, 40, LEAST_ROOM].map(frame_ms), [11, 11, 17, 22]);
     }
 
     /// The room after a second in which `late` probes in a hundred count this much.
@@ -258,7 +258,7 @@ mod tests {
         let (mut room, mut now) = (Room::default(), Instant::now());
         let mut after = |late, weight| after_a_second(&mut room, &mut now, late, weight);
         assert!(after(0, 0.0) == 100 && after(2, 1.0) == 100 && after(10, 0.25) == 100);
-        assert!((40..70).contains(&after(6, 1.0)));
+        assert!((40..70).contains(&after(5, 1.0)));
         assert_eq!([after(99, 1.0), after(99, 0.25)], [LEAST_ROOM; 2]);
         assert_eq!([0; 4].map(|late| after(late, 0.0))[3], 100);
     }
@@ -286,8 +286,11 @@ mod tests {
         // A quiet moment says nothing of the round trip.
         assert_eq!([says(0, 5000, 0), says(300, 304, 1)], [Some(0.0); 2]);
         assert_eq!([says(900, 904, 1), says(320, 324, 2)], [None, Some(0.0)]);
-        let late = [3, 4, 5].map(|at| says(340, 344, at));
+        let late = [3, 4, 5].map(|at| says(440, 444, at));
         assert_eq!(late, [1.0, 1.0, 0.25].map(Some));
+        // One that is only just late counts for little.
+        assert_eq!(says(300, 304, 6), Some(0.0));
+        assert!(says(333, 337, 7).is_some_and(|it| (0.09..0.11).contains(&it)));
     }
 
     #[test]
