@@ -251,7 +251,7 @@ mod tests {
     /// A pacer that has reached the full pace of 6,000 edits a second, and the time.
     fn at_full_pace() -> (Pacer, Instant) {
         let (pacer, mut now) = (Pacer::default(), Instant::now());
-        for _ in 0..RISE.as_secs() {
+        for _ in 0..=RISE.as_secs() {
             pacer.take(HOT, 0, now);
             now += SECOND;
             pacer.hear(NODE, &[(HOT, 6000.0)], now);

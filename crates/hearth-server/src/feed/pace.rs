@@ -35,8 +35,9 @@ const TURN: Duration = Duration::from_micros(5);
 /// A late reader counts in proportion to how late it is, and in full from this much on. So jitter, which
 /// less backlog would not cure, counts for little, and a queue that grows soon counts in full.
 const VERY_LATE: Duration = Duration::from_millis(75);
-/// A reader who is late this often in a row may only have a slow line, and counts for a quarter.
+/// A reader who is late this often in a row may only have a slow line, and counts for this much at most.
 const SLOW_AFTER: u8 = 3;
+const SLOW_SAY: f32 = 0.2;
 /// No more than this of a reader's lag is put down to its distance.
 const FARTHEST: Duration = Duration::from_millis(400);
 /// A reader is heard at most this often, so that one cannot outvote a crowd.
@@ -133,7 +134,7 @@ impl Progress {
             true => 0,
             false => self.late.saturating_add(1),
         };
-        let say = if self.late < SLOW_AFTER { 1.0 } else { 0.25 };
+        let say = if self.late < SLOW_AFTER { 1.0 } else { SLOW_SAY };
         Some(say * excess.div_duration_f32(VERY_LATE))
     }
 }
@@ -257,9 +258,9 @@ mod tests {
     fn backlog_gives_way_as_readers_become_late_and_hardly_to_a_few_slow_lines() {
         let (mut room, mut now) = (Room::default(), Instant::now());
         let mut after = |late, weight| after_a_second(&mut room, &mut now, late, weight);
-        assert!(after(0, 0.0) == 100 && after(2, 1.0) == 100 && after(10, 0.25) == 100);
+        assert!(after(0, 0.0) == 100 && after(2, 1.0) == 100 && after(10, SLOW_SAY) == 100);
         assert!((40..70).contains(&after(5, 1.0)));
-        assert_eq!([after(99, 1.0), after(99, 0.25)], [LEAST_ROOM; 2]);
+        assert_eq!([after(99, 1.0), after(99, SLOW_SAY)], [LEAST_ROOM; 2]);
         assert_eq!([0; 4].map(|late| after(late, 0.0))[3], 100);
     }
 
@@ -287,10 +288,10 @@ mod tests {
         assert_eq!([says(0, 5000, 0), says(300, 304, 1)], [Some(0.0); 2]);
         assert_eq!([says(900, 904, 1), says(320, 324, 2)], [None, Some(0.0)]);
         let late = [3, 4, 5].map(|at| says(440, 444, at));
-        assert_eq!(late, [1.0, 1.0, 0.25].map(Some));
+        assert_eq!(late, [1.0, 1.0, SLOW_SAY].map(Some));
         // One that is only just late counts for little.
         assert_eq!(says(300, 304, 6), Some(0.0));
-        assert!(says(333, 337, 7).is_some_and(|it| (0.09..0.11).contains(&it)));
+        assert!(says(337, 341, 7).is_some_and(|it| (0.09..0.11).contains(&it)));
     }
 
     #[test]
