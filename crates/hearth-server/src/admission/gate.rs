@@ -18,6 +18,7 @@ use super::forward::Forwarder;
 use super::founding::Foundings;
 use super::inbox::Inbox;
 use super::lobby::Lobby;
+use super::pace;
 use super::piles::{Key, Piles};
 use super::queue::Queue;
 use super::shipping::{Shipped, Shipper};
@@ -296,8 +297,8 @@ impl<'a> Gate<'a> {
                 runs += 1;
                 size += ticket.size;
                 if ticket.can_wait() {
-                    ticket.paced = true;
-                    ahead.extend(pacer.take(ticket.group, ticket.size.edits, now));
+                    ticket.paced = pace::weight_of(ticket.size.edits, &ticket.submission.bodies);
+                    ahead.extend(pacer.take(ticket.group, ticket.paced, now));
                 }
                 round.extend(self.place(ticket, &catalog));
             }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hearth_core::GroupId;
-use hearth_core::wire::Audience;
+use hearth_core::wire::{AttachedBody, Audience};
 use hearth_replica::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,15 @@ const FIRST_PART: f64 = 0.05;
 const LULL: Duration = Duration::from_secs(5);
 /// How far ahead of its pace a group may get.
 const BURST: Duration = Duration::from_millis(20);
+
+/// What a run counts for. The pace is in edits of the usual size, so long texts count for more.
+pub(super) fn weight_of(edits: usize, bodies: &[AttachedBody]) -> usize {
+    /// What an entry takes in a compact frame without its body, and on average with it.
+    const ROW_BYTES: usize = 35;
+    const USUAL_BYTES: usize = 140;
+    let body_bytes: usize = bodies.iter().map(|it| it.bytes.len()).sum();
+    edits.max((edits * ROW_BYTES + body_bytes) / USUAL_BYTES)
+}
 
 /// Crowded groups, each with the backlog edits a second that its readers can be sent.
 #[derive(Serialize, Deserialize)]
@@ -306,6 +315,15 @@ mod tests {
         };
         let limits = [(49, 100), (50, 100), (5000, 100), (5000, 25)].map(limit);
         assert_eq!(limits, [None, Some(10e3), Some(3e3), Some(750.0)]);
+    }
+
+    #[test]
+    fn long_texts_count_by_their_bytes() {
+        let weight = |size_bytes| {
+            let bytes = vec![0; size_bytes].into();
+            weight_of(10, &vec![AttachedBody { edit: 0, bytes, uncached: false }; 10])
+        };
+        assert_eq!([0, 100, 4165].map(weight), [10, 10, 300]);
     }
 
     #[test]

@@ -178,7 +178,7 @@ impl Submitter {
                 bytes: size_of::<Ticket>() + submission.run.len() + body_bytes + extra_bytes,
             },
             arrived,
-            paced: false,
+            paced: 0,
             is_aside: false,
             is_extra: false,
             epoch,

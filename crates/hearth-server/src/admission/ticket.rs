@@ -162,8 +162,8 @@ pub(super) struct Ticket {
     pub(super) short: bool,
     pub(super) size: Size,
     pub(super) arrived: Instant,
-    /// Whether it has used up some of its group's pace.
-    pub(super) paced: bool,
+    /// What it has taken of its group's pace.
+    pub(super) paced: usize,
     /// Whether it counts among its sender's edits that are set aside.
     pub(super) is_aside: bool,
     /// Whether it was let in beyond its class's budget.
@@ -216,7 +216,7 @@ impl Ticket {
             short: false,
             size: Size { edits, bytes: 0 },
             arrived: Instant::now(),
-            paced: false,
+            paced: 0,
             is_aside: false,
             is_extra: false,
             epoch: None,
@@ -330,9 +330,9 @@ impl Courier {
             Outcome::Answers(answers) => answers.iter().filter(is_saved).count(),
             _ => 0,
         };
-        if ticket.paced && saved < ticket.size.edits {
-            self.pacer
-                .refund(ticket.group, ticket.size.edits - saved, Instant::now());
+        if ticket.paced > 0 && saved < ticket.size.edits {
+            let unused = ticket.paced - ticket.paced * saved / ticket.size.edits;
+            self.pacer.refund(ticket.group, unused, Instant::now());
         }
         let (class, token) = (ticket.class, ticket.submission.token);
         let mut mailbox = ticket.sender.mailbox.lock();
