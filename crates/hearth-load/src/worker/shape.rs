@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, DuplexStream, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, Sleep};
@@ -66,20 +66,10 @@ pub(super) fn delay_on(
     keeper: &Handle,
     socket: TcpStream,
     one_way: Duration,
-) -> io::Result<DuplexStream> {
+) -> io::Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>> {
     let _on_keeper = keeper.enter();
     let socket = TcpStream::from_std(socket.into_std()?)?;
-    let (near, far) = tokio::io::duplex(CHUNK_BYTES);
-    let (incoming, mut outgoing) = tokio::io::split(shape(socket, one_way, None));
-    let (mut from_client, mut to_client) = tokio::io::split(far);
-    let mut incoming = BufReader::with_capacity(32 << 10, incoming);
-    tokio::spawn(async move {
-        tokio::select! {
-            _ = tokio::io::copy_buf(&mut incoming, &mut to_client) => {}
-            _ = tokio::io::copy(&mut from_client, &mut outgoing) => {}
-        }
-    });
-    Ok(near)
+    Ok(shape(socket, one_way, None))
 }
 
 /// Takes bytes from its source as they come, and hands each on when it is due.
