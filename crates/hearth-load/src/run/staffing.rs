@@ -46,7 +46,8 @@ impl Staffing {
         };
         // Few of any kind are busy all the time, so together they may outnumber the cores.
         let (readers, crowd) = count_readers(workload);
-        let readers = workers(readers, LEAST_READERS_PER_WORKER, cores - cores / 4);
+        // One that needs less than its fair share of a core is not kept waiting, and timed readers must not be.
+        let readers = workers(readers, LEAST_READERS_PER_WORKER, cores + cores / 4);
         Self {
             homes: workers(
                 workload.population.personal_servers as usize,

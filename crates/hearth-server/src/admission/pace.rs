@@ -321,7 +321,17 @@ mod tests {
     fn long_texts_count_by_their_bytes() {
         let weight = |size_bytes| {
             let bytes = vec![0; size_bytes].into();
-            weight_of(10, &vec![AttachedBody { edit: 0, bytes, uncached: false }; 10])
+            weight_of(
+                10,
+                &vec![
+                    AttachedBody {
+                        edit: 0,
+                        bytes,
+                        uncached: false
+                    };
+                    10
+                ],
+            )
         };
         assert_eq!([0, 100, 4165].map(weight), [10, 10, 300]);
     }

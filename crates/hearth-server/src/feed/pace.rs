@@ -134,7 +134,11 @@ impl Progress {
             true => 0,
             false => self.late.saturating_add(1),
         };
-        let say = if self.late < SLOW_AFTER { 1.0 } else { SLOW_SAY };
+        let say = if self.late < SLOW_AFTER {
+            1.0
+        } else {
+            SLOW_SAY
+        };
         Some(say * excess.div_duration_f32(VERY_LATE))
     }
 }
