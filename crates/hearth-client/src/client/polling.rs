@@ -17,6 +17,16 @@ impl Client {
         self.with_follower(group, |it, session| it.attend(session.now_ms));
     }
 
+    /// Says that a member is about to write to such a group. One that is set aside stays so, unless its
+    /// channels have changed. Wait until it [is summarised](Self::is_summarised), as you would until another is fresh.
+    pub fn prepare_write(&mut self, group: GroupId) {
+        self.with_follower(group, |it, session| match it.keeps_channels_aside() {
+            true if it.is_summarised(session.now_ms) => {}
+            true => session.poll_soon(),
+            false => it.attend(session.now_ms),
+        });
+    }
+
     /// Says whether the caller needs every entry of such a group, though nobody may be looking.
     pub fn require(&mut self, group: GroupId, is_required: bool) {
         self.with_follower(group, |it, session| it.require(session.now_ms, is_required));
@@ -25,6 +35,12 @@ impl Client {
     /// Whether a group is [set aside](Event::SetAside).
     pub fn is_aside(&self, group: GroupId) -> bool {
         self.followers.get(&group).is_some_and(|it| it.is_aside())
+    }
+
+    /// Whether such a group's summaries are as recent as a fresh view would be. Its channels are then known,
+    /// so it need not be opened for a write.
+    pub fn is_summarised(&self, group: GroupId) -> bool {
+        (self.followers.get(&group)).is_some_and(|it| it.is_summarised(self.session.now_ms))
     }
 
     /// Whether a group has skipped entries, and the host has yet to say which of them concern the members here.
@@ -66,8 +82,18 @@ impl Client {
         );
         if !summaries.is_empty() || self.followers.values().any(|it| it.is_polled(session)) {
             let token = session.token();
-            (self.followers.values_mut()).for_each(|it| it.polled(token, now_ms));
-            session.send(ClientMessage::Poll(Poll { token, summaries }));
+            let (mut awake, mut any_rests) = (Vec::new(), false);
+            for (group, follower) in &mut self.followers {
+                let rests = follower.polled(token, now_ms);
+                any_rests |= rests == Some(true);
+                awake.extend((rests == Some(false)).then_some(*group));
+            }
+            let awake = any_rests.then_some(awake);
+            session.send(ClientMessage::Poll(Poll {
+                token,
+                summaries,
+                awake,
+            }));
         }
     }
 
@@ -84,7 +110,7 @@ impl Client {
         }
         for summary in answer.summaries {
             self.with_follower(summary.head.group, |it, session| {
-                it.summary(session, summary)
+                it.summary(session, answer.token, summary)
             });
         }
         for group in Vec::from_iter(self.followers.keys().copied()) {

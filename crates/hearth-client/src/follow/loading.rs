@@ -28,6 +28,8 @@ const BEHIND_MS: u64 = 250;
 /// How often held pages are checked against a checkpoint, at most, and how many each time.
 const CHECK_MS: u64 = 30_000;
 const CHECK_PAGES: usize = 8;
+/// The same for a group that nobody is looking at.
+const UNATTENDED_CHECK_MS: u64 = 3_600_000;
 
 /// What the call that is out is for.
 enum Purpose {
@@ -143,7 +145,9 @@ impl Follower {
         // A reply that is on its way may still be from the checkpoint before this one.
         let previous = std::mem::replace(&mut self.loading.checkpoint, seq);
         self.view.pages.raise_floor(previous.min(seq));
-        let due = self.loading.check_ms.map(|at_ms| at_ms <= session.now_ms);
+        let is_absent = self.attention.is_absent(session.now_ms);
+        let more_ms = u64::from(is_absent) * (UNATTENDED_CHECK_MS - CHECK_MS);
+        let due = (self.loading.check_ms).map(|at_ms| at_ms + more_ms <= session.now_ms);
         if due != Some(false) {
             self.loading.check_due = due.is_some();
             self.loading.check_ms = Some(session.now_ms + session.jitter(CHECK_MS));

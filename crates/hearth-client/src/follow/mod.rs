@@ -189,8 +189,9 @@ impl Follower {
         (self.paused_ms, self.setbacks) = (0, 0);
     }
 
-    /// The caller wants something that a group which is set aside cannot give.
+    /// The caller wants something that a group which is set aside, or rests, cannot give at once.
     pub(crate) fn wake(&mut self, now_ms: u64) {
+        self.end_rest();
         if self.is_aside() {
             self.attend(now_ms);
         }

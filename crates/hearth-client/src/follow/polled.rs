@@ -18,11 +18,14 @@ pub(super) struct Polled {
     open: Option<(u64, u64, Seq)>,
     /// The head that the server last listed.
     listed: Option<GroupHead>,
+    /// Whether a poll has said that frames may wait for the next.
+    pub(super) is_resting: bool,
 }
 
 impl Follower {
     pub(crate) fn attend(&mut self, now_ms: u64) {
         self.attention.look(now_ms);
+        self.end_rest();
         self.freshness.probe_ms = self.freshness.probe_ms.min(now_ms + PROBE_MS);
     }
 
@@ -31,6 +34,15 @@ impl Follower {
         self.attention.is_required = is_required;
         if was_absent && !self.attention.is_absent(now_ms) {
             self.attend(now_ms);
+        } else if is_required {
+            self.end_rest();
+        }
+    }
+
+    /// A probe has the server send frames as they come again.
+    pub(super) fn end_rest(&mut self) {
+        if std::mem::take(&mut self.polled.is_resting) {
+            self.freshness.probe_ms = 0;
         }
     }
 
@@ -49,8 +61,15 @@ impl Follower {
         }
     }
 
-    pub(crate) fn polled(&mut self, token: u64, now_ms: u64) {
+    /// A poll is sent. Says whether the group is followed, and then whether it rests.
+    pub(crate) fn polled(&mut self, token: u64, now_ms: u64) -> Option<bool> {
+        (self.summaries.iter_mut()).for_each(|it| it.polled = (token, now_ms));
+        self.polled.is_resting = self.subscribed
+            && self.attention.is_absent(now_ms)
+            && !self.attention.is_required
+            && self.view.core().is_some_and(|it| it.seal.is_none());
         self.polled.open = self.subscribed.then_some((token, now_ms, self.view.seq));
+        self.subscribed.then_some(self.polled.is_resting)
     }
 
     /// The answer to any earlier poll says nothing of this group.

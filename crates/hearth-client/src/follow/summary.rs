@@ -68,6 +68,10 @@ pub(super) struct Summaries {
     head: Seq,
     /// When one last reached the head before it.
     current_ms: u64,
+    /// The last poll's token, and when it was sent.
+    pub(super) polled: (u64, u64),
+    /// Until when they are as recent as a fresh view.
+    fresh_until_ms: u64,
     /// Whether the server has the terms.
     pub(super) has_terms: bool,
     counts: BTreeMap<ChannelNo, u32>,
@@ -91,6 +95,8 @@ impl Summaries {
             named: BTreeSet::new(),
             draw: None,
             head: 0,
+            polled: (0, 0),
+            fresh_until_ms: 0,
             current_ms: now_ms,
             has_terms: false,
             counts: BTreeMap::new(),
@@ -162,6 +168,17 @@ impl Follower {
         self.summaries.as_ref().is_some_and(|it| it.is_aside)
     }
 
+    /// Whether the group is set aside, and no summary has said that its channels differ from the view's.
+    pub(crate) fn keeps_channels_aside(&self) -> bool {
+        self.is_aside() && self.view.rationing.channels <= self.view.seq
+    }
+
+    pub(crate) fn is_summarised(&self, now_ms: u64) -> bool {
+        let is_whole =
+            self.keeps_channels_aside() && self.loading.is_settled() && !self.has_untold();
+        is_whole && (self.summaries.as_ref()).is_some_and(|it| now_ms < it.fresh_until_ms)
+    }
+
     /// Whether entries have been skipped, of which a signed summary has yet to tell.
     pub(crate) fn has_untold(&self) -> bool {
         (self.summaries.as_ref()).is_some_and(|it| it.mark < it.skipped)
@@ -202,6 +219,10 @@ impl Follower {
         self.view.rationing = Rationing {
             level_bytes,
             is_busy,
+            channels: self
+                .summaries
+                .as_ref()
+                .map_or(0, |_| self.view.rationing.channels),
             is_aside: self.summaries.as_ref().is_some_and(|it| {
                 it.is_aside || self.view.rationing.is_aside && !self.loading.is_settled()
             }),
@@ -246,6 +267,7 @@ impl Follower {
         let it = self.summaries.get_or_insert_with(new);
         (it.is_aside, it.after) = (true, self.view.seq);
         (it.has_terms, it.current_ms) = (false, session.now_ms);
+        it.fresh_until_ms = self.freshness.fresh_until_ms;
         self.unsubscribe(session);
         self.freshness.revoke();
         self.keep_only_counts();
@@ -289,7 +311,7 @@ impl Follower {
     }
 
     /// Takes the summary that a poll has brought.
-    pub(crate) fn summary(&mut self, session: &mut Session, summary: wire::Summary) {
+    pub(crate) fn summary(&mut self, session: &mut Session, token: u64, summary: wire::Summary) {
         match self.in_epoch(session, summary.head.epoch) {
             Ok(true) => {}
             Ok(false) => return,
@@ -306,6 +328,9 @@ impl Follower {
         }
         if summary.last >= std::mem::replace(&mut it.head, summary.head.seq) {
             (it.current_ms, self.unavailable, self.setbacks) = (session.now_ms, false, 0);
+        }
+        if token == it.polled.0 && summary.last >= summary.head.seq {
+            it.fresh_until_ms = it.polled.1 + limits::FRESH_MS;
         }
         let gap = summary.after.saturating_sub(it.after);
         if gap > 0 {
@@ -347,6 +372,8 @@ impl Follower {
                 .note_skipped(summary.last.saturating_sub(it.after));
         }
         it.after = it.after.max(summary.last);
+        let channels = &mut self.view.rationing.channels;
+        *channels = summary.channels.unwrap_or(0).max(*channels);
         let hints = Hints {
             last: if it.is_aside && it.signed >= it.skipped {
                 it.after

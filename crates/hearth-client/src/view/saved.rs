@@ -19,6 +19,9 @@ pub(crate) struct Rationing {
     pub(crate) is_aside: bool,
     /// The entry after which signed summaries must go on, if any are needed.
     pub(crate) mark: Option<Seq>,
+    /// The last entry that a summary has said to have changed the channels.
+    #[serde(default)]
+    pub(crate) channels: Seq,
 }
 
 #[derive(Serialize, Deserialize)]

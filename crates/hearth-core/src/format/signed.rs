@@ -1,5 +1,6 @@
 //! An object under the host's signature, which any relay or peer can pass on.
 
+use std::cell::RefCell;
 use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -40,6 +41,31 @@ impl<T> Signed<T> {
     }
 }
 
+thread_local! {
+    /// Good signatures, each in a slot that its message decides. It has no slots unless checks are shared.
+    static GOOD: RefCell<Vec<Option<(PublicKey, Hash, Signature)>>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Has this thread remember the host's good signatures, in 8 MiB. That is for a thread that runs thousands of
+/// clients, where each would check the same bytes: a third of its time, by `journal/resting.md`.
+pub fn share_checks() {
+    GOOD.with_borrow_mut(|good| good.resize(1 << 16, None));
+}
+
+fn holds(claim: Claim) -> bool {
+    GOOD.with_borrow_mut(|good| {
+        let ([a, b, ..], whole) = (claim.message.0, Some((claim.key, claim.message, claim.sig)));
+        match good.get_mut(usize::from(u16::from_le_bytes([a, b]))) {
+            Some(slot) if *slot == whole || claim.holds() => {
+                *slot = whole;
+                true
+            }
+            Some(_) => false,
+            None => claim.holds(),
+        }
+    })
+}
+
 impl<T: Signable> Signed<T> {
     /// Encodes and signs `value`.
     pub fn new(value: &T, signer: &impl Signer) -> Self {
@@ -69,13 +95,8 @@ impl<T: Signable> Signed<T> {
         self.by.map_or(Ok(()), |warrant| warrant.verify(host))?;
         let key = self.by.map_or(host, |warrant| warrant.key);
         let message = Hash::of(&[T::LABEL, &self.bytes]);
-        if !(Claim {
-            key,
-            message,
-            sig: self.sig,
-        })
-        .holds()
-        {
+        let sig = self.sig;
+        if !holds(Claim { key, message, sig }) {
             return Err(Invalid::Mismatch("the host's signature"));
         }
         Ok(())

@@ -13,6 +13,10 @@ pub struct Poll {
     /// The groups to summarise. The server forgets the terms of any other.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub summaries: Vec<Summarise>,
+    /// If present, any followed group that is not in it *rests*: its frames come only with the answers to
+    /// polls, until it is probed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awake: Option<Vec<GroupId>>,
 }
 
 /// Asks what has happened in a group after an entry.
@@ -96,6 +100,9 @@ pub struct Summary {
     /// Whether the group's profile, owner or seal has changed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reshaped: bool,
+    /// The last entry that made, renamed or closed a channel.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub channels: Option<Seq>,
 }
 
 /// How many posts a channel has.
@@ -123,6 +130,7 @@ impl Summary {
             reshown: Vec::new(),
             closing: None,
             reshaped: false,
+            channels: None,
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use hearth_client::View;
 use hearth_core::page::PAGE_ROWS;
-use hearth_core::wire::call::{GetLog, GetVerdicts, Verdicts};
+use hearth_core::wire::call::{GetLog, GetPosts, GetVerdicts, Verdicts};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{
     Cid, EditId, Effect, Entry, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict,
@@ -40,7 +40,7 @@ impl Home {
                  address, or name its group with --group"
             ))
         })?;
-        self.check_owner(member, group, uri).await?;
+        self.check_owner(member, group, uri, None).await?;
         Ok(group)
     }
 
@@ -72,7 +72,7 @@ impl Home {
             }
         }
         match found {
-            Some(group) => match self.check_owner(member, group, uri).await {
+            Some(group) => match self.check_owner(member, group, uri, None).await {
                 Err(Error::NotFound(_)) => Ok(Poll::Ready(None)),
                 checked => checked.map(|()| Poll::Ready(found)),
             },
@@ -96,11 +96,14 @@ impl Home {
         others.retain(|group| *group != named);
         let all = [&[named], &others[..]].concat();
         let mut found = self.known_group(member, &all, uri).await?;
-        let mut is_absent = false;
+        let (mut is_absent, mut seq) = (false, None);
         if found.is_none() {
             let asked = async {
                 match self.verdict_on(member, named, uri.post).await {
-                    Ok(reply) if !reply.verdicts.is_empty() => return Some(named),
+                    Ok(reply) if !reply.verdicts.is_empty() => {
+                        seq = saved_at(&reply);
+                        return Some(named);
+                    }
                     Ok(reply) => is_absent = !reply.stale,
                     Err(problem) => is_absent = problem.error == ProblemCode::NotFound,
                 }
@@ -116,7 +119,10 @@ impl Home {
                 "the group {named} has no post {uri}; check the address and the group"
             ))),
             None => Ok(false),
-            Some(_) => self.check_owner(member, named, uri).await.map(|()| true),
+            Some(_) => self
+                .check_owner(member, named, uri, seq)
+                .await
+                .map(|()| true),
         }
     }
 
@@ -127,6 +133,7 @@ impl Home {
         member: &Member,
         group: GroupId,
         uri: PostUri,
+        seq: Option<Seq>,
     ) -> Result<(), Error> {
         let shown = |view: &View| {
             let at = place_in(view, uri.post)?;
@@ -147,7 +154,16 @@ impl Home {
                 group,
                 confirmed: false,
             };
-            let entry = timeout(CHECK_PATIENCE, self.entry_of(visit, uri.post)).await;
+            let entry = async {
+                match seq {
+                    Some(seq) => self
+                        .entry_at(visit, seq)
+                        .await
+                        .filter(|it| it.id == uri.post),
+                    None => self.entry_of(visit, uri.post).await,
+                }
+            };
+            let entry = timeout(CHECK_PATIENCE, entry).await;
             owner = entry.unwrap_or_default().map(|it| it.author);
         }
         match owner.filter(|owner| *owner != uri.owner) {
@@ -211,6 +227,33 @@ impl Home {
         let mark = view.page(PageKey::marks(at))?.mark(at);
         let revised = mark.and_then(|mark| mark.revision.as_ref()?.history.last());
         Some((wrapper.current(mark).0, *revised.unwrap_or(&wrapper.seq)))
+    }
+
+    /// A post's current version as the host confirms it, which needs no view.
+    pub(crate) async fn ask_for_version(
+        &self,
+        member: &Member,
+        group: GroupId,
+        post: EditId,
+    ) -> Option<EditId> {
+        let visit = Visit {
+            member,
+            group,
+            confirmed: false,
+        };
+        let at = self.locate(visit, post).await?;
+        let request = GetPosts {
+            group,
+            channel: at.channel,
+            before: Some(at.index + 1),
+            limit: Some(1),
+        };
+        let found = self
+            .call(&member.device, request)
+            .await
+            .ok()
+            .filter(|it| !it.stale)?;
+        Some(found.posts.iter().find(|it| it.uri.post == post)?.version)
     }
 
     /// Where a post is: by the view, or else by asking.

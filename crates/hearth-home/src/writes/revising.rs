@@ -8,6 +8,7 @@ use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::{BodyRef, GetParts, Part};
 use hearth_core::{Action, Cid, EditId, GroupId, PostUri};
 use rusqlite::Connection;
+use tokio::time::timeout;
 
 use super::REFRESH_PATIENCE;
 use super::texts::{Composed, Matter};
@@ -108,6 +109,11 @@ impl Home {
         };
         if let Some(pending) = versions.iter().rfind(is_last) {
             return pending.id();
+        }
+        let is_aside = self.link.lock().client().is_aside(group);
+        let asked = timeout(REFRESH_PATIENCE, self.ask_for_version(member, group, post));
+        if is_aside && let Ok(Some(version)) = asked.await {
+            return version;
         }
         let shown = match self.visit(member, group, REFRESH_PATIENCE).await {
             Ok(visit) => self.version_of(visit, post).await,

@@ -63,7 +63,7 @@ impl Home {
     /// Waits for a stale view while the host may be in reach, since a name in it may have passed to
     /// another channel. After one wait in vain, a member's posts go on as if there were no host.
     async fn let_view_catch_up(&self, group: GroupId) {
-        self.link.lock().client().attend(group);
+        self.link.lock().client().prepare_write(group);
         let is_settled = |link: &mut Link| {
             let is_hopeless = link.followed(group).is_none_or(|it| {
                 let refused = it.problem.as_ref().map(|problem| problem.error);
@@ -72,6 +72,7 @@ impl Home {
             let is_settled = is_hopeless
                 || link.has_failed_to_connect()
                 || link.client().status(group).is_none_or(|it| it.fresh)
+                || link.client().is_summarised(group)
                 || link.client().view(group).and_then(View::core).is_none();
             is_settled.then_some(())
         };

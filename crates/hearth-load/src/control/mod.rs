@@ -211,6 +211,8 @@ pub(crate) struct ReaderPlan {
     pub(crate) sampled: bool,
     pub(crate) start: Micros,
     pub(crate) leave: Micros,
+    pub(crate) rtt_ms: Option<f64>,
+    pub(crate) is_timed_though_limited: bool,
     pub(crate) bytes_per_second: Option<f64>,
     pub(crate) cycle: Option<Cycle>,
 }
@@ -218,7 +220,8 @@ pub(crate) struct ReaderPlan {
 impl ReaderPlan {
     /// Whether it gives samples of `visible_ms` and `hide_ms`.
     pub(crate) fn is_timed(&self) -> bool {
-        self.sampled && self.mode == Mode::Live && self.has_plain_link()
+        let is_fit = self.has_plain_link() || self.is_timed_though_limited && self.cycle.is_none();
+        self.sampled && self.mode == Mode::Live && is_fit
     }
 
     /// Whether it only compares its frames with verified copies. Nothing is timed by such a reader.

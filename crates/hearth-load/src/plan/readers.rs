@@ -52,6 +52,8 @@ pub(crate) fn draw_readers(workload: &Workload, world: &World) -> Vec<ReaderPlan
                 leave: keys
                     .stay_s
                     .map_or(NEVER, |stay_s| start + clock::seconds(stay_s)),
+                rtt_ms: keys.rtt_ms,
+                is_timed_though_limited: keys.timed,
                 bytes_per_second: keys.kbit_s.map(|kbit_s| kbit_s * 1000.0 / 8.0),
                 cycle: cycle.map(|[connected, away]| Cycle {
                     connected,

@@ -8,7 +8,7 @@ use crate::clock::NEVER;
 use crate::control::ReaderPlan;
 use crate::plan::SAMPLED_READERS;
 use crate::population::Group;
-use crate::workload::{Mode, Workload};
+use crate::workload::{Homes, Mode, Workload};
 
 /// A process has 20,000 descriptors, and a client that changes servers needs two for a moment.
 const CLIENTS_PER_WORKER: usize = 16_000;
@@ -69,6 +69,10 @@ impl Staffing {
         let (readers, crowd) = count_readers(workload);
         let wanted = match readers {
             0 => workers,
+            // Each then checks frames too, and there are far more of them.
+            _ if workload.population.homes == Homes::Connected => {
+                (2 * workers).div_ceil(3).min(workers - 1)
+            }
             _ => workers.div_ceil(2),
         };
         // A duplicate's carrier lives beside the original, so each worker needs two personal servers.

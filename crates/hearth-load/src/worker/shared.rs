@@ -52,7 +52,8 @@ pub(super) enum Caller {
     /// The tool itself, whose links are not shaped.
     Porter(u32),
     Home(u32),
-    Reader(u32, Option<Throttle>),
+    /// With its own round trip in milliseconds, if it has one.
+    Reader(u32, Option<Throttle>, Option<f64>),
 }
 
 impl Shared {
@@ -111,10 +112,10 @@ impl Shared {
                 round_trip,
                 None,
             ),
-            Caller::Reader(id, throttle) => (
+            Caller::Reader(id, throttle, rtt_ms) => (
                 draw::stream(seed, "reader", id.into()),
                 self.relays.as_ref().unwrap_or(&self.nodes),
-                round_trip,
+                rtt_ms.map_or(round_trip, |it| Duration::from_secs_f64(it / 1000.0)),
                 throttle,
             ),
         };

@@ -203,6 +203,11 @@ pub struct Readers {
     pub stay_s: Option<f64>,
     /// The speed of each reader's link.
     pub kbit_s: Option<f64>,
+    /// The round trip of each reader's link, if it is not the population's.
+    pub rtt_ms: Option<f64>,
+    /// Whether they are timed though their links are limited.
+    #[serde(default)]
+    pub timed: bool,
     /// How long each reader is connected, then away.
     pub cycle_s: Option<[f64; 2]>,
 }

@@ -165,6 +165,7 @@ fn readers(readers: &Readers, people: &Population) -> Result<()> {
     readers
         .kbit_s
         .map_or(Ok(()), |speed| positive("kbit_s", speed))?;
+    (readers.rtt_ms).map_or(Ok(()), |it| positive("rtt_ms", it))?;
     if let Some([connected, away]) = readers.cycle_s {
         positive("the connected part of cycle_s", connected)?;
         number("the away part of cycle_s", away)?;

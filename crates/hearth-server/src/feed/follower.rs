@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use super::crowd::Ticket;
 use super::pump::FRAME_ENTRIES;
 use super::shared::{Filter, size_bytes_of};
-use super::{Berth, Clearance, Feed, Feeds, Seat, State, retry};
+use super::{Berth, Clearance, Feed, Feeds, Rest, Seat, State, retry};
 use crate::api::{Outgoing, Outlet};
 use crate::door::{Admitted, Doubt, Exclusion};
 use crate::pass::Passes;
@@ -41,6 +41,7 @@ pub(crate) struct Follower {
     seat: Seat,
     /// Present if the reader is in the crowd.
     ticket: Option<Ticket>,
+    pub(crate) rest: Arc<Rest>,
     caller: Arc<Caller>,
     /// It is looked at only if the group is, or becomes, private.
     pass: Option<Box<Pass>>,
@@ -94,6 +95,7 @@ impl Follower {
         let seat = feeds.join(order.group, &caller.reads, caller.is_vouched());
         Self {
             ticket: None,
+            rest: Rest::new(seat.0.clone()),
             seat,
             caller,
             pass: order.pass.filter(|pass| Passes::is_plausible(pass)),
@@ -175,6 +177,9 @@ impl Follower {
         }
         let feed = self.feed().clone();
         loop {
+            while self.rest.holds_at(self.cursor) {
+                self.rest.until_changed().await;
+            }
             let (rung, mut first) = (feed.bell.notified(), None);
             let step = self.step(|message| {
                 first = Some(message);
@@ -203,7 +208,7 @@ impl Follower {
 
     /// Adds what is new to `messages`, which a walker must then send.
     pub(super) fn take_news(&mut self, messages: &mut Vec<Outgoing>) -> Taken {
-        if !self.is_ordinary() {
+        if !self.is_ordinary() || self.rest.holds_at(self.cursor) {
             return Taken::ForItsTask;
         }
         let mut size_bytes = 0;

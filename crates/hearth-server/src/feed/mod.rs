@@ -19,6 +19,7 @@ mod past;
 mod polls;
 mod pump;
 mod pushed;
+mod rest;
 mod retry;
 mod shared;
 mod threads;
@@ -54,6 +55,7 @@ pub(crate) use self::pace::Progress;
 use self::past::Past;
 pub(crate) use self::polls::Round;
 use self::pump::Supplier;
+pub(crate) use self::rest::Rest;
 pub(crate) use self::threads::SendThreads;
 use self::walkers::Walkers;
 use crate::epoch::Lease;
@@ -179,6 +181,8 @@ pub(crate) struct Feed {
     readers: AtomicUsize,
     /// How many of those are relays or other nodes.
     servers: AtomicUsize,
+    /// How many of them [rest](Rest).
+    resting: AtomicUsize,
     /// How many take only summaries. They are not among the readers.
     glances: AtomicUsize,
     /// Present once the feed is open. Only the pump writes it.
@@ -220,6 +224,7 @@ impl Feed {
             crowd: Crowd::default(),
             readers: AtomicUsize::new(0),
             servers: AtomicUsize::new(0),
+            resting: AtomicUsize::new(0),
             glances: AtomicUsize::new(0),
             digest: RwLock::default(),
             room: Mutex::default(),
@@ -229,6 +234,11 @@ impl Feed {
             supplier: watch::Sender::new(None),
             probes: Rounds::new(runtime),
         }
+    }
+
+    /// The readers who are sent each frame as it comes.
+    fn awake(&self) -> usize {
+        (self.readers.load(Relaxed)).saturating_sub(self.resting.load(Relaxed))
     }
 
     /// Takes itself out of the open feeds, unless one of a later epoch has taken its place.
@@ -258,7 +268,7 @@ impl Feed {
             return (None, REST_AFTER_FAILURE);
         };
         // A head is of no use before the frame that reaches it.
-        let interval = pace::patience_for(self.readers.load(Relaxed));
+        let interval = pace::patience_for(self.awake());
         if timeout(2 * interval, self.reach(seq)).await.is_ok() {
             self.vouch.renew(asked_ms);
         }
@@ -290,10 +300,14 @@ impl Feed {
         }
     }
 
+    fn has_reached(&self, seq: Seq) -> bool {
+        matches!(&*self.state.read(), State::Open(open) if open.buffer.head() >= seq)
+    }
+
     async fn reach(&self, seq: Seq) {
         loop {
             let rung = self.bell.notified();
-            if matches!(&*self.state.read(), State::Open(open) if open.buffer.head() >= seq) {
+            if self.has_reached(seq) {
                 return;
             }
             rung.await;
@@ -311,7 +325,7 @@ impl Feed {
         let State::Open(open) = &*self.state.read() else {
             return;
         };
-        let (now, readers) = (Instant::now(), self.readers.load(Relaxed));
+        let (now, readers) = (Instant::now(), self.awake());
         if let Some(late) = progress.note(open.buffer.lag(seq, now), readers, now) {
             self.room.lock().note(late, now);
         }
@@ -325,7 +339,7 @@ impl Feed {
     /// The most readers, and the least room, here or on any one relay downstream.
     fn audience(&self) -> Audience {
         let now = Instant::now();
-        let readers = self.readers.load(Relaxed) + pace::fan_out(self.servers.load(Relaxed));
+        let readers = self.awake() + pace::fan_out(self.servers.load(Relaxed));
         let here = (readers as u32, self.room.lock().percent(now));
         let (readers, room) = self.downstream.lock().worst(here, now);
         Audience {

@@ -1,27 +1,36 @@
 //! Confirms each feed once for all the polls that came before a round began.
 //!
-//! Nobody waits for a poll, so polls gather for a while. A round then asks for all its feeds' heads at
-//! the same moment, which lets a node confirm each shard once.
+//! Nobody waits for a poll, so polls gather for a while. A round then asks each source of its feeds once:
+//! a shard of this node by one confirmation, and a link upstream by one poll.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::StreamExt;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::FuturesUnordered;
+use hearth_replica::ShardId;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio::task::{JoinSet, coop::consume_budget};
 use tokio::time::{sleep, timeout};
 
 use super::Feed;
+use super::pump::Supplier;
 use crate::upstream::Confirmed;
 
 /// How long polls gather.
 const GATHER: Duration = Duration::from_millis(500);
 /// How long a round waits for a majority. A shard that has none holds up the others' heads no longer.
 const WAIT: Duration = Duration::from_secs(1);
+
+/// The same for a relay's poll, and how long the relay waits for the answer before it probes each feed.
+const RELAY_WAIT: Duration = Duration::from_millis(400);
+const LINK_WAIT: Duration = Duration::from_millis(700);
+/// How long it waits for the frame that reaches a head, so that a summary is as new as its head.
+const FRAME_WAIT: Duration = Duration::from_millis(100);
 
 /// The round that has yet to begin, if anyone waits for one.
 #[derive(Clone, Default)]
@@ -78,18 +87,97 @@ impl Polls {
     async fn run(self) {
         sleep(GATHER).await;
         let Gathering { feeds, done } = self.0.lock().take().expect("only this task takes it");
-        let probe = async |(key, feed): (usize, Arc<Feed>)| {
-            let head = feed.probe().await?;
-            Some((key, (feed, head)))
-        };
-        let mut probes = FuturesUnordered::from_iter(feeds.into_iter().map(probe));
-        let mut round = Round::default();
-        let all = async {
-            while let Some(confirmed) = probes.next().await {
-                round.heads.extend(confirmed);
-            }
-        };
-        timeout(WAIT, all).await.ok();
-        done.send_replace(Some(Arc::new(round)));
+        let round = Round::run(feeds.into_values().collect(), WAIT).await;
+        done.send_replace(Some(round));
     }
+}
+
+/// What one question confirms the feeds of.
+#[derive(PartialEq, Eq, Hash)]
+enum Source {
+    Shard(ShardId),
+    Link(usize),
+}
+
+type Supplied = Vec<(Arc<Feed>, Supplier)>;
+
+impl Round {
+    /// A round for a relay, which has gathered its own clients' polls already.
+    pub(crate) fn at_once(
+        feeds: Vec<Arc<Feed>>,
+        runtime: &Handle,
+    ) -> BoxFuture<'static, Arc<Self>> {
+        let mut task = JoinSet::new();
+        task.spawn_on(Self::run(feeds, RELAY_WAIT), runtime);
+        Box::pin(async move {
+            task.join_next()
+                .await
+                .and_then(Result::ok)
+                .unwrap_or_default()
+        })
+    }
+
+    async fn run(feeds: Vec<Arc<Feed>>, wait: Duration) -> Arc<Self> {
+        let mut sources = HashMap::<Source, Supplied>::default();
+        for feed in feeds {
+            let Some(supplier) = feed.supplier.borrow().clone() else {
+                continue;
+            };
+            let source = match &supplier {
+                Supplier::Here(replica) => Source::Shard(replica.shard()),
+                Supplier::Upstream(link) => Source::Link(Arc::as_ptr(link).addr()),
+            };
+            sources.entry(source).or_default().push((feed, supplier));
+        }
+        let (round, asked_ms) = (Mutex::new(Self::default()), hearth_client::now_ms());
+        let note = async |feed: Arc<Feed>, head: Confirmed| {
+            if timeout(FRAME_WAIT, feed.reach(head.seq)).await.is_ok() {
+                feed.vouch.renew(asked_ms);
+            }
+            round.lock().heads.insert(key_of(&feed), (feed, head));
+        };
+        let confirm = async |supplied: Supplied| {
+            let (heads, later) = (heads_of(&supplied).await, FuturesUnordered::new());
+            for ((feed, supplier), head) in supplied.into_iter().zip(heads) {
+                consume_budget().await;
+                match (head, supplier) {
+                    (Some(head), _) if feed.has_reached(head.seq) => note(feed, head).await,
+                    (None, Supplier::Here(_)) => {}
+                    // A probe finds out what is wrong with an upstream, and has the feed try another.
+                    _ => later.push(async move {
+                        let head = if head.is_some() {
+                            head
+                        } else {
+                            feed.probe().await
+                        };
+                        note(feed, head?).await;
+                        Some(())
+                    }),
+                }
+            }
+            later.count().await;
+        };
+        timeout(wait, join_all(sources.into_values().map(confirm)))
+            .await
+            .ok();
+        Arc::new(round.into_inner())
+    }
+}
+
+/// The head of each of one source's feeds, as far as a majority confirms them after this call.
+async fn heads_of(supplied: &Supplied) -> Vec<Option<Confirmed>> {
+    let heads = match &supplied[0].1 {
+        Supplier::Here(first) => first.confirmed_head().await.map(|Confirmed { epoch, .. }| {
+            let heads = supplied.iter().map(|(_, supplier)| match supplier {
+                Supplier::Here(replica) => replica.head_in(epoch),
+                Supplier::Upstream(_) => None,
+            });
+            heads.collect()
+        }),
+        Supplier::Upstream(link) => {
+            let groups = Vec::from_iter(supplied.iter().map(|(feed, _)| feed.group));
+            timeout(LINK_WAIT, link.poll(&groups)).await.ok().flatten()
+        }
+    };
+    heads.unwrap_or_else(|| vec![None; supplied.len()])
 }

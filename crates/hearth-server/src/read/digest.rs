@@ -24,6 +24,7 @@ enum Item {
     Reshown(Box<EditId>),
     Closing,
     Reshaping,
+    Channels,
 }
 
 pub(crate) struct Digest {
@@ -98,6 +99,7 @@ impl Digest {
                 post, on: false, ..
             } => Some(Item::Reshown(post.into())),
             Effect::Profile { .. } | Effect::Owner { .. } => Some(Item::Reshaping),
+            Effect::Channel { .. } | Effect::CloseChannel { .. } => Some(Item::Channels),
             _ => entry.seal_step().map(|_| Item::Reshaping),
         };
         let closing = entry.closes().map(|_| Item::Closing);
@@ -136,6 +138,7 @@ impl Digest {
                 }
                 Item::Reshown(post) => summary.reshown.push(**post),
                 Item::Closing => summary.closing = Some(seq),
+                Item::Channels => summary.channels = Some(seq),
                 Item::Reshaping => summary.reshaped = true,
                 Item::Retraction(_) | Item::Concerns(_) => continue,
             }

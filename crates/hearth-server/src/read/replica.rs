@@ -227,6 +227,15 @@ impl Replica {
         if !self.all.confirm(self.shard).await {
             return None;
         }
+        self.head_in(epoch)
+    }
+
+    pub(crate) fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// The head, now that the shard has been confirmed in `epoch`.
+    pub(crate) fn head_in(&self, epoch: u32) -> Option<Confirmed> {
         let seq = self.head().ok()?;
         (self.epoch() == epoch).then_some(Confirmed { epoch, seq })
     }

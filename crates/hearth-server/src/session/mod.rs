@@ -37,7 +37,7 @@ use self::streams::Streams;
 use self::telling::Telling;
 pub(crate) use self::unserved::UnservedWatch;
 use crate::api::{Account, Outgoing, Outlet, Part};
-use crate::feed::{Berth, Clearance, Feed, Feeds, Follower, Progress};
+use crate::feed::{Berth, Clearance, Feed, Feeds, Follower, Progress, Rest};
 use crate::read::Caller;
 use crate::upstream::Confirmed;
 
@@ -77,6 +77,9 @@ struct Followed {
     feed: Arc<Feed>,
     clearance: Clearance,
     progress: Progress,
+    rest: Arc<Rest>,
+    /// Whether the last poll said that it may rest, and no probe has come since.
+    may_rest: bool,
     _berth: Option<Berth>,
     /// The epoch and head that the answer to a poll last gave.
     listed: Option<(u32, hearth_core::Seq)>,
@@ -124,11 +127,14 @@ impl Session {
             self.threads = Some(self.caller.reads.send_threads.clone());
         }
         let (feed, clearance) = (follower.feed().clone(), follower.clearance());
+        let rest = follower.rest.clone();
         self.streams.insert(group, messages_of(group, follower));
         let followed = Followed {
             feed,
             clearance,
             progress: Progress::default(),
+            rest,
+            may_rest: false,
             _berth: berth,
             listed: None,
         };
@@ -146,6 +152,8 @@ impl Session {
         let Some(followed) = self.followed.get_mut(&group).filter(|_| has_room) else {
             return;
         };
+        followed.may_rest = false;
+        followed.rest.end();
         if let Some(seq) = seq.filter(|_| followed.clearance.was_given()) {
             followed.feed.note_progress(seq, &mut followed.progress);
         }

@@ -46,7 +46,19 @@ impl Polling {
 
 impl Session {
     /// Takes a poll, in place of any that has no answer yet.
-    pub(super) fn take_poll(&mut self, Poll { token, summaries }: Poll) {
+    pub(super) fn take_poll(
+        &mut self,
+        Poll {
+            token,
+            summaries,
+            awake,
+        }: Poll,
+    ) {
+        let may_rest = awake.is_some() && !self.caller.is_vouched();
+        (self.followed.values_mut()).for_each(|it| it.may_rest = may_rest);
+        for group in awake.iter().flatten() {
+            (self.followed.entry(*group)).and_modify(|it| it.may_rest = false);
+        }
         let (mut before, mut members) = (std::mem::take(&mut self.polling.summarised), 0);
         for wish in summaries.into_iter().take(super::FOLLOWS) {
             let group = wish.group;
@@ -60,7 +72,11 @@ impl Session {
         }
         let followed = self.followed.values().map(|it| &it.feed);
         let summarised = self.polling.summarised.values().map(|it| it.glance.feed());
-        let round = (self.feeds.polls).join(followed.chain(summarised), &self.caller.reads.runtime);
+        let (feeds, runtime) = (followed.chain(summarised), &self.caller.reads.runtime);
+        let round = match self.caller.is_vouched() {
+            true => Round::at_once(feeds.cloned().collect(), runtime),
+            false => self.feeds.polls.join(feeds, runtime),
+        };
         self.polling.open = Some((token, round));
     }
 
@@ -113,7 +129,13 @@ impl Session {
         self.polling.open = None;
         for (&group, followed) in &mut self.followed {
             let is_cleared = || followed.clearance.holds_now(&followed.feed);
-            match round.head_of(&followed.feed).filter(|_| is_cleared()) {
+            let confirmed = round.head_of(&followed.feed).filter(|_| is_cleared());
+            // One that is not confirmed may have to be told why.
+            match confirmed.filter(|_| followed.may_rest) {
+                Some(head) => followed.rest.begin_after(head.seq),
+                None => followed.rest.end(),
+            }
+            match confirmed {
                 Some(Confirmed { epoch, seq }) => {
                     let is_news = followed.listed.replace((epoch, seq)) != Some((epoch, seq));
                     answer

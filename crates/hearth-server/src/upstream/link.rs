@@ -7,14 +7,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures_util::{SinkExt, StreamExt};
 use hearth_client::silence::Ear;
 use hearth_client::{WebSocket, count};
 use hearth_core::log::seen::Seen;
 use hearth_core::wire::{
-    Audience, Beat, Call, Carried, CatchUp, ClientMessage, Follow, Locate, Located, Pass, Probe,
-    Problem, ProblemCode, Reply, Request, ServerMessage, Unfollow, WatchRevoked,
+    Audience, Beat, Call, Carried, CatchUp, ClientMessage, Follow, GroupHead, Head, Locate,
+    Located, Pass, Poll, Probe, Problem, ProblemCode, Reply, Request, ServerMessage, Unfollow,
+    WatchRevoked,
 };
 use hearth_core::{Frame, GroupId, Seq};
 use parking_lot::Mutex;
@@ -59,6 +60,8 @@ pub(crate) struct Link {
     vigil: Arc<Vigil>,
     next_token: AtomicU64,
     waiting: Arc<Mutex<Waiting>>,
+    /// Held while a poll is out, since another would take its place.
+    polling: tokio::sync::Mutex<()>,
 }
 
 /// Who gets what comes in. It is emptied when the connection ends, which tells them all.
@@ -66,6 +69,8 @@ pub(crate) struct Link {
 struct Waiting {
     answers: HashMap<u64, oneshot::Sender<ServerMessage>>,
     groups: HashMap<GroupId, mpsc::Sender<ServerMessage>>,
+    /// For each followed group: a token from when it was followed, and the head that was last listed.
+    listed: HashMap<GroupId, (u64, Option<Confirmed>)>,
     guests: HashMap<u64, mpsc::Sender<Bytes>>,
     /// When the connection was lost, or the server's reason for ending it.
     ended: Option<Result<Instant, Problem>>,
@@ -112,6 +117,7 @@ impl Link {
             vigil,
             next_token: AtomicU64::new(0),
             waiting,
+            polling: Default::default(),
         })
     }
 
@@ -248,6 +254,32 @@ impl Link {
         Some(Confirmed { epoch, seq })
     }
 
+    /// The heads of followed groups, as far as a majority confirms them after this call.
+    pub(crate) async fn poll(&self, groups: &[GroupId]) -> Option<Vec<Option<Confirmed>>> {
+        let _polling = self.polling.lock().await;
+        let (summaries, awake) = Default::default();
+        let poll = |token| {
+            ClientMessage::Poll(Poll {
+                token,
+                summaries,
+                awake,
+            })
+        };
+        let ServerMessage::Heads(answer) = self.ask(poll, None).await? else {
+            return None;
+        };
+        let (unconfirmed, waiting) = (HashSet::from_iter(answer.unconfirmed), self.waiting.lock());
+        let head = |group| {
+            let (since, head) = *waiting.listed.get(group)?;
+            head.filter(|_| since < answer.token && !unconfirmed.contains(group))
+        };
+        let heads = Vec::from_iter(groups.iter().map(head));
+        drop(waiting);
+        let (mut excuses, each) = (self.vigil.excuses.lock(), groups.iter().zip(&heads));
+        (each.filter(|it| it.1.is_some())).for_each(|(group, _)| excuses.served(group));
+        Some(heads)
+    }
+
     /// Follows all of `group`, with bodies.
     pub(crate) fn follow(&self, group: GroupId, after: Seq) -> Result<Subscription<'_>, Problem> {
         let (sender, messages) = mpsc::channel(SUBSCRIPTION_MESSAGES);
@@ -262,6 +294,8 @@ impl Link {
             pass: Some(self.operator.clone().into()),
         }))?;
         waiting.groups.insert(group, sender);
+        let since = self.next_token.fetch_add(1, Relaxed);
+        waiting.listed.insert(group, (since, None));
         Ok(Subscription {
             link: self,
             group,
@@ -337,6 +371,7 @@ impl Drop for Subscription<'_> {
         // The group's next feed may have subscribed already.
         if waiting.groups.get(&group).is_none_or(|it| it.is_closed()) {
             waiting.groups.remove(&group);
+            waiting.listed.remove(&group);
             let unfollow = ClientMessage::Unfollow(Unfollow { group });
             self.link.send(unfollow).ok();
         }
@@ -485,6 +520,22 @@ async fn deliver(
             vigil.excuses.lock().served(&head.group);
             return answer(head.token, message);
         }
+        ServerMessage::Heads(heads) => {
+            let (token, waiting_now) = (heads.token, &mut *waiting.lock());
+            for &GroupHead { group, epoch, seq } in &heads.heads {
+                (waiting_now.listed.entry(group))
+                    .and_modify(|it| it.1 = Some(Confirmed { epoch, seq }));
+                let head = ServerMessage::Head(Head {
+                    group,
+                    token,
+                    epoch,
+                    seq,
+                });
+                (waiting_now.groups.get(&group)).and_then(|pump| pump.try_send(head).ok());
+            }
+            (waiting_now.answers.remove(&token)).and_then(|asker| asker.send(message).ok());
+            return Ok(());
+        }
         ServerMessage::Unserved(unserved) => return excuse(Some(unserved.group)),
         ServerMessage::CutOff(_) => return excuse(None),
         ServerMessage::Range(range) => return answer(range.token, message),
@@ -509,7 +560,10 @@ async fn deliver(
             return Ok(());
         }
         ServerMessage::Checkpoint(signed) => signed.unverified()?.group,
-        ServerMessage::Ended(ended) => ended.group,
+        ServerMessage::Ended(ended) => {
+            waiting.lock().listed.remove(&ended.group);
+            ended.group
+        }
         ServerMessage::Error(problem) => {
             tracing::warn!(%problem, "an upstream closed the connection");
             return Err(problem.clone().into());

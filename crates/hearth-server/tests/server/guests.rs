@@ -56,6 +56,38 @@ async fn a_node_holds_no_connection_for_a_relays_writer() {
     assert!(open.filter_map(|it| it.upgrade()).count() < 8);
 }
 
+/// A client that knew the nodes would leave the relay for a better one, or for good when the relay restarts.
+#[tokio::test]
+async fn a_relays_client_is_told_of_no_node_when_a_nodes_own_is_sent_to_a_better() {
+    let cluster = Cluster::start_with(3, |layout| {
+        layout.replicas = 1;
+        (layout.nodes.iter_mut()).for_each(|it| it.url = Some(format!("ws://{}", it.client)));
+    })
+    .await;
+    let owner = Member::new();
+    let group = cluster.connect(1).await.found(&owner).await;
+    let other = cluster.address(cluster.leader(group.id).await % 3 + 1);
+    let relay = cluster.relay(&[other]);
+    let (mut relayed, mut direct) = (connect(relay.address()).await, connect(other).await);
+    let advice = async |client: &mut Client| {
+        let mut advice = None;
+        client.send_runs(&owner.posts(group, 1)).await;
+        loop {
+            match client.receive().await.expect("still open") {
+                ServerMessage::Servers(it) => advice = Some(it),
+                ServerMessage::Answers(it) if !it.runs.is_empty() => return advice,
+                _ => {}
+            }
+        }
+    };
+    eventually("the node names a better", async || {
+        let better = advice(&mut direct).await.and_then(|it| it.better);
+        assert_eq!(advice(&mut relayed).await, None);
+        better
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_writer_keeps_its_connection_and_its_order_while_each_node_dies_in_turn() {
     let (mut cluster, _, owner, group) = founded(3).await;

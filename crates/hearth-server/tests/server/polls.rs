@@ -3,7 +3,8 @@
 use futures_util::future::join_all;
 use hearth_core::wire::call::GetSummary;
 use hearth_core::wire::{
-    ClientMessage, Heads, Poll, Problem, ProblemCode, ServerMessage, Summarise, Summary, Terms,
+    ClientMessage, Heads, Poll, Probe, Problem, ProblemCode, ServerMessage, Summarise, Summary,
+    Terms,
 };
 use hearth_core::{Action, Seq};
 
@@ -14,8 +15,12 @@ use crate::support::{Client, Group, Member, eventually};
 impl Client {
     async fn poll(&mut self, summaries: Vec<Summarise>) -> Result<Heads, Problem> {
         let token = rand::random::<u32>().into();
-        self.send(ClientMessage::Poll(Poll { token, summaries }))
-            .await;
+        self.send(ClientMessage::Poll(Poll {
+            token,
+            summaries,
+            awake: None,
+        }))
+        .await;
         loop {
             match self.receive().await.expect("still open") {
                 ServerMessage::Heads(it) if it.token == token => return Ok(it),
@@ -138,4 +143,57 @@ async fn a_summary_names_what_concerns_its_reader_and_ends_with_their_membership
     for it in join_all(clients.iter_mut().map(|it| it.summary(group, last, None))).await {
         assert_eq!(it.unwrap_err().error, ProblemCode::Forbidden);
     }
+}
+
+#[tokio::test]
+async fn a_group_that_rests_gets_its_frames_with_each_poll_until_it_is_probed() {
+    let mut paths = Paths::private().await;
+    let (group, mut readers) = (paths.group, paths.readers(&paths.owner).await);
+    let rest = |token| {
+        let (summaries, awake) = (Vec::new(), Some(Vec::new()));
+        ClientMessage::Poll(Poll {
+            token,
+            summaries,
+            awake,
+        })
+    };
+    // Gives whether the poll confirmed the group, and whether a frame came before its answer.
+    let poll = async |client: &mut Client| {
+        let mut was_sent = false;
+        client.send(rest(1)).await;
+        loop {
+            match client.receive().await.expect("still open") {
+                ServerMessage::Heads(it) => return (it.unconfirmed.is_empty(), was_sent),
+                other => was_sent |= matches!(other, ServerMessage::Frame(_)),
+            }
+        }
+    };
+    let until = async |client: &mut Client, seq| loop {
+        if let ServerMessage::Frame(it) = client.receive().await.expect("still open")
+            && it.header.unverified().unwrap().last == seq
+        {
+            return;
+        }
+    };
+    let begin = readers.iter_mut().map(async |it| {
+        eventually("it rests", async || {
+            poll(&mut it.client).await.0.then_some(())
+        })
+        .await
+    });
+    join_all(begin).await;
+
+    let (_, seq) = paths.writer.post(&paths.owner, group, b"one").await;
+    let stories = readers.iter_mut().map(async |it| {
+        assert!(!poll(&mut it.client).await.1, "a frame woke it");
+        until(&mut it.client, seq).await;
+        let (group, token, seq) = (group.id, 2, None);
+        (it.client
+            .send(ClientMessage::Probe(Probe { group, token, seq })))
+        .await;
+    });
+    join_all(stories).await;
+
+    let (_, seq) = paths.writer.post(&paths.owner, group, b"two").await;
+    join_all(readers.iter_mut().map(|it| until(&mut it.client, seq))).await;
 }

@@ -52,6 +52,8 @@ fn a_group_that_is_set_aside_costs_little_erases_own_records_and_opens_with_its_
     flood(&dev, &mut writer, &bob, &member, group);
 
     tap.take();
+    let draft = member.post(group, "a draft");
+    member.ok(&["revise", &draft, "written with nobody looking"]);
     writer.post(&bob, "a word with @Ann", None);
     (0..500).for_each(|_| _ = writer.post(&bob, "chatter", None));
     writer.flush();

@@ -103,6 +103,12 @@ impl PersonalServer {
         self.hold(op.member, &device);
         let uncached = self.people.forbids_caching(op.member);
         let brings_debt = body.is_some() && !uncached && self.home.is_some();
+        if let Some((group, resident)) = group
+            .zip(self.resident.as_mut())
+            .filter(|_| !setting.backlog)
+        {
+            resident.prepare_write(self.connection.client(), group, device.author, &action);
+        }
         let writing = Writing {
             body,
             uncached,
@@ -130,10 +136,6 @@ impl PersonalServer {
         });
         client.push(&device, queued)?;
         if !setting.backlog {
-            // A real server opens the group to make the edit.
-            if let (Some(group), Some(_)) = (group, &self.resident) {
-                client.attend(group);
-            }
             self.await_live(id);
         }
 

@@ -6,6 +6,7 @@
 
 mod attendance;
 mod edits;
+mod lookups;
 mod questions;
 mod resident;
 mod storm;

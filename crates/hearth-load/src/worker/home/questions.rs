@@ -10,10 +10,11 @@ use hearth_client::home::{
     Finding, INQUIRIES_AT_ONCE, Inquiry, SWEEP_PAUSE, SWEEPS_AT_ONCE, Sweep, next_sweep_pause,
 };
 use hearth_core::wire::call::{GetMembers, GetOwnPosts, Method};
-use hearth_core::wire::{ProblemCode, Reply};
-use hearth_core::{Did, GroupId, Seq};
+use hearth_core::wire::{Call, ProblemCode, Reply};
+use hearth_core::{Action, Did, GroupId, Seq};
 use tokio::time::Sleep;
 
+use super::lookups::Lookup;
 use super::resident::Resident;
 
 #[derive(Default)]
@@ -36,6 +37,7 @@ pub(super) struct Questions {
 enum Asked {
     Standing(Inquiry),
     Posts(Sweep),
+    Post(Lookup, Box<Call>),
 }
 
 impl Questions {
@@ -113,6 +115,23 @@ impl Resident {
         Sweep::begin(&seat, client.view(group), oldest)
     }
 
+    /// Does what a real server does to make an edit, though the edit does not wait for that here.
+    pub(super) fn prepare_write(
+        &mut self,
+        client: &mut Client,
+        group: GroupId,
+        did: Did,
+        action: &Action,
+    ) {
+        client.prepare_write(group);
+        if client.is_aside(group)
+            && self.devices.contains_key(&did)
+            && let Some((lookup, call)) = Lookup::begin(group, action)
+        {
+            self.ask(client, group, did, Asked::Post(lookup, call.into()));
+        }
+    }
+
     pub(super) fn begin_round(&mut self, client: &mut Client) {
         self.questions.round = self.questions.due.drain().collect();
         self.go_on_sweeping(client);
@@ -138,6 +157,7 @@ impl Resident {
     fn ask(&mut self, client: &mut Client, group: GroupId, did: Did, asked: Asked) {
         let call = match &asked {
             Asked::Standing(inquiry) => inquiry.question().into_call(),
+            Asked::Post(_, call) => Call::clone(call),
             Asked::Posts(sweep) => {
                 let cursor = sweep.cursor().expect("the sweep is not over");
                 GetOwnPosts {
@@ -159,6 +179,11 @@ impl Resident {
             }
             Some((group, did, Asked::Posts(sweep))) => {
                 self.on_posts(client, group, did, sweep, reply)
+            }
+            Some((group, did, Asked::Post(lookup, _))) => {
+                if let Some(call) = lookup.next(group, reply) {
+                    self.ask(client, group, did, Asked::Post(lookup, call.into()));
+                }
             }
             None => {}
         }

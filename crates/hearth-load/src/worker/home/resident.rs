@@ -59,6 +59,7 @@ impl Resident {
         devices: HashMap<Did, Device>,
         residence: &Residence,
     ) -> Self {
+        hearth_core::format::signed::share_checks();
         let mut groups = HashMap::<_, Followed>::default();
         for &(group, member) in &residence.memberships {
             let did = shared.records.borrow_mut().device(member).author;

@@ -90,7 +90,7 @@ impl Reader {
         });
         let device = || keys::device(briefing.seed, plan.member);
         let meter = Meter::default();
-        let caller = Caller::Reader(plan.id, throttle);
+        let caller = Caller::Reader(plan.id, throttle, plan.rtt_ms);
         Ok(Self {
             shared: Rc::clone(shared),
             group: shared.group_id(plan.group),

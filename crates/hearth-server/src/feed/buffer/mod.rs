@@ -21,9 +21,9 @@ use super::shared::SharedFrame;
 use crate::door::{Cleared, Exclusions, Withdrawal};
 
 /// How long a frame is kept after a reader last took it: enough for one to move here from a server
-/// that died. So a crowd that falls behind together is still served from memory, where it would
+/// that died, and for one that rests until its next poll. So a crowd that falls behind together is still served from memory, where it would
 /// otherwise turn to the nodes for the log and for every body, and never catch up.
-pub(super) const KEEP: Duration = Duration::from_secs(5);
+pub(super) const KEEP: Duration = Duration::from_secs(6);
 /// How long a frame is kept at most.
 pub(super) const KEEP_AT_MOST: Duration = Duration::from_secs(30);
 

@@ -40,8 +40,7 @@ fn a_simulated_personal_server_has_the_traffic_of_a_real_one() {
     sleep(Duration::from_secs(3));
     taps.iter().for_each(|tap| _ = tap.take());
 
-    // A view checks some pages at its first checkpoint after a random 15 to 30 s. After this wait
-    // every view is due, so both servers check the same groups in the next phases.
+    // For half of this time the groups are probed, and then polled.
     sleep(Duration::from_secs(31));
     compare("idle", &taps);
 
