@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, coop::consume_budget};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Feed;
 use super::pump::Supplier;
@@ -37,6 +37,7 @@ const FRAME_WAIT: Duration = Duration::from_millis(100);
 pub(crate) struct Polls(Arc<Mutex<Option<Gathering>>>);
 
 struct Gathering {
+    began: Instant,
     feeds: HashMap<usize, Arc<Feed>>,
     done: watch::Sender<Option<Arc<Round>>>,
 }
@@ -70,6 +71,7 @@ impl Polls {
         let next = next.get_or_insert_with(|| {
             runtime.spawn(self.clone().run());
             Gathering {
+                began: Instant::now(),
                 feeds: HashMap::default(),
                 done: watch::Sender::new(None),
             }
@@ -77,16 +79,18 @@ impl Polls {
         for feed in feeds {
             (next.feeds.entry(key_of(feed))).or_insert_with(|| feed.clone());
         }
-        let mut done = next.done.subscribe();
+        let (mut done, place) = (next.done.subscribe(), next.began.elapsed().min(GATHER));
         Box::pin(async move {
-            let round = done.wait_for(Option::is_some).await;
-            round.ok().and_then(|it| it.clone()).unwrap_or_default()
+            let round = (done.wait_for(Option::is_some).await.ok()).and_then(|it| it.clone());
+            // Answers leave as evenly as their polls came. Thousands at once would hold up live edits.
+            sleep(place).await;
+            round.unwrap_or_default()
         })
     }
 
     async fn run(self) {
         sleep(GATHER).await;
-        let Gathering { feeds, done } = self.0.lock().take().expect("only this task takes it");
+        let Gathering { feeds, done, .. } = self.0.lock().take().expect("only this task takes it");
         let round = Round::run(feeds.into_values().collect(), WAIT).await;
         done.send_replace(Some(round));
     }
