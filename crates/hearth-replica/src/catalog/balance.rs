@@ -5,6 +5,8 @@
 //! shards that have a leader and all their nodes. Each such move narrows a gap between two nodes, so the moves come to an end.
 //! They begin only once a gap passes a margin, so small changes of load cause none.
 //!
+//! Evening out goes by minutes of load. But when *hot* shards meet on a node, the smaller leaves within seconds.
+//!
 //! A working replica that is moved away stays on as a *lender*, with no vote, until the others have
 //! copied its cached bodies. One that may have the only cache stays even while it is away.
 
@@ -25,6 +27,8 @@ const CALL_OFF_S: u32 = 10;
 const IDLE_WEIGHT: u64 = 1_000;
 /// Fewer edits a second than this, in the whole cluster, weigh less than that.
 const FULL_LOAD: u64 = 2_000;
+/// A shard with this many live edits a second is hot.
+const HOT: u64 = 500;
 /// The margin is the mean share divided by this.
 const MARGIN_DIVISOR: u64 = 10;
 
@@ -62,6 +66,8 @@ pub struct Outlook {
     pub shards: BTreeMap<ShardId, Progress>,
     /// The edits a second that each shard has kept up for minutes.
     pub loads: BTreeMap<ShardId, u64>,
+    /// The live edits a second that each shard has kept up for some seconds.
+    pub heats: BTreeMap<ShardId, u64>,
     /// Whether some node has far more to do than usual.
     pub surge: bool,
     /// Whether shards have moved since the cluster was last at rest. The margin is then dropped.
@@ -79,6 +85,7 @@ pub fn balance(catalog: &Catalog, outlook: &Outlook) -> Vec<Change> {
     for shard in catalog.given_up() {
         board.release(*shard);
     }
+    while board.part_hot_shards().is_some() {}
     if board.is_calm() {
         while board.even_replicas().is_some() {}
         let is_still = |shard: &ShardId| board.is_settled(*shard) || !board.is_whole(*shard);
@@ -141,6 +148,7 @@ pub fn is_at_rest(
 struct Share {
     held: u64,
     led: u64,
+    heat: u64,
     arrivals: usize,
 }
 
@@ -186,10 +194,12 @@ impl<'a> Board<'a> {
     fn count(&mut self, shard: ShardId, nodes: &[NodeId], adds: bool) {
         let sign = if adds { 1 } else { -1 };
         let weight = sign * self.weights[&shard] as i64;
+        let heat = sign * self.heat(shard) as i64;
         let progress = self.outlook.shards.get(&shard);
         for node in nodes {
             let share = self.shares.entry(*node).or_default();
             share.held = share.held.saturating_add_signed(weight);
+            share.heat = share.heat.saturating_add_signed(heat);
             if *node == nodes[0] {
                 share.led = share.led.saturating_add_signed(weight);
             }
@@ -420,6 +430,51 @@ impl<'a> Board<'a> {
         total / self.takers.len().max(1) as u64 / MARGIN_DIVISOR
     }
 
+    fn heat(&self, shard: ShardId) -> u64 {
+        self.outlook.heats.get(&shard).copied().unwrap_or(0)
+    }
+
+    /// Moves a hot shard away from a hotter one, to a node that will then have a quarter less to do than they had.
+    fn part_hot_shards(&mut self) -> Option<()> {
+        let mut hot = Vec::from_iter(
+            self.catalog
+                .placements
+                .keys()
+                .map(|it| (self.heat(*it), *it)),
+        );
+        hot.retain(|(heat, _)| *heat >= HOT);
+        let way_out = |shard: ShardId, from: NodeId| {
+            let (heat, nodes) = (self.heat(shard), self.placed(shard));
+            (hot.iter()).find(|it| **it > (heat, shard) && self.placed(it.1).contains(&from))?;
+            let others = without(nodes, from);
+            let takers = self.takers.iter().copied().filter(|to| {
+                4 * (self.share(*to).heat + heat) <= 3 * self.share(from).heat
+                    && self.share(*to).arrivals < ARRIVALS
+                    && !nodes.contains(to)
+                    && !self.outlook.stand_ins.contains(to)
+                    && self.zone_mates(*to, &others) <= self.zone_mates(from, &others)
+            });
+            let to = takers.min_by_key(|to| {
+                let Share { heat, held, .. } = self.share(*to);
+                (heat / HOT, self.excess(*to, &others), held)
+            })?;
+            Some((shard, [others, vec![to]].concat()))
+        };
+        let mut movable = self.movable().filter(|it| self.heat(it.0) >= HOT);
+        // The leader goes last.
+        let (shard, nodes) = movable
+            .find_map(|(shard, _, nodes)| nodes.iter().rev().find_map(|it| way_out(shard, *it)))?;
+        drop(movable);
+        self.place(shard, nodes);
+        Some(())
+    }
+
+    /// Whether a move would undo the parting of hot shards.
+    fn would_heat(&self, shard: ShardId, from: NodeId, to: NodeId) -> bool {
+        let heat = self.heat(shard);
+        heat >= HOT && self.share(to).heat + heat >= self.share(from).heat
+    }
+
     /// Makes the best move to the lightest node that has one.
     fn even_replicas(&mut self) -> Option<()> {
         let margin = self.margin(|share| share.held);
@@ -434,7 +489,8 @@ impl<'a> Board<'a> {
                 let others = without(nodes, from);
                 let keeps_zones = self.zone_mates(to, &others) <= self.zone_mates(from, &others);
                 let excess = Reverse(self.excess(to, &others));
-                keeps_zones.then_some((excess, gain, from != nodes[0], Reverse(shard), others))
+                let is_harmless = keeps_zones && !self.would_heat(shard, from, to);
+                is_harmless.then_some((excess, gain, from != nodes[0], Reverse(shard), others))
             });
             let (.., Reverse(shard), others) = worthwhile.max()?;
             Some((to, shard, [others, vec![to]].concat()))

@@ -33,6 +33,7 @@ pub(super) fn apply(
     let Some(command) = Command::decode(command) else {
         return Ok(applied);
     };
+    applied.live = command.live;
     let mut admission = command.admission;
     if admission.rules > RULES_VERSION {
         return Err(Error::Io(io::Error::other(format!(

@@ -79,6 +79,8 @@ pub struct Applied {
     pub token: Option<Token>,
     /// For each run, an answer for each edit; none if the run is malformed.
     pub answers: Vec<Vec<Answer>>,
+    /// Whether members were waiting on it.
+    pub live: bool,
     /// How much of the strangers' allowance it used.
     pub strangers: u16,
     /// The groups that got entries, and those entries.

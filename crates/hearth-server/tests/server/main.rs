@@ -31,6 +31,7 @@ mod loss;
 mod mending;
 mod moves;
 mod naming;
+mod neighbours;
 mod offers;
 mod overload;
 mod own_posts;

@@ -468,3 +468,22 @@ fn uneven_zones_each_get_a_replica_of_every_shard() {
         assert!(World::new(&zones, 3).is_in_three_zones(), "{sizes:?}");
     }
 }
+
+#[test]
+fn the_smaller_of_two_hot_shards_leaves_at_once_but_an_even_heat_moves_nothing() {
+    let mut world = World::new(&["a", "b", "c"].repeat(4), 3);
+    world.outlook.heats = (0..120).map(|it| (ShardId(it), 2_000)).collect();
+    assert!(world.is_still());
+
+    let nodes = |world: &World, shard| world.catalog.placements()[&ShardId(shard)].nodes.clone();
+    let before = nodes(&world, 0);
+    assert!(nodes(&world, 12).iter().all(|it| before.contains(it)));
+    world.outlook.heats = [(ShardId(0), 4_000), (ShardId(12), 1_500)].into();
+    for (surge, copies) in [(true, 3..=3), (false, 0..=3)] {
+        world.outlook.surge = surge;
+        assert!(copies.contains(&world.settle()));
+        assert!(nodes(&world, 0).iter().all(|it| before.contains(it)));
+        assert!(!nodes(&world, 12).iter().any(|it| before.contains(it)));
+        assert!(world.is_in_three_zones());
+    }
+}

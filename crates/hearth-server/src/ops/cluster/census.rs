@@ -41,6 +41,7 @@ pub(super) struct Answer {
     moves: u64,
     inheritances: Vec<Inheritance>,
     loads: Vec<(ShardId, u64)>,
+    heats: Vec<(ShardId, u64)>,
     surge: bool,
     last_invited: NodeId,
     /// The shards with no leader of which it has bodies.
@@ -113,6 +114,7 @@ impl Steward {
             filled: self.bodies.filled(),
             inheritances: self.bodies.inheritances(),
             loads,
+            heats: self.meter.heats(),
             surge,
             last_invited: self.door.last_invited(),
             stranded,
@@ -211,6 +213,10 @@ impl Census {
         for (shard, load) in answer.loads {
             let known = self.outlook.loads.entry(shard).or_default();
             *known = load.max(*known);
+        }
+        for (shard, heat) in answer.heats {
+            let known = self.outlook.heats.entry(shard).or_default();
+            *known = heat.max(*known);
         }
         (self.stranded).extend(answer.stranded.iter().map(|shard| (node, *shard)));
         if answer.folder.is_none() || answer.folder != self.catalog.folder(node) {

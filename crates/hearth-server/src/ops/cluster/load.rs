@@ -1,7 +1,8 @@
-//! How many edits each of this node's replicas decides, in the long run.
+//! How many edits each of this node's replicas decides, in the long run and now.
 //!
 //! A move takes longer than a storm or a catch-up lasts, so those must not count. A shard's load is
-//! therefore the median of its last ten half minutes.
+//! therefore the median of its last ten half minutes. Its *heat* counts only live edits, and so can be
+//! the median of the last few seconds.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,6 +16,8 @@ use crate::node::Observer;
 
 const WINDOW_S: u64 = 30;
 const WINDOWS: usize = 10;
+/// How many seconds a shard's heat is taken over.
+const HEAT_S: usize = 15;
 /// A surge is at least this many edits a second, and this many times the usual number.
 const SURGE: (u64, u64) = (10_000, 3);
 /// It is taken to last this much longer.
@@ -23,6 +26,8 @@ const SURGE_ENDS_S: u64 = 5;
 pub(super) struct Meter {
     /// Each shard's edits in this second.
     edits: Vec<AtomicU64>,
+    /// Those of them that were live.
+    live: Vec<AtomicU64>,
     past: Mutex<Past>,
 }
 
@@ -33,19 +38,35 @@ struct Past {
     windows: VecDeque<Vec<u64>>,
     loads: Vec<(ShardId, u64)>,
     surge_until_s: u64,
+    /// Each shard's live edits in each of the last seconds.
+    live: VecDeque<Vec<u64>>,
 }
 
 impl Observer for Meter {
     fn applied(&self, shard: ShardId, applied: &Applied) {
         let edits: usize = applied.answers.iter().map(Vec::len).sum();
         self.edits[usize::from(shard.0)].fetch_add(edits as u64, Ordering::Relaxed);
+        if applied.live {
+            self.live[usize::from(shard.0)].fetch_add(edits as u64, Ordering::Relaxed);
+        }
     }
+}
+
+/// The median of a shard's counts in `N` windows, of which the missing ones count as empty.
+fn median<const N: usize>(windows: &VecDeque<Vec<u64>>, shard: u16) -> u64 {
+    let mut counts = [0; N];
+    for (count, window) in counts.iter_mut().zip(windows) {
+        *count = window[usize::from(shard)];
+    }
+    counts.sort_unstable();
+    counts[N / 2]
 }
 
 impl Meter {
     pub(super) fn new() -> Self {
         Self {
             edits: (0..MAX_SHARDS).map(|_| AtomicU64::new(0)).collect(),
+            live: (0..MAX_SHARDS).map(|_| AtomicU64::new(0)).collect(),
             past: Mutex::default(),
         }
     }
@@ -53,19 +74,15 @@ impl Meter {
     pub(super) fn end_second(&self) {
         let past = &mut *self.past.lock();
         if past.seconds.is_multiple_of(WINDOW_S) {
-            let median = |shard: u16| {
-                let mut edits = [0; WINDOWS];
-                for (edits, window) in edits.iter_mut().zip(&past.windows) {
-                    *edits = window[usize::from(shard)];
-                }
-                edits.sort_unstable();
-                (ShardId(shard), edits[WINDOWS / 2] / WINDOW_S)
-            };
-            past.loads = (0..MAX_SHARDS).map(median).filter(|it| it.1 > 0).collect();
+            let load = |it| (ShardId(it), median::<WINDOWS>(&past.windows, it) / WINDOW_S);
+            past.loads = (0..MAX_SHARDS).map(load).filter(|it| it.1 > 0).collect();
             past.windows.truncate(WINDOWS - 1);
             past.windows.push_front(vec![0; self.edits.len()]);
         }
         past.seconds += 1;
+        let live = self.live.iter().map(|it| it.swap(0, Ordering::Relaxed));
+        past.live.truncate(HEAT_S - 1);
+        past.live.push_front(live.collect());
         let mut total = 0;
         for (window, edits) in past.windows[0].iter_mut().zip(&self.edits) {
             let edits = edits.swap(0, Ordering::Relaxed);
@@ -76,6 +93,13 @@ impl Meter {
         if total >= SURGE.0.max(SURGE.1 * usual) {
             past.surge_until_s = past.seconds + SURGE_ENDS_S;
         }
+    }
+
+    /// The live edits a second of each shard that has any now.
+    pub(super) fn heats(&self) -> Vec<(ShardId, u64)> {
+        let past = self.past.lock();
+        let heat = |shard| (ShardId(shard), median::<HEAT_S>(&past.live, shard));
+        (0..MAX_SHARDS).map(heat).filter(|it| it.1 > 0).collect()
     }
 
     /// The edits a second of each shard that has any, and whether there is a surge.
