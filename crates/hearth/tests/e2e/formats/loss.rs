@@ -14,6 +14,7 @@ use serde_json::Value;
 use super::writing::{answer, save_all, write_expected};
 use super::{Answer, NODE, copy, releases_with};
 use crate::harness::{Cli, Dev, Fields, eventually};
+use crate::host_keys::attested_serial;
 
 pub(super) const FOLDER: &str = "after-a-loss";
 const HOMES: [&str; 3] = ["owner", "keeper", "absent"];
@@ -75,6 +76,34 @@ fn a_member_who_was_away_returns_with_the_proofs_of_an_earlier_release() {
             assert_eq!(owner.fresh(&["audit", group])["sound"], true);
         }
         (HOMES.iter().chain([&NODE])).for_each(|name| dev.check_no_errors(name));
+    }
+}
+
+/// The changelog asks for this replacement, which makes the proof keys.
+#[test]
+fn a_proof_by_a_releases_signing_key_outlasts_its_replacement_after_the_upgrade() {
+    for (mut dev, _) in super::releases() {
+        dev.add_lone_node(NODE);
+        dev.start_node();
+        let [owner, author] = ["founder", "writer"].map(|name| dev.add_home(name));
+        let (group, did) = (&owner.found_with(&[&author]), author.did());
+        fs::remove_file(dev.file("cluster.backup")).unwrap();
+        dev.order(NODE, &["backup", &dev.file("cluster.backup")]);
+        let post = author.queue(&["post", group, "general", "lost"]);
+        eventually("it is attested", || {
+            attested_serial(&dev, &author, &post).is_some()
+        });
+        author.ok(&["flush"]);
+        dev.kill("writer");
+        let authority = format!("--authority={}", dev.file("authority"));
+        dev.order(NODE, &["replace-key", "--exposed=nothing", &authority]);
+
+        lose_all_since_the_backup(&mut dev);
+        dev.until_noticed("founder");
+        let ban = owner.queue(&["ban", group, &did]);
+        assert_eq!(owner.verdict(&ban)["status"], "saved");
+        dev.restart("writer");
+        eventually("the post is back", || owner.texts(group) == ["lost"]);
     }
 }
 
