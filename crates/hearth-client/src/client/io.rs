@@ -140,7 +140,9 @@ impl Client {
             .closed(session.now_ms, socket, &mut session.rng)
         {
             if !session.link.is_reaching() {
-                session.outbox.failed_to_dial();
+                session
+                    .outbox
+                    .failed_to_dial(session.link.is_in_first_round());
             }
             session.events.push_back(Event::Disconnected { why });
             if self.is_connected() {

@@ -222,6 +222,11 @@ impl Link {
         self.attempts.iter().any(Attempt::has_reached)
     }
 
+    /// Whether fewer attempts have failed in a row than there are servers.
+    pub(crate) fn is_in_first_round(&self) -> bool {
+        (self.failures as usize) < self.servers
+    }
+
     /// Whether there is a server in use, and no other is being tried.
     pub(crate) fn is_steady(&self) -> bool {
         self.current.is_some() && self.attempts.is_empty()

@@ -131,7 +131,7 @@ impl Outbox {
         }
     }
 
-    /// What is written during the first attempt to connect, or one that `has_reached` its server, is
+    /// What is written during the first round of attempts to connect, or an attempt that `has_reached` its server, is
     /// live, and does not join the backlog.
     pub(crate) fn dialling(&mut self, now_ms: u64, has_reached: bool) {
         if self.offline_ms.is_some() {
@@ -139,8 +139,12 @@ impl Outbox {
         }
     }
 
-    pub(crate) fn failed_to_dial(&mut self) {
-        self.dialled = None;
+    /// One dead server is no absence, if the client `has_others` left to try.
+    pub(crate) fn failed_to_dial(&mut self, has_others: bool) {
+        self.dialled = self
+            .dialled
+            .filter(|_| has_others)
+            .map(|(since_ms, _)| (since_ms, false));
     }
 
     /// The runs that the server has not answered wait for their turn, or are still arriving.

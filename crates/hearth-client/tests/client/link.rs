@@ -451,3 +451,26 @@ fn a_lost_servers_idle_clients_return_over_a_second_and_one_who_writes_returns_a
     assert!((0..20).all(|seed| away_ms(seed, true) < 10 && away_ms(seed, false) < 1_000));
     assert!((0..20).filter(|seed| away_ms(*seed, false) > 300).count() > 8);
 }
+
+#[test]
+fn a_returning_server_that_first_dials_a_dead_node_keeps_a_new_post_out_of_its_backlog() {
+    let mut world = World::offline();
+    let (writing, backlog) = (world.writing("old"), true);
+    world.send("ann", Writing { backlog, ..writing });
+    world.health[0] = Health::Dead;
+    world.client.connect();
+    world.run(1);
+    assert_eq!(
+        world.count(|it| matches!(it, Event::Disconnected { .. })),
+        1
+    );
+    world.post("ann", "new");
+    world.drain();
+    assert!(
+        world
+            .submissions()
+            .iter()
+            .map(|it| it.backlog)
+            .eq([false, true])
+    );
+}
