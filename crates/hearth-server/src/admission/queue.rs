@@ -2,7 +2,7 @@
 //!
 //! Retractions and moderation go first, but leave the rest a share, so a flood of them starves
 //! nothing. Inside a class, groups take turns, and inside a group, senders do. A
-//! sender's runs for one group and class keep their order.
+//! sender's runs for one group and class keep their order, and its backlog never passes its retractions.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -83,6 +83,18 @@ impl<K: Copy + Eq + Hash, L: Line> Turns<K, L> {
             (TURN_COST, L::default())
         });
         line
+    }
+
+    /// What `pop` takes from one line, out of turn.
+    fn pop_from(&mut self, key: K, pop: impl FnOnce(&mut L) -> Option<Ticket>) -> Option<Ticket> {
+        let (_, line) = self.lines.get_mut(&key)?;
+        let ticket = pop(line)?;
+        self.size -= ticket.size;
+        if line.is_empty() {
+            self.lines.remove(&key);
+            self.order.retain(|it| *it != key);
+        }
+        Some(ticket)
     }
 
     /// The next ticket, passing over the lines that are not open. They lose their turn.
@@ -204,6 +216,19 @@ impl Queue {
             self.urgent_lead = 0;
             return self.urgent.pop_open(&is_open);
         };
+        // A post that was retracted while queued has no text. Saved first, every reader would ask for one.
+        let (group, sender, size) = (ticket.group, ticket.sender.id, ticket.size);
+        if ticket.class.tempo() == Tempo::Backlog
+            && let Some(urgent) = (self.urgent).pop_from(group, |it| it.pop_from(sender, Line::pop))
+        {
+            let groups = match ticket.short {
+                true => &mut self.short,
+                false => &mut self.ordinary,
+            };
+            let line = groups.line(group, size).line(sender, size);
+            line.push_front(ticket);
+            return Some(urgent);
+        }
         // Urgent runs save up no claim while they are not there to use it.
         self.urgent_lead = self.urgent_lead.max(0) - URGENT_SHARES * cost(&ticket);
         Some(ticket)
@@ -288,6 +313,23 @@ mod tests {
         take(&mut queue, 500);
         add(&mut queue, Class::UrgentBacklog, 1, 2, 1, 1);
         assert_eq!(edits_of(&take(&mut queue, 1), 2), 1);
+    }
+
+    #[test]
+    fn a_backlog_keeps_its_order_and_never_passes_its_senders_retractions() {
+        let mut queue = Queue::default();
+        (1..200).for_each(|sender| add(&mut queue, Class::UrgentBacklog, 1, sender, 2, 1));
+        add(&mut queue, Class::Backlog, 1, 199, 3, 1);
+        let own = take(&mut queue, 30)
+            .into_iter()
+            .filter(|it| it.sender.id == 199);
+        let own = Vec::from_iter(own.map(|it| (it.class.is_urgent(), it.submission.token)));
+        assert_eq!(
+            own,
+            [(true, 0), (true, 1), (false, 0), (false, 1), (false, 2)]
+        );
+        assert_eq!((queue.edits(), take(&mut queue, 999).len()), (371, 371));
+        assert!(queue.is_empty());
     }
 
     #[test]
