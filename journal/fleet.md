@@ -25,3 +25,9 @@ Five network namespaces on a bridge held three nodes, a relay and a load machine
 ended within 10 ms of its time by the coordinator's clock, and the node that we looked at had no filter or device left afterwards. The tests run two copies on loopback addresses.
 
 It has not been run on separate machines, or through `ssh`. The servers' figures for each second are not gathered from other machines.
+
+## Pooled figures and lost machines
+
+Percentiles cannot be averaged, so each copy hands the first its histograms for each second, once all have finished checking. Sending them to every copy, as with the other results, would grow with the square of the copies.
+
+A machine that was killed already closed its sockets. One that went silent left the others waiting for good, so the run's sockets now have TCP's keep-alive. A test kills a load machine; none silences one.
