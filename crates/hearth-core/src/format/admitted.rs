@@ -4,6 +4,7 @@
 //! came to, and that is what replicas decide and keep. [`Run::open`] refuses the wrapping,
 //! so no client can submit one.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::run::{grant_claim, verify_device};
@@ -72,12 +73,22 @@ impl Voucher {
 
     /// Checks that a device of the author of `run`, which is genuine, has signed `message`.
     pub(super) fn verify(&self, run: &Run, message: Hash) -> Result<(), Invalid> {
+        let (grant, claim) = self.claims(run, message)?;
+        verify_device(grant, [claim].into_iter())
+    }
+
+    /// What must hold for that: the grant of any other key than the run's, and the signature.
+    pub(super) fn claims(
+        &self,
+        run: &Run,
+        message: Hash,
+    ) -> Result<(Option<Claim>, Claim), Invalid> {
         let Self { key, grant, sig } = *self;
         let grant = match key == run.key {
             true => None,
             false => grant_claim(&run.author, key, grant)?,
         };
-        verify_device(grant, [Claim { key, message, sig }].into_iter())
+        Ok((grant, Claim { key, message, sig }))
     }
 }
 
@@ -268,37 +279,42 @@ impl Grounds {
 impl Run {
     /// Opens a run that a node has proposed, which may be wrapped.
     pub fn open_admitted(bytes: &[u8]) -> Result<OpenRun, Invalid> {
+        Self::open_admitted_shared(&Bytes::copy_from_slice(bytes))
+    }
+
+    /// The same, without copying it.
+    pub fn open_admitted_shared(bytes: &Bytes) -> Result<OpenRun, Invalid> {
         if bytes.first() == Some(&MARKED) {
             let (run,): (Blob,) = cbor::decode(bytes)?;
-            let mut open = Self::open_conditional(&run)?;
+            let mut open = Self::open_conditional(&run.0)?;
             open.is_revoked = true;
             return Ok(open);
         }
         Self::open_conditional(bytes)
     }
 
-    fn open_conditional(bytes: &[u8]) -> Result<OpenRun, Invalid> {
+    fn open_conditional(bytes: &Bytes) -> Result<OpenRun, Invalid> {
         let Some(mut rest) = bytes.strip_prefix(&[CONDITIONAL]) else {
             return Self::open_wrapped(bytes);
         };
         let conditions = cbor::decode_first(&mut rest)?;
         Ok(OpenRun {
             conditions,
-            ..Self::open_wrapped(rest)?
+            ..Self::open_wrapped(&bytes.slice_ref(rest))?
         })
     }
 
-    fn open_wrapped(bytes: &[u8]) -> Result<OpenRun, Invalid> {
+    fn open_wrapped(bytes: &Bytes) -> Result<OpenRun, Invalid> {
         if let Some(run) = bytes.strip_prefix(&[EPOCHLESS]) {
             return Ok(OpenRun {
                 is_epochless: true,
-                ..Self::open(run)?
+                ..Self::open_shared(&bytes.slice_ref(run))?
             });
         }
         let Some((run, precedent, picked)) = unwrap(bytes)? else {
-            return Self::open(bytes);
+            return Self::open_shared(bytes);
         };
-        let mut open = Self::open(&run)?;
+        let mut open = Self::open_shared(&run.0)?;
         match &mut open.edits[..] {
             _ if picked.is_some() => {}
             [_] if precedent.as_ref().is_some_and(|it| it.voucher.is_some()) => {}

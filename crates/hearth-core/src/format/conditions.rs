@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::admitted::Voucher;
 use super::run::run_message;
-use crate::{Device, EditId, Hash, Invalid, OpenRun, limits};
+use crate::{Claim, Device, EditId, Hash, Invalid, OpenRun, limits};
 
 /// The conditions of one run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,16 @@ impl Conditions {
     pub fn verify(&self, open: &OpenRun) -> Result<(), Invalid> {
         let edits = open.edits.iter().map(|(id, _)| id);
         (self.by.as_ref()).map_or(Ok(()), |by| by.verify(&open.run, self.message(edits)))
+    }
+
+    /// The signatures that [`Self::verify`] checks, so that they can share a batch.
+    pub fn claims(&self, open: &OpenRun) -> Result<Vec<Claim>, Invalid> {
+        let Some(by) = &self.by else {
+            return Ok(Vec::new());
+        };
+        let edits = open.edits.iter().map(|(id, _)| id);
+        let (grant, claim) = by.claims(&open.run, self.message(edits))?;
+        Ok(grant.into_iter().chain([claim]).collect())
     }
 
     fn message<'a>(&self, edits: impl Iterator<Item = &'a EditId>) -> Hash {

@@ -63,20 +63,29 @@ pub struct OpenRun {
 impl Run {
     /// Decodes a run and its edits, and checks all that needs no state and no signature.
     pub fn open(bytes: &[u8]) -> Result<OpenRun, Invalid> {
+        Self::open_shared(&Bytes::copy_from_slice(bytes))
+    }
+
+    /// Decodes a run and none of its edits, which stay slices of `bytes`.
+    pub fn decode(bytes: &Bytes) -> Result<Self, Invalid> {
         Invalid::within("a run's size in bytes", bytes.len(), limits::RUN_BYTES)?;
-        let run = direct::read_run(&Bytes::copy_from_slice(bytes));
-        let run: Self = run.map_or_else(|| cbor::decode(bytes), Ok)?;
+        let run: Self = direct::read_run(bytes).map_or_else(|| cbor::decode(bytes), Ok)?;
         Invalid::known_version(run.v)?;
         Invalid::within(
             "a run's number of edits",
             run.edits.len(),
             limits::RUN_EDITS,
         )?;
+        Ok(run)
+    }
+
+    /// [Opens](Self::open) a run without copying it.
+    pub fn open_shared(bytes: &Bytes) -> Result<OpenRun, Invalid> {
+        let run = Self::decode(bytes)?;
         let mut edits = Vec::with_capacity(run.edits.len());
         let signer = edit_hasher(run.group, &run.author, &run.key);
         for bytes in &run.edits {
-            Invalid::within("an edit's size in bytes", bytes.len(), limits::EDIT_BYTES)?;
-            let edit = direct::read_edit(bytes).map_or_else(|| cbor::decode(bytes), Ok)?;
+            let edit = Edit::decode(bytes)?;
             check(&edit, run.group, &run.author, &run.key)?;
             edits.push((finish_id(signer.clone(), edit.created_us, bytes), edit));
         }
@@ -100,6 +109,15 @@ impl Run {
             unchained_from: None,
             conditions: Default::default(),
         })
+    }
+}
+
+impl Edit {
+    /// Decodes one of a run's edits, and checks only its size.
+    #[inline]
+    pub fn decode(bytes: &[u8]) -> Result<Self, Invalid> {
+        Invalid::within("an edit's size in bytes", bytes.len(), limits::EDIT_BYTES)?;
+        direct::read_edit(bytes).map_or_else(|| cbor::decode(bytes), Ok)
     }
 }
 

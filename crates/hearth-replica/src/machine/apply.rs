@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use hearth_core::rules::RULES_VERSION;
 use hearth_core::{Answer, Run, Seq};
@@ -25,12 +26,12 @@ const AHEAD_RUNS: usize = 1024;
 /// so on every replica alike.
 pub(super) fn apply(
     shard: &Arc<Shard>,
-    command: &[u8],
+    bytes: &Bytes,
     helper: Option<Helper>,
     pause: Pause,
 ) -> Result<Applied, Error> {
     let mut applied = Applied::default();
-    let Some(command) = Command::decode(command) else {
+    let Some(command) = Command::decode(bytes) else {
         return Ok(applied);
     };
     applied.live = command.live;
@@ -42,7 +43,8 @@ pub(super) fn apply(
         ))));
     }
     let (mut places, mut unpaused_edits) = (HashMap::default(), 0);
-    let (mut runs, mut opened) = (command.runs().map(Run::open_admitted), Vec::new());
+    let open = |run| Run::open_admitted_shared(&bytes.slice_ref(run));
+    let (mut runs, mut opened) = (command.runs().map(open), Vec::new());
     loop {
         opened.extend(runs.by_ref().take(helper.map_or(1, |_| AHEAD_RUNS)));
         if opened.is_empty() {

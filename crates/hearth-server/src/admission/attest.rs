@@ -29,7 +29,7 @@ pub(super) fn prepare(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Resul
         return Err(busy());
     }
     check_hosts_words(node, open)?;
-    weigh_conditions(node, ticket, open)?;
+    weigh_conditions(node, ticket, open);
     weigh_grounds(node, ticket, open)?;
     ticket.signer = Some((open.run.author, open.run.key));
     for (place, (_, edit)) in open.edits.iter().enumerate() {
@@ -54,13 +54,11 @@ pub(super) fn to_propose(node: &Node, ticket: &Ticket) -> Blob {
 }
 
 /// Conditions that another device has signed count as anyone's once that device is revoked.
-fn weigh_conditions(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Result<(), Outcome> {
+fn weigh_conditions(node: &Node, ticket: &mut Ticket, open: &OpenRun) {
     if let Some(conditions) = &mut ticket.submission.conditions {
-        (conditions.verify(open)).map_err(|invalid| Outcome::Refused(invalid.into()))?;
         let (author, key) = (&open.run.author, open.run.key);
         (conditions.by).take_if(|by| by.key != key && node.revocations.has(author, by.key));
     }
-    Ok(())
 }
 
 fn weigh_grounds(node: &Node, ticket: &mut Ticket, open: &OpenRun) -> Result<(), Outcome> {

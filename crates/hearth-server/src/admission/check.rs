@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use foldhash::HashSet;
 use hearth_core::{Claim, Hash, Invalid, OpenRun, Run};
 
-use super::ticket::Sender;
+use super::ticket::Ticket;
 
 /// Grants in each of the cache's two generations.
 const GENERATION_GRANTS: usize = 400_000;
@@ -35,15 +35,21 @@ impl Checker {
         }
     }
 
-    /// Says for each run whether it is genuine.
+    /// Says for each run whether it and its conditions are genuine.
     pub(super) fn check<'a>(
         &mut self,
-        runs: impl Iterator<Item = (&'a Sender, &'a OpenRun)> + Clone,
+        runs: impl Iterator<Item = (&'a Ticket, &'a OpenRun)> + Clone,
     ) -> Vec<Result<(), Invalid>> {
         let (mut claims, mut new_grants) = (Vec::new(), HashSet::default());
-        let mut add = |(sender, open): (&Sender, &OpenRun)| {
-            if sender.suspect.load(Relaxed) {
+        let mut add = |(ticket, open): (&Ticket, &OpenRun)| {
+            if ticket.sender.suspect.load(Relaxed) {
                 return false;
+            }
+            if let Some(conditions) = &ticket.submission.conditions {
+                let Ok(theirs) = conditions.claims(open) else {
+                    return false;
+                };
+                claims.extend(theirs);
             }
             let grant = self.grant_of(&open.run);
             if !new_grants.contains(&grant) && !self.knows(grant) {
@@ -67,12 +73,14 @@ impl Checker {
                 .into_iter()
                 .for_each(|grant| self.remember(grant));
         }
-        let verdict = |((sender, open), batched): ((&Sender, &OpenRun), bool)| {
+        let verdict = |((ticket, open), batched): ((&Ticket, &OpenRun), bool)| {
             if batched && all_hold {
                 return Ok(());
             }
+            let conditions = ticket.submission.conditions.as_ref();
             open.verify()
-                .inspect_err(|_| sender.suspect.store(true, Relaxed))
+                .and_then(|()| conditions.map_or(Ok(()), |it| it.verify(open)))
+                .inspect_err(|_| ticket.sender.suspect.store(true, Relaxed))
         };
         runs.zip(batched).map(verdict).collect()
     }

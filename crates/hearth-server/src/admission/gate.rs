@@ -367,16 +367,14 @@ impl<'a> Gate<'a> {
     fn check_and_forward(&mut self, tempo: Tempo, round: Vec<(ShardId, Ticket)>) {
         let mut opened: Vec<(ShardId, Ticket, OpenRun)> = Vec::with_capacity(round.len());
         for (shard, ticket) in round {
-            match Run::open(&ticket.submission.run) {
+            match Run::open_shared(&ticket.submission.run.0) {
                 Ok(open) => opened.push((shard, ticket, open)),
                 Err(invalid) => self
                     .courier
                     .answer(ticket, Outcome::Refused(invalid.into())),
             }
         }
-        let runs = opened
-            .iter()
-            .map(|(_, ticket, open)| (&*ticket.sender, open));
+        let runs = opened.iter().map(|(_, ticket, open)| (ticket, open));
         let checks = self.checker.check(runs);
 
         let mut genuine = Vec::with_capacity(opened.len());

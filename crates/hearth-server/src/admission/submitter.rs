@@ -13,8 +13,7 @@ use hearth_core::wire::{
     Answered, Answers, AttachedBody, Beat, ClientMessage, Outcome, ServerMessage, Submission,
     Submit,
 };
-use hearth_core::{Conditions, Edit, GroupId, Invalid, Run, cbor, limits};
-use serde::Deserialize;
+use hearth_core::{Blob, Conditions, Edit, GroupId, Invalid, Run};
 
 use super::Admission;
 use super::inbox::Inbox;
@@ -293,33 +292,23 @@ struct Outline {
 }
 
 /// The group that a run is for, or founds.
-pub(crate) fn group_of(run: &[u8]) -> Option<GroupId> {
+pub(crate) fn group_of(run: &Blob) -> Option<GroupId> {
     Outline::of(run).ok().map(|outline| outline.group)
 }
 
 /// The same, how many edits it has, and whether all are withdrawals or moderation.
-pub(crate) fn outline_of(run: &[u8]) -> Option<(GroupId, usize, bool)> {
+pub(crate) fn outline_of(run: &Blob) -> Option<(GroupId, usize, bool)> {
     Outline::of(run)
         .ok()
         .map(|it| (it.group, it.edits, it.urgent))
 }
 
 impl Outline {
-    fn of(run: &[u8]) -> Result<Self, Invalid> {
-        #[derive(Deserialize)]
-        struct Fields<'a> {
-            group: GroupId,
-            #[serde(borrow)]
-            edits: Vec<&'a serde_bytes::Bytes>,
-        }
-
-        Invalid::within("a run's size in bytes", run.len(), limits::RUN_BYTES)?;
-        let is_urgent = |edit: &Edit| edit.action.class() != hearth_core::Class::Ordinary;
-        if let Ok(Fields { group, edits }) = cbor::decode(run)
-            && (1..=limits::RUN_EDITS).contains(&edits.len())
-        {
-            let decodes_urgent =
-                |edit: &&serde_bytes::Bytes| cbor::decode(edit).is_ok_and(|edit| is_urgent(&edit));
+    fn of(run: &Blob) -> Result<Self, Invalid> {
+        let is_urgent = |edit: Edit| edit.action.class() != hearth_core::Class::Ordinary;
+        let Run { group, edits, .. } = Run::decode(&run.0)?;
+        if let Some(group) = group.filter(|_| !edits.is_empty()) {
+            let decodes_urgent = |edit: &Blob| Edit::decode(edit).is_ok_and(is_urgent);
             return Ok(Self {
                 group,
                 founds: false,
@@ -328,7 +317,7 @@ impl Outline {
             });
         }
         // It is either a founding, whose group is its hash, or malformed, and this says how.
-        let open = Run::open(run)?;
+        let open = Run::open_shared(&run.0)?;
         Ok(Self {
             group: open.group,
             founds: open.run.group.is_none(),

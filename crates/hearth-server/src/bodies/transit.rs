@@ -8,6 +8,7 @@
 //! it was saved. The rest is dropped within seconds, but those count only while the replica is in step.
 
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -29,7 +30,7 @@ const TRANSIT_BYTES: usize = 128 << 20;
 /// The second half of that is only for groups that have less than this waiting.
 const LITTLE_BYTES: usize = 1 << 20;
 /// What a text that waits takes beside its bytes.
-const HELD_BYTES: usize = 2 * size_of::<(EditId, Held)>() + size_of::<Parcel>();
+const HELD_BYTES: usize = 2 * size_of::<(EditId, Held)>() + size_of::<(Address, Text)>();
 /// No undecided text is sent on a link that has this much queued.
 pub(super) const QUEUED_BYTES: usize = 4 << 20;
 /// A load is light if it is within this size, and this much more for each text.
@@ -45,13 +46,12 @@ const REVIEWS: u8 = 6;
 /// How long it waits in all, for a replica that has no leader or takes nothing.
 const LONGEST_STAY: Duration = Duration::from_secs(3600);
 
-/// One edit's text, already checked against that edit.
+/// One run's texts, already checked against their edits.
 #[derive(Serialize, Deserialize)]
 struct Parcel<'a> {
-    edit: EditId,
     address: Address,
-    #[serde(with = "serde_bytes")]
-    body: &'a [u8],
+    #[serde(borrow)]
+    texts: Vec<Text<'a>>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -59,9 +59,16 @@ struct Address {
     shard: ShardId,
     group: GroupId,
     owner: Did,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Text<'a> {
+    edit: EditId,
     /// The post that it revises, unless it is a first version.
-    revises: Option<EditId>,
+    revises: Option<Box<EditId>>,
     kind: Kind,
+    #[serde(with = "serde_bytes")]
+    body: &'a [u8],
 }
 
 /// What a replica is to do with a text.
@@ -115,7 +122,9 @@ struct Room(usize, HashMap<GroupId, usize>);
 struct Held {
     /// Until it is late, a slice of the message that brought it.
     body: Bytes,
-    address: Address,
+    address: Arc<Address>,
+    revises: Option<Box<EditId>>,
+    kind: Kind,
     came: Instant,
     /// How many reviews have counted against it.
     reviews: u8,
@@ -170,30 +179,33 @@ impl Shipment {
         bodies: &[AttachedBody],
     ) -> Vec<(u8, EditId)> {
         let mut plain = Vec::with_capacity(bodies.len());
+        let mut texts = Vec::with_capacity(bodies.len());
         for attached in bodies {
             let Some(shown) = pinned(run, attached) else {
                 continue;
             };
-            let (edit, PostUri { owner, post }) = (shown.version, shown.reference.uri);
-            let address = Address {
-                shard,
-                group: run.group,
-                owner,
-                revises: (post != edit).then_some(post),
-                kind: Kind::of(attached),
-            };
-            let (body, load) = (&attached.bytes[..], self.0.entry(shard).or_default());
-            postcard::to_io(
-                &Parcel {
-                    edit,
-                    address,
-                    body,
+            let (edit, post, kind) = (shown.version, shown.reference.uri.post, Kind::of(attached));
+            texts.push(Text {
+                edit,
+                revises: (post != edit).then(|| Box::new(post)),
+                kind,
+                body: &attached.bytes,
+            });
+            plain.extend((kind == Kind::Plain).then_some((attached.edit, edit)));
+        }
+        if !texts.is_empty() {
+            let (group, owner) = (run.group, run.run.author);
+            let (address, load) = (
+                Address {
+                    shard,
+                    group,
+                    owner,
                 },
-                &mut load.parcels,
-            )
-            .expect("memory takes every byte");
-            load.count += 1;
-            plain.extend((address.kind == Kind::Plain).then_some((attached.edit, edit)));
+                self.0.entry(shard).or_default(),
+            );
+            load.count += texts.len();
+            postcard::to_io(&Parcel { address, texts }, &mut load.parcels)
+                .expect("memory takes every byte");
         }
         plain
     }
@@ -235,34 +247,30 @@ impl Transit {
     pub(super) fn receive(&self, Blob(parcels): Blob) {
         let (mut waiting, came, mut rest) = (self.lock(), Instant::now(), &parcels[..]);
         let Waiting { by_edit, room, .. } = &mut *waiting;
-        while let Ok((
-            Parcel {
-                edit,
-                address,
-                body,
-            },
-            after,
-        )) = postcard::take_from_bytes(rest)
-        {
+        while let Ok((Parcel { address, texts }, after)) = postcard::take_from_bytes(rest) {
             rest = after;
-            let (body, reviews) = (parcels.slice_ref(body), 0);
-            let held = Held {
-                body,
-                address,
-                came,
-                reviews,
-            };
-            match by_edit.entry(edit) {
-                // The bytes are the same. A copy that may be cached may have been counted on.
-                Entry::Occupied(mut old) => {
-                    let old = old.get_mut();
-                    (old.came, old.reviews) = (came, reviews);
-                    if address.kind.is_cached() {
-                        old.address = address;
+            let address = Arc::new(address);
+            for text in texts {
+                let held = Held {
+                    body: parcels.slice_ref(text.body),
+                    address: address.clone(),
+                    revises: text.revises,
+                    kind: text.kind,
+                    came,
+                    reviews: 0,
+                };
+                match by_edit.entry(text.edit) {
+                    // The bytes are the same. A copy that may be cached may have been counted on.
+                    Entry::Occupied(mut old) => {
+                        let old = old.get_mut();
+                        (old.came, old.reviews) = (came, 0);
+                        if held.kind.is_cached() {
+                            (old.address, old.kind) = (held.address, held.kind);
+                        }
                     }
+                    Entry::Vacant(place) if room.take(&held) => _ = place.insert(held),
+                    Entry::Vacant(_) => count!("texts_left_out.room_full"),
                 }
-                Entry::Vacant(place) if room.take(&held) => _ = place.insert(held),
-                Entry::Vacant(_) => count!("texts_left_out.room_full"),
             }
         }
         drop(waiting);
@@ -277,7 +285,7 @@ impl Transit {
         let waiting = self.lock();
         let body = |edit| {
             let held = waiting.by_edit.get(edit)?;
-            Some((Blob(held.body.clone()), !held.address.kind.is_cached()))
+            Some((Blob(held.body.clone()), !held.kind.is_cached()))
         };
         edits.map(body).collect()
     }
@@ -292,12 +300,14 @@ impl Transit {
 
     /// An edit's text, with what names it.
     fn text(&self, edit: EditId) -> Option<(Shown, Blob)> {
-        let held = self
-            .lock()
-            .by_edit
-            .get(&edit)
-            .map(|it| (it.address, it.body.clone()));
-        let (Address { owner, revises, .. }, body) = held?;
+        let copy = |it: &Held| {
+            (
+                it.address.owner,
+                it.revises.as_deref().copied(),
+                it.body.clone(),
+            )
+        };
+        let (owner, revises, body) = self.lock().by_edit.get(&edit).map(copy)?;
         let post = revises.unwrap_or(edit);
         let shown = Shown::record(PostUri { owner, post }, edit, Content::of(&body));
         Some((shown, Blob(body)))
@@ -306,7 +316,7 @@ impl Transit {
 
 impl Waiting {
     pub(super) fn kind_of(&self, edit: &EditId) -> Option<Kind> {
-        Some(self.by_edit.get(edit)?.address.kind)
+        Some(self.by_edit.get(edit)?.kind)
     }
 
     /// Lets go of an edit's text if it may be cached, and `cache` does that. Gives its kind, unless it
@@ -319,7 +329,7 @@ impl Waiting {
         let Entry::Occupied(held) = self.by_edit.entry(*edit) else {
             return None;
         };
-        let kind = held.get().address.kind;
+        let kind = held.get().kind;
         if kind.is_cached() {
             cache(&held.get().body).then(|| self.room.free(&held.remove()))?;
         }
@@ -335,12 +345,8 @@ impl Waiting {
         }
         self.reviewed = Some(now);
         self.by_edit.retain(|edit, held| {
-            let (
-                Address {
-                    shard, group, kind, ..
-                },
-                age,
-            ) = (held.address, now - held.came);
+            let Address { shard, group, .. } = *held.address;
+            let (kind, age) = (held.kind, now - held.came);
             if age > if kind.is_cached() { LONGEST_STAY } else { STAY } {
                 self.room.free(held);
                 return false;
@@ -433,9 +439,9 @@ impl Bodies {
     /// The same for a node that is stopping, and so cannot wait for them to be late.
     pub(super) fn cache_waiting(&self) -> bool {
         let mut due = Due::default();
-        for (edit, Held { address, .. }) in &self.transit.lock().by_edit {
+        for (edit, Held { address, kind, .. }) in &self.transit.lock().by_edit {
             let edits = due.entry((address.shard, address.group)).or_default();
-            edits.extend(address.kind.is_cached().then_some((*edit, false)));
+            edits.extend(kind.is_cached().then_some((*edit, false)));
         }
         self.cache_decided(due)
     }
@@ -491,15 +497,15 @@ mod tests {
             shard: ShardId(0),
             group: GroupId([group; _]),
             owner: Did::of(&PublicKey([0; _])),
-            revises: None,
-            kind: Kind::Plain,
         };
         let edit = EditId(rand::random());
-        let parcel = postcard::to_stdvec(&Parcel {
+        let texts = vec![Text {
             edit,
-            address,
+            revises: None,
+            kind: Kind::Plain,
             body,
-        });
+        }];
+        let parcel = postcard::to_stdvec(&Parcel { address, texts });
         transit.receive(parcel.unwrap().into());
         transit.lock().kind_of(&edit).map(|_| edit)
     }

@@ -228,6 +228,7 @@ impl Driver {
         (self.node.trip_ms).store(self.consensus.longest_trip_ms(), Relaxed);
         // A send to a thread fails only if that has failed, and so is stopping the node.
         if let Some(job) = output.job {
+            hearth_client::count!("log_writes");
             self.jobs.send(job).ok();
         }
         for (peer, packet) in output.packets {
