@@ -45,6 +45,18 @@ The parts of each row were not timed apart. We kept the last, but not the smalle
 other backlog, and a live retraction never waits. In one run a live edit waited 3.2 s behind its member's own queued one. So a connection whose live edit is told to wait now has its queued retractions moved to the live queue.
 
 **A wave.** In its first two seconds the nodes gave turns to 40,000 edits a second, and each turn makes a client seal 2,048 edits while others are still connecting. Backlog and views now wait for the wave to end.
+These are small runs of all the changes together, on 22 cores with 54 readers and with a quicker cipher. The load tool had more room than in the runs above.
+
+| ms | Saved p99 in the storm's first two seconds | Over its first ten | Slowest edit | Slowest newcomer |
+|---|---|---|---|---|
+| Without the rule for a wave | 108, 127 | 89 | 552 | 332 |
+| **With it** | 84, 72 | 82 | 498 | 535 |
+| Also a least price of 20 µs, and a client that suspects its server 60 ms sooner | 89, 92 | 83 | 478 | 426 |
+
+The last row lets in two fifths less backlog and gains next to nothing, so we did not keep it. A relay's views rest during a wave too, which probably explains the newcomers.
+
+**The price has a cost too.** On nodes of two cores, `storm.toml` drained in 39 to 45 s after these changes, and in 34 to 38 before. Its hot group's saved p99 went from between 63 and 157 ms to between 59 and 83.
+Those are three runs each on a quiet machine, but not in turn, and other small changes came between them.
 
 ### Priorities
 
@@ -73,13 +85,27 @@ hurry an election on a closed link, which the code already did.
 Together these took the kill's slowest edit from 838, 840 and 1,047 ms to 617, 717 and 806 in small runs, whose other settings differed. Full runs had 671 to 828, and 1,147 once on a busy host.
 The floor of this design is about 390 ms: a ping after 125 ms, 145 ms of silence, 80 to connect and 45 to save. Less needs a second connection that stands ready.
 
+**Two live edits took 37 and 40 s** in one full run, and ended with the hot group's backlog. A returning server counted as offline from the moment that its first dial failed until its second reached a node, and an edit
+that was written in that gap joined the backlog. It is now offline only once every server has failed. We read that cause from the code and wrote a test of it, but did not trace those two edits.
+
 ## The return
 
 Each lagging shard was sent at least a megabyte at a time, and all that the leader had kept in memory for it came in one burst. That was 275 MB in one second. On separate machines it overflowed the link's queue of 32 MB, which
 refused 34 parcels. We infer that some were answers to proposals, which are given up after 5 s. Lagging shards now share 4 MB, and nothing is kept in memory for a follower that is more than two loads behind.
 That was not run again on separate machines. On one machine, p99 in the second of the return is 113 to 156 ms.
 
+## Silent machines
+
+`lost-machines` was cut to 54 s and 120 readers, with all its writers and all four faults, on nodes of three cores. One run met all seven limits, before the rule for a wave was added. Its slowest edit took 587 ms, and visible p90 under the crawling leader was 56.
+
 ## Short hardware
 
 Before these changes, `one-core-day` was outlasted on 10 cores, with relays of one core: every edit had its verdict, the drain took 247 s, and the slowest retraction 15 s. It met 1 of its 15 limits, and the load tool lagged throughout.
 [`squeeze`](full-network.md) is not outlasted.
+
+## Next
+
+- The storm's views take about a quarter of the nodes' time while they last. Each reads its 50 bodies one by one, and encodes its pages anew.
+- A relay's views should not rest with a wave's.
+- The load tool runs a server's whole turn at once, which may seal 2,048 edits. With six cores for the tool, that added up to 500 ms to others' live edits in the storm's first seconds, we think.
+- A live edit that must follow a backlog of over 2,048 edits still waits with it.
