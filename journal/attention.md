@@ -113,12 +113,10 @@ A call now stops at 64 KiB, and a view brings at most 256 KiB of bodies. The las
 
 - A member with notifications on, or a server with peers, still takes the hot group whole. The first needs senders to name whom they mention, and the second needs a summary to name others' bans.
 - An open tab wakes every busy group of its member, and all channels of each.
-- A gap longer than the digest costs a sweep from the member's oldest post. A call that lists a member's retractions in a range would make that cheap.
-- The load tool's writers do not open the group that they write to, and its servers witness nothing. Real ones do both.
-- A relay confirms each feed by a probe of its own. One poll for each upstream link would make its cost independent of the number of groups.
+- The load tool's servers witness nothing. Real ones do.
 
 ## The load tool had become too kind
 
 At first the load tool's servers left a busy group set aside when their members wrote to it. A real one opens it for 15 seconds, and most of the hot group's members write more often than that.
 A review found that this took most of the load out of `whole-network`. The tool's servers now do as the real one does. No figure for that workload was taken in between.
-It shows the next step too: a write should not need every frame of its group.
+It shows the next step too: a write should not need every frame of its group. [Resting](resting.md) goes on from there.
