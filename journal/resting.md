@@ -25,6 +25,43 @@ A server with peers does not rest, since it gives them its news. It does poll no
 The load tool's servers make the calls that a real one makes to find a post in a group that is set aside, though their edits do not wait for those. They still witness nothing.
 A third of their workers' time went on checking the same signatures for thousands of servers, so each such worker now remembers the good ones.
 
+## An idle server
+
+6,000 connected servers are in 300 private groups, behind one relay of two cores, with TLS. One group takes ten edits a second. Each column is one run of a release build, and the two ran side by side on cores of their own.
+The later build has all the changes above, and others' changes of that day, so none was timed by itself. The threads show which is which.
+
+| Cores, once all groups are polled | `57cfebad` | `90305205` |
+|---|---|---|
+| The relay's links and feeds, where the probes were | 0.075 | 0.029 |
+| Its walkers, which sent to the writers | 0.029 | 0.004 |
+| Its clients' connections | 0.145 | 0.187 |
+| Three nodes | 0.27 | 0.19 |
+| All that for each server, in µs a second (limit 20) | 87 | 69 |
+| The relay's peak memory for each, in KiB (limit 40) | 60 | 62 |
+| What a server receives at p99, in bytes a second | 8,618 | 1,051 |
+
+So both limits are still missed. The figures include what 300 feeds and ten edits a second cost with no idle server. The connections got dearer. We take that to be because answers are now spread,
+so each wakes a thread; we spread them by arithmetic, since a round's answers would otherwise hold a relay's threads for about 20 ms. A poll costs the relay about 140 µs, and its profile is flat.
+Only fewer polls, or answers written by the walkers, would reach the limit. There was also one ping for every five polls, which we did not trace.
+
+With 500 groups, a release build of the real server peaked at 201 MiB (limit 200), in `experiments/small-home/groups.py`.
+
+## Phones
+
+The load tool can now time readers on limited links. `phones.toml` has 100, each with one channel of the hot group, on 1.6 Mbit/s and a 150 ms round trip.
+We expected the storm to be the trouble, but they fell behind at once. So few readers get frames of 2 ms, and a phone with no limit received 198 kB/s in calm, which is its whole line.
+By our estimate over half of that is headers and signatures. A relay cannot merge frames, since it has no key.
+
+So more than eight readers of some channels now count as a crowd of 2,500. Frames are then 11 ms long, and the group's backlog is paced as for that crowd. The group's other readers wait up to 9 ms longer.
+Letting a reader state its line's speed would be more exact, but a phone does not know it. These are single runs, cut to 35 s, with a quarter of the storm, on nodes of two cores:
+
+| Visible p99, ms | Before the storm | In it |
+|---|---|---|
+| Without the rule, on 10 cores | Never; the median was 2 to 33 s | Never |
+| With it, on 12 cores | 131 | 171 |
+
+Eight phones or fewer still get short frames, and would fall behind.
+
 ## What failed
 
 - At first a change to a channel had every server that had set the group aside load its core again. A storm's conflicts close channels, and in a tenth of the network nodes were asked for 1,300 views a second.

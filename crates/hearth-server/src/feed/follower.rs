@@ -92,7 +92,12 @@ pub(super) enum Taken {
 impl Follower {
     /// Joins the group's feed.
     pub(crate) fn new(order: Follow, caller: Arc<Caller>, feeds: &Arc<Feeds>) -> Self {
-        let seat = feeds.join(order.group, &caller.reads, caller.is_vouched());
+        let seat = feeds.join(
+            order.group,
+            &caller.reads,
+            caller.is_vouched(),
+            order.channels.is_some(),
+        );
         Self {
             ticket: None,
             rest: Rest::new(seat.0.clone()),

@@ -120,10 +120,17 @@ impl Feeds {
     }
 
     /// Counts one more reader of `group`.
-    fn join(self: &Arc<Self>, group: GroupId, reads: &Arc<Reads>, is_server: bool) -> Seat {
+    fn join(
+        self: &Arc<Self>,
+        group: GroupId,
+        reads: &Arc<Reads>,
+        is_server: bool,
+        is_partial: bool,
+    ) -> Seat {
         let feed = self.open_for(group, reads, |it| &it.readers);
         feed.servers.fetch_add(is_server.into(), Relaxed);
-        Seat(feed, is_server)
+        feed.partial.fetch_add(is_partial.into(), Relaxed);
+        Seat(feed, is_server, is_partial)
     }
 
     /// Starts the feed of `group` if it has none, and adds one to a count that keeps it open.
@@ -181,6 +188,8 @@ pub(crate) struct Feed {
     readers: AtomicUsize,
     /// How many of those are relays or other nodes.
     servers: AtomicUsize,
+    /// How many of them take only some channels.
+    partial: AtomicUsize,
     /// How many of them [rest](Rest).
     resting: AtomicUsize,
     /// How many take only summaries. They are not among the readers.
@@ -224,6 +233,7 @@ impl Feed {
             crowd: Crowd::default(),
             readers: AtomicUsize::new(0),
             servers: AtomicUsize::new(0),
+            partial: AtomicUsize::new(0),
             resting: AtomicUsize::new(0),
             glances: AtomicUsize::new(0),
             digest: RwLock::default(),
@@ -340,6 +350,7 @@ impl Feed {
     fn audience(&self) -> Audience {
         let now = Instant::now();
         let readers = self.awake() + pace::fan_out(self.servers.load(Relaxed));
+        let readers = readers.max(pace::least_crowd(self.partial.load(Relaxed)));
         let here = (readers as u32, self.room.lock().percent(now));
         let (readers, room) = self.downstream.lock().worst(here, now);
         Audience {
@@ -361,13 +372,15 @@ impl Feed {
     }
 }
 
-/// One reader's hold on a feed, which lives while it has any, and whether that reader is a server.
-struct Seat(Arc<Feed>, bool);
+/// One reader's hold on a feed, which lives while it has any, whether that reader is a server, and whether
+/// it takes only some channels.
+struct Seat(Arc<Feed>, bool, bool);
 
 impl Drop for Seat {
     fn drop(&mut self) {
         self.0.readers.fetch_sub(1, Relaxed);
         self.0.servers.fetch_sub(self.1.into(), Relaxed);
+        self.0.partial.fetch_sub(self.2.into(), Relaxed);
     }
 }
 

@@ -63,6 +63,15 @@ pub(super) fn frame_for(readers: usize) -> Duration {
     }
 }
 
+/// What an audience counts for at least, if so many of it take only some channels. Those are likely to be on
+/// thin lines, which a small crowd's pace would fill with headers and backlog. See `journal/resting.md`.
+pub(super) fn least_crowd(partial_readers: usize) -> usize {
+    match partial_readers {
+        ..=FEW_READERS => 0,
+        _ => 2_500,
+    }
+}
+
 /// The time between two visits to a reader, when a round keeps each walker `busy` for so long.
 ///
 /// The walkers rest for a part of it that shrinks as the load grows. A few readers cost a sliver of a
