@@ -32,7 +32,7 @@ Long frames took the timed readers from 4.6 cores to 3.6, for 4 ms at the median
 
 ## Where a byte's cost was
 
-**The cipher.** AWS-LC has vector AES only for AVX-512. The slower machine has it for AVX2, and *ring* has code for that. rustls lets one provider use another's cipher suites, so on such processors we take those three or more from *ring*, and keep AWS-LC's key exchange.
+**The cipher.** AWS-LC has vector AES only for AVX-512. The slower machine has it for AVX2, and *ring* has code for that. rustls lets one provider use another's cipher suites, so on such processors we take the suites from *ring*, and keep AWS-LC's key exchange.
 Our clients now also offer AES-128 first, as browsers do. [An earlier trial](sends.md#what-failed) had found no gain in that, on the faster machine. The two were timed only together, with 5,000 readers and the hot group's live traffic alone.
 
 | | AWS-LC, AES-256, two runs | *ring*, AES-128 |
@@ -53,9 +53,40 @@ retracted posts, whose frames must be packed again. That is why a shortage of a 
 About seven in ten of a storm's retractions are of posts that were still queued, and so have no place in the log. Compact frames had taken that kind for rare, and sent it as it is signed, in about 147 bytes. It now has a row of about 52, and 35 more for an author who is new to the reader.
 Released readers would refuse an unknown row, so a reader asks for it. The others are still told such an author's slot, because one table serves both kinds of reader. By arithmetic this takes a third off the extra bytes of the storm's first seconds.
 
-Holding those retractions to the crowd's pace would take off more. I did not build it: a retraction must not wait for a shortage.
+The seven in ten is worked out from a run's rejections, and the row was not timed by itself.
 
 ## The pace
 
-A probe was late or it was not, and the pace fell once one in fifty was. In the storm 7 to 15% of probes were just late, from waits for a core that less backlog does not cure, and 1 or 2% were later than 60 ms. So the pace stayed near its least, and frames at up to 40 ms.
+A probe was late or it was not, and the pace fell once one in fifty was. In the storm 3 to 15% of probes were late in most seconds, probably from waits for a core that less backlog does not cure, and only 0 to 4% by more than 60 ms. So the pace stayed near its least, and frames at up to 40 ms.
 A late probe now counts by how late it is. The pace also counted edits and not bytes, so that with texts of 4 KB even its least was 96 Gbit/s, by arithmetic. It now counts those by their size.
+
+## All of it together
+
+Each row is one run at full size, with the storm at 8 s. Figures are p99 in ms. The last rows of each machine also have that day's changes to the nodes' handling of a storm, so their gain is not this page's alone.
+
+| Machine, and length | Code | Visible: calm, storm, after the kill | Saved in the storm | Drain, s |
+|---|---|---|---|---|
+| Zen 5, 52 s, storm at 20 s | Before, with the new tool | 84, 269, 137 | 145 | Unfinished, at up to 39 Gbit/s |
+| Zen 5, 80 s | This page's changes | 81, 319, 166 | 169 | 73, at up to 52 Gbit/s |
+| Zen 5, 80 s, another seed | With the nodes' changes, and 16 workers for timed readers | 87, 285, 129 | 118 | Unfinished after 80, with 66,000 edits left |
+| Without AVX-512, 26 s, no kill | Before, with the new tool | 670, 3,109 | 503 | |
+| The same | The cipher, the pace and pinned parties | 121, 1,507 | 234 | |
+| The same, two seeds | Everything (d2eff987) | 164, 304; 99, 184 | 135; 104 | |
+
+The 670 and the 164 were each the first run on a fresh machine. So the slower machine no longer collapses. On Zen 5 the product's gain is the drain, which had been about 133 s on the slower one, and visibility is no better: the faster drain spends what was gained.
+While the hot group alone drains at 50 Gbit/s, visible p50 is 69 ms and a second's p99 about 105.
+
+| ms above the round trip, p50, on Zen 5 | Calm | Late in the storm |
+|---|---|---|
+| Saving, with the tool's timers on both ways | 6 | 25 |
+| The node's feed to the relay's | 1 | 2 |
+| The frame, the round of sends, and the reader | 13 | 19 |
+
+## What is left
+
+- **A few posts without their texts in the storm's first seconds.** Each has 5,000 readers ask, which takes over a core of the relays, and the worst seconds follow. With queued retractions held to a rate by the nodes there were 87,000 asks, where there had been 1,500 to 12,000.
+  I took the cause to be a post that was retracted in its queue and then passed its own retraction, and a backlog now takes its sender's waiting retractions along. **That is at most part of it:** 44,000 and 49,000 asks remained, on the other machine.
+  A backlog that is sent again as live can still pass, and a text can reach the feed's node more than 30 ms late. Neither was traced.
+- **The tool's 13 cores are full in those seconds,** 12.2 to 12.7 of them, so its delay is still in the storm's figure.
+- **The hot group hardly drains while the rest of the storm does:** 3 to 15 Gbit/s above calm for 30 to 40 s, and 25 to 30 afterwards. Whether its readers' lateness or the nodes' price for backlog holds it was not separated.
+- **A send's fixed cost is unchanged,** so calm p99 stays at 75 to 85 ms. By the profile, taking the shared locks once for a party would save about 6% of a send, and our own TLS records about 15%. Neither was built.

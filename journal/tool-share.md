@@ -43,3 +43,9 @@ The three were timed only together, and the first run had its storm at 8 s and a
 - **Computing when each timed reader would have been done on a core of its own.** It would take the tool out of the figure altogether, but the figure would no longer be a time that anything took.
 - **Sharing a frame's signature check among a worker's timed readers.** It is a fifth of their cost, and part of what they are there to time.
 - **Making the writers nicer.** It would spread the storm's first seconds out, and so flatter the nodes.
+
+## Later findings
+
+- **Reading a busy socket less often costs the relays.** On an EPYC without AVX-512, reading every 10 ms took 3.9 of the tool's cores and made a relay's send 14.7 µs. Every 40 ms it took 3.1, and 17.7 µs (one run each). The tool's cores are the scarcer in a storm, so 40 ms stays, and it counts against the product.
+- **A fair share is counted by threads.** Six workers for the crowd got 3.1 cores as a storm began, which was too few on that machine, so there are now eight. Ten for the timed readers each needed over half a core during the drain, and a second's p99 was often 150 to 300 ms.
+  With sixteen it was 90 to 120, at a tenth fewer bytes, but they take 0.6 cores more in calm, where p99 rose from 81 ms to 87. Other things changed between those two runs.

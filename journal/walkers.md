@@ -101,6 +101,8 @@ short frames had doubled what calm costs both relays and readers, and that was t
 So walkers are now busy for at most three quarters of the time. And a crowd that stays late after backlog has given way gets frames up to five times as long, about what it had before.
 **Neither change was timed before it was kept.** They follow from the first table, in which long frames cost a relay 1.5 cores and not 2.4, and the tool's readers 3.6 and not 5.1.
 
+Both were [timed and cut back later](bytes.md).
+
 ## After a kill
 
 With 1,000 readers, the leader was killed three times. The slowest post was saved after 893 ms and visible after 903, and in the other two kills the second's p99 was 5 to 9 ms above that of saving. That node may not have been
