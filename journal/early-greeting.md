@@ -29,3 +29,8 @@ Medians over the calm seconds of a cut worst day, with a round trip of 40 ms. On
 | A newcomer's first view | 174 | 133 |
 
 We also stopped sending session tickets. A resumed handshake saves 5 of its 88 µs, and the cache held 256 sessions. That was not timed by itself.
+
+## What a review found
+
+It only read the code, and found no way for a stranger to get a greeting that a client accepts. A copy of the client's first message gets an answer that he cannot read. Any byte of his own changes the hash.
+A second key share and TLS 1.2 get the late greeting.

@@ -109,3 +109,7 @@ Before these changes, `one-core-day` was outlasted on 10 cores, with relays of o
 - A relay's views should not rest with a wave's.
 - The load tool runs a server's whole turn at once, which may seal 2,048 edits. With six cores for the tool, that added up to 500 ms to others' live edits in the storm's first seconds, we think.
 - A live edit that must follow a backlog of over 2,048 edits still waits with it.
+
+## What a review found
+
+By reading only: a wave is counted from handshakes, which anyone can make. A stranger who makes 100 a second for each core holds a busy node's backlog to its least share, and has it rest after every view.

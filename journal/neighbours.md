@@ -76,3 +76,10 @@ The simulator passed 500 seeds on 15 nodes, half with first packets up to 3 s la
 
 `overload/lost-zone` ran once, as a debug build that shared twelve cores with the tool. Four of twelve nodes vanished for 25 s in the storm. Every promise held, the storm drained in 60 s, and the slowest retraction was hidden in 2 s.
 But the hot group's slowest edit took 29 s (p99 1.5 s), and most newcomers got no view in their 5 s. Clients know no zones and may dial one dead node after another. We did not trace it.
+
+## What a review found
+
+It only read the code. Orders, revocations and freshness rest on leases from a shard's own voters, and those did not change. Two things are weaker with twelve nodes or more:
+
+- A frozen far node counts as heard for up to 9 s, unless something doubts it. That costs only time.
+- A far node's memory of how far another's disk has got is up to 8 s old. So the loss of a disk's last seconds is caught only by that node's neighbours, where any node could catch it before.

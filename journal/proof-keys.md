@@ -58,5 +58,6 @@ The tests are in `e2e/proofs.rs`. Each has a true proof and one that is signed b
   It is an expected failure, and the README had not listed it. Against that, a thief who stayed linked and pretended to erase his secrets kept the signing key before this design too.
 - **A restore could drop the keys that its backup makes needless,** which would leave him only older backups and recoveries. That was not built. A backup's serial does not show that it has those keys' edits, since a shard may have been given up, or an
   earlier disaster may have taken them.
+- **The upgrade's `replace-key --exposed nothing` had no test on a released folder.** It now has one for each release, with one node, and a proof by the old key returns a banned author's post.
 - **By reading only:** no verdict waits for a share while a second holder answers, and a key of an earlier release has no holders to wait for. A node with under two shares that hears a holder, but cannot ask it, answers `busy` for as long as that lasts.
   An upgraded host has no proof keys until its operator replaces the key, and nothing reminds them.

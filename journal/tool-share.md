@@ -49,3 +49,11 @@ The three were timed only together, and the first run had its storm at 8 s and a
 - **Reading a busy socket less often costs the relays.** On an EPYC without AVX-512, reading every 10 ms took 3.9 of the tool's cores and made a relay's send 14.7 µs. Every 40 ms it took 3.1, and 17.7 µs (one run each). The tool's cores are the scarcer in a storm, so 40 ms stays, and it counts against the product.
 - **A fair share is counted by threads.** Six workers for the crowd got 3.1 cores as a storm began, which was too few on that machine, so there are now eight. Ten for the timed readers each needed over half a core during the drain, and a second's p99 was often 150 to 300 ms.
   With sixteen it was 90 to 120, at a tenth fewer bytes, but they take 0.6 cores more in calm, where p99 rose from 81 ms to 87. Other things changed between those two runs.
+
+## What a review found
+
+It read these changes beside `workloads/SCHEMA.md`, and timed nothing. They drop no check, and move no clock's start or end. The crowd still reads and compares every byte, and a timed reader gets none before its delay has passed.
+
+- The tool's gain is large, so two commits of the servers can be compared only under one build of the tool. Newcomers' times also fell when those got their own worker.
+- Connected personal servers share their signature checks within a worker. Timed readers would too, in a run with only one worker.
+- A connected server's edit does not wait for the calls that a real one makes first, when the group is set aside. A real reply, reaction or revision can take two or three round trips more.
