@@ -94,6 +94,11 @@ Each lagging shard was sent at least a megabyte at a time, and all that the lead
 refused 34 parcels. We infer that some were answers to proposals, which are given up after 5 s. Lagging shards now share 4 MB, and nothing is kept in memory for a follower that is more than two loads behind.
 That was not run again on separate machines. On one machine, p99 in the second of the return is 113 to 156 ms.
 
+## A second storm
+
+We added 4,000 more servers to `storm.toml`, which return ten seconds after the first 8,000. In one run, on nodes of two cores with their data in memory, the first storm drained in 51 s and the second in 41.
+The hot group's saved p99 was 45 ms, its slowest edit took 101 ms, and every promise held.
+
 ## Silent machines
 
 `lost-machines` was cut to 54 s and 120 readers, with all its writers and all four faults, on nodes of three cores. One run met all seven limits, before the rule for a wave was added. Its slowest edit took 587 ms, and visible p90 under the crawling leader was 56.
