@@ -82,6 +82,19 @@ While the hot group alone drains at 50 Gbit/s, visible p50 is 69 ms and a second
 | The node's feed to the relay's | 1 | 2 |
 | The frame, the round of sends, and the reader | 13 | 19 |
 
+## Workloads that it was not tuned on
+
+One short run each on Zen 5, with one build of the tool. The newer servers (8b453111) also have the nodes' changes. Figures are p99 in ms.
+
+| | 57cfebad | 8b453111 |
+|---|---|---|
+| `hot-group` for 12 s: visible; saved | 27.8; 17.6 | **32.2; 22.4** |
+| `full-house` for 12 s: visible; saved | 318; 14.9 | 288; **24.5** |
+| `experiments/bytes/long-posts.toml`: visible in calm; in its storm | 80; 146 | **91**; 108 |
+| Its edits that were still queued at the end | 34,772 | 58,356 |
+
+The worse figures are in bold, and were not traced. In the first two rows the loss is in saving.
+
 ## What is left
 
 - **A few posts without their texts in the storm's first seconds.** Each has 5,000 readers ask, which takes over a core of the relays, and the worst seconds follow. With queued retractions held to a rate by the nodes there were 87,000 asks, where there had been 1,500 to 12,000.
