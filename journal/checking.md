@@ -184,6 +184,39 @@ a standing that was known before the call. It now also takes one that changed me
 **Seed 151205** is open. The server had been restarted, and then held 139 long texts of a flood that came during `flap`. A restart forgets that a group was busy, and only the bytes of live frames
 count towards that. A text that is fetched does not, nor does a frame that catches up. The logs do not show which of those two it was. The check is unchanged, but the run now goes on after it fails.
 
+## Signed summaries, rests, zones, proof keys and the early greeting, from outside
+
+The checker asks for none of these five, though its personal servers may use some. [A patch](experiments/outside/wider-checker.patch), written from the manual, makes a *wider* checker:
+
+- Three more readers call `getSummary`, with and without a right. It checks the signature, `asked`, the range, `channels` and the exact witnesses of each `lot`.
+- Polls let most feeds rest. Such a feed must have the head that was listed three answers and three seconds ago.
+- Nodes are in three zones. One zone is killed or paused until every group has saved a new edit.
+- `aftermath` replaces the signing key after each disaster, before the stopped servers return.
+
+These are debug builds, up to seven runs at a time beside compiles. Every run has a chain of two relays.
+
+| Build | Checker | Seed | Replicas, spares | Faults | Edits saved | Result |
+|---|---|---|---|---|---|---|
+| `d2eff987` | Plain | 181001 | 3, 0 | 24 | 36,578 | Held |
+| `d2eff987` | Plain | 181002 | 5, 1 | 18 | 32,998 | Held |
+| `d2eff987` | Plain | 181003 | 3, 1 | 19, and a restore | 26,284 | `freshness` failed 155 times and `no-majority-no-writes` 457, since a fault ended early. The new epoch held. |
+| `d2eff987` | Plain | 181006 | 3, 0 | 9, and a restore | 13,593 | Held |
+| `d2eff987` | Wider | 181004 | 3, 0 | 21 | 33,907 | `views` failed for the counts of 35 of 1,355 signed summaries. |
+| `d2eff987` | Wider | 181005 | 3, 9 | 18, of twelve kinds | 19,866 | The same, for 1 of 920 |
+
+At `d2eff987`, `aftermath` held on seeds 181101 to 181130, and with a replaced key on 181201 to 181220. `lasting` held on its five faults. Without a zone, every group saved an edit within 1.5 s, in six tries.
+[A separate client](experiments/outside/greeting.py) took 2,807 greetings by `hearth-direct` from three idle nodes, which were killed 11 times. Each came before the client's second flight, was signed, and named its first flight.
+
+**Seed 181003.** Three of four nodes were paused, and gave fresh replies and verdicts in the last 0.19 s of that outage. Their logs resume within 2 ms of one another, 0.25 s before the checker woke them.
+The shell that had started the run in the background ended in that second. A stopped child of another such shell got SIGCONT when it ended, too. So the nodes did have a majority.
+Later runs were started with `setsid`. The checker does not notice that someone else has woken a node.
+
+**Seeds 181004 and 181005.** Each of those summaries was full, and ended early. Its counts were exactly the log's at its head, while the check expects those at its `last`. The protocol says only "by now".
+By the code, a log of over 16,384 entries can give the counts of an entry between the two, which the summary does not name. The client keeps the highest count that it has had, so it shows nothing wrong. The check is unchanged.
+
+**Still not checked from outside:** which proofs `--exposed` and `--disks` void, that no disk holds a proof key, the key's replacement by `remove`, `cluster found`, the parting of hot shards,
+compact frames' new row, a relay that lies in a summary, how often a personal server asks for a signed one, that a resting feed gets nothing between polls, and TLS under load or at a relay.
+
 ## The aftermath of a disaster
 
 The outside checker's `--disaster` sends every lost edit again itself, in the order of writing, so it could not see what goes wrong when real
