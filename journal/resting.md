@@ -25,9 +25,15 @@ A server with peers does not rest, since it gives them its news. It does poll no
 The load tool's servers make the calls that a real one makes to find a post in a group that is set aside, though their edits do not wait for those. They still witness nothing.
 A third of their workers' time went on checking the same signatures for thousands of servers, so each such worker now remembers the good ones.
 
+## A tenth of the network
+
+One run of 12,000 servers at the full rates, cut to 45 s, had writes that open nothing, resting and the rarer checks, but not the later changes. It had 18 cores, with two for each node and relay.
+Every promise held, every edit and view settled, and the storm drained in 39 s. But it met only 6 of 18 checks: the nodes and the tool were full, and visible p99 was 5 s before the storm and 24 s in it.
+Loading took 84 s, and the tool needs about 0.7 MB for each server. **No share of the network has been timed on the final code.** `experiments/resting/tenth.toml` is that run, for 32 cores.
+
 ## An idle server
 
-6,000 connected servers are in 300 private groups, behind one relay of two cores, with TLS. One group takes ten edits a second. Each column is one run of a release build, and the two ran side by side on cores of their own.
+6,000 connected servers are in 300 private groups, behind one relay of two cores, with TLS. One group takes ten edits a second (`experiments/resting/idle.toml`). Each column is one run of a release build, and the two ran side by side on cores of their own.
 The later build has all the changes above, and others' changes of that day, so none was timed by itself. The threads show which is which.
 
 | Cores, once all groups are polled | `57cfebad` | `90305205` |
@@ -64,7 +70,7 @@ Eight phones or fewer still get short frames, and would fall behind.
 
 ## What failed
 
-- At first a change to a channel had every server that had set the group aside load its core again. A storm's conflicts close channels, and in a tenth of the network nodes were asked for 1,300 views a second.
+- At first a change to a channel had every server that had set the group aside load its core again. A storm's conflicts close channels, and in a tenth of the network nodes were asked for 1,300 views a second, which we put down to that.
   A summary now only says that the channels have changed, and the next write opens the group.
 - A follower that began to rest was still waiting on its feed's bell, so one more frame woke it. The new test found that.
 - Asking a resting view to be current counted as looking at it for 15 s. The test that compares a simulated server with a real one found a third more messages on returning.
