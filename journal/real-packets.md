@@ -46,5 +46,11 @@ A tenth of `whole-network` had filled both the nodes and the tool on 18 cores, s
 **It collapsed before the storm.** Visible p99 passed a second after 7 s, and 40 s after 11. It met 1 of 18 limits, and 12,961 submissions had no verdict at the end. The checker found no broken promise.
 
 The servers' output rose steadily, from 2 Gbit/s in the first second to 15 in the eighteenth, while clients took about 240 views a second. One personal server in ten received over 290 kB/s, where the limit is 3.
-That looks like some 200 more servers each second taking a busy group's frames, which none should. We have not traced what starts them. Lateness then made more work: 491,000 probes were repeated, and 33,000 dials
+That looks like some 200 more servers each second taking a busy group's frames, which none should. Lateness then made more work: 491,000 probes were repeated, and 33,000 dials
 left a server that seemed silent or stalled. The tool's personal servers lagged throughout, by 53 ms at the median.
+
+**One cause is reproduced on one machine.** A write opens a busy group for 15 s if its channels have changed, or if it is open already (`Client::prepare_write`). So a member who writes oftener than that never sets it aside again.
+The tool closes a channel for the storm's conflicts, which would open the hot group for each writer in turn. In [a run of 600 servers](experiments/resting/closed-channel.toml) the host sent 0.02 Gbit/s before a change of channels,
+and still 0.09 to 0.13 when 25 s had passed. Our first three tries showed no such step, probably because their writers began while the group was still open from loading. That too may have spoilt the large run.
+
+It is not fixed. A change of channels should fetch a confirmed core and leave the group aside, and a write should never keep a busy group open.

@@ -29,7 +29,7 @@ A third of their workers' time went on checking the same signatures for thousand
 
 One run of 12,000 servers at the full rates, cut to 45 s, had writes that open nothing, resting and the rarer checks, but not the later changes. It had 18 cores, with two for each node and relay.
 Every promise held, every edit and view settled, and the storm drained in 39 s. But it met only 6 of 18 checks: the nodes and the tool were full, and visible p99 was 5 s before the storm and 24 s in it.
-Loading took 84 s, and the tool needs about 0.7 MB for each server. **No share of the network has been timed on the final code.** `experiments/resting/tenth.toml` is that run, for 32 cores.
+Loading took 84 s, and the tool needs about 0.7 MB for each server. A quarter later [collapsed on separate machines](real-packets.md). `experiments/resting/tenth.toml` is the tenth, for 32 cores.
 
 ## An idle server
 
