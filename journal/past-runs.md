@@ -133,3 +133,35 @@ A run is outlasted if every promise holds, every edit gets its verdict, and each
 | `lost-machines` | `15c57b4` | 28 | 21, 48113 | Both |
 | `one-core-day` | `271bb16` | 18 | 23 | Yes |
 | `squeeze` | `15c57b4` | 28 | 19, 30571 | **Neither:** the slowest retraction took 59 s and 34 s. |
+
+## With 5,000 readers on one machine
+
+`worst-day` has three nodes of four cores and two relays of three. The two commits were timed alternately, three times each, with thin LTO and seed 2801, on an otherwise idle virtual machine
+with 32 AMD EPYC cores. Both were driven by the load tool of `aca9596`. Each cell gives the three runs in order, and a miss is bold.
+
+| | Limit | Commit `981eb36` | Commit `aca9596` |
+|---|---|---|---|
+| Hot group visible, before the storm | 125 | **310** / **167** / **181** | **131** / **137** / **207** |
+| In its first 20 s | 125 | **6,533** / **2,746** / **3,398** | **1,689** / **1,904** / **1,503** |
+| After the kill | 125 | **787** / **380** / **463** | **176** / **256** / **214** |
+| Hot group saved, in the storm's first 20 s | 80 | **152** / **143** / **156** | **274** / **241** / **203** |
+| After the kill | 80 | **93.6** / **86.1** / **102** | **91.5** / **97.2** / **96.3** |
+| Its slowest edit | 500 | **1,995** / **1,793** / **2,182** | **1,039** / **1,141** / **1,144** |
+| Other groups visible | 250 | **2,888** / **1,455** / **1,883** | **391** / **1,453** / **1,247** |
+| Their slowest edit | 2,000 | 1,595 / 1,800 / **2,187** | 974 / 1,025 / 1,144 |
+| The storm drained, s | 60 | **133** / **130** / **136** | **132** / **134** / **133** |
+| A retraction hidden | 500 | **3,942** / **1,395** / **1,724** | **1,178** / **1,337** / **783** |
+| The slowest retraction | 5,000 | **9,988** / **7,109** / **6,560** | 1,890 / 2,448 / 4,538 |
+| The slowest of the storm's retractions | 5,000 | **11,892** / **10,193** / **8,351** | 1,742 / 2,339 / 4,506 |
+| A newcomer's first view | 1,000 | **never** / **never** / **never** | **1,023** / **never** / **3,656** |
+| A returning server's views, s | 30 | 29.7 / 27.0 / **33.9** | 15.2 / 27.7 / 16.5 |
+| Memory of a node, MiB | 4,096 | 1,822 / 1,736 / 1,786 | 2,091 / 2,089 / 2,046 |
+| Bytes that a reader gets for each entry, median | 150 | 132 / 132 / 132 | 134 / 133 / 134 |
+| CPU time of the nodes, s |  | 874 / 842 / 894 | 944 / 931 / 950 |
+| Of the relays, s |  | 827 / 799 / 859 | 808 / 808 / 814 |
+| Of the load tool, s |  | 1,419 / 1,372 / 1,455 | 1,547 / 1,540 / 1,576 |
+
+The newer commit shows edits sooner in the storm and after the kill. It saves them later in the storm's first 20 s, and its nodes use more CPU time and memory. No run reported a violation or a delay.
+
+**The load tool lagged in every run,** so these times include some delay of its own. Its timed readers were over 10 ms behind in all 120 seconds with `aca9596`. With `981eb36` they were behind in
+the storm's first 20 s and often afterwards, but seldom before. With both, its other readers were over 50 ms behind for most of those 20 s, and its personal servers were over 10 ms behind in one to six seconds of a run.

@@ -121,7 +121,7 @@ taken three seconds. A short chain now stays live for 15. That this was the caus
 ## Walkers, ticks, classes and guests together
 
 [Walkers](walkers.md), [ticks](ticks.md), [classes](classes.md), [paid texts](paid-texts.md) and [guests](guests.md) were built side by side, each with trials on a few cores of a busy machine.
-Then all were timed at full size against 981eb36, alternately and three times each. [Performance](../docs/performance.md#with-5000-readers-on-one-machine) has every run.
+Then all were timed at full size against 981eb36, alternately and three times each. [Past runs](past-runs.md#with-5000-readers-on-one-machine) has every run.
 Visible p99 in the storm and after the kill about halved. No limit on visibility is met, the drain did not move, and the storm's saved p99 got worse, from about 150 ms to 240.
 
 These are the medians, over each phase's seconds, of the hot group's p50 and p99 in ms. Each cell has the three runs of aca9596.
