@@ -165,3 +165,15 @@ The newer commit shows edits sooner in the storm and after the kill. It saves th
 
 **The load tool lagged in every run,** so these times include some delay of its own. Its timed readers were over 10 ms behind in all 120 seconds with `aca9596`. With `981eb36` they were behind in
 the storm's first 20 s and often afterwards, but seldom before. With both, its other readers were over 50 ms behind for most of those 20 s, and its personal servers were over 10 ms behind in one to six seconds of a run.
+
+## On nodes of one core
+
+`one-core-day` was run three times with the changes of `680d297`, without LTO, on 16 cores of a machine whose other cores and disk were in use. The run ends 300 s after the storm begins.
+
+| Seed | The storm drained, s | The hot group saved | Its slowest edit |
+|---|---|---|---|
+| 23, while loading the history took three times as long as usual | **Not in 300**, with 315,616 edits left | 1,081 | 2,764 |
+| 23 | 293 | 340 | 2,266 |
+| 61877 | 187 | 342 | 2,866 |
+
+One run of `overload/twelve-nodes` there drained in 65 s. The tool had only three cores, and timed the slowest live edit at 33 s.
