@@ -203,16 +203,29 @@ These are debug builds, up to seven runs at a time beside compiles. Every run ha
 | `d2eff987` | Plain | 181006 | 3, 0 | 9, and a restore | 13,593 | Held |
 | `d2eff987` | Wider | 181004 | 3, 0 | 21 | 33,907 | `views` failed for the counts of 35 of 1,355 signed summaries. |
 | `d2eff987` | Wider | 181005 | 3, 9 | 18, of twelve kinds | 19,866 | The same, for 1 of 920 |
+| `ffe3eafc` | Plain | 183701 | 3, 0 | 22 | 39,698 | Held |
+| `ffe3eafc` | Plain | 183702 | 3, 1 | 12, and a restore | 34,616 | Held |
+| `ffe3eafc` | Plain | 183703 | 5, 1 | 13 | 33,183 | Held |
+| `ffe3eafc` | Plain | 183704 | 5, 0 | 9, and a recovery | 29,325 | Held |
+| `ffe3eafc` | Wider | 183705 | 3, 0 | 12 | | `recovery` failed, by a wrong fault. The run ended there, and its history was not judged. |
+| `ffe3eafc` | Wider | 183706 | 3, 9 | 3 | 21,630 | `views` failed for the counts of 1 of 226 signed summaries. |
+| `ffe3eafc` | Wider | 184701 | 3, 9 | 7, all of zones | 6,062 | Held |
 
 At `d2eff987`, `aftermath` held on seeds 181101 to 181130, and with a replaced key on 181201 to 181220. `lasting` held on its five faults. Without a zone, every group saved an edit within 1.5 s, in six tries.
 [A separate client](experiments/outside/greeting.py) took 2,807 greetings by `hearth-direct` from three idle nodes, which were killed 11 times. Each came before the client's second flight, was signed, and named its first flight.
+
+At `ffe3eafc`, most runs had a load average of about 200. `aftermath` held on 183801 to 183860, and with a replaced key on 183901 to 183940. `lasting` held, and so did 4,203 greetings through 18 kills.
+Without a zone, every group saved an edit within 1.1 s, in seven tries.
 
 **Seed 181003.** Three of four nodes were paused, and gave fresh replies and verdicts in the last 0.19 s of that outage. Their logs resume within 2 ms of one another, 0.25 s before the checker woke them.
 The shell that had started the run in the background ended in that second. A stopped child of another such shell got SIGCONT when it ended, too. So the nodes did have a majority.
 Later runs were started with `setsid`. The checker does not notice that someone else has woken a node.
 
-**Seeds 181004 and 181005.** Each of those summaries was full, and ended early. Its counts were exactly the log's at its head, while the check expects those at its `last`. The protocol says only "by now".
+**Seeds 181004, 181005 and 183706.** Each of those summaries was full, and ended early. Its counts were exactly the log's at its head, while the check expects those at its `last`. The protocol says only "by now".
 By the code, a log of over 16,384 entries can give the counts of an entry between the two, which the summary does not name. The client keeps the highest count that it has had, so it shows nothing wrong. The check is unchanged.
+
+**Seed 183705.** The patch gives a node its zone by its number, so a replacement joined node 1's zone. Killing that zone took two of three nodes, and `no_majority` was the right answer.
+The patch still has that flaw, so do not mix its faults of zones with `replace-node` or `move-flap`.
 
 **Still not checked from outside:** which proofs `--exposed` and `--disks` void, that no disk holds a proof key, the key's replacement by `remove`, `cluster found`, the parting of hot shards,
 compact frames' new row, a relay that lies in a summary, how often a personal server asks for a signed one, that a resting feed gets nothing between polls, and TLS under load or at a relay.
