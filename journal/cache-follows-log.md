@@ -20,7 +20,7 @@ changed, a snapshot came. Whatever raised no such event stayed lost.
 
 ## The rule
 
-What a replica owes follows from its log and its stored marks. What the taking node owes follows from the leader's word. Pushing is only the quick way. [The manual](../docs/texts.md) has the details.
+What a replica owes follows from its log and its stored marks. What the taking node owes follows from the leader's word. Pushing is only the quick way. [The manual](../docs/storage.md#texts) says what an operator sees, and `hearth-server/src/bodies/mod.rs` lists the steps.
 The options below were weighed by reading and counting, and only the chosen ones were built.
 
 ### When may the sender be told?

@@ -58,5 +58,6 @@ WebSocket messages. It is gone. Its loss was not measured again.
 
 ## Kernel settings
 
-The package sets `somaxconn`, `tcp_wmem` and `tcp_slow_start_after_idle` ([Installing](../docs/install.md#kernel-settings)). The figures there come from earlier trials of single connections. None was measured in this work,
+The package sets `somaxconn`, `tcp_wmem` and `tcp_slow_start_after_idle` ([Installing](../docs/install.md#kernel-settings)). In earlier trials of single connections, the default `tcp_wmem` held a link to 35 MB/s over a round trip of 80 ms, and with CUBIC a 1 MB view after a pause took 1.4 s over 200 ms, and not 0.2 s.
+The default `somaxconn` cuts the queue of new connections to a quarter. None was measured in this work,
 since loopback has no round trip for them to act on. 16 MiB is a choice by arithmetic: 140 MB/s at 80 ms, by proportion. Clients' sockets cannot fill it with unsent bytes, since the listener holds those to 128 KiB.

@@ -1,4 +1,4 @@
-"""Once all has settled, the replicas have each saved, live, cacheable text (docs/texts.md)."""
+"""Once all has settled, the replicas have each saved, live, cacheable text (docs/storage.md)."""
 
 from collections import defaultdict
 from math import inf
