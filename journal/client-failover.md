@@ -67,3 +67,19 @@ body; an old page took 14 s at p99. A personal server that follows its groups wo
 
 **That was not enough.** On a fresh seed two readers still waited over 5 s, just after the freeze. By reading, each fetch waited 2 s for the frozen node until its links closed,
 and the reader then paused for 2 s more. A fetch now stops waiting for a node that has missed a keep-alive. That seed and one more then passed; no test in CI covers it.
+
+## When a server is slow
+
+Clients' retries [kept an overload going](one-budget.md). Beside the [retry budget](../docs/protocol/timing.md#leaving-a-server), these rules keep lateness from making work.
+
+- After `busy`, the next run of retractions or moderation is a short one, which even a flooded node takes.
+- After `no_majority`, a live edit is tried again at once for about a second, and then ever more rarely, down to every 3 seconds. A backlog
+  is tried with one edit, down to every 8.
+- An edit that waits for another is tried again ever more rarely, down to every 2 seconds. For a backlog that has waited for minutes, that is every 15.
+- A round trip of over 0.2 s is taken for a queue. Eight times the excess is added to every pause and patience, and `no_majority` is then tested with one live edit.
+- A dial beside a server that may yet answer is given up, before its handshake, unless it connects within two round trips and 0.15 s. That allowance grows with the wait.
+- Pings become rarer for as long as they bring only pongs, and so do probes that bring no head.
+- A member's live edits to one group are held back once the oldest has waited a second. They leave together when it is answered.
+- A live edit becomes backlog only after 15 seconds without any server, or 3 seconds in a chain of over 16.
+- Two views are asked for at once, and one more after each that comes within 0.4 s. A view that a caller waits for skips that line.
+- A body that a frame lacks is asked for only once the view has caught up, since a later entry has usually withdrawn or replaced it.

@@ -41,3 +41,8 @@ sees no entries at all. There were three ways to find out afterwards:
 The first plan swept whenever records arrived, which would have searched a whole log for each post from a paired device. Now a sweep leaves a tombstone
 for every retracted post in its range, with or without a record here, and is remembered. While the view has skipped nothing since, later records need
 no sweep.
+
+## Keeping an erased text from coming back
+
+The server remembers retractions on disk: all of its members', and the newest 50,000 that it has seen in each group. It then does not fetch, show or pass on that text,
+even if the host has yet to save the retraction, or has lost it. Such a post shows as `unavailable`. A retraction stops counting once its key is known to be revoked, and the text is then fetched again.

@@ -80,3 +80,14 @@ the last one ended instead, and the report says how many came before.
 The first storm saved 20,000 edits a second while each worker burnt 57 s of CPU, and the tool looked
 like the bottleneck. Once it kept its schedule the storm still ran at 25,000 a second, with the nodes'
 six cores nearly full. The tool's lag rows are in every report so that this can be told at a glance.
+
+## How it is laid out
+
+One planner decides every operation and sees every verdict, so a target is drawn from all
+acknowledged posts. Nothing in the schedule waits for an answer. Workers are single-threaded
+processes in which each personal server and reader is a real `hearth-client` with a connection of its own. Personal
+servers, timed readers and [the crowd](crowd.md) live in different workers, so that none waits behind another. Every writer names the host's epoch, as a real
+personal server does, so its verdicts come with [attestations](../docs/protocol/losses.md#attestations).
+
+In a group with 4,000 edits a second, allow about 3 cores for a crowd of 5,000, and 3.5 for 200 sampled readers. The sampled ones check a signature for
+each frame, so they need about 4.5 cores if frames are 8 ms long, and 8 if they are 2 ms long. These figures are from an AMD EPYC without AVX-512.

@@ -56,4 +56,4 @@ saved would stop it silently. So an edit that was pending here is still sent, an
 The first run that retracted 100,000 posts took 14.8 s with the host in reach, and 13.9 s for posts that were still queued. The guess was
 signatures and syncs to disk. The profile had 9 s in one loop, which went through the whole outbox for each retraction to drop one body.
 SQLite also locked and unlocked its file for every statement of a read, and the wait for verdicts asked for one edit at a time.
-[The manual](../docs/personal-server.md#speed) has the present figures.
+[Another page](personal-server.md#speed) has the later figures.

@@ -156,7 +156,7 @@ Medians on `hearth dev`, with every answer checked, at `15115d2`. The client is 
 | Look up a member | 0.5 / 0.5 | 0.3 / 0.3 | 1.9 / 11.4 | 4.2 / 10.1 |
 | Retract 50 / 10,000 posts (one try) | 1.1 / 42 | 1.1 / 52 | 8.2 / 648 | 11.2 / 606 |
 
-[Personal server](../docs/personal-server.md#speed) and [Web app](../docs/web-app.md) have their own figures.
+[Personal server](personal-server.md#speed) and [Web app](web-app.md#speed) have their own figures.
 
 ## Against the baseline
 

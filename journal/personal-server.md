@@ -65,3 +65,32 @@ now remembers the channels that each member last saw.
 Ports come from below the ephemeral range, so that an outgoing connection cannot take a killed node's
 port. Finding a free port and then letting it go for the child failed in the first run of 25 tests at
 once: a node found its port in use. Each `dev` now holds the UDP port of the same number as a mark.
+
+## Speed
+
+On 20 cores of an AMD EPYC VM that was busy with builds on its others, over loopback, with posts of 150
+bytes (short ones for the drain). Run each with
+`cargo test --release -p hearth --test e2e -- --ignored --nocapture NAME`.
+
+| What | Target | Measured | `NAME` |
+|---|---|---|---|
+| Two servers with 100,000 records that differ by 10 sync, from dialling to both disks, TLS included | 100 ms, 50 KB | 14 to 18 ms, 37.5 KB, in six syncs | `time_to_sync` |
+| Pairing a new server with all those records | | 3.0 s | `time_to_sync` |
+| 10,000 queued edits drain over a 300 ms round trip, from the start of the process | 10 s | 1.1 s | `time_to_drain` |
+| `retract-all` of 100,000 posts, until all are saved | | 4.7 s | `time_to_retract` |
+| `records` and `export-records` of those | | 1.1 s and 1.3 s | `time_to_retract` |
+
+A server reads the ids of a paired member's edits when it starts, which takes about 0.1 s for 100,000.
+
+In `hearth-load peers`, 1,000 servers of which 200 never reach the host write
+16,000 edits, and all agree 5 to 7 rounds after the last (seeds 1 to 3).
+That command starts three nodes and runs the real peer sync between simulated personal servers, over lines in
+memory. `--offline` percent of them never reach the host, and in each round as large a share is down.
+The rest write, and each dials a random member of each of its two groups. The run passes if every author
+and carrier ends with the host's verdict on every edit, every view has the host's log root and the same
+pages, and no carrier keeps a retracted text.
+
+## Room on a full disk
+
+A retraction must be taken when nothing else can be, so the server keeps a megabyte of its database free, and one more for every thousand records.
+If a failing disk has stored a write but cannot sync it, neither answer would be true, so the server prints the error and exits with 1.

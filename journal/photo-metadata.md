@@ -51,3 +51,8 @@ A JPEG of 5 MB adds 29 MiB to a personal server's peak with one scan, and 37 MiB
 - A JPEG with no end marker is refused, since its last scan cannot be told from a trailer without decoding it.
 - Nothing moves in a movie, so what is blanked in the middle of one still counts towards the limit.
 - Coded pixels and sound are not decoded, except for a PNG's, so bytes that pad them stay.
+
+## Codecs and sizes
+
+The video codecs that pass are H.264, H.265, AV1, VP8 and VP9, and in MP4 and QuickTime also MPEG-4, H.263, ProRes, JPEG and PNG. Subtitles, chapters and timed metadata go, since cameras log their way there.
+So do a motion photo's video and a JPEG's HDR layer. A post's limit counts what is left, so the command line reads files of up to 32 MiB each, and the web app takes 5.75 MiB in all.

@@ -57,3 +57,16 @@ tokio's `BufReader` was not used, since it keeps its buffer for the life of each
 Before the last step, a profile of 20 views had SHA-256 at 22%, the bodies at 17%, finding and changing pages at 16%, and copying at 6%. An entry is hashed in its section, as a leaf,
 and in the tree above it, and its body once; those are checks, and stay. The rest is mostly cache misses on old pages of marks. A mark is large, and one that is inserted
 moves those after it. Compact frames were not timed here.
+
+## The library alone
+
+CPU time on one thread of a shared Intel Xeon VM, without sockets, for posts of 150 bytes, from
+`cargo run --release -p hearth-client --example costs`:
+
+| Work | µs |
+|---|---|
+| A live edit, from writing to its verdict | 12.4 |
+| A queued edit, in runs of 1 / 16 / 256 | 11.0 / 2.0 / 1.4 |
+
+The example also times a view of a busy group, in plain frames of 200 entries. On a heavily loaded AMD EPYC VM, an entry took 2.1 µs in one view, and 2.6 µs in each of
+20 views that share a thread. Each frame adds one signature's check, which took 30 to 40 µs there.

@@ -42,3 +42,20 @@ name a rejected edit and would wait for ever. The audit drops it, and so cannot 
 
 Deciding runs on one thread, since each verdict depends on those before it, and it keeps every saved edit's id in memory. Signatures, the
 larger cost for live edits, are checked on all cores.
+
+## Time and memory
+
+On a shared Intel Xeon VM, for 5.9 million entries signed in runs of 100, fetched from three nodes:
+
+| Command | CPU time | Peak memory |
+|---|---|---|
+| `hearth audit GROUP --roots-only` | 12–13 s | 1.2 GiB |
+| `hearth audit GROUP` | 38 s | 2.1 GiB |
+
+Memory grows with the log: both keep every reaction and revision, and a full audit also keeps each
+entry's id. A log of edits that were signed one by one costs a signature check for each.
+
+## An honest log that fails
+
+One kind of honest log fails a full audit. After a loss, version 4 of the rules could note one field of a `setDoor` or `limitChannel`, and then reject the edit for its other field.
+An audit sees no rejection, so it can give a later edit another effect than the host did. Such a log cannot be mended. `--roots-only` still passes, and version 5 writes no such log.

@@ -71,3 +71,9 @@ is as strict. But that explains only 6 s of the 20.5, and no test now times a la
 
 A follower whose machine is slower than the leader's is not waited for: it falls behind, reads from its own
 disk, and says that it is stale.
+
+## A leader on a slow line
+
+A line can be too slow for any request and yet never fall silent, so heartbeats also measure round trips. A leader that
+has needed 0.4 seconds or more to reach a majority for 3 seconds gives way, if another replica would need under a second, and at most a fifth as long. One that took over while a line was slow waits 30 seconds.
+An election's waits grow with the round trips, so that votes have time to come back.

@@ -3,7 +3,7 @@
 ## The problem
 
 Real nodes collapsed under a storm, and stayed down because of their clients' retries (`before-front.md`). One such run takes minutes and a whole machine, and cannot be replayed. The simulator
-could not show a collapse at all, since nothing in it took time. `docs/simulator.md` describes the `overload` workload that now does.
+could not show a collapse at all, since nothing in it took time. The [`overload` workload](#the-model) now does.
 
 ## Choices
 
@@ -56,3 +56,27 @@ Two faults were planted in the model's own door. With withdrawn bodies let out, 
 ## What it cannot show
 
 The server's real budget, refusals and door are not in it. Nor are relays, Raft, lost packets, or a backlog that takes minutes.
+
+## The model
+
+`overload` tests that clients do not keep an overload going after its cause has ended. A crowd of 351 real clients uses one private group on three modelled nodes of one core each.
+Each client stands for fifty, so its requests cost fifty times what a [real node spends](../docs/performance.md).
+
+| In the model | |
+|---|---|
+| What takes time | Handshakes, every message, first views, requests for bodies, frames, and admitting and applying live edits and backlog |
+| Who goes first | Sockets have half of the core, and are served in the order of arrival. The other half goes to live edits, then to views and patient handshakes, and last to backlog. Each half takes what the other leaves. |
+| What is refused | A run whose line already holds two seconds of work |
+| The usual load | 240 writers post, revise and retract, and 10 readers follow them. An outsider keeps trying to read. All probe a quiet group, as personal servers do. |
+| An overload | For 2 to 6 s each node has 2 to 50% of its core. Meanwhile a reader is banned, and either up to 100 members return with backlogs and want views, or a node restarts. |
+
+Each seed has two overloads. Work is *normal* if no member has waited over a second for a verdict or a view, and no reader lacks an entry that was acknowledged a second ago.
+
+| Check | File |
+|---|---|
+| Work is normal ten seconds after each overload, and stays so for three more | `overload/mod.rs` |
+| No withdrawn or replaced body leaves a node, and nothing of the group goes to an outsider or a banned reader | `overload/oracle.rs` |
+| A client keeps no retracted body, and takes none back | `overload/member.rs` |
+| Verdicts, entries and freshness are as in `edits` | `ledger.rs` |
+
+The second check holds the real rules and pages against the log's entries. The code that sends is the model's, so it says nothing of the server's.

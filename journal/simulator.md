@@ -99,3 +99,34 @@ Five bugs are caught by no random seed, and two by only one or two. Some of the 
 defence, and one needs a loss that the random runs never cause. So the seeds do not replace the stories.
 These workloads have no bodies, so "a body served after retraction" is for the tests on real processes.
 `simulated-overloads.md` tells of the third workload.
+
+## What a seed draws
+
+A cluster of 1, 3, 4 or 5 nodes with 1, 3 or 5 replicas, and budgets so small that compaction and snapshots
+happen every few seconds. In `edits`, each start of a node draws its budget of layers, from none to no limit. Then three rounds of faults, each followed by a calm in which all must recover.
+
+| Of | Faults |
+|---|---|
+| A process | Kill, graceful stop, freeze, clock jumps both ways |
+| A link | Loss, repeats, reordering, packets that are seconds late, one-way cuts, isolation, reconnection |
+| A disk | Power cuts with torn writes, on one node or all; a failed write or sync at any step; stalls; slow syncs; no space |
+| A folder | Emptied; away for a while and then back; without the trace beside its credentials; moved, on one node or all; replaced by an old copy; rolled back in place; a flipped bit, a cut or a missing file, also right after a power cut and in the last frame of the write-ahead log |
+| A volume | `state/` or `wal/` is away for some starts, and comes back. In `commands`, any number of nodes are without `state/` at once. |
+| A block | In `edits`, blocks go bad on any number of nodes, but no block on two. |
+| The catalog | New groups; shards moved between nodes |
+
+Only a minority loses data between two calms, since more than that needs the operator.
+
+## Where each check is
+
+| Check | File |
+|---|---|
+| Every node gets the same command at each index, with no gap, for ever | `cluster/oracle.rs` |
+| A proposal is answered once, with its own outcome; a confirmed read misses nothing | `cluster/oracle.rs` |
+| No step of a node's removes the last copy of a committed item | `cluster/copies.rs` |
+| A node stops, or reports damage, only if its disk gave it cause | `cluster/faults.rs`, `cluster/process.rs` |
+| A number holds one entry, an edit has one verdict, time falls only at a reset, and replicas' digests agree | `ledger.rs` |
+| A view has no gap, never falls, and says "fresh" or "current" only when it is | `edits/home.rs` |
+| At the end every edit has a verdict, views match replicas, and retracted posts show as such | `edits/mod.rs` |
+
+The stories in `tests/stories/` drive the same cluster by hand, one named failure each.

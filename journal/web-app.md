@@ -47,3 +47,40 @@ index in SQLite would keep words in pages that erasure does not reach, so there 
 - **A session could do too much.** It could add a peer at any address, which on a server that hosts others scans the operator's network, and pair a
   device, which outlasts signing out. Its peers now pass the test of published addresses, and pairing is left to the command line.
 - **A founder who was banned** still had an outlook on the group from their own founding edit, and so was shown an empty group of their own.
+
+## Speed
+
+A group of 60,000 members and a million posts takes 4,000 edits a second from 5,000 of them, all in the open channel:
+posts of 150 bytes, reactions, revisions and retractions. The member types and posts throughout two minutes. Three nodes, the personal
+server, the load and headless Chromium 156, with no GPU, share 20 cores of an AMD EPYC VM over loopback. This is one run of
+
+    cargo test --release -p hearth --test e2e -- --ignored --nocapture time_to_show
+
+| What | Median | Slowest | Samples |
+|---|---|---|---|
+| From a sign-in link to 40 texts on the page, in a new browser profile, on a server that has never seen the group | 139 ms | 146 ms | 5 |
+| The same, once the server follows it | 123 ms | 130 ms | 5 |
+| From a key to the next frame | 6 ms | 42 ms | 1,718 |
+| From Enter until the post shows as saved | 81 ms | 269 ms | 96 |
+| The age of the newest text on the page, which was never stale | 60 ms | 225 ms | 1,238 |
+| A search of all that the server holds, when that is ASCII | 38 ms | 42 ms | 5 |
+
+| Memory | At 20 s | At 60 s | At 120 s |
+|---|---|---|---|
+| The script's heap, after collection | 2.3 MiB | 2.4 MiB | 2.4 MiB |
+| DOM nodes | 3,123 | 3,134 | 3,296 |
+| The tab's process, resident | 179 MiB | 183 MiB | 190 MiB |
+| The personal server, resident | 154 MiB | 161 MiB | 126 MiB |
+
+The page takes a third of a core. No longer run was made, so it is not known where the tab's slow growth ends. At this rate posts
+pass too fast to read; scrolling up holds them still.
+
+## Bounds on a page's work
+
+Each rendering must be cheap, so each search that it makes has an end. The manual gives the bounds that a member is likely to meet. These are the others.
+
+- A search lists its newest 1,000 matches, and "Search older posts" fetches 10,000 at a time. Members are searched 1,024 at a time.
+- A count of unread posts passes over up to 12,800 that do not count, and takes all before those for unread.
+- Mentions are looked for in a group's first 256 channels. One is told from that of a longer name only if that member is among the group's first 128, or has lately been shown.
+- Files move at 64 KiB for each round trip, taking turns with other calls, so that a retraction does not wait for a photo.
+- The parts of a page are read one after another. In a busy group, one can be a few edits ahead of another until the next rendering.
