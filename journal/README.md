@@ -1,0 +1,153 @@
+# The journal
+
+Each page records one decision: the problem, the options with their numbers, and what failed. A page describes its own time, and the [manual](../docs/README.md) describes the present.
+[`bugs/`](bugs) has notes on single bugs, and [`experiments/`](experiments) has scripts and the code of designs that lost.
+
+## The log and its rules
+
+- [shards](shards.md): How groups share Raft groups
+- [late-admission](late-admission.md): One verdict for an edit that comes late or twice
+- [members-order](members-order.md): The host keeps a member's order
+- [pinned-references](pinned-references.md): A permanent log with erasable texts
+- [snapshots](snapshots.md): A group's state without its history
+- [time](time.md): Dating edits when clocks are wrong
+- [slow-mode](slow-mode.md): Slow mode and the limit on joins
+- [hiding-ban](hiding-ban.md): Hiding all of a member's posts in one entry
+- [rules-2](rules-2.md): Version 2 of the rules
+- [host-wide-facts](host-wide-facts.md): Facts that hold on the whole host
+
+## Storage and texts
+
+- [storage](storage.md): How a replica stores logs and state
+- [write-ahead-log](write-ahead-log.md): One sync for all of a node's shards
+- [disks-that-lie](disks-that-lie.md): Empty, old and damaged disks
+- [own-folders](own-folders.md): A node's own folder, and what a recovery asks
+- [cache-follows-log](cache-follows-log.md): Finding and mending missing texts
+- [owed-texts](owed-texts.md): Owners keep offering a text until it is safe
+- [paid-texts](paid-texts.md): Telling owners unasked that their texts are safe
+- [fair-eviction](fair-eviction.md): What a full cache gives up
+- [attachments](attachments.md): Files on posts
+
+## Writing under load
+
+- [overload](overload.md): Overload: who waits, and where
+- [classes](classes.md): The storm's first seconds: work by class, and a load tool that lied
+- [one-budget](one-budget.md): The single budget that classes replaced
+- [first-seconds](first-seconds.md): Saving through the storm and a failover
+- [ticks](ticks.md): Gathering live edits once
+- [threads](threads.md): Threads on two cores: who runs, and how often they wake
+- [long-commands](long-commands.md): Long commands, and what else an edit costs on its way to the log
+- [storm-cost](storm-cost.md): Where a storm's processor time goes, and what did not halve it
+- [full-network](full-network.md): A full network: `squeeze` is still missed
+- [worst-day](worst-day.md): The worst day: first views, and a crowd beside a storm
+
+## Readers and relays
+
+- [feeds](feeds.md): Feeds: frame length against delay
+- [walkers](walkers.md): Walkers: sending to a crowd without waking it
+- [frames-in-turns](frames-in-turns.md): Shorter frames, sent in turns
+- [sends](sends.md): The fixed cost of a send
+- [bytes](bytes.md): When bytes bound a relay
+- [compact-frames](compact-frames.md): Fewer bytes for each entry
+- [reader-cost](reader-cost.md): What an entry costs a reader
+- [stalled-readers](stalled-readers.md): Readers who stop reading
+- [partial-views](partial-views.md): Views that hold a few pages
+- [attention](attention.md): Summaries for groups that nobody is looking at
+- [resting](resting.md): What a connected server costs while nobody looks
+- [guests](guests.md): A relay's clients as guests on shared links
+- [replay](replay.md): Replaying and auditing a whole log
+
+## Connections and failover
+
+- [client-failover](client-failover.md): When a client leaves its server
+- [silent-machines](silent-machines.md): Leaving a silent machine sooner
+- [silence](silence.md): Only silence ends a transfer
+- [thin-uplinks](thin-uplinks.md): Sending a backlog without delaying a retraction
+- [early-greeting](early-greeting.md): A greeting inside the TLS handshake
+
+## Large clusters
+
+- [growth](growth.md): From three nodes to thirty
+- [neighbours](neighbours.md): A node's neighbours do not grow with the cluster
+- [one-peers-trouble](one-peers-trouble.md): One peer's trouble stays with that peer
+- [more-machines](more-machines.md): Does throughput grow with machines?
+- [real-packets](real-packets.md): The worst day where packets are real
+- [whole-network](whole-network.md): The whole network on separate machines
+- [separate-machines](separate-machines.md): Fifteen minutes of faults on separate machines
+
+## Keys and privacy
+
+- [door](door.md): One door for bodies and private facts
+- [home-door](home-door.md): Who may read a shared view
+- [host-keys](host-keys.md): Replacing the host's key
+- [proof-keys](proof-keys.md): A key for proofs that no disk holds
+- [who-answers](who-answers.md): Who answers at an address
+- [revoked-readers](revoked-readers.md): What a revoked device or relay could still learn
+- [safe-defaults](safe-defaults.md): What happens to someone who reads no warning
+
+## Disasters and operations
+
+- [disasters](disasters.md): Backups, recovery and the operator's orders
+- [following-backup](following-backup.md): A backup that follows the cluster
+- [after-a-disaster](after-a-disaster.md): Bringing edits back after a loss
+- [ranking](ranking.md): Ranking the edits that return after a loss
+- [twins](twins.md): An edit that returns beside its copy
+- [lost-waits](lost-waits.md): Waiting for lost edits
+- [seal](seal.md): Sealing a group after a loss
+- [refill](refill.md): Getting texts back after a disaster
+- [lasting-orders](lasting-orders.md): Purges and suspensions that outlast a disaster
+- [upgrades](upgrades.md): Hosts and members on different releases
+- [limits-and-status](limits-and-status.md): Limits on clients, and the status page
+
+## The personal server
+
+- [personal-server](personal-server.md): The personal server
+- [home-erasure](home-erasure.md): Erasing on the owner's own server
+- [view-parts](view-parts.md): Storing a view in parts, and one bound on memory
+- [shared-syncs](shared-syncs.md): One member's writes, and the other slow calls of a personal server
+- [sending-again](sending-again.md): Sending a rejected edit again
+- [own-posts](own-posts.md): Finding one's own posts in a group that one cannot read
+- [peer-sync](peer-sync.md): How two personal servers find what differs
+- [carriers](carriers.md): Carrying a fellow member's edits
+- [photo-metadata](photo-metadata.md): Removing a photo's position
+
+## The web app
+
+- [web-app](web-app.md): Why the server renders every page
+- [browser-sessions](browser-sessions.md): Browser sessions and a stopped server's port
+- [joining-by-a-link](joining-by-a-link.md): Joining from a link
+- [forms-and-drafts](forms-and-drafts.md): Forms, drafts and sending again
+- [late-pages](late-pages.md): A page that comes late
+- [read-marks](read-marks.md): Read marks, and what counts as the same text
+- [others-text](others-text.md): Bounding the work on other members' text
+- [reports-and-notifications](reports-and-notifications.md): Reports and notifications
+
+## Testing and building
+
+- [checking](checking.md): Checking the promises from outside
+- [promises-seal-and-overload](promises-seal-and-overload.md): Checking the seal and the overload work from outside
+- [simulator](simulator.md): The simulator, and what it found
+- [simulated-overloads](simulated-overloads.md): Simulating an overload
+- [one-pool](one-pool.md): All tests in one pool
+- [link-time](link-time.md): Thin or fat link-time optimisation
+- [layers](layers.md): Imports that run one way
+
+## The load tool
+
+- [load-tool](load-tool.md): Who plans and sends the operations
+- [instruments](instruments.md): Making the load tool tell the truth
+- [load-reports](load-reports.md): What a load run reports when it goes badly
+- [crowd](crowd.md): Thousands of readers on few cores
+- [tool-share](tool-share.md): The load tool's share of the worst day
+- [simulated-homes](simulated-homes.md): Simulated personal servers that run the real one's code
+- [counting-texts](counting-texts.md): Counting texts on the disks
+- [network-faults](network-faults.md): Dead machines and thin networks on one machine
+- [fleet](fleet.md): One command for a run on several machines
+
+## Measurements
+
+- [peers](peers.md): Comparing fairly with other systems
+- [baseline](baseline.md): The first commit that ran the main workloads
+- [before-front](before-front.md): The figures before the work on overload
+- [performance-0.1.0](performance-0.1.0.md): The figures that 0.1.0 was released with
+- [past-runs](past-runs.md): Timings of earlier commits
