@@ -63,6 +63,17 @@ pub struct Phrase {
     pub phrase: String,
 }
 
+/// Asks whether the member would outlast the loss of this server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckPhrase {}
+
+/// Where a member's root key may be.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PhraseState {
+    /// Whether the key is here and its phrase has never been shown.
+    pub only_here: bool,
+}
+
 /// Erases the root key from this server.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RemoveRootKey {

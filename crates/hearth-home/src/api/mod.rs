@@ -92,6 +92,7 @@ methods! {
     "add-member" AddMember -> Identity,
     "list-residents" ListResidents -> Residents,
     "show-phrase" ShowPhrase -> Phrase,
+    "check-phrase" CheckPhrase -> PhraseState,
     "remove-root-key" RemoveRootKey -> Identity,
     "request-device" RequestDevice -> DeviceRequest,
     "grant-device" GrantDevice -> DeviceGrant,

@@ -55,7 +55,8 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             .server(|home, _: ListSignUps| async move { home.sign_ups().await })
             .member(|home, me, it: Dismiss| async move { home.dismiss(&me, it.edit).await })
             .member(|home, me, it: Weigh| async move { home.weigh(&me, it).await })
-            .member(|home, me, _: ShowPhrase| async move { home.phrase(&me) })
+            .member(|home, me, _: ShowPhrase| async move { home.phrase(&me).await })
+            .member(|home, me, _: CheckPhrase| async move { home.phrase_state(&me).await })
             .member(|home, me, it: RemoveRootKey| async move {
                 home.remove_root_key(&me, &it.phrase).await
             })

@@ -9,16 +9,33 @@ use hearth_core::{Device, Did, Invalid, PublicKey, Signature, limits};
 
 use super::search::Traces;
 use crate::Error;
-use crate::api::{DeviceGrant, DeviceRequest, Devices, GrantDevice, Identity, KnownDevice, Phrase};
+use crate::api::{
+    DeviceGrant, DeviceRequest, Devices, GrantDevice, Identity, KnownDevice, Phrase, PhraseState,
+};
 use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
-use crate::store::members;
+use crate::store::{members, settings};
 
 impl Home {
-    pub(crate) fn phrase(&self, member: &Member) -> Result<Phrase, Error> {
-        let phrase = self.root(member, None)?.phrase();
+    pub(crate) async fn phrase(&self, member: &Member) -> Result<Phrase, Error> {
+        let (did, phrase) = (member.did, self.root(member, None)?.phrase());
+        // A full or failing disk is when the phrase is needed most, so it is shown even if that cannot be noted.
+        let _ = self
+            .db
+            .write(move |db| settings::note_phrase_shown(db, did))
+            .await;
         Ok(Phrase { phrase })
+    }
+
+    pub(crate) async fn phrase_state(&self, member: &Member) -> Result<PhraseState, Error> {
+        let did = member.did;
+        let shown = self
+            .db
+            .read(move |db| settings::was_phrase_shown(db, did))
+            .await?;
+        let only_here = !shown && self.identity(member).root_key_here;
+        Ok(PhraseState { only_here })
     }
 
     pub(crate) async fn remove_root_key(

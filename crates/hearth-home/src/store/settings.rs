@@ -1,8 +1,9 @@
-//! What the server remembers of its host.
+//! What the server remembers of its host, and whose recovery phrase it has shown.
 
 use std::sync::Arc;
 
 use hearth_client::{Network, Vetting};
+use hearth_core::Did;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
@@ -88,4 +89,16 @@ pub(crate) fn host(db: &Connection) -> Result<Host, Error> {
 pub(crate) fn set_host(db: &Connection, host: &Host) -> Result<(), Error> {
     let value = serde_json::to_string(host).expect("plain data");
     execute(db, "REPLACE INTO settings VALUES ('host', ?)", [value]).map(drop)
+}
+
+/// Remembers that a member has been shown their recovery phrase.
+pub(crate) fn note_phrase_shown(db: &Connection, member: Did) -> Result<(), Error> {
+    let sql = "REPLACE INTO settings VALUES ('phrase shown to ' || ?, '')";
+    execute(db, sql, [member.as_str()]).map(drop)
+}
+
+/// Whether they have.
+pub(crate) fn was_phrase_shown(db: &Connection, member: Did) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM settings WHERE name = 'phrase shown to ' || ?";
+    Ok(!rows(db, sql, [member.as_str()], |_| Ok(()))?.is_empty())
 }

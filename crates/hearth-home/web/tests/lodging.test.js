@@ -108,9 +108,10 @@ test("the operator shuts a newcomer out at once, and the next start erases their
   await theirs.run("flush");
   await home.run("post", group, "general", "goodbye");
   await assert.rejects(wren.post("/api/remove-sign-up", { member: name }), /403/);
-  await assert.rejects(home.run("sign-up", "remove", "me"), /did not sign up/);
+  await assert.rejects(home.run("sign-up", "remove", "me", "--erase-records"), /did not sign up/);
 
-  await home.run("sign-up", "remove", name);
+  await assert.rejects(home.run("sign-up", "remove", name), /only copy/);
+  await home.run("sign-up", "remove", name, "--erase-records");
   await assert.rejects(wren.post("/api/export"), /401/);
   await assert.rejects(wren.signIn(), /has removed your account/);
   await new Caller(house).signUp(link);
@@ -133,7 +134,7 @@ test("a removed newcomer's retraction still reaches the group", async () => {
   const { uri } = await wren.run("post", group, "general", "a slip");
   await dev.goOffline("mill");
   await caller.post("/api/write", { group, change: { retract: { post: uri } } });
-  await home.run("sign-up", "remove", (await wren.run("whoami")).did);
+  await home.run("sign-up", "remove", (await wren.run("whoami")).did, "--erase-records");
   await dev.goOnline("mill");
   await eventually(
     "it is down",

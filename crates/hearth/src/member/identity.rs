@@ -8,9 +8,9 @@ use anyhow::Result;
 use clap::Subcommand;
 use hearth_core::PublicKey;
 use hearth_home::api::{
-    AddMember, DecideRetractions, Devices, EditState, FindDevices, GetStatus, GrantDevice,
-    Identity, ListDevices, ListResidents, ListRetractions, Origin, RemoveRootKey, RequestDevice,
-    RevokeDevice, ServerStatus, ShowPhrase, WhoAmI,
+    AddMember, CheckPhrase, DecideRetractions, Devices, EditState, FindDevices, GetStatus,
+    GrantDevice, Identity, ListDevices, ListResidents, ListRetractions, Origin, RemoveRootKey,
+    RequestDevice, RevokeDevice, ServerStatus, ShowPhrase, WhoAmI,
 };
 use serde::Serialize;
 
@@ -212,6 +212,20 @@ fn unreached(status: &ServerStatus, key: &str) -> String {
 pub(super) fn phrase_if_needed(session: &Session) -> Result<Option<String>> {
     let here = session.home.call(&WhoAmI {})?.root_key_here;
     (!here).then(read_phrase).transpose()
+}
+
+/// Reminds a person of their recovery phrase, until they have seen it.
+pub(super) fn mention_phrase(session: &Session) {
+    if !session.json
+        && session
+            .home
+            .call(&CheckPhrase {})
+            .is_ok_and(|it| it.only_here)
+    {
+        output::note(
+            "note: if this computer is lost, so is your identity; run `hearth key phrase` and write the words down",
+        );
+    }
 }
 
 /// Tells a person of retractions that wait for their word.

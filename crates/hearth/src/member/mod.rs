@@ -115,7 +115,9 @@ impl Command {
             wait: options.wait,
         };
         match self {
-            Self::Groups(command) => command.run(session),
+            Self::Groups(command) => command
+                .run(session)
+                .inspect(|_| identity::mention_phrase(session)),
             Self::Invite(command) => command.run(session),
             Self::Channel(command) => command.run(session),
             Self::Posts(command) => command.run(session),

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Subcommand;
 use hearth_home::api::{ListSignUps, RemoveSignUp, SetSignUps};
 
@@ -31,6 +31,9 @@ pub(crate) enum Command {
     Remove {
         /// Their name in `hearth account list`, or their DID
         name: String,
+        /// Agree that their records are erased for good, though this may be the only copy
+        #[arg(long)]
+        erase_records: bool,
     },
     /// List the groups, and how many have signed up for each
     List,
@@ -53,7 +56,16 @@ impl Command {
                 disk,
             } => set(group, people, disk),
             Self::Close { group } => set(group, 0, None),
-            Self::Remove { name } => session.home.call(&RemoveSignUp { member: name }),
+            Self::Remove {
+                name,
+                erase_records,
+            } => {
+                ensure!(
+                    erase_records,
+                    "this erases what may be the only copy of {name}'s records; let them export first, and then give --erase-records"
+                );
+                session.home.call(&RemoveSignUp { member: name })
+            }
             Self::List => session.home.call(&ListSignUps {}),
         };
         session.show(&all?, |all| {

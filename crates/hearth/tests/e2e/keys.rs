@@ -42,7 +42,15 @@ fn assert_revoked(member: &Cli, group: &str) {
 fn the_root_key_can_be_kept_away_as_a_phrase() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
+    let is_reminded = |member: &Cli| {
+        member
+            .run(&["group", "list"])
+            .err
+            .contains("hearth key phrase")
+    };
+    assert!(is_reminded(&a));
     let phrase = a.ok(&["key", "phrase"]).text("phrase");
+    assert!(!is_reminded(&a) && is_reminded(&b));
     assert_eq!(phrase.split(' ').count(), 24);
     let other = b.ok(&["key", "phrase"]).text("phrase");
     assert!(

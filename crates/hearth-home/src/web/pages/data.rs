@@ -18,8 +18,10 @@ pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pan
     let (home, me) = (look.home, look.me);
     let (known, others, (disowned, count)) =
         tokio::try_join!(home.devices(me), home.list_peers(me), look.disowned())?;
+    let only_here = home.phrase_state(me).await?.only_here;
     let records = html! {
         p { "You are " code #did { (me.did) } }
+        @if only_here { p { "If this computer is lost, so is your identity. Run " code { "hearth key phrase" } " and write the words down." } }
         p.muted { "What you write is kept on this server. An export has all of it, signed, and no secret key." }
         div.row {
             a.button href=(Place::page(None, Page::Records).href()) { "Browse my records" }
