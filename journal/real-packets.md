@@ -53,4 +53,4 @@ left a server that seemed silent or stalled. The tool's personal servers lagged 
 The tool closes a channel for the storm's conflicts, which would open the hot group for each writer in turn. In [a run of 600 servers](experiments/resting/closed-channel.toml) the host sent 0.02 Gbit/s before a change of channels,
 and still 0.09 to 0.13 when 25 s had passed. Our first three tries showed no such step, probably because their writers began while the group was still open from loading. That too may have spoilt the large run.
 
-It is not fixed. A change of channels should fetch a confirmed core and leave the group aside, and a write should never keep a busy group open.
+It has since been [fixed](unwatched.md).

@@ -17,14 +17,11 @@ impl Client {
         self.with_follower(group, |it, session| it.attend(session.now_ms));
     }
 
-    /// Says that a member is about to write to such a group. One that is set aside stays so, unless its
-    /// channels have changed. Wait until it [is summarised](Self::is_summarised), as you would until another is fresh.
+    /// Says that a member is about to write to such a group, which is no look at it. One that is set aside stays so,
+    /// and fetches its core if its channels have changed. Repeat this until the group is fresh or
+    /// [is summarised](Self::is_summarised).
     pub fn prepare_write(&mut self, group: GroupId) {
-        self.with_follower(group, |it, session| match it.keeps_channels_aside() {
-            true if it.is_summarised(session.now_ms) => {}
-            true => session.poll_soon(),
-            false => it.attend(session.now_ms),
-        });
+        self.with_follower(group, |it, session| it.prepare_write(session));
     }
 
     /// Says whether the caller needs every entry of such a group, though nobody may be looking.

@@ -25,6 +25,8 @@ pub(crate) const WARM_CHANNELS: usize = 16;
 const WANTED_PAGES: usize = 1024;
 /// How long to wait for a server to reach a number that it has not reached yet.
 const BEHIND_MS: u64 = 250;
+/// The same, if its core was older than a summary had said.
+const OLD_CORE_MS: u64 = 1_000;
 /// How often held pages are checked against a checkpoint, at most, and how many each time.
 const CHECK_MS: u64 = 30_000;
 const CHECK_PAGES: usize = 8;
@@ -92,6 +94,11 @@ impl Loading {
     /// Whether it has no jump to make either.
     pub(super) fn is_settled(&self) -> bool {
         self.reload.is_none()
+    }
+
+    /// Has a group that is set aside fetch its core, once any pause is over.
+    pub(super) fn renew_core(&mut self) {
+        self.reload = Some(Reload::Skipped);
     }
 
     pub(super) fn want(&mut self, key: PageKey) {
@@ -429,6 +436,9 @@ impl Follower {
         self.give_bodies_back();
         if self.is_aside() {
             self.keep_only_counts();
+            if self.has_old_channels() {
+                self.loading.again_ms = session.now_ms + OLD_CORE_MS;
+            }
         }
         if !reply.stale && !self.is_aside() {
             self.freshness.confirmed(asked.token, asked.sent_ms, seq);

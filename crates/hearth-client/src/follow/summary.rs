@@ -168,15 +168,28 @@ impl Follower {
         self.summaries.as_ref().is_some_and(|it| it.is_aside)
     }
 
-    /// Whether the group is set aside, and no summary has said that its channels differ from the view's.
-    pub(crate) fn keeps_channels_aside(&self) -> bool {
-        self.is_aside() && self.view.rationing.channels <= self.view.seq
+    /// Whether a summary has said that the channels differ from the view's.
+    pub(super) fn has_old_channels(&self) -> bool {
+        self.view.rationing.channels > self.view.seq
     }
 
     pub(crate) fn is_summarised(&self, now_ms: u64) -> bool {
-        let is_whole =
-            self.keeps_channels_aside() && self.loading.is_settled() && !self.has_untold();
-        is_whole && (self.summaries.as_ref()).is_some_and(|it| now_ms < it.fresh_until_ms)
+        let is_whole = self.loading.is_settled() && !self.has_old_channels() && !self.has_untold();
+        let summaries = self.summaries.as_ref().filter(|it| it.is_aside);
+        is_whole && summaries.is_some_and(|it| now_ms < it.fresh_until_ms)
+    }
+
+    /// Asks for what a write lacks. A group that takes frames becomes fresh by itself.
+    pub(crate) fn prepare_write(&mut self, session: &mut Session) {
+        let Some(it) = self.summaries.as_ref().filter(|it| it.is_aside) else {
+            return;
+        };
+        if session.now_ms >= it.fresh_until_ms {
+            session.poll_soon();
+        }
+        if self.has_old_channels() && self.loading.is_settled() {
+            self.loading.renew_core();
+        }
     }
 
     /// Whether entries have been skipped, of which a signed summary has yet to tell.
@@ -463,7 +476,11 @@ impl Follower {
         // One that ends early is followed by the next at once.
         if summary.last >= summary.head.seq {
             it.proof_ms = session.now_ms + session.jitter(PROOF_MS);
-            it.forget_after(summary.last.max(self.view.seq));
+            let head = summary.last.max(self.view.seq);
+            it.forget_after(head);
+            if self.view.rationing.channels > head {
+                (self.view.rationing.channels, it.fresh_until_ms) = (head, 0);
+            }
             if summary.last < it.skipped {
                 self.pause(session, true);
             }

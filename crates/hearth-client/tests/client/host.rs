@@ -346,6 +346,7 @@ impl Host {
             match (&entry.effect, members.contains(&entry.author)) {
                 (Effect::Retract { .. }, true) => summary.own.push(entry.seq),
                 (Effect::Retract { .. }, false) => summary.witness.push(entry.seq),
+                (Effect::Channel { .. }, _) => summary.channels = Some(entry.seq),
                 _ => {}
             }
         }

@@ -1,7 +1,7 @@
-//! Whatever a relay says in a poll's summary, the host's signed ones put right.
+//! A busy group stays set aside. Whatever a relay says in a poll's summary, the host's signed ones put right.
 
 use hearth_client::{Event, Following, Unattended};
-use hearth_core::wire::{ServerMessage, Summary};
+use hearth_core::wire::{ClientMessage, ServerMessage, Summary};
 use hearth_core::{Action, Seq};
 
 use crate::host::device;
@@ -79,4 +79,46 @@ fn a_relay_that_names_an_entry_beyond_the_head_stops_no_signed_summary() {
 #[test]
 fn a_relay_that_claims_a_gap_beyond_the_head_does_no_lasting_harm() {
     assert_recovers_from(|it| (it.after, it.last) = (FAR_AHEAD, FAR_AHEAD));
+}
+
+/// Waits as a post does, and says how many channels the view then has.
+fn channels_for_a_write(world: &mut World) -> usize {
+    let group = world.host.group;
+    world.until(|world| {
+        world.client.prepare_write(group);
+        world.status().fresh || world.client.is_summarised(group)
+    });
+    world.view().core().unwrap().channels.len()
+}
+
+#[test]
+fn writes_keep_no_busy_group_open_and_learn_of_new_channels_without_opening_it() {
+    let mut world = lied_to(|_| {});
+    let group = world.host.group;
+    world.client.attend(group);
+    for _ in 0..4 {
+        assert_eq!(channels_for_a_write(&mut world), 2);
+        world.run(5_000);
+    }
+    assert!(world.client.is_aside(group));
+
+    let name = "news".into();
+    world.host.write("owner", Action::CreateChannel { name });
+    world.sent.clear();
+    world.run(6_000);
+    assert!(!world.client.is_summarised(group));
+    (0..2).for_each(|_| assert_eq!(channels_for_a_write(&mut world), 3));
+    (world.sent).retain(|it| matches!(it, ClientMessage::Call(_) | ClientMessage::Follow(_)));
+    assert_eq!(world.sent.len(), 1, "{:?}", world.sent);
+    assert!(world.client.is_aside(group));
+    assert_hears_of_a_retraction(&mut world);
+}
+
+#[test]
+fn a_relay_that_claims_a_change_of_channels_beyond_the_head_does_no_lasting_harm() {
+    let mut world = lied_to(|it| it.channels = Some(FAR_AHEAD));
+    world.run(10_000);
+    world.meddler = Box::new(|_| true);
+    world.run(PATIENCE_MS);
+    assert_eq!(channels_for_a_write(&mut world), 2);
 }

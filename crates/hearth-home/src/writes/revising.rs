@@ -111,14 +111,16 @@ impl Home {
             return pending.id();
         }
         let is_aside = self.link.lock().client().is_aside(group);
-        let asked = timeout(REFRESH_PATIENCE, self.ask_for_version(member, group, post));
-        if is_aside && let Ok(Some(version)) = asked.await {
-            return version;
+        let mut shown = None;
+        if is_aside {
+            // A host that is late with this would be later still with the whole group.
+            let asked = timeout(REFRESH_PATIENCE, self.ask_for_version(member, group, post));
+            if let Ok(Some(version)) = asked.await {
+                return version;
+            }
+        } else if let Ok(visit) = self.visit(member, group, REFRESH_PATIENCE).await {
+            shown = self.version_of(visit, post).await;
         }
-        let shown = match self.visit(member, group, REFRESH_PATIENCE).await {
-            Ok(visit) => self.version_of(visit, post).await,
-            Err(_) => None,
-        };
         let saved = |stored: &Stored| Some((stored.id(), stored.seq()?));
         let newest = versions.iter().filter_map(saved).chain(shown);
         newest.max_by_key(|(_, seq)| *seq).map_or(post, |it| it.0)

@@ -33,7 +33,7 @@ impl Home {
         name: &str,
     ) -> Result<EditId, Error> {
         if name.parse::<EditId>().is_err() {
-            self.let_view_catch_up(group).await;
+            self.let_view_catch_up(member, group).await;
         }
         if let Some(core) = self.outlook(member, group).await?
             && let Ok(channel) = channel_in(&core, name)
@@ -62,8 +62,7 @@ impl Home {
 
     /// Waits for a stale view while the host may be in reach, since a name in it may have passed to
     /// another channel. After one wait in vain, a member's posts go on as if there were no host.
-    async fn let_view_catch_up(&self, group: GroupId) {
-        self.link.lock().client().prepare_write(group);
+    async fn let_view_catch_up(&self, member: &Member, group: GroupId) {
         let is_settled = |link: &mut Link| {
             let is_hopeless = link.followed(group).is_none_or(|it| {
                 let refused = it.problem.as_ref().map(|problem| problem.error);
@@ -72,12 +71,13 @@ impl Home {
             let is_settled = is_hopeless
                 || link.has_failed_to_connect()
                 || link.client().status(group).is_none_or(|it| it.fresh)
-                || link.client().is_summarised(group)
+                || link.client().is_summarised(group) && !link.awaits_admission(group, &member.did)
                 || link.client().view(group).and_then(View::core).is_none();
             is_settled.then_some(())
         };
         let deadline = Instant::now() + CONFIRM_PATIENCE;
         while Instant::now() < deadline {
+            self.link.lock().client().prepare_write(group);
             let look = self.until(Instant::now() + LOOK_PERIOD, is_settled);
             if look.await.is_some() {
                 return;

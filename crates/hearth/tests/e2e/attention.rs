@@ -52,6 +52,7 @@ fn a_group_that_is_set_aside_costs_little_erases_own_records_and_opens_with_its_
     flood(&dev, &mut writer, &bob, &member, group);
 
     tap.take();
+    owner.ok(&["channel", "create", group, "news"]);
     let draft = member.post(group, "a draft");
     member.ok(&["revise", &draft, "written with nobody looking"]);
     writer.post(&bob, "a word with @Ann", None);
@@ -65,6 +66,7 @@ fn a_group_that_is_set_aside_costs_little_erases_own_records_and_opens_with_its_
     eventually("the quiet group is on disk", || {
         !dev.files_holding("lone", "to read offline").is_empty()
     });
+    member.ok(&["post", group, "news", "in a new channel"]);
     let bytes = tap.take().bytes[1];
     assert!(bytes < 10_000, "{bytes} bytes came");
 
