@@ -63,7 +63,12 @@ impl Standing {
             None if current.is_none() && ward.records.has(&post) => (None, Some(Blob::default())),
             held => (None, held),
         };
-        let unpinned = parts::unpinned(&ward.parts, &post, record.as_deref());
+        let mut unpinned = parts::unpinned(&ward.parts, &post, record.as_deref());
+        if let (None, Some((made, _))) = (&record, self.kept) {
+            // A part that was cached for this version was checked against its record then.
+            let version = |id: &EditId| ward.parts.holding_of(id)?.1;
+            unpinned.retain(|id| version(id) != Some(made));
+        }
         let lacking = match current.zip(record) {
             None => Vec::from_iter(current),
             Some((current, bytes)) => {

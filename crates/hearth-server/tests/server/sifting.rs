@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hearth_core::wire::call::BodyRef;
 use hearth_core::{Action, Content, EditId};
 use hearth_replica::ShardId;
-use hearth_store::bodies::{BodyCache, Label};
+use hearth_store::bodies::{BodyCache, Label, Shelf};
 use hearth_store::disk::RealDisk;
 
 use crate::bodies::{FILE, TEXT, attach, body, post, post_with_file, until_copies};
@@ -25,6 +25,8 @@ struct Scene {
     owner: Member,
     group: Group,
     kept: BodyRef,
+    /// The post that has the file.
+    with_file: EditId,
     /// The edits that withdraw three of the texts.
     withdrawals: [Action; 3],
 }
@@ -38,11 +40,16 @@ fn revision(post: EditId, text: &[u8]) -> Action {
 }
 
 impl Cluster {
-    /// Puts a text of no post into the cache of a node that is stopped.
-    pub(crate) fn cache(&self, node: usize, shard: u16, text: &[u8]) {
+    /// The texts of a node that is stopped.
+    fn shelf(&self, node: usize, shard: u16) -> Arc<Shelf> {
         let disk = RealDisk::new(self.configs[&node].data.join("bodies")).unwrap();
         let cache = BodyCache::new(Arc::new(disk));
-        let shelf = cache.shelf(ShardId(shard)).unwrap();
+        cache.shelf(ShardId(shard)).unwrap()
+    }
+
+    /// Puts a text of no post into the cache of a node that is stopped.
+    pub(crate) fn cache(&self, node: usize, shard: u16, text: &[u8]) {
+        let shelf = self.shelf(node, shard);
         let label = Label::new(
             &hearth_core::GroupId([7; _]),
             &Member::new().device.author,
@@ -87,7 +94,7 @@ impl Scene {
         }
         let run = owner.edit(group.id, revision(posts[3], REVISED)).1;
         client.save(&[attach(run, REVISED, false)]).await;
-        post_with_file(&cluster, &mut client, &owner, group).await;
+        let (with_file, _) = post_with_file(&cluster, &mut client, &owner, group).await;
         for text in [TEXT, RETRACTED, HIDDEN, OUTDATED, REVISED] {
             until_copies(&cluster, text, 3).await;
         }
@@ -103,6 +110,7 @@ impl Scene {
             owner,
             group,
             kept,
+            with_file,
             withdrawals,
         }
     }
@@ -179,6 +187,20 @@ async fn a_replica_that_has_lost_its_log_and_state_keeps_the_only_cache() {
     for lost in ["wal", "state"] {
         fs::remove_dir_all(scene.cluster.configs[&1].data.join(lost)).unwrap();
     }
+    scene.cluster.start_node(1);
+    scene.assert_sifted(seq).await;
+}
+
+/// Texts and files are written by two loops, so a crash can leave either without the other.
+#[tokio::test]
+async fn a_replica_that_has_lost_a_text_keeps_the_only_copy_of_its_file() {
+    let mut scene = Scene::new().await;
+    scene.leave_one_cache().await;
+    let texts = scene.cluster.shelf(1, 0);
+    texts.erase(&scene.with_file);
+    assert!(texts.settle().unwrap());
+    let seq = scene.withdraw(2).await;
+    fs::remove_file(scene.cluster.configs[&1].data.join("bodies/marks-0")).ok();
     scene.cluster.start_node(1);
     scene.assert_sifted(seq).await;
 }
