@@ -82,7 +82,7 @@ pub struct Summary {
     pub after: Seq,
     /// The range's last entry.
     pub last: Seq,
-    /// How many posts each channel has by now, if it has new ones.
+    /// How many posts each channel has at `last`, if it has any in the range.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub counts: Vec<ChannelCount>,
     /// The members' retractions, revisions, revocations and changes of standing.

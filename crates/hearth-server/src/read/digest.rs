@@ -7,6 +7,12 @@ use std::sync::LazyLock;
 use foldhash::quality::RandomState;
 use hearth_core::wire::{ChannelCount, Summary};
 use hearth_core::{ChannelNo, Did, EditId, Effect, Entry, Seq};
+use roaring::RoaringTreemap;
+
+/// So many posts take about as much memory as an item.
+const POSTS_PER_ITEM: u64 = 12;
+/// Posts are forgotten this many entries at a time.
+const TRIM_STEP: Seq = 4 << 10;
 
 /// A member, by a hash that nobody outside this process can choose. A collision only names an entry too many.
 type Tag = u64;
@@ -27,13 +33,36 @@ enum Item {
     Channels,
 }
 
+/// A channel's posts.
+#[derive(Default)]
+struct Tally {
+    /// How many it has at the digest's head.
+    posts: u32,
+    /// The entries that made the newest of those.
+    seqs: RoaringTreemap,
+}
+
+impl Tally {
+    /// How many it had at entry `last`, if that is more than at `after`.
+    fn grown_to(&self, after: Seq, last: Seq) -> Option<u32> {
+        if self.seqs.max().filter(|newest| *newest > after)? <= last {
+            return Some(self.posts);
+        }
+        let [before, within] = [after, last].map(|seq| self.seqs.rank(seq));
+        let later = (self.seqs.len() - within) as u32;
+        (within > before).then_some(self.posts.saturating_sub(later))
+    }
+}
+
 pub(crate) struct Digest {
     /// Every item after `after`, up to `head`, in order.
     items: VecDeque<(Seq, Item)>,
     after: Seq,
     head: Seq,
-    /// Each channel's count of posts, and the entry that made it so.
-    counts: BTreeMap<ChannelNo, (u32, Seq)>,
+    /// They have every post after `after`.
+    tallies: BTreeMap<ChannelNo, Tally>,
+    /// They have none up to this entry.
+    trimmed: Seq,
 }
 
 /// What one reader wants of a digest.
@@ -63,7 +92,8 @@ impl Digest {
             items: VecDeque::new(),
             after,
             head: after,
-            counts: BTreeMap::new(),
+            tallies: BTreeMap::new(),
+            trimmed: after,
         }
     }
 
@@ -75,8 +105,11 @@ impl Digest {
         self.head
     }
 
+    /// Its size, in items.
     pub(super) fn items(&self) -> usize {
-        self.items.len() + self.counts.len()
+        // An empty bitmap's own nodes take as much as 16.
+        let size = |it: &Tally| 16 + (it.seqs.len() / POSTS_PER_ITEM) as usize;
+        self.items.len() + self.tallies.values().map(size).sum::<usize>()
     }
 
     /// Takes an entry if it is the next, and says whether it was.
@@ -87,7 +120,9 @@ impl Digest {
         }
         let item = match &entry.effect {
             Effect::Post(posted) => {
-                (self.counts).insert(posted.at.channel, (posted.at.index + 1, seq));
+                let tally = self.tallies.entry(posted.at.channel).or_default();
+                tally.posts = posted.at.index + 1;
+                tally.seqs.insert(seq);
                 None
             }
             Effect::Retract { .. } => Some(Item::Retraction(tag(&entry.author))),
@@ -108,11 +143,19 @@ impl Digest {
         true
     }
 
-    /// Forgets all but the newest `most` items.
+    /// Forgets all but the newest `most` items, and the entries whose posts would take more memory than those.
     pub(crate) fn trim(&mut self, most: usize) {
         let excess = self.items.len().saturating_sub(most);
         if let Some((seq, _)) = self.items.drain(..excess).next_back() {
-            self.after = seq;
+            self.after = self.after.max(seq);
+        }
+        let horizon = self.head.saturating_sub(most as u64 * POSTS_PER_ITEM);
+        if horizon >= self.trimmed + TRIM_STEP {
+            (self.trimmed, self.after) = (horizon, self.after.max(horizon));
+            self.tallies.retain(|_, it| {
+                it.seqs.remove_range(..=horizon);
+                !it.seqs.is_empty()
+            });
         }
     }
 
@@ -120,13 +163,6 @@ impl Digest {
     pub(crate) fn extend(&self, summary: &mut Summary, interest: &Interest, until: Seq) {
         let after = summary.last;
         summary.last = self.head.min(until).max(after);
-        for (&channel, &(posts, _)) in self.counts.iter().filter(|(_, (_, seq))| *seq > after) {
-            let counts = &mut summary.counts;
-            match counts.binary_search_by_key(&channel, |it| it.channel) {
-                Ok(place) => counts[place].posts = posts,
-                Err(place) => counts.insert(place, ChannelCount { channel, posts }),
-            }
-        }
         let is_own = |tag: &Tag| interest.members.binary_search(tag).is_ok();
         let [from, to] =
             [after, summary.last].map(|end| self.items.partition_point(|it| it.0 <= end));
@@ -147,5 +183,89 @@ impl Digest {
                 break;
             }
         }
+        for (&channel, tally) in &self.tallies {
+            if let Some(posts) = tally.grown_to(after, summary.last) {
+                let counts = &mut summary.counts;
+                match counts.binary_search_by_key(&channel, |it| it.channel) {
+                    Ok(place) => counts[place].posts = posts,
+                    Err(place) => counts.insert(place, ChannelCount { channel, posts }),
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::log::entry::Posted;
+    use hearth_core::wire::GroupHead;
+    use hearth_core::{Cid, GroupId, PostAt, PublicKey};
+
+    use super::*;
+
+    /// Of every four entries, two are posts to channel 0, one is a post to channel 1, and the last is a retraction.
+    fn entry(seq: Seq) -> Entry {
+        let (post, round) = (EditId([0; _]), (seq / 4) as u32);
+        let posted = |channel, index| {
+            Effect::Post(Posted {
+                at: PostAt { channel, index },
+                cid: Cid::of(&[]),
+                size: 0,
+                parent: None,
+            })
+        };
+        Entry {
+            seq,
+            time_ms: 0,
+            id: post,
+            author: Did::of(&PublicKey([1; _])),
+            effect: match seq % 4 {
+                1 => posted(0, 2 * round),
+                2 => posted(0, 2 * round + 1),
+                3 => posted(1, round),
+                _ => Effect::Retract { post, at: None },
+            },
+        }
+    }
+
+    /// The last entry and the counts of a summary that witnesses every retraction.
+    fn counts(digest: &Digest, after: Seq, until: Seq) -> (Seq, Vec<(ChannelNo, u32)>) {
+        let (group, epoch, seq) = (GroupId([0; _]), 1, digest.head);
+        let mut summary = Summary::empty(GroupHead { group, epoch, seq }, after);
+        digest.extend(&mut summary, &Interest::new(&[], 1, 0), until);
+        let counts = summary.counts.iter().map(|it| (it.channel, it.posts));
+        (summary.last, counts.collect())
+    }
+
+    #[test]
+    fn a_summary_that_ends_early_counts_no_later_post() {
+        let mut digest = Digest::new(0);
+        assert!((1..=8000).all(|seq| digest.note(&entry(seq))));
+        assert_eq!(counts(&digest, 0, 8000), (4096, vec![(0, 2048), (1, 1024)]));
+        assert_eq!(
+            counts(&digest, 4096, 8000),
+            (8000, vec![(0, 4000), (1, 2000)])
+        );
+        assert_eq!(counts(&digest, 4, 5), (5, vec![(0, 3)]));
+        assert_eq!(counts(&digest, 7, 8), (8, vec![]));
+    }
+
+    #[test]
+    fn a_log_of_nothing_but_posts_is_forgotten_too_and_the_rest_is_counted_rightly() {
+        let mut digest = Digest::new(0);
+        for seq in 1..=20_000 {
+            digest.note(&Entry {
+                seq,
+                ..entry(4 * seq - 1)
+            });
+            digest.trim(100);
+            assert!(digest.items() < 500);
+        }
+        let next = digest.after() + 1;
+        assert!(next <= 20_000 - 100 * POSTS_PER_ITEM);
+        assert_eq!(
+            counts(&digest, next - 1, next),
+            (next, vec![(1, next as u32)])
+        );
     }
 }
