@@ -203,7 +203,7 @@ count towards that. A text that is fetched does not, nor does a frame that catch
 
 ## Signed summaries, rests, zones, proof keys and the early greeting, from outside
 
-The checker asks for none of these five, though its personal servers may use some. [A patch](experiments/outside/wider-checker.patch), written from the manual, makes a *wider* checker:
+The checker asked for none of these five, though its personal servers may use some. A patch, which was written from the manual and is now part of the checker, made a *wider* one:
 
 - Three more readers call `getSummary`, with and without a right. It checks the signature, `asked`, the range, `channels` and the exact witnesses of each `lot`.
 - Polls let most feeds rest. Such a feed must have the head that was listed three answers and three seconds ago.
@@ -242,7 +242,7 @@ Later runs were started with `setsid`. The checker does not notice that someone 
 By the code, a log of over 16,384 entries can give the counts of an entry between the two, which the summary does not name. The client keeps the highest count that it has had, so it shows nothing wrong. The check is unchanged.
 
 **Seed 183705.** The patch gives a node its zone by its number, so a replacement joined node 1's zone. Killing that zone took two of three nodes, and `no_majority` was the right answer.
-The patch still has that flaw, so do not mix its faults of zones with `replace-node` or `move-flap`.
+A replacement now takes the zone of the node that it replaces.
 
 **Still not checked from outside:** which proofs `--exposed` and `--disks` void, that no disk holds a proof key, the key's replacement by `remove`, `cluster found`, the parting of hot shards,
 compact frames' new row, a relay that lies in a summary, how often a personal server asks for a signed one, that a resting feed gets nothing between polls, and TLS under load or at a relay.

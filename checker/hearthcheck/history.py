@@ -22,6 +22,7 @@ class Answer:
     answer: Map | None
     damaged: bool = False
     """The run's signature was spoiled on purpose."""
+    connection: int = 0
 
 
 @dataclass
@@ -56,6 +57,10 @@ class Feed(Request):
     heads: list[tuple[float, float, int]] = field(default_factory=list)
     """When a probe was sent, when it was answered, and with which number."""
     final: bool = False
+    rests: bool = False
+    """Its heads came by polls, which mostly let it rest."""
+    compact: int = 0
+    """How many of its frames came compact."""
 
 
 @dataclass
@@ -63,6 +68,8 @@ class Summaries(Feed):
     """What polls said of a group that the connection did not follow."""
 
     members: list[str] = field(default_factory=list)
+    share: int = 4
+    lot: int = 0
 
 
 @dataclass
@@ -96,6 +103,16 @@ class Payment:
     """What `keepTexts` said, or `paid` for a `#paid`."""
     has_file: bool
     """The host also confirmed the file that the text pins."""
+    connection: int = 0
+
+
+@dataclass
+class Want:
+    """A server asked a connection for bodies of these members."""
+
+    server: str
+    connection: int
+    owners: list[str]
 
 
 @dataclass
@@ -135,6 +152,11 @@ class History:
     crashes: list[float] = field(default_factory=list)
     """When nodes had just been killed."""
     payments: list[Payment] = field(default_factory=list)
+    wants: list[Want] = field(default_factory=list)
+    held: dict[int, list[str]] = field(default_factory=dict)
+    """The members whose bodies each connection offered."""
+    zones: dict[str, str] = field(default_factory=dict)
+    """Each node's zone, if they have any."""
     replicas: dict[bytes, list[str]] = field(default_factory=dict)
     """The nodes that hold each group at the end."""
     cached: list[Residue] = field(default_factory=list)
@@ -203,5 +225,6 @@ RECORDS: dict[str, type] = {
     "residues": Residue,
     "observations": Observation,
     "payments": Payment,
+    "wants": Want,
     "cached": Residue,
 }

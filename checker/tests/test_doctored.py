@@ -387,6 +387,93 @@ def a_stranger_gets_a_private_groups_summary(history: History) -> None:
     history.summaries.append(replace(asked, group=groups(history)[1], author=None, key=None))
 
 
+def signed_summaries(history: History) -> list[tuple[Call, Map]]:
+    calls = (call for call in history.calls if call.method == "getSummary")
+    return [(call, call.output["signed"]) for call in calls if call.output]
+
+
+@breaks(Promise.SIGNED)
+def a_relay_changes_a_signed_summary(history: History) -> None:
+    _, signed = signed_summaries(history)[0]
+    content = decode(signed["bytes"])
+    content["summary"]["reshaped"] = not content["summary"].get("reshaped")
+    signed["bytes"] = encode(content)
+
+
+@breaks(Promise.SIGNED)
+def a_relay_gives_the_summary_that_another_asked_for(history: History) -> None:
+    signed_summaries(history)[0][0].input["members"].append("did:key:another")
+
+
+@breaks(Promise.VIEWS)
+def a_summary_leaves_out_a_witness(history: History) -> None:
+    del next(summary for summary in summaries(history) if summary.get("witness"))["witness"]
+
+
+@breaks(Promise.VIEWS)
+def a_summary_names_a_change_of_channels_that_was_none(history: History) -> None:
+    summaries(history)[0]["channels"] = 1
+
+
+@breaks(Promise.ONE_LOG)
+def a_resting_feed_is_never_sent_its_frames(history: History) -> None:
+    feed = last_feed(history)
+    last = header(frames_of(feed)[-1][1])["last"]
+    heads = [(feed.sent + 2 * n, feed.sent + 2 * n + 1, last) for n in range(4)]
+    history.feeds.append(replace(feed, messages=[], heads=heads, rests=True, final=False))
+
+
+@breaks(Promise.ORDER)
+def an_edit_passes_its_guard(history: History) -> None:
+    earlier, later = two_saved_edits(history)
+    earlier.guards = [later.id]
+
+
+def guard_a_saved_post(history: History, group: int, failed: Map) -> None:
+    saved, id = history.saved(), groups(history)[group]
+    post = next(e for e in history.edits if "post" in e.action and e.id in saved and e.group == id)
+    guard = replace(post, id=bytes(28), after=None, first=None, behind=[], guards=[], action=failed)
+    guard.author = "did:key:stranger"
+    rejection = {"rejected": {"reason": "not_member", "message": "You are no member."}}
+    sent = history.first_sent()[post.id]
+    history.edits.append(guard)
+    history.answers.append(Answer(guard.id, "node-1", sent, sent + 1000, rejection))
+    assert not check(history).broken
+    post.guards = [guard.id]
+
+
+@breaks(Promise.RULES)
+def a_private_post_is_saved_though_the_ban_before_it_failed(history: History) -> None:
+    guard_a_saved_post(history, 1, {"ban": {"member": "did:key:reader", "on": True}})
+
+
+@breaks(Promise.RULES)
+def a_post_is_saved_though_its_group_failed_to_turn_private(history: History) -> None:
+    guard_a_saved_post(history, 0, {"setProfile": {"profile": {"public": False}}})
+
+
+@breaks(Promise.PRIVACY)
+def a_relay_passes_a_payment_to_another_client(history: History) -> None:
+    next(payment for payment in history.payments if payment.word == "paid").connection = -1
+
+
+@breaks(Promise.PRIVACY)
+def a_relay_asks_a_client_for_anothers_bodies(history: History) -> None:
+    history.wants[0].connection = -1
+
+
+@breaks(Promise.RETRACTION)
+def an_overloaded_host_turns_a_retraction_away(history: History) -> None:
+    retractions = {edit.id for edit in history.edits if "retract" in edit.action}
+    answer = next(it for it, _ in verdicts(history, "saved") if it.edit in retractions)
+    history.answers.append(replace(answer, connection=-1, answer={"retry": {"why": "busy"}}))
+
+
+@breaks(Promise.RECOVERY)
+def one_zone_has_a_majority_of_a_groups_replicas(history: History) -> None:
+    history.zones = {"node-1": "a", "node-2": "b", "node-3": "a"}
+
+
 @breaks(Promise.RECOVERY)
 def the_cluster_never_comes_back(history: History) -> None:
     history.servers.clear()

@@ -3,7 +3,8 @@
 import json
 from pathlib import Path
 
-from hearthcheck.model.formats import NO_GROUP, Device, decode, encode
+from hearthcheck.model.compact import Expander
+from hearthcheck.model.formats import NO_GROUP, Device, decode, encode, host_signed
 from hearthcheck.model.roots import LogTree
 from hearthcheck.model.state import Entry, State
 
@@ -32,3 +33,21 @@ def test_entries_give_the_pages_and_both_roots() -> None:
     for page in VECTORS["pages"]:
         assert state.page(bytes.fromhex(page["key"])) == bytes.fromhex(page["bytes"])
     assert (tree.root().hex(), state.root().hex()) == (VECTORS["logRoot"], VECTORS["stateRoot"])
+
+
+def test_compact_frames_give_the_plain_ones() -> None:
+    group, frames = bytes.fromhex(VECTORS["group"]["bytes"]), VECTORS["compactFrames"]
+    readers = {frame["reader"]: Expander(group) for frame in frames}
+    for frame in frames:
+        plain = readers[frame["reader"]].expand(bytes.fromhex(frame["message"]))
+        assert plain == decode(bytes.fromhex(frame["frame"]))
+
+
+def test_a_compact_frame_with_a_changed_row_is_not_signed() -> None:
+    group, host = (bytes.fromhex(it) for it in (VECTORS["group"]["bytes"], VECTORS["host"]["key"]))
+    message = bytes.fromhex(VECTORS["compactFrames"][0]["message"])
+    frame = Expander(group).expand(message)
+    assert host_signed(host, "frame", frame["header"])
+    id = Entry(*decode(decode(frame["sections"][-1]["entries"])[-1])).id
+    changed = Expander(group).expand(message.replace(id[8:], bytes(20)))
+    assert not host_signed(host, "frame", changed["header"])

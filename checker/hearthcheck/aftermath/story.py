@@ -37,7 +37,7 @@ async def live_through(seed: int, hearth: Path, folder: Path, record: Record) ->
         try:
             await cluster.found(size=3, replicas=3, shards=2, founders=[])
             async with asyncio.TaskGroup() as tasks:
-                await Story(Random(seed), cluster, record, homes, tasks).run()
+                await Story(Random(seed), cluster, record, homes, tasks, seed % 5 == 0).run()
         finally:
             for home in homes:
                 home.process.close()
@@ -52,7 +52,10 @@ class Story:
         record: Record,
         homes: list[Home],
         tasks: asyncio.TaskGroup,
+        replaces_key: bool,
     ) -> None:
+        self.replaces_key = replaces_key
+        """The signing key is replaced after each disaster, before the stopped servers return."""
         self.random, self.cluster, self.record, self.tasks = random, cluster, record, tasks
         self.host, self.homes = Host(cluster, record), homes
         self.auditor = Auditor(self.host)
@@ -312,6 +315,8 @@ class Story:
                 await cluster.restore(self._backup)
             else:
                 await self._recover()
+            if self.replaces_key:
+                await cluster.operate("replace-key", f"--authority={cluster.folder}/authority")
         log.info("era %d has begun; quiet: %s", self.record.era, play.quiet and play.quiet.name)
         for home in running:
             home.note_online()

@@ -1,7 +1,7 @@
 """Judges a history against each promise."""
 
 from ..history import History
-from . import logs, order, summaries, texts, timing, verdicts
+from . import connections, logs, order, summaries, texts, timing, verdicts, zones
 from .access import Access
 from .bodies import Bodies, unerased
 from .decisions import Decisions
@@ -23,6 +23,8 @@ def check(history: History) -> Report:
     for group in history.groups():
         check_group(history, Facts(history, group, report))
     texts.check(history, report)
+    connections.check(history, report)
+    zones.check(history, report)
     report.checked[Promise.ERASURE] += sum(len(residue.edits) for residue in history.residues)
     for what in unerased(history):
         report.expect(Promise.ERASURE, False, "{}", what)

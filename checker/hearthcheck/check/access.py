@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from math import inf
 
 from ..history import Call, Request
-from ..model.formats import Map, choice, cid_of
+from ..model.formats import Map, choice, cid_of, decode
 from .facts import Facts, describe, frames_of, header
 from .report import Promise
 
@@ -97,6 +97,8 @@ class Access:
     def newest(self, call: Call, output: Map) -> int:
         """The last entry that a reply tells of. Its bodies may be newer than its number."""
         seqs = [output["seq"], header(output["frame"])["last"] if "frame" in output else 0]
+        if call.method == "getSummary":
+            seqs.append(decode(output["signed"]["bytes"])["summary"]["head"]["seq"])
         cids = [cid_of(body["bytes"]) for body in output.get("bodies", [])]
         if any("bytes" in part for part in output.get("parts", [])):
             cids.append(call.input["post"]["cid"])

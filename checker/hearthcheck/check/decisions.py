@@ -23,6 +23,11 @@ class Decisions:
             if choice(facts.edits[id].action)[0] in NEVER_WAIT
             and rejection["reason"] in ("nothing_to_retract", "not_member")
         }
+        replay.group.failed = {
+            id: facts.edits[id]
+            for id, rejection in self.rejections.items()
+            if rejection["reason"] not in ("abandoned", "no_such_member", "no_change")
+        }
 
     def plan(self) -> None:
         for entry in self.facts.log[1:]:

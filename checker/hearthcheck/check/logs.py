@@ -2,12 +2,14 @@
 
 from collections.abc import Sequence
 
-from ..history import Call, Request
-from ..model.formats import NO_GROUP, Map, choice, decode, edit_id, labelled, sha256, verifies
-from ..model.state import Entry
+from ..history import Call, Feed, Request
+from ..model.formats import NO_GROUP, Map, decode, edit_id, labelled, sha256, verifies
 from .facts import Facts, describe, frames_of, header
 from .report import Promise
 from .seals import is_hosts
+
+REST_ANSWERS, REST_S = 3, 3.0
+"""A resting feed has reached a listed head once this many answers and seconds have followed."""
 
 
 def check(facts: Facts, servers: Sequence[str]) -> None:
@@ -16,6 +18,9 @@ def check(facts: Facts, servers: Sequence[str]) -> None:
         for _, name, payload in feed.messages:
             if name == "frame":
                 number = check_frame(facts, feed, payload, number, feed.channels)
+        facts.report.seen["compact frames"] += feed.compact
+        if feed.rests:
+            check_rest(facts, feed)
     for call, output in facts.replies:
         what = "{} is at {}, past the log"
         in_log = output["seq"] <= facts.at_most(call.received)
@@ -41,9 +46,15 @@ def check(facts: Facts, servers: Sequence[str]) -> None:
             facts.expect(Promise.ONE_LOG, end == len(facts.log), what, server, end, len(facts.log))
 
 
-def channel_of(entry: Entry) -> int | None:
-    name, effect = choice(entry.effect)
-    return int(effect[0][0]) if name in ("post", "revise", "react") else None
+def check_rest(facts: Facts, feed: Feed) -> None:
+    arrivals = [(time, header(frame)["last"]) for time, frame in frames_of(feed)]
+    for place, (_, now, _) in enumerate(feed.heads[REST_ANSWERS:], 1):
+        if owed := [seq for _, received, seq in feed.heads[:place] if received < now - REST_S]:
+            reached = max([feed.after, *(last for time, last in arrivals if time <= now)])
+            what = "{} still rested at {} at {:.3f}, though {} had been listed"
+            about = (describe(feed), reached, now, owed[-1])
+            facts.expect(Promise.ONE_LOG, reached >= owed[-1], what, *about)
+            facts.report.seen["rests"] += 1
 
 
 def check_frame(
@@ -59,7 +70,7 @@ def check_frame(
 
     wanted: dict[int | None, list[bytes]] = {}
     for entry in facts.log[first - 1 : last]:
-        channel = channel_of(entry)
+        channel = entry.channel
         if channel is None or channels is None or channel in channels:
             wanted.setdefault(channel, []).append(facts.encoded[entry.seq - 1])
     hashes = dict(head["sections"])

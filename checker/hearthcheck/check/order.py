@@ -14,7 +14,8 @@ def check(facts: Facts) -> None:
     for edit in saved:
         seq, decided = facts.seqs[edit.id], facts.decided.get(edit.id, inf)
         facts.report.seen["saved behind others"] += bool(edit.behind)
-        for id in awaited(facts, edit):
+        facts.report.seen["saved with guards"] += bool(edit.guards)
+        for id in (*awaited(facts, edit), *edit.guards):
             held = facts.seqs.get(id, 0) < seq and facts.first_sent.get(id, inf) < decided
             facts.expect(Promise.ORDER, held, "entry {}, {}, has passed {}", seq, edit.id, id)
 

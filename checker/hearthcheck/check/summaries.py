@@ -1,13 +1,19 @@
 """A summary says of its range what the log does (docs/protocol/polls.md)."""
 
-from ..history import Summaries
-from ..model.formats import Map, choice
+from ..history import Call, Summaries
+from ..model.formats import Map, choice, decode, encode, host_signed, sha256
 from ..model.state import Entry
 from .facts import Facts, describe
 from .report import Promise
 
+FULL_ITEMS, MOST_ENTRIES = 1024, 60_000
+"""A signed summary may end early once it has this many."""
+
 
 def check(facts: Facts) -> None:
+    for call, output in facts.replies:
+        if call.method == "getSummary":
+            check_signed(facts, call, output["signed"])
     for asked in facts.summaries:
         after = asked.after
         for _, name, summary in asked.messages:
@@ -19,10 +25,28 @@ def check(facts: Facts) -> None:
                 after = summary["last"]
 
 
+def check_signed(facts: Facts, call: Call, signed: Map) -> None:
+    content, where = decode(signed["bytes"]), describe(call)
+    is_sound = host_signed(facts.host, "summary", signed)
+    is_sound &= content["asked"] == sha256(encode({"group": call.group, **call.input}))
+    facts.expect(Promise.SIGNED, is_sound, "{} is not signed as it was asked", where)
+
+    summary, after = content["summary"], call.input["after"]
+    items = sum(len(it) for it in summary.values() if isinstance(it, list))
+    is_full = items >= FULL_ITEMS or summary["last"] - after >= MOST_ENTRIES
+    facts.report.seen["signed summaries (full)" if is_full else "signed summaries"] += 1
+    head = summary["head"]["seq"]
+    is_whole = summary["after"] == after and (summary["last"] >= head or is_full)
+    what = "{} after {} gave {}"
+    facts.expect(Promise.VIEWS, is_whole or head < after, what, where, after, summary)
+    request = (call.server, call.connection, call.group, call.author, call.key, call.sent)
+    check_one(facts, Summaries(*request, channels=None, **call.input), summary)
+
+
 def check_one(facts: Facts, asked: Summaries, summary: Map) -> None:
     def expect(promise: Promise, holds: object, wanted: object) -> None:
-        what = "the summary for {} is {}, against {}"
-        facts.expect(promise, holds, what, describe(asked), summary, wanted)
+        what = "{} should have had {} in its summary {}"
+        facts.expect(promise, holds, what, describe(asked), wanted, summary)
 
     head, last = summary["head"], summary["last"]
     is_in_log = head["epoch"] == facts.epoch and max(last, head["seq"]) <= len(facts.log)
@@ -38,7 +62,11 @@ def check_one(facts: Facts, asked: Summaries, summary: Map) -> None:
     expect(Promise.RETRACTION, summary.get("own", []) == own, own)
 
     others = {entry.seq for entry in entries if "retract" in entry.effect} - set(own)
-    expect(Promise.VIEWS, set(summary.get("witness", [])) <= others, others)
+    drawn = sorted(seq for seq in others if seq % asked.share == asked.lot % asked.share)
+    expect(Promise.VIEWS, summary.get("witness", []) == drawn, drawn)
+
+    changes = [entry.seq for entry in entries if entry.effect.keys() & {"channel", "closeChannel"}]
+    expect(Promise.VIEWS, summary.get("channels") == max(changes, default=None), changes)
 
     hidings = [entry.effect["hide"] for entry in entries if "hide" in entry.effect]
     shown = {it["post"] for it in hidings if not it["on"] and "clears" not in it}

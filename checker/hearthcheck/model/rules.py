@@ -71,8 +71,9 @@ class Edit:
     after: bytes | None
     action: Map
     first: bytes | None = None
-    """If it is a copy, its first sending. It does not wait for that, so `after` is None."""
+    """If it is a copy, its first sending. A copy or an unchained edit has no `after` here."""
     behind: list[bytes] = field(default_factory=list)
+    guards: list[bytes] = field(default_factory=list)
 
     @property
     def created(self) -> int:
@@ -115,6 +116,8 @@ class Group:
         """By author and channel: when they last posted under slow mode."""
         self.copies: dict[tuple[str, bytes], int] = {}
         """By author and first sending: the entry of the copy that was saved."""
+        self.failed: dict[bytes, Edit] = {}
+        """The edits whose rejection counts against a text that they guard."""
         self.tightened = Tightened()
         self.settings: dict[tuple[object, ...], Setting] = {}
         """What has been set since the last loss."""
@@ -223,8 +226,9 @@ class Decision:
         self.name, self.fields = choice(edit.action)
 
     def effect(self) -> Map:
-        if not all(map(self.decided, self.edit.behind)):
+        if not all(map(self.decided, [*self.edit.behind, *self.edit.guards])):
             raise Waiting
+        refuse_if(any(map(self.lets_a_reader_in, self.edit.guards)), "dependency_rejected")
         self.refuse_a_second_sending()
         seal = self.core.get("seal")
         if not seal or self.name in (*NEVER_WAIT, "report", "endSeal"):
@@ -239,6 +243,15 @@ class Decision:
             if not (may_lack and rejection.reason in MAY_BE_RETURNING):
                 raise
         raise Waiting
+
+    def lets_a_reader_in(self, guard: bytes) -> bool:
+        if guard not in self.group.failed:
+            return False
+        name, fields = choice(self.group.failed[guard].action)
+        if name == "setProfile" or self.core["profile"]["public"]:
+            return bool(name == "setProfile" and self.core["profile"]["public"])
+        standing = self.group.member(fields["member"])[STANDING]
+        return bool(standing == "active" if name == "remove" else standing != "banned")
 
     def refuse_a_second_sending(self) -> None:
         edit = self.edit

@@ -36,6 +36,12 @@ class Entry(NamedTuple):
     author: str
     effect: Map
 
+    @property
+    def channel(self) -> int | None:
+        """The channel in whose section of a frame it travels."""
+        name, effect = choice(self.effect)
+        return int(effect[0][0]) if name in ("post", "revise", "react") else None
+
 
 class Kind(IntEnum):
     CORE = 0

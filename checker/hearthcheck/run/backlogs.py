@@ -37,3 +37,33 @@ def resent(community: Community) -> list[list[Draft]]:
     if random.random() < 0.5:
         drafts.append(write(member.root, "abandon", edit=first.edit.id))
     return [[draft] for draft in (first, *drafts)]
+
+
+def guarded(community: Community) -> list[list[Draft]]:
+    """An edit that would shut a reader out, and mostly fails, races the posts that it guards."""
+    random, write = community.random, community.write
+    member = community.owner if random.random() < 0.1 else community.powerless()
+    device, target = community.device(member), community.unsteady().root.author
+    action = "remove"
+    if member is not community.owner:
+        action = random.choice(["remove", "ban", "banAndHide", "setProfile"])
+    if action == "setProfile":
+        guard = community.set_access(public=False, device=device)
+    else:
+        guard = write(device, action, member=target, on=action == "ban" or None)
+    posts = [write(device, "post", channel=community.channel()) for _ in range(2)]
+    for post in posts:
+        post.edit.guards = [guard.edit.id]
+    runs = [posts, [guard]]
+    if random.random() < 0.2:
+        runs.append([write(member.root, "abandon", edit=guard.edit.id)])
+    return runs
+
+
+def unchained(community: Community) -> list[list[Draft]]:
+    """A post is freed from an edit that is never sent, and another is chained to it."""
+    random, write = community.random, community.write
+    device = community.device(random.choice(community.members))
+    freed = write(device, "post", random.randbytes(28), channel=community.channel())
+    freed.edit.after, freed.grounds = None, {"unchained": device.sign("unchain", freed.edit.id)}
+    return [[write(device, "post", freed.edit.id, channel=community.channel())], [freed]]

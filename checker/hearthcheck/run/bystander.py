@@ -18,7 +18,7 @@ from .community import MARKER, Draft
 from .connection import LOST
 from .homes import Home
 from .scene import Scene
-from .writers import seal
+from .writers import submission
 
 LONG_TEXT = "x " * 30_000
 FLOOD_RUNS, RUN_POSTS = 16, 10
@@ -83,7 +83,7 @@ class Bystander(Scene):
 
         retractions = [
             self.write("retract", post=regretted.edit.id),
-            self.community.write(self._root(), "retract", post=unbase32(posted["id"])),
+            self.community.write(self.home.root(), "retract", post=unbase32(posted["id"])),
         ]
         for draft in (kept, *retractions):
             await self._send([draft])
@@ -102,12 +102,6 @@ class Bystander(Scene):
         uri = post_uri(kept.edit.author, kept.edit.id)
         self.observe(Promise.FRESHNESS, uri in shown, f"the bystander is fresh without {uri}")
 
-    def _root(self) -> Device:
-        """The member's root key, with which this checker acts as their other device."""
-        files = (self.home.folder / "keys").glob("*.key")
-        keys = (Device.root(unbase32(file.read_text().strip())) for file in files)
-        return next(key for key in keys if key.author == self.home.did)
-
     def _post(self, channel: bytes, text: str) -> Draft:
         body = record(text, self.random.randbytes(16))
         content = {"cid": cid_of(body), "size": len(body)}
@@ -115,8 +109,7 @@ class Bystander(Scene):
         return Draft(draft.edit, draft.device, draft.encoded, {"bytes": body})
 
     async def _send(self, drafts: Sequence[Draft]) -> None:
-        bodies = [{"edit": n, **draft.body} for n, draft in enumerate(drafts) if draft.body]
-        run, ids = {"run": seal(drafts), "bodies": bodies}, [draft.edit.id for draft in drafts]
+        run, ids = submission(drafts), [draft.edit.id for draft in drafts]
 
         async def saved() -> bool:
             self.world.urls = self.cluster.world.urls

@@ -12,6 +12,7 @@ from .cluster import RECOVERY_S, Cluster
 async def look_at_caches(cluster: Cluster) -> None:
     """Looks until no text is missing that should be there, or time is up."""
     history, end = cluster.world.history, monotonic() + RECOVERY_S
+    history.zones = {node.name: node.zone for node in cluster.nodes if node.zone}
     for group in history.groups():
         history.replicas[group] = [node.name for node in await cluster.replicas_of(group)]
     while True:

@@ -10,7 +10,7 @@ import subprocess
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
-from itertools import count, product
+from itertools import count, cycle, product
 from pathlib import Path
 
 from ..model.formats import Map, base32
@@ -18,6 +18,8 @@ from .connection import LOST, World
 from .links import Links
 
 RECOVERY_S = 90.0
+ZONES = "abc"
+"""A cluster has zones if that gives each at least two nodes."""
 
 log = logging.getLogger(__name__)
 
@@ -91,6 +93,8 @@ class Process:
 
     def resume(self) -> None:
         assert self.running
+        if os.waitid(os.P_PID, self.running.pid, os.WCONTINUED | os.WNOHANG):
+            raise Stuck(f"something else woke {self.name}, so this run shows nothing")
         self.running.send_signal(signal.SIGCONT)
 
 
@@ -104,6 +108,7 @@ class Node:
     url: str
     admin: str
     process: Process
+    zone: str | None
 
     @property
     def name(self) -> str:
@@ -146,7 +151,8 @@ class Cluster:
     async def found(self, size: int, replicas: int, shards: int, founders: Sequence[str]) -> None:
         self.replicas = replicas
         self._policy = [f"--replicas={replicas}", *(f"--founder={did}" for did in founders)]
-        self.nodes = [self._plan_node() for _ in range(size)]
+        zones = cycle(ZONES if size >= 2 * len(ZONES) else [None])
+        self.nodes = [self._plan_node(next(zones)) for _ in range(size)]
         await self._write_and_start("init", f"--shards={shards}")
         authority = f"--authority={self.folder}/authority"
         await self.run("relay", "credentials", authority, f"--out={self._relay_credentials}")
@@ -192,8 +198,8 @@ class Cluster:
         command = [self.hearth, "relay", "run", f"--credentials={self._relay_credentials}"]
         return [*command, f"--listen={address}", *(f"--upstream={url}" for url in upstreams)]
 
-    async def add_node(self) -> Node:
-        node = self._plan_node()
+    async def add_node(self, zone: str | None) -> Node:
+        node = self._plan_node(zone)
         token = await self.operate("token", f"--authority={self.folder}/authority")
         await self.run(
             "cluster",
@@ -281,17 +287,18 @@ class Cluster:
             process.close()
         self._claim.close()
 
-    def _plan_node(self) -> Node:
+    def _plan_node(self, zone: str | None) -> Node:
         number = next(self._numbers)
         name, ip = f"node-{number}", f"{self._network}.{number}"
         client, peer, admin = ports = free_ports(ip, 3)
         while (proxy := self.links.listen(ip, peer)) in ports:
             client, peer, admin = ports = free_ports(ip, 3)
         addresses = ",".join(f"{ip}:{port}" for port in (*ports, proxy))
+        addresses += f",zone={zone}" if zone else ""
         folder = self.folder / name
         process = Process(name, self._command(folder), self.folder / f"{name}.log")
         urls = f"ws://{ip}:{client}", f"http://{ip}:{admin}"
-        return Node(number, ip, folder, addresses, *urls, process)
+        return Node(number, ip, folder, addresses, *urls, process, zone)
 
     def _command(self, folder: Path) -> list[str]:
         return [self.hearth, "server", f"--config={folder}/config.toml", *self.flags]

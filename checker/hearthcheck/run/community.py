@@ -53,6 +53,7 @@ class Draft:
     device: Device
     encoded: bytes
     body: Map | None
+    grounds: Map | None = None
 
 
 @dataclass
@@ -125,13 +126,15 @@ class Community:
         elif name == "handOver" and seq > self._owner_since:
             self.owner, self._owner_since = self.by_did[fields["member"]], seq
 
-    def set_access(self, public: bool) -> Draft:
-        """An edit that is sure to be saved, once all others have their verdicts."""
+    def set_access(self, public: bool, device: Device | None = None) -> Draft:
+        """With no `device`, it is sure to be saved once all others have their verdicts."""
         replaces, profile = (
             self.current(self.made["found"][0].id),
             {**self.profile, "public": public},
         )
-        return self.write(self.owner.root, "setProfile", replaces=replaces, profile=profile)
+        return self.write(
+            device or self.owner.root, "setProfile", replaces=replaces, profile=profile
+        )
 
     def write(
         self,
@@ -210,6 +213,10 @@ class Community:
     def unsteady(self) -> Member:
         return self.random.choice(self.members[-UNSTEADY:])
 
+    def powerless(self) -> Member:
+        """Someone who never has a role."""
+        return self.random.choice(self.members[MODERATORS + 1 : -UNSTEADY])
+
     def recent(self, action: str) -> Edit:
         """Mostly one of the last few, so that edits meet."""
         made = self.made[action]
@@ -228,12 +235,12 @@ class Community:
     def version(self, subject: bytes) -> bytes:
         return self.current(subject) if self.random.random() < 0.9 else subject
 
-    def offline_chain(self) -> list[Draft]:
+    def offline_chain(self, posts: int) -> list[Draft]:
         """What one device wrote while away: posts, their revisions and their retractions."""
         random = self.random
         device = self.device(random.choice([self.unsteady(), random.choice(self.members)]))
         chain: list[Draft] = []
-        for _ in range(random.randint(1, 12)):
+        for _ in range(posts):
             after = chain[-1].edit.id if chain else None
             chain.append(self.write(device, "post", after, channel=self.channel()))
             post = chain[-1].edit.id

@@ -11,7 +11,8 @@ from time import monotonic
 import aiohttp
 import cbor2
 
-from ..history import Answer, Call, Feed, History, Payment, Summaries
+from ..history import Answer, Call, Feed, History, Payment, Summaries, Want
+from ..model import compact
 from ..model.formats import Device, Map, choice, encode, present
 
 LOST = (aiohttp.ClientError, OSError)
@@ -82,7 +83,10 @@ class Connection:
         self.closed = asyncio.Event()
         self._socket = socket
         self._waiting: dict[int, asyncio.Future[Map]] = {}
+        self._tokens = count(1)
+        """Every connection uses the same ones, so a relay must keep its clients apart."""
         self._feeds: dict[bytes, Feed] = {}
+        self._expanders: dict[bytes, compact.Expander] = {}
         self._listed: dict[bytes, int] = {}
         """The head that the answers to polls last listed for each group."""
 
@@ -100,6 +104,11 @@ class Connection:
             async for message in self._socket:
                 if message.type is not aiohttp.WSMsgType.BINARY:
                     break
+                if message.data.startswith(compact.MARK):
+                    expander = self._expanders[message.data[1:5]]
+                    self._feeds[expander.group].compact += 1
+                    await self._take("frame", expander.expand(message.data))
+                    continue
                 decoder = cbor2.CBORDecoder(io.BytesIO(message.data))
                 header: Map = decoder.decode()
                 await self._take(header.get("t", "#error")[1:], decoder.decode())
@@ -126,7 +135,7 @@ class Connection:
                 self._answer(payload)
             case "paid" if payload["epoch"] == self.world.history.epoch:
                 self.world.history.payments += [
-                    Payment(id, self.server, monotonic(), "paid", has_file=False)
+                    Payment(id, self.server, monotonic(), "paid", False, self.number)
                     for owner in payload["texts"]
                     for id in owner["edits"]
                 ]
@@ -135,6 +144,8 @@ class Connection:
                 group = payload.get("group") or cbor2.loads(signed["bytes"])["group"]
                 self._feeds[group].messages.append((monotonic(), name, payload))
             case "want":
+                owners = sorted({ref["uri"].split("/")[2] for ref in payload["refs"]})
+                self.world.history.wants.append(Want(self.server, self.number, owners))
                 held = [self.world.bodies.get((r["uri"], r["cid"].value)) for r in payload["refs"]]
                 supply = {"token": payload["token"], "bodies": [body for body in held if body]}
                 await self.send("supply", supply)
@@ -145,7 +156,7 @@ class Connection:
             waiter.set_result(payload)
 
     async def _ask(self, name: str, payload: Callable[[int], Map]) -> Map:
-        token = next(self.world.numbers)
+        token = next(self._tokens)
         waiter = self._waiting[token] = asyncio.Future[Map]()
         try:
             async with asyncio.timeout(PATIENCE_S):
@@ -160,9 +171,15 @@ class Connection:
         finally:
             self._waiting.pop(token).cancel()
 
+    async def hold(self, owners: Sequence[Device]) -> None:
+        self.world.history.held[self.number] = [owner.author for owner in owners]
+        await self.send("hold", {"passes": [Caller.of(it).shown(self.hello) for it in owners]})
+
     async def submit(self, ids: Sequence[bytes], run: Map, damaged: bool = False) -> list[Map]:
         """Sends one run, and gives each edit's answer."""
-        records = [Answer(id, self.server, monotonic(), 0, None, damaged) for id in ids]
+        records = [
+            Answer(id, self.server, monotonic(), 0, None, damaged, self.number) for id in ids
+        ]
         self.world.history.answers += records
         reply = await self._ask("submit", lambda token: {"runs": [{"token": token, **run}]})
         answers: list[Map] = reply["outcome"].get("answers", [reply["outcome"]] * len(ids))
@@ -194,6 +211,11 @@ class Connection:
         feed = self._feeds[group] = Feed(*request, after, channels)
         self.world.history.feeds.append(feed)
         follow = present(group=group, after=after, channels=channels, bodies=True)
+        if self.number % 2:
+            self._expanders[group[:4]] = compact.Expander(group)
+            follow |= present(
+                compact=True, rows=compact.RETRACT_UNPLACED if self.number % 3 else None
+            )
         await self.send("follow", {**follow, **self.pass_of(caller)})
         return feed
 
@@ -210,9 +232,10 @@ class Connection:
         self.world.history.summaries.append(record)
         return record
 
-    async def poll(self, summaries: list[Map]) -> tuple[Map, dict[bytes, int]]:
+    async def poll(self, summaries: list[Map], awake: list[bytes]) -> tuple[Map, dict[bytes, int]]:
         """Gives the answer, and the head that was last listed for each group."""
-        reply = await self._ask("poll", lambda token: {"token": token, "summaries": summaries})
+        poll = {"summaries": summaries, "awake": awake}
+        reply = await self._ask("poll", lambda token: {"token": token, **poll})
         return reply, self._listed
 
     def pass_of(self, caller: Caller) -> Map:

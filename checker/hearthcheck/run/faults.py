@@ -5,7 +5,7 @@ import logging
 import shutil
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, suppress
 from functools import partial
 from itertools import permutations
 from pathlib import Path
@@ -17,7 +17,7 @@ from ..history import Outage
 from ..model.formats import Device
 from . import disks
 from .cluster import Cluster, Node, Stuck, until
-from .connection import LOST, Caller
+from .connection import LOST
 
 log = logging.getLogger(__name__)
 
@@ -82,6 +82,8 @@ class Faults:
             "kill-relay": self.kill_relay,
             "pause-relay": self.pause_relay,
             "crawl": self.crawl,
+            "kill-zone": partial(self.lose_zone, self.down),
+            "pause-zone": partial(self.lose_zone, self.paused),
         }
 
     async def strike(self, name: str) -> None:
@@ -149,7 +151,7 @@ class Faults:
             for relay in self.cluster.relays:
                 with suppress(*LOST):
                     line = await connections.enter_async_context(world.connect(relay.name))
-                    await line.send("hold", {"passes": [line.pass_of(Caller.of(owner))["pass"]]})
+                    await line.hold([owner])
                     lines.append(line)
             await asyncio.sleep(0.2)
             lines = [line for line in lines if not line.closed.is_set()]
@@ -157,6 +159,26 @@ class Faults:
             for line in lines:
                 what = f"{line.server} sent a client away before {monotonic():.3f}"
                 world.history.observe(Promise.RECOVERY, not line.closed.is_set(), what)
+
+    async def lose_zone(
+        self, how: Callable[[Sequence[Node]], AbstractAsyncContextManager[None]]
+    ) -> None:
+        """A zone, or with none a node, is away until each group has saved a new edit."""
+        one, history = self.random.choice(self.cluster.nodes), self.cluster.world.history
+        zone = [node for node in self.cluster.nodes if node.zone == one.zone]
+        async with how(zone if one.zone else [one]):
+            written, answered = len(history.edits), len(history.answers)
+            groups, began = set(history.groups()), monotonic()
+
+            async def all_write() -> bool:
+                saved = {
+                    it.edit for it in history.answers[answered:] if "saved" in (it.answer or {})
+                }
+                return {it.group for it in history.edits[written:] if it.id in saved} == groups
+
+            await until(all_write, "every group to save an edit without one zone")
+            log.info("  every group wrote after %.1f s", monotonic() - began)
+            await self.hold()
 
     async def pause(self) -> None:
         async with self.paused(self.minority()):
@@ -264,7 +286,7 @@ class Faults:
     async def move_and_flap(self) -> None:
         """Shards move to a new node and off an old one, and both moves are interrupted."""
         old = self.random.choice(self.cluster.nodes)
-        await self.cluster.add_node()
+        await self.cluster.add_node(old.zone)
         await self.flap()
         await self.cluster.settle()
         await self.cluster.operate("drain", "--no-wait", str(old.number))
@@ -307,7 +329,7 @@ class Faults:
     async def replace_node(self) -> None:
         """A node joins, one is killed while shards move to it, and an old one is drained."""
         old = self.random.choice(self.cluster.nodes)
-        await self.cluster.add_node()
+        await self.cluster.add_node(old.zone)
         await asyncio.sleep(self.random.uniform(0.5, 2))
         async with self.down([self.random.choice(self.cluster.nodes)]):
             pass

@@ -10,14 +10,13 @@ import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from dataclasses import dataclass, field
-from itertools import pairwise
 from pathlib import Path
 from random import Random
 from time import monotonic
 
 from ..check import Promise
 from ..check.texts import is_texts
-from ..model.formats import Map, present, unbase32
+from ..model.formats import Device, Map, present, unbase32
 from . import disks
 from .cluster import RECOVERY_S, Cluster, Process, Stuck, until
 from .community import MARKER
@@ -25,6 +24,10 @@ from .connection import LOST, Caller
 from .readers import CALL_IDS
 
 PAUSE_S = 0.15
+OFFLINE_S = 5.0
+"""How long the owner may stay away from the host with a removal."""
+PEERS_RELY_S = 2.0
+"""How long a server goes by the host's word that a peer is a member."""
 WEIGHTS = {"post": 40, "revise": 12, "retract": 18, "read": 22, "timeout": 3, "crash": 5, "sync": 5}
 
 log = logging.getLogger(__name__)
@@ -49,6 +52,7 @@ class Home:
     process: Process
     peer_listen: str | None
     did: str = ""
+    servers: list[str] = field(default_factory=list)
     posts: list[Post] = field(default_factory=list)
     edits: dict[str, Map] = field(default_factory=dict)
     """What it last said of each edit that it accepted."""
@@ -59,6 +63,12 @@ class Home:
         """The digits of the last version that is saved."""
         saved = [digits for id, digits in post.texts.items() if self.edits[id]["status"] == "saved"]
         return saved[-1] if saved else None
+
+    def root(self) -> Device:
+        """The member's root key, with which this checker acts as their other device."""
+        files = (self.folder / "keys").glob("*.key")
+        keys = (Device.root(unbase32(file.read_text().strip())) for file in files)
+        return next(key for key in keys if key.author == self.did)
 
     def command(self, *arguments: str) -> list[str]:
         return [self.hearth, f"--home={self.folder}", "--json", *arguments]
@@ -84,6 +94,7 @@ class Home:
 
     async def restart(self, servers: list[str]) -> None:
         await self.process.stop()
+        self.servers = servers
         flags = [f"--server={url}" for url in servers]
         flags += [f"--peer-listen={self.peer_listen}"] if self.peer_listen else []
         self.process.command = self.command("home", *flags)
@@ -98,25 +109,30 @@ class Home:
 
 
 class Homes:
-    def __init__(self, cluster: Cluster, random: Random) -> None:
+    def __init__(self, cluster: Cluster, random: Random, is_private: bool) -> None:
         self.cluster, self.world, self.random = cluster, cluster.world, random
         *addresses, unused = cluster.members_addresses(4)
         self._dead_url = f"ws://{unused}"
-        self.homes = [self._plan(f"home-{n}", address) for n, address in enumerate(addresses, 1)]
+        self.homes = [self.plan(f"home-{n}", address) for n, address in enumerate(addresses, 1)]
         self.owner, self.group = self.homes[0], ""
+        self.is_private = is_private
+        self.addresses: list[str] = []
+        self._turns = {home: asyncio.Lock() for home in self.homes}
+        self._written: dict[Home, set[str]] = {home: set() for home in self.homes}
+        """The digits of every text that each may have been given."""
         self._known = 0
         """The highest number that any of them has shown."""
         self._old_rejections: set[str] = set()
         """The edits that were rejected before the new epoch."""
 
-    def _plan(self, name: str, peer_listen: str) -> Home:
+    def plan(self, name: str, peer_listen: str | None) -> Home:
         process = Process(name, [], self.cluster.folder / f"{name}.log")
         return Home(self.cluster.hearth, self.cluster.folder / name, process, peer_listen)
 
     async def start(self, online: bool) -> None:
-        await asyncio.gather(*(self._restart(home, online) for home in self.homes))
+        await asyncio.gather(*(self.restart(home, online) for home in self.homes))
 
-    async def _restart(self, home: Home, online: bool) -> None:
+    async def restart(self, home: Home, online: bool) -> None:
         servers = self.random.sample([*self.world.urls.values()], len(self.world.urls))
         await home.restart(servers if online else [self._dead_url])
 
@@ -128,12 +144,36 @@ class Homes:
 
         await until(connected, "a personal server to connect")
         wait = f"--wait={RECOVERY_S:.0f}"
-        self.group = (await self.owner.must(wait, "group", "create", "Homes", "--public"))["group"]
+        access = "--open" if self.is_private else "--public"
+        self.group = (await self.owner.must(wait, "group", "create", "Homes", access))["group"]
         for home in self.homes[1:]:
             await home.must(wait, "join", self.group)
             await home.must("read", self.group)
-        for home, peer in pairwise(self.homes):
-            await home.must("peer", "add", (await peer.must("peer", "address"))["address"])
+        self.addresses = [(await home.must("peer", "address"))["address"] for home in self.homes]
+        for home, address in zip(self.homes, self.addresses[1:], strict=False):
+            await home.must("peer", "add", address)
+
+    async def remove(self, did: str) -> set[str]:
+        """Has the owner remove someone. Gives the texts that they may have been given before.
+
+        Those are all that were written by the time that the removal was saved and the peers had to
+        ask the host again, except for what the owner wrote after the removal.
+        """
+        async with self._turns[self.owner]:
+            removal = (await self.owner.must("--wait=0", "remove", self.group, did))["id"]
+            earlier = set(self._written[self.owner])
+
+        patience = monotonic() + OFFLINE_S
+
+        async def is_saved() -> bool:
+            async with self._turns[self.owner]:
+                if self.owner.servers == [self._dead_url] and monotonic() > patience:
+                    await self.restart(self.owner, online=True)
+            return "saved" in (await self._look_up([removal])).get(removal, {})
+
+        await until(is_saved, "the owner's removal of a member to be saved")
+        await asyncio.sleep(PEERS_RELY_S)
+        return earlier.union(*(self._written[home] for home in self.homes[1:]))
 
     def close(self) -> None:
         for home in self.homes:
@@ -151,7 +191,8 @@ class Homes:
 
         async def use(home: Home) -> None:
             while not done.is_set():
-                await act(home)
+                async with self._turns[home]:
+                    await act(home)
                 await asyncio.sleep(pause_s)
 
         async with asyncio.TaskGroup() as tasks:
@@ -162,11 +203,12 @@ class Homes:
 
     async def _act(self, home: Home) -> None:
         random, digits = self.random, self.random.randbytes(16).hex()
+        self._written[home].add(digits)
         [action] = random.choices(list(WEIGHTS), list(WEIGHTS.values()))
         standing = [post for post in home.posts if not post.retraction]
         post = random.choice(standing[-5:]) if standing else None
         if action == "crash":
-            await self._restart(home, online=random.random() < 0.6)
+            await self.restart(home, online=random.random() < 0.6)
         elif action == "sync":
             await home.ask("peer", "sync")
         elif action == "read":
@@ -276,14 +318,12 @@ class Homes:
         return findings
 
     async def _look_up(self, ids: list[str]) -> dict[str, Map]:
-        verdicts = {}
+        caller, verdicts = Caller.of(self.owner.root()) if self.is_private else Caller(), {}
         with suppress(*LOST):
             async with self.world.apart().connect(self.cluster.nodes[0].name) as line:
                 for start in range(0, len(ids), CALL_IDS):
                     some = {unbase32(id): id for id in ids[start : start + CALL_IDS]}
-                    call = await line.call(
-                        Caller(), "getVerdicts", unbase32(self.group), ids=[*some]
-                    )
+                    call = await line.call(caller, "getVerdicts", unbase32(self.group), ids=[*some])
                     for row in call.output["verdicts"] if call.output else []:
                         row["verdict"].get("rejected", {}).pop("message", None)
                         verdicts[some[row["id"]]] = row["verdict"]

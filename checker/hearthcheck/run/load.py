@@ -20,6 +20,7 @@ from .writers import Writers
 
 VISITORS = 14
 POLLERS = 4
+PROVERS = 2
 GROUPS = (
     {"public": True, "open": True, "changes_access": False},
     {"public": False, "open": False, "changes_access": False},
@@ -30,6 +31,9 @@ log = logging.getLogger(__name__)
 
 
 class Load:
+    writers: Writers
+    """Those of the epoch that is running."""
+
     def __init__(self, world: World, random: Random, founder: Device, rate: float) -> None:
         self.world, self.random, self.rate = world, random, rate
         sizes = (70, 20, 20)
@@ -46,6 +50,7 @@ class Load:
         """Calls `settled` once nothing is owed, and before any text is sent or asked for again."""
         async with asyncio.TaskGroup() as tasks:
             writers = Writers(self.world, Random(self.random.random()), self.communities, tasks)
+            self.writers = writers
             lines = tasks.create_task(writers.keep_connected())
             await until(writers.connected, "a server to connect to")
             await begin(writers)
@@ -58,6 +63,7 @@ class Load:
             clients.append(tasks.create_task(self.pollers.throng()))
             clients.append(tasks.create_task(writers.write(self.rate)))
             clients.append(tasks.create_task(writers.debts.keep_paying()))
+            clients += [tasks.create_task(self.pollers.prove()) for _ in range(PROVERS)]
             await meanwhile()
             await stop(clients)
 

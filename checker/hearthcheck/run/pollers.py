@@ -52,6 +52,24 @@ class Pollers:
                         await self._stay(line)
             await asyncio.sleep(0.2)
 
+    async def prove(self) -> None:
+        """Again and again, asks some server for the signed summary of some range."""
+        random = self.random
+        while True:
+            with suppress(*LOST):
+                async with self.world.connect(random.choice([*self.world.urls])) as line:
+                    community = random.choice(self.communities)
+                    await line.call(
+                        self._caller(community),
+                        "getSummary",
+                        community.group,
+                        after=max(0, community.seq - random.choice([0, 1, 20, 300, 300, 50_000])),
+                        members=random.sample(sorted(community.by_did), random.choice([0, 1, 10])),
+                        share=random.choice([1, 4, 50]),
+                        lot=random.randrange(1 << 32),
+                    )
+            await asyncio.sleep(0.2)
+
     async def _stay(self, line: Connection) -> None:
         random = self.random
         feeds: list[Feed] = []
@@ -60,15 +78,18 @@ class Pollers:
             caller, group = self._caller(community), community.group
             if random.random() < 0.4:
                 feeds.append(await line.follow(caller, group, community.seq, []))
+                feeds[-1].rests = True
                 continue
             members = random.sample(sorted(community.by_did), 10)
             record = line.summarise(caller, group, max(0, community.seq - 20), members)
-            terms = {"members": members, "share": 4, **line.pass_of(caller)}
+            record.lot = random.randrange(1 << 32)
+            terms = {"members": members, "share": 4, "lot": record.lot, **line.pass_of(caller)}
             asked[group] = record, present(group=group, after=record.after, terms=terms)
         while True:
             sent = monotonic()
+            awake = [feed.group for feed in feeds if random.random() < 0.15]
             wanted = [ask for record, ask in asked.values() if not ended(record)]
-            reply, heads = await line.poll(wanted)
+            reply, heads = await line.poll(wanted, awake)
             now = monotonic()
             for feed in feeds:
                 if not ended(feed) and feed.group not in reply.get("unconfirmed", []):

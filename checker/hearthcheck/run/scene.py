@@ -8,7 +8,7 @@ from ..model.formats import Device, Map
 from .cluster import Cluster, Stuck, until
 from .community import Community, Draft
 from .connection import LOST
-from .writers import seal
+from .writers import submission
 
 
 class Scene:
@@ -26,9 +26,8 @@ class Scene:
         return await self.save(self.write("createChannel", name="one"))
 
     async def submit(self, draft: Draft) -> Map:
-        bodies = [{"edit": 0, **draft.body}] if draft.body else []
         async with self.world.connect(self.cluster.nodes[0].name) as line:
-            [answer] = await line.submit([draft.edit.id], {"run": seal([draft]), "bodies": bodies})
+            [answer] = await line.submit([draft.edit.id], submission([draft]))
         return answer
 
     async def save(self, draft: Draft) -> bytes:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from contextlib import nullcontext
+from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -26,6 +26,8 @@ from .homes import Homes
 from .leavers import Leaver
 from .load import Load, found_groups, note
 from .orders import Orders
+from .outcast import Outcast
+from .overload import Overload
 from .writers import Writers
 
 ERASURE_S = 30.0
@@ -86,7 +88,10 @@ class OwnRun:
         self.faults = Faults(self.cluster, Random(random.random()), plan.lengths)
         self.load = Load(world, random, self.founder, plan.rate)
         self.faults.by_name["crowd"] = partial(self.load.readers.crowd, max(plan.lengths))
-        self.homes = Homes(self.cluster, Random(f"homes {plan.seed}"))
+        overload = Overload(self.faults, self.load)
+        self.faults.by_name |= {"storm": overload.storm, "flood": overload.flood}
+        is_private = plan.seed % 4 >= 2
+        self.homes = Homes(self.cluster, Random(f"homes {plan.seed}"), is_private)
         self.disaster = Disaster(self.faults, plan.disaster) if plan.disaster else None
 
     async def run(self) -> None:
@@ -123,8 +128,12 @@ class OwnRun:
         await self.homes.settle(ERASURE_S)
 
     async def strike(self) -> None:
-        bystander = Bystander(self.cluster, self.founder)
-        async with bystander.standing_by() if self.plan.seconds else nullcontext():
+        async with AsyncExitStack() as beside:
+            if self.plan.seconds:
+                bystander = Bystander(self.cluster, self.founder)
+                await beside.enter_async_context(bystander.standing_by())
+            if self.homes.is_private:
+                await beside.enter_async_context(Outcast(self.homes).coming_and_going())
             for name in self.rounds():
                 if self.disaster:
                     await self.disaster.keep_following()

@@ -1,12 +1,12 @@
 """Carries edits to random servers until each has a verdict."""
 
 import asyncio
-from collections.abc import Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import suppress
 from random import Random
 from time import monotonic
 
-from ..model.formats import NO_GROUP, Map, decode, encode
+from ..model.formats import NO_GROUP, Map, decode, encode, labelled, present
 from . import backlogs
 from .cluster import until
 from .community import Community, Draft
@@ -16,6 +16,7 @@ from .debts import Debts
 TICK_S = 0.02
 UNANSWERED_RUNS = 1500
 """With this many on their way, members stop writing."""
+RACES = [*[backlogs.ordered, backlogs.resent] * 2, backlogs.guarded, backlogs.unchained]
 
 
 class Writers:
@@ -45,10 +46,7 @@ class Writers:
         while server in self.world.urls:
             with suppress(*LOST):
                 async with self.world.connect(server) as line:
-                    host, challenge = line.hello["host"], line.hello["challenge"]
-                    holders = [root for c in self.communities for root in c.connected.values()]
-                    passes = [holder.pass_for(host, challenge) for holder in holders]
-                    await line.send("hold", {"passes": passes})
+                    await line.hold([it for c in self.communities for it in c.connected.values()])
                     self._lines[server] = line
                     await line.closed.wait()
             self._lines.pop(server, None)
@@ -71,15 +69,15 @@ class Writers:
             due, last = min(due + (now - last) * rate, rate), now
             while due > 0 and len(self.carrying) < UNANSWERED_RUNS:
                 community = random.choice(self.communities)
-                if random.random() < 0.03:
-                    for run in random.choice([backlogs.ordered, backlogs.resent])(community):
+                if random.random() < 0.045:
+                    for run in random.choice(RACES)(community):
                         due -= len(run)
                         self.send(community, run, random.choice([0, 0, random.uniform(0, 1)]))
                 if random.random() < 0.96:
                     due -= 1
                     self.send(community, [community.next_edit()])
                     continue
-                chain = community.offline_chain()
+                chain = community.offline_chain(random.randint(1, 12))
                 due -= len(chain)
                 away_s, split = random.uniform(0, 3), random.randrange(len(chain))
                 for part in filter(None, (chain[split:], chain[:split])):
@@ -90,16 +88,16 @@ class Writers:
         community.written.append(drafts)
         luck = self.random.random()
         if luck < 0.02:
-            self._start(self._send_damaged(drafts))
-        self._start(self.carry(community, drafts, away_s))
+            self.start(self._send_damaged(drafts))
+        self.start(self.carry(community, drafts, away_s))
         if luck > 0.85:
             part = drafts[self.random.randrange(len(drafts)) :]
-            self._start(self.carry(community, part, away_s + self.random.choice([0, 0, 0.05, 2])))
+            self.start(self.carry(community, part, away_s + self.random.choice([0, 0, 0.05, 2])))
 
     def send_again(self, runs: int) -> None:
         written = [(one, drafts) for one in self.communities for drafts in one.written]
         for community, drafts in self.random.sample(written, min(runs, len(written))):
-            self._start(self.carry(community, drafts))
+            self.start(self.carry(community, drafts))
 
     async def drain(self, what: str) -> None:
         async def drained() -> bool:
@@ -107,17 +105,20 @@ class Writers:
 
         await until(drained, what)
 
-    async def carry(self, community: Community, drafts: Sequence[Draft], away_s: float = 0) -> None:
+    async def carry(
+        self,
+        community: Community,
+        drafts: Sequence[Draft],
+        away_s: float = 0,
+        line: Callable[[], Awaitable[Connection]] | None = None,
+    ) -> None:
         await asyncio.sleep(away_s)
         while drafts:
-            bodies = [{"edit": n, **draft.body} for n, draft in enumerate(drafts) if draft.body]
-            run: Map = {"run": seal(drafts), "bodies": bodies, "backlog": away_s > 0}
-            run["owes"] = bool(bodies) and self.random.random() < 0.7
-            behind = [{"edit": n, "id": id} for n, d in enumerate(drafts) for id in d.edit.behind]
-            if behind:
-                run["conditions"] = {"behind": behind}
+            run = submission(drafts) | {"backlog": away_s > 0}
+            run["owes"] = bool(run["bodies"]) and self.random.random() < 0.7
             try:
-                answers = await (await self.line()).submit([d.edit.id for d in drafts], run)
+                connection = await (line or self.line)()
+                answers = await connection.submit([draft.edit.id for draft in drafts], run)
             except LOST:
                 await asyncio.sleep(0.1)
                 continue
@@ -136,10 +137,35 @@ class Writers:
             ids = [draft.edit.id for draft in drafts]
             await (await self.line()).submit(ids, {"run": encode(run)}, damaged=True)
 
-    def _start(self, work: Coroutine[None, None, None]) -> None:
+    def start(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
         task = self.tasks.create_task(work)
         self.carrying.add(task)
         task.add_done_callback(self.carrying.discard)
+        return task
+
+
+def submission(drafts: Sequence[Draft]) -> Map:
+    """A run, with all that travels beside it."""
+    bodies = [{"edit": n, **draft.body} for n, draft in enumerate(drafts) if draft.body]
+    beside = present(conditions=conditions(drafts), grounds=drafts[0].grounds)
+    return {"run": seal(drafts), "bodies": bodies, **beside}
+
+
+def conditions(drafts: Sequence[Draft]) -> Map | None:
+    """They are signed only if there are guards, which need that."""
+    behind: list[Map] = [
+        {"edit": n, "id": id} for n, d in enumerate(drafts) for id in d.edit.behind
+    ]
+    guards: list[Map] = [
+        {"edit": n, "id": id} for n, d in enumerate(drafts) for id in d.edit.guards
+    ]
+    if not guards:
+        return {"behind": behind} if behind else None
+    lists, device = enumerate((behind, guards)), drafts[0].device
+    rows = [bytes([kind, row["edit"]]) + row["id"] for kind, listed in lists for row in listed]
+    sig = device.sign("conditions", labelled("run", *(draft.edit.id for draft in drafts)), *rows)
+    by = present(key=device.key, grant=device.grant, sig=sig)
+    return present(behind=behind or None, guards=guards, by=by)
 
 
 def seal(drafts: Sequence[Draft]) -> bytes:
