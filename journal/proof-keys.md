@@ -44,7 +44,7 @@ The first option came along for nothing: `remove` spares every key from before a
 
 - A proof is void if a thief may have all that made it: a lone node's disk, every holder's disk, or a running node's memory. In a cluster of over five nodes, only five are holders.
 - A thief who starts a stolen disk as a node, reaches the peers' port and links before the removal, is given the shares. `remove` cannot know that, so it takes `replace-key --exposed all`.
-  Before, `remove` alone shut such a thief out. What he keeps admits edits only on a host that has had a disaster.
+  Before, `remove` alone shut such a thief out. [It does so again now](replaced-keys.md).
 - Only two signatures on each proof would outlast the theft of one node's memory.
 - Backups do not carry the list. A restore with neither the authority's newest `signing.key` nor the operator's folder of orders spares nothing from before a replacement that its backup knows of.
   That backup has the edits of those days, unless an earlier disaster took them and they are still away.
@@ -55,7 +55,7 @@ The tests are in `e2e/proofs.rs`. Each has a true proof and one that is signed b
 ## What a review found
 
 - **The linked thief's key never expires.** A test removes his node, takes a backup, restores that, and bans an author. A proof by the key from before the removal still admits her post.
-  It is an expected failure, and the README had not listed it. Against that, a thief who stayed linked and pretended to erase his secrets kept the signing key before this design too.
+  It was an expected failure until [the next step](replaced-keys.md), and the README had not listed it. Against that, a thief who stayed linked and pretended to erase his secrets kept the signing key before this design too.
 - **A restore could drop the keys that its backup makes needless,** which would leave him only older backups and recoveries. That was not built. A backup's serial does not show that it has those keys' edits, since a shard may have been given up, or an
   earlier disaster may have taken them.
 - **The upgrade's `replace-key --exposed nothing` had no test on a released folder.** It now has one for each release, with one node, and a proof by the old key returns a banned author's post.

@@ -140,6 +140,7 @@ impl Host {
                 epoch: self.epoch,
                 least_serial: 0,
                 spared: Default::default(),
+                needed: Vec::new(),
             };
             let admitted = grounds.apply(&submission.run, &run, trust);
             run = Run::open_admitted(&admitted.unwrap().unwrap()).unwrap();

@@ -16,8 +16,11 @@ pub struct Trust {
     pub epoch: u32,
     /// Keys with a lower serial have been replaced.
     pub least_serial: u32,
-    /// The replaced keys whose proofs still count.
+    /// The replaced keys that no stolen disk gives.
     pub spared: Arc<Spared>,
+    /// The serials of the keys that may have proved what a disaster took. Any other replaced key has
+    /// nothing true left to prove.
+    pub needed: Vec<Range<u32>>,
 }
 
 impl Trust {
@@ -28,11 +31,12 @@ impl Trust {
         let is_listed = || {
             spared.serials.iter().any(|it| it.contains(&serial)) || spared.keys.iter().any(is_it)
         };
-        serial >= self.least_serial || spared.as_of >= self.least_serial && is_listed()
+        let is_needed = self.needed.iter().any(|it| it.contains(&serial));
+        serial >= self.least_serial || is_needed && spared.as_of >= self.least_serial && is_listed()
     }
 }
 
-/// Keys that no longer sign, and that no thief can have.
+/// Keys that no longer sign, and that no stolen disk gives.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spared {
     /// The serial of the last replacement that this takes account of. A later one may have been
@@ -56,6 +60,12 @@ pub struct SparedKey {
 }
 
 impl Spared {
+    /// Whether it has a key with one of these serials.
+    pub fn has_any(&self, serials: &Range<u32>) -> bool {
+        let overlaps = |it: &Range<u32>| it.start < serials.end && serials.start < it.end;
+        self.serials.iter().any(overlaps) || self.keys.iter().any(|it| serials.contains(&it.serial))
+    }
+
     /// Takes account of a replacement. If that is news, nobody knows what it spared.
     pub fn heed(&mut self, least_serial: u32) {
         if least_serial > self.as_of {

@@ -128,6 +128,7 @@ impl Host {
             epoch: self.epoch,
             least_serial: self.serial,
             spared: self.spared.clone().into(),
+            needed: std::iter::once(0..self.serial).collect(),
         }
     }
 

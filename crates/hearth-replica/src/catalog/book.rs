@@ -5,6 +5,7 @@
 //! add up, and of a group's suspensions and resumptions the one with the highest turn stands.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use hearth_core::{EditId, GroupId, Hash, PublicKey};
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,7 @@ enum Subject {
     Post(EditId),
     Relay(PublicKey),
     Node(Hash, NodeId),
+    Proofs(u32, u32),
     Key(u32),
 }
 
@@ -49,6 +51,12 @@ impl Given {
         Self::for_good(Order::RemoveNode(cluster, node))
     }
 
+    /// The order that says whether the lost edits that these keys have proved can return by those proofs.
+    pub fn on_lost_proofs(serials: Range<u32>, count: bool) -> Self {
+        let (from, until) = (serials.start, serials.end);
+        Self::for_good(Order::LostProofs { from, until, count })
+    }
+
     fn for_good(order: Order) -> Self {
         let turn = Turn::default();
         Self { order, turn }
@@ -61,12 +69,19 @@ impl Given {
             Order::RevokeRelay(key) => Subject::Relay(key),
             Order::ReplaceKey(serial) => Subject::Key(serial),
             Order::RemoveNode(cluster, node) => Subject::Node(cluster, node),
+            Order::LostProofs { from, until, .. } => Subject::Proofs(from, until),
         }
     }
 
-    /// Of two orders that were given at once, a suspension stands.
+    /// Of two orders that were given at once, the stricter stands.
     fn overrules(self, other: Option<Self>) -> bool {
-        let rank = |given: Self| (given.turn, matches!(given.order, Order::Suspend(_)));
+        let is_strict = |it| {
+            matches!(
+                it,
+                Order::Suspend(_) | Order::LostProofs { count: false, .. }
+            )
+        };
+        let rank = |given: Self| (given.turn, is_strict(given.order));
         other.is_none_or(|other| rank(self) > rank(other))
     }
 }
@@ -105,6 +120,15 @@ impl OrderBook {
             Some((Subject::Key(serial), _)) => *serial,
             _ => 0,
         }
+    }
+
+    /// The serials that each replacement has ended.
+    pub fn replaced_keys(&self) -> impl Iterator<Item = Range<u32>> {
+        let mut start = 0;
+        self.0.keys().filter_map(move |subject| match *subject {
+            Subject::Key(end) => Some(std::mem::replace(&mut start, end)..end),
+            _ => None,
+        })
     }
 
     /// The nodes that are shut out of `cluster`.
@@ -148,13 +172,40 @@ impl Catalog {
             turn,
         });
         let for_good = purges.chain(revocations).map(Given::for_good);
-        for_good.chain(turns).chain(keys)
+        let proofs = self.lost_proofs.values().copied();
+        for_good.chain(turns).chain(keys).chain(proofs)
     }
 
     /// The serial of the last signing key that the operator put in an older one's place, or 0.
-    /// Nothing that a key below it has signed is proof of anything.
     pub fn least_serial(&self) -> u32 {
         self.replaced_keys.keys().next_back().copied().unwrap_or(0)
+    }
+
+    /// The serials of the keys that may have proved what a disaster took, but for those that were stolen.
+    pub fn needed_keys(&self) -> Vec<Range<u32>> {
+        let with = |wanted: bool| {
+            self.lost_proofs
+                .values()
+                .filter_map(move |it| match it.order {
+                    Order::LostProofs { from, until, count } if count == wanted => {
+                        Some(from..until)
+                    }
+                    _ => None,
+                })
+        };
+        with(false).fold(with(true).collect(), |needed: Vec<_>, stolen| {
+            let around = |it: Range<u32>| {
+                [
+                    it.start..it.end.min(stolen.start),
+                    it.start.max(stolen.end)..it.end,
+                ]
+            };
+            needed
+                .into_iter()
+                .flat_map(around)
+                .filter(|it| !it.is_empty())
+                .collect()
+        })
     }
 
     /// What to put into the catalog so that `order` stands. A copy that lags may give too low a
@@ -167,9 +218,10 @@ impl Catalog {
                 let turn = Turn { epoch, number };
                 Given { order, turn }
             }
-            Order::Purge(..) | Order::RevokeRelay(_) | Order::RemoveNode(..) => {
-                Given::for_good(order)
-            }
+            Order::Purge(..)
+            | Order::RevokeRelay(_)
+            | Order::RemoveNode(..)
+            | Order::LostProofs { .. } => Given::for_good(order),
             Order::ReplaceKey(_) => {
                 let (epoch, number) = (self.epoch, 0);
                 let turn = Turn { epoch, number };
@@ -189,6 +241,9 @@ impl Catalog {
             Subject::Group(group) => given.overrules(self.standing(group)),
             Subject::Post(_) | Subject::Relay(_) => !self.orders.has(given.order),
             Subject::Key(serial) => !self.replaced_keys.contains_key(&serial),
+            Subject::Proofs(from, until) => {
+                given.overrules(self.lost_proofs.get(&(from, until)).copied())
+            }
             // A catalog does not know which cluster it is of. It takes removals from a recovery.
             Subject::Node(..) => false,
         }
@@ -200,6 +255,7 @@ impl Catalog {
             match given.subject() {
                 Subject::Group(group) => drop(self.turns.insert(group, given.turn)),
                 Subject::Key(serial) => drop(self.replaced_keys.insert(serial, given.turn)),
+                Subject::Proofs(from, until) => drop(self.lost_proofs.insert((from, until), given)),
                 Subject::Post(_) | Subject::Relay(_) | Subject::Node(..) => {}
             }
         }
@@ -248,6 +304,19 @@ mod tests {
         assert_eq!(restored.least_serial(), 20);
         let book = OrderBook::from(Vec::from_iter(restored.given()));
         assert_eq!((book.last_epoch(), book.last_serial()), (2, 20));
+    }
+
+    #[test]
+    fn a_key_that_was_called_stolen_is_never_needed_whatever_else_was_said() {
+        let said = [(1..9, true), (3..5, true), (3..5, false), (8..12, false)];
+        let mut said = Vec::from(said.map(|(keys, count)| Given::on_lost_proofs(keys, count)));
+        for seed in 0..20 {
+            said.shuffle(&mut StdRng::seed_from_u64(seed));
+            let (mut catalog, mut restored) = (founded(), founded());
+            catalog.apply(Change::Orders(said.clone()));
+            restored.apply(Change::Orders(catalog.given().collect()));
+            assert_eq!(restored.needed_keys(), [1..3, 5..8]);
+        }
     }
 
     #[test]

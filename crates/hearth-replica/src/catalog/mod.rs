@@ -120,6 +120,8 @@ pub struct Catalog {
     stopped: BTreeSet<GroupId>,
     /// Each node's own data folder. Formats up to 5 end before it.
     folders: BTreeMap<NodeId, FolderName>,
+    /// Each [`Order::LostProofs`].
+    lost_proofs: BTreeMap<(u32, u32), Given>,
 }
 
 impl Catalog {

@@ -24,6 +24,15 @@ pub enum Order {
     /// This node of this cluster is shut out for good. A restore makes another cluster, which
     /// numbers its nodes from 1 again.
     RemoveNode(Hash, NodeId),
+    /// A disaster may have taken edits that these keys had proved.
+    LostProofs {
+        /// The first of their serials.
+        from: u32,
+        /// The serial after the last.
+        until: u32,
+        /// Whether those proofs can outlast their keys. If not, a thief may have the keys.
+        count: bool,
+    },
 }
 
 impl Order {
@@ -31,7 +40,10 @@ impl Order {
     pub fn group(self) -> Option<GroupId> {
         match self {
             Self::Suspend(group) | Self::Resume(group) | Self::Purge(group, _) => Some(group),
-            Self::RevokeRelay(_) | Self::ReplaceKey(_) | Self::RemoveNode(..) => None,
+            Self::RevokeRelay(_)
+            | Self::ReplaceKey(_)
+            | Self::RemoveNode(..)
+            | Self::LostProofs { .. } => None,
         }
     }
 }
@@ -58,7 +70,7 @@ impl Orders {
             Order::Purge(_, post) => self.purged.contains_key(&post),
             Order::RevokeRelay(key) => self.revoked.contains(&key),
             // The key itself is among the nodes' credentials.
-            Order::ReplaceKey(_) => false,
+            Order::ReplaceKey(_) | Order::LostProofs { .. } => false,
             // The catalog has a removal among the nodes' duties.
             Order::RemoveNode(..) => false,
         }
@@ -76,7 +88,7 @@ impl Orders {
             Order::Resume(group) => drop(self.suspended.remove(&group)),
             Order::Purge(group, post) => drop(self.purged.insert(post, group)),
             Order::RevokeRelay(key) => drop(self.revoked.insert(key)),
-            Order::ReplaceKey(_) | Order::RemoveNode(..) => {}
+            Order::ReplaceKey(_) | Order::RemoveNode(..) | Order::LostProofs { .. } => {}
         }
     }
 }

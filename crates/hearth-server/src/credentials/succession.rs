@@ -1,4 +1,6 @@
-//! Which proofs outlast the replacement of a signing key: all that no thief can forge.
+//! Which proofs can outlast the replacement of a signing key: all that no thief can forge.
+
+use std::ops::Range;
 
 use clap::ValueEnum;
 use hearth_core::format::trust::Spared;
@@ -33,6 +35,9 @@ pub(crate) struct Succession {
     pub(crate) least_serial: u32,
     pub(crate) proof_keys: ProofKeys,
     pub(crate) spared: Spared,
+    /// The serials of the keys that may have proved what a disaster took.
+    pub(crate) needed: Vec<Range<u32>>,
+    pub(crate) epoch: u64,
     /// The nodes that can be reached, and so will erase their shares.
     pub(crate) present: Vec<NodeId>,
     /// The cluster's other nodes.
@@ -50,6 +55,24 @@ impl Succession {
             (self.proof_keys, self.spared) = (file.proof_keys.clone(), file.spared.clone());
             self.spared.heed(least_serial);
         }
+    }
+
+    /// The keys in use, if an earlier release has had a disaster under them. It gave no order to say so.
+    pub(crate) fn needed_since_upgrade(&self) -> Option<Range<u32>> {
+        let is_released = self.proof_keys.holders().next().is_none();
+        (is_released && self.epoch > 1).then_some(self.least_serial..self.serial + 1)
+    }
+
+    /// Whether lost edits may need a proof key that the operator has yet to call safe or stolen.
+    /// A node that is removed can have had only the present one.
+    pub(crate) fn is_in_doubt(&self, exposed: Exposed) -> bool {
+        let is_needed = |serial: u32| self.needed.iter().any(|it| it.contains(&serial));
+        let is_unasked = |serial: &u32| {
+            *serial >= self.least_serial || self.spared.serials.iter().any(|it| it.contains(serial))
+        };
+        let earlier = self.spared.keys.iter().map(|it| it.serial);
+        is_needed(self.serial)
+            || exposed != Exposed::AbsentDisks && earlier.filter(is_unasked).any(is_needed)
     }
 
     /// Whether fewer than three nodes hold a share, though more could.

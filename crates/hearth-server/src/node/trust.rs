@@ -39,6 +39,7 @@ pub(crate) fn current(node: &Node) -> Option<Trust> {
         epoch: catalog.epoch() as u32,
         least_serial,
         spared: node.credentials.keyring.spared(),
+        needed: catalog.needed_keys(),
     })
 }
 

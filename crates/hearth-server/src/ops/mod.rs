@@ -8,3 +8,4 @@ pub(crate) mod founding;
 pub(crate) mod moved;
 mod orders;
 pub(crate) mod recovery;
+mod replaced;

@@ -13,6 +13,7 @@ use serde_json::Value;
 use crate::disasters::restore;
 use crate::false_peers::Lies;
 use crate::harness::{Cli, Dev, Fields, HEARTH, MockPeer, NODES, Question, agent, eventually};
+use crate::proofs::restore_with;
 
 /// The key in a node's credentials.
 pub(crate) fn key_of(dev: &Dev, node: &str) -> SigningKey {
@@ -131,7 +132,7 @@ fn idle_servers_have_their_edits_attested_by_a_new_key_before_a_loss() {
             attested_serial(&dev, member, edit) == Some(serial)
         });
     }
-    dev.lose_all_since_the_backup();
+    assert_eq!(restore_with(&mut dev, &["--replaced-keys=stolen"]), "");
     eventually("the last owner is back, and has banned the first", || {
         let members = c.fresh(&["members", group]);
         members.column("members", "owner") == [false, false, true]

@@ -89,7 +89,10 @@ impl Scene {
         }
         NODES.iter().for_each(|node| self.dev.restart(node));
         eventually("a new epoch begins", || {
-            let ran = self.dev.operate("node-1", &["recover", "--accept-loss"]);
+            let ran = self.dev.operate(
+                "node-1",
+                &["recover", "--accept-loss", "--replaced-keys=safe"],
+            );
             ran.code == 0
         });
     }

@@ -1,4 +1,4 @@
-//! Lost edits return although the signing key has been replaced, and no stolen disk can forge one.
+//! Lost edits return although the signing key has been replaced, and no thief can forge one.
 
 use std::fs;
 
@@ -6,9 +6,10 @@ use data_encoding::HEXLOWER;
 use hearth_core::{Attestation, EditId, Hash, SecretKey, Signed, SigningKey, cbor};
 use serde_json::Value;
 
+use crate::disasters::{restoring, start_restored};
 use crate::harness::{Cli, Dev, Fields, NODES, eventually};
-use crate::host_keys::{attested_serial, key_of};
-use crate::removing::join_by;
+use crate::host_keys::{attested_serial, key_of, replace_key};
+use crate::removing::{join, join_by};
 
 /// Two saved posts of a member whose server has since been off.
 struct Absent {
@@ -110,6 +111,13 @@ fn after_a_restore(command: &[&str], expected: [bool; 2]) {
     if command[0] == "remove" {
         join_by(&mut dev, &authority);
     }
+    if command[0] == "replace-key" {
+        let unsaid = dev.on_first_node(&["replace-key", &authority]);
+        assert!(
+            unsaid.code != 0 && unsaid.err.contains("--exposed all"),
+            "{unsaid:?}"
+        );
+    }
     let ran = dev.on_first_node(&[command, &[&authority]].concat());
     assert_eq!(ran.code, 0, "{ran:?}");
     absent.assert_returns(&mut dev, expected);
@@ -117,7 +125,7 @@ fn after_a_restore(command: &[&str], expected: [bool; 2]) {
 
 #[test]
 fn a_proof_outlasts_the_theft_of_one_disk() {
-    after_a_restore(&["replace-key"], [true, false]);
+    after_a_restore(&["replace-key", "--exposed=one-disk"], [true, false]);
 }
 
 #[test]
@@ -136,6 +144,22 @@ fn a_removal_voids_no_key_of_the_cluster_before_a_restore() {
     after_a_restore(&["remove", "4"], [true; 2]);
 }
 
+/// The first node must be down.
+fn lose_two_disks(dev: &mut Dev) {
+    for node in &NODES[1..] {
+        dev.kill(node);
+        fs::remove_dir_all(dev.process(node).dir.join("data")).unwrap();
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+}
+
+fn recover(dev: &Dev, flags: &[&str]) {
+    let command = [&["recover", "--accept-loss"], flags].concat();
+    eventually("it is recovered", || {
+        dev.operate("node-1", &command).code == 0
+    });
+}
+
 #[test]
 fn a_proof_outlasts_the_theft_of_both_disks_that_had_its_edit() {
     let mut dev = Dev::start();
@@ -146,14 +170,8 @@ fn a_proof_outlasts_the_theft_of_both_disks_that_had_its_edit() {
             assert_eq!(dev.files_holding(node, share).is_empty(), share != own);
         }
     }
-    for node in &NODES[1..] {
-        dev.kill(node);
-        fs::remove_dir_all(dev.process(node).dir.join("data")).unwrap();
-    }
-    NODES.iter().for_each(|node| dev.restart(node));
-    eventually("it is recovered", || {
-        dev.operate("node-1", &["recover", "--accept-loss"]).code == 0
-    });
+    lose_two_disks(&mut dev);
+    recover(&dev, &[]);
     let authority = format!("--authority={}/authority", dev.dir().display());
     dev.order("node-1", &["replace-key", "--disks=2,3", &authority]);
     assert!(dev.files_holding("node-1", &shares[0]).is_empty());
@@ -192,20 +210,147 @@ fn key_in_memory(dev: &Dev) -> SigningKey {
     SigningKey::new(host.try_into().unwrap(), key, warrant.try_into().unwrap()).unwrap()
 }
 
-/// The backup is from after the removal, so it has every edit that the old key has truly proved.
+const SAFE: &str = "--replaced-keys=safe";
+const STOLEN: &str = "--replaced-keys=stolen";
+const QUESTION: &str = "--replaced-keys stolen";
+
+/// Removes the fourth node with no flag, and gives the key that it could have kept.
+fn remove_fourth(dev: &Dev) -> SigningKey {
+    let stolen = key_in_memory(dev);
+    eventually("it is removed", || {
+        dev.operate("node-2", &["remove", "4"]).code == 0
+    });
+    assert!(key_of(dev, "node-2").warrant().serial > stolen.warrant().serial);
+    stolen
+}
+
+/// Restores the backup in the place of the cluster, which may be a restored one. Gives the error, if any.
+pub(crate) fn restore_with(dev: &mut Dev, flags: &[&str]) -> String {
+    let [restored, before] = ["restored", "before"].map(|it| dev.dir().join(it));
+    let is_second = restored.join("authority").exists();
+    let old = if is_second {
+        before.clone()
+    } else {
+        dev.dir().into()
+    };
+    if is_second {
+        NODES.iter().for_each(|node| dev.kill(node));
+        fs::rename(restored, before).unwrap();
+    }
+    let mut command = restoring(
+        dev,
+        &dev.dir().join("backup"),
+        &old.join("authority/host.key"),
+    );
+    let output = command.args(flags).output().unwrap();
+    if output.status.success() {
+        NODES
+            .iter()
+            .filter(|_| !is_second)
+            .for_each(|node| dev.kill(node));
+        NODES.iter().for_each(|node| start_restored(dev, node));
+        NODES.iter().for_each(|node| dev.until_ready(node));
+    }
+    String::from_utf8(output.stderr).unwrap()
+}
+
+/// Restores the backup, which needs this `answer`, and then one of the restored cluster, which needs none.
+fn restore_twice(dev: &mut Dev, answer: &str) {
+    assert!(restore_with(dev, &[]).contains(QUESTION));
+    assert_eq!(restore_with(dev, &[answer]), "");
+    let backup = dev.dir().join("backup");
+    fs::remove_file(&backup).unwrap();
+    assert_eq!(
+        dev.on_first_node(&["backup", backup.to_str().unwrap()])
+            .code,
+        0
+    );
+    assert_eq!(restore_with(dev, &[]), "");
+}
+
+/// The backup has every edit that the old key has truly proved, so not even a wrong answer helps him.
 #[test]
-#[should_panic = "known issue"]
 fn a_thief_who_has_linked_forges_no_proof_once_his_node_is_removed() {
+    for flags in [&[][..], &[SAFE]] {
+        let mut dev = Dev::start();
+        join(&mut dev);
+        let stolen = remove_fourth(&dev);
+        let absent = Absent::new(&mut dev, |_| {});
+        sign_proof_again(&absent.author, &absent.posts[1], &stolen);
+        assert_eq!(restore_with(&mut dev, flags), "");
+        absent.assert_returns(&mut dev, [true, false]);
+    }
+}
+
+#[test]
+fn nor_after_a_plain_replacement_and_a_recovery() {
     let mut dev = Dev::start();
-    let authority = format!("--authority={}/authority", dev.dir().display());
-    join_by(&mut dev, &authority);
     let stolen = key_in_memory(&dev);
-    dev.order("node-1", &["remove", "4", &authority]);
-    assert!(key_of(&dev, "node-1").warrant().serial > stolen.warrant().serial);
-    let absent = Absent::new(&mut dev, |_| {});
+    replace_key(&dev);
+    let absent = Absent::new(&mut dev, |dev| dev.kill("node-1"));
     sign_proof_again(&absent.author, &absent.posts[1], &stolen);
-    dev.lose_all_since_the_backup();
-    let [proved, forged] = absent.returns(&mut dev);
-    assert!(proved);
-    assert!(!forged, "known issue");
+    lose_two_disks(&mut dev);
+    recover(&dev, &[]);
+    absent.assert_returns(&mut dev, [true, false]);
+}
+
+#[test]
+fn nor_after_restores_from_before_his_removal_once_his_key_is_called_stolen() {
+    let (mut dev, mut stolen) = (Dev::start(), None);
+    join(&mut dev);
+    let absent = Absent::new(&mut dev, |dev| {
+        dev.members().0.found_with(&[]);
+        stolen = Some(remove_fourth(dev));
+    });
+    sign_proof_again(&absent.author, &absent.posts[1], &stolen.unwrap());
+    restore_twice(&mut dev, STOLEN);
+    absent.assert_returns(&mut dev, [true, false]);
+}
+
+/// Says which posts return after restores from before them, and before a removal that followed.
+fn from_before_a_removal(answer: &str) -> [bool; 2] {
+    let mut dev = Dev::start();
+    join(&mut dev);
+    let absent = Absent::new(&mut dev, |_| {});
+    remove_fourth(&dev);
+    restore_twice(&mut dev, answer);
+    absent.returns(&mut dev)
+}
+
+#[test]
+fn a_proof_outlasts_a_removal_and_two_restores_once_its_key_is_called_safe() {
+    assert_eq!(from_before_a_removal(SAFE), [true, false]);
+}
+
+/// The thief's forgery of a post that was never saved would bring the same bytes.
+#[test]
+#[should_panic = "no system can fix"]
+fn a_banned_members_post_from_before_a_thiefs_removal_returns_after_a_restore_from_before_both() {
+    assert!(from_before_a_removal(STOLEN)[0], "no system can fix this");
+}
+
+#[test]
+fn a_recovery_from_before_a_replacement_asks_whether_the_old_key_is_safe() {
+    for (answer, returns) in [(SAFE, true), (STOLEN, false)] {
+        let mut dev = Dev::start();
+        let absent = Absent::new(&mut dev, |dev| dev.kill("node-1"));
+        let authority = format!("--authority={}/authority", dev.dir().display());
+        eventually("the key is replaced", || {
+            dev.operate("node-2", &["replace-key", &authority]).code == 0
+        });
+        lose_two_disks(&mut dev);
+        if returns {
+            // The nodes' own books are enough to raise the question.
+            for notes in ["authority", "orders"] {
+                fs::remove_dir_all(dev.dir().join(notes)).unwrap();
+            }
+        }
+        eventually("it asks", || {
+            let ran = dev.operate("node-1", &["recover", "--accept-loss"]);
+            assert_ne!(ran.code, 0);
+            ran.err.contains(QUESTION)
+        });
+        recover(&dev, &[answer]);
+        absent.assert_returns(&mut dev, [returns, false]);
+    }
 }

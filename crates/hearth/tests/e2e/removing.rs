@@ -9,7 +9,7 @@ use serde_json::Value;
 use crate::harness::{Cli, Dev, HEARTH, NODES, eventually};
 
 /// Joins a fourth node, which is not started, and gives its credentials' folder.
-fn join(dev: &mut Dev) -> PathBuf {
+pub(crate) fn join(dev: &mut Dev) -> PathBuf {
     let authority = format!("--authority={}/authority", dev.dir().display());
     join_by(dev, &authority)
 }
@@ -105,17 +105,22 @@ fn both_are_replaced_if_a_node_runs_to_the_end_and_then_does_not_erase_them() {
 }
 
 #[test]
-fn a_node_that_is_removed_while_it_runs_erases_them_and_nothing_is_replaced() {
-    let mut dev = Dev::start();
-    let serial = look(&dev, "node-1", "/status")["serial"].take();
-    let credentials = start_empty_fourth(&mut dev);
-    dev.order("node-1", &["remove", "4"]);
-    eventually("both are erased", || {
-        ["signing.key", "signing.share", "admin.token"]
-            .iter()
-            .all(|it| fs::read(credentials.join(it)).unwrap().is_empty())
-    });
-    assert_eq!(look(&dev, "node-1", "/status")["serial"], serial);
+fn a_node_that_is_removed_while_it_runs_erases_them_and_its_key_is_replaced_unless_kept() {
+    for flags in [&[][..], &["--keep-secrets"]] {
+        let mut dev = Dev::start();
+        let token = steal_token(&dev);
+        let serial = look(&dev, "node-1", "/status")["serial"].take();
+        let credentials = start_empty_fourth(&mut dev);
+        dev.order("node-1", &[&["remove", "4"], flags].concat());
+        eventually("both are erased", || {
+            ["signing.key", "signing.share", "admin.token"]
+                .iter()
+                .all(|it| fs::read(credentials.join(it)).unwrap().is_empty())
+        });
+        let is_replaced = look(&dev, "node-1", "/status")["leastSerial"].as_u64() > serial.as_u64();
+        assert_eq!(is_replaced, flags.is_empty());
+        dev.order("node-1", &["status", &token]);
+    }
 }
 
 /// A flag that shows the token which the first node has now.
@@ -160,7 +165,17 @@ fn after_a_recovery_no_stolen_token_or_key_is_valid() {
     }
     NODES.iter().for_each(|node| dev.restart(node));
     eventually("it is recovered", || {
-        (dev.operate("node-1", &["recover", "--accept-loss", "--without=4"])).code == 0
+        (dev.operate(
+            "node-1",
+            &[
+                "recover",
+                "--accept-loss",
+                "--without=4",
+                "--replaced-keys=stolen",
+            ],
+        ))
+        .code
+            == 0
     });
     assert_refused(&dev, &stolen);
 
@@ -168,7 +183,12 @@ fn after_a_recovery_no_stolen_token_or_key_is_valid() {
         steal_token(&dev),
         look(&dev, "node-1", "/status")["serial"].take(),
     );
-    dev.order("node-1", &["remove", "4"]);
+    let unsaid = dev.operate("node-1", &["remove", "4"]);
+    assert!(
+        unsaid.code != 0 && unsaid.err.contains("--replaced-keys"),
+        "{unsaid:?}"
+    );
+    dev.order("node-1", &["remove", "4", "--replaced-keys=safe"]);
     assert_refused(&dev, &stolen);
     for node in NODES {
         eventually("it disowns the old key", || {
@@ -191,7 +211,8 @@ fn both_are_replaced_too_if_the_node_goes_away_while_it_is_being_emptied() {
         look(&dev, "node-1", "/status")["serial"].take(),
     );
     let config = format!("--config={}", dev.config("node-1").display());
-    let mut removal = Cli::new(dev.dir()).command(&["cluster", "remove", "4", &config]);
+    let mut removal =
+        Cli::new(dev.dir()).command(&["cluster", "remove", "4", "--replaced-keys=safe", &config]);
     let mut removal = removal.spawn().unwrap();
     let mut said = BufReader::new(removal.stdout.take().unwrap()).lines();
     assert!(said.next().unwrap().unwrap().contains("shard(s) left"));

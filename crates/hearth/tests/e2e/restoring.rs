@@ -121,7 +121,7 @@ fn rehearse(dev: &mut Dev) -> Value {
     restore_anew(dev);
     start_all_restored(dev);
     order_on_trial(dev, &["resume", group]);
-    order_on_trial(dev, &["replace-key"]);
+    order_on_trial(dev, &["replace-key", "--exposed=one-disk"]);
     real
 }
 
@@ -167,7 +167,10 @@ fn a_trial_writes_nothing_into_the_real_authority() {
         dev.dir().display()
     );
     let authority = format!("--authority={}", folder.display());
-    for order in [&["suspend", group][..], &["replace-key"]] {
+    for order in [
+        &["suspend", group][..],
+        &["replace-key", "--exposed=one-disk"],
+    ] {
         let ran = Cli::new(dev.dir()).run(&[&["cluster"], order, &[&config, &authority]].concat());
         assert!(ran.code == 0 && ran.err.contains("is not used"), "{ran:?}");
     }
@@ -288,7 +291,7 @@ fn a_key_that_was_replaced_on_a_trial_voids_no_proof_of_a_lost_post() {
     HOMES.iter().for_each(|home| dev.kill(home));
     restore_anew(&mut dev);
     start_all_restored(&mut dev);
-    order_on_trial(&dev, &["replace-key"]);
+    order_on_trial(&dev, &["replace-key", "--exposed=one-disk"]);
     let trial = status(&dev);
     NODES.iter().for_each(|node| dev.kill(node));
 

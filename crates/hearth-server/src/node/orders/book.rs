@@ -28,7 +28,10 @@ pub(crate) struct Addressed {
     /// They stand apart, where the release that cannot read them does not look.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     removals: Vec<Given>,
-    /// The [`digest`] of both lists. Nothing undoes an order, so damage must not pass for one.
+    /// So do these.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    proofs: Vec<Given>,
+    /// The [`digest`] of the lists. Nothing undoes an order, so damage must not pass for one.
     /// Earlier releases write none.
     digest: Option<Hash>,
 }
@@ -36,14 +39,17 @@ pub(crate) struct Addressed {
 impl Addressed {
     pub(crate) fn new(host: PublicKey, orders: OrderBook) -> Self {
         let digest = Some(digest(&orders));
-        let (removals, orders) = orders
+        let (removals, orders): (_, Vec<_>) = orders
             .iter()
             .partition(|it| matches!(it.order, Order::RemoveNode(..)));
+        let (proofs, orders) =
+            (orders.into_iter()).partition(|it| matches!(it.order, Order::LostProofs { .. }));
         Self {
             format: FORMAT,
             host,
             orders,
             removals,
+            proofs,
             digest,
         }
     }
@@ -52,7 +58,7 @@ impl Addressed {
     pub(crate) fn open(self, host: PublicKey) -> Result<OrderBook> {
         format::check(self.format)?;
         ensure!(self.host == host, "these are another cluster's orders");
-        let book = [self.orders, self.removals].concat().into();
+        let book = [self.orders, self.removals, self.proofs].concat().into();
         ensure!(self.digest.is_none_or(|it| it == digest(&book)), DAMAGED);
         Ok(book)
     }

@@ -31,6 +31,10 @@ pub(super) async fn backup(State(Admin { node, .. }): State<Admin>) -> Body {
     backup::take(node)
 }
 
+pub(super) async fn reach(State(Admin { node, .. }): State<Admin>) -> Json<backup::Reach> {
+    Json(backup::Reach::now(&node).await)
+}
+
 /// The query of `POST /epoch`. See [`Terms`].
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "camelCase")]
@@ -129,6 +133,8 @@ pub(super) async fn succession(
         },
         proof_keys: file.proof_keys.clone(),
         spared,
+        needed: catalog.needed_keys(),
+        epoch: catalog.epoch(),
         present,
         away,
         next_node: NodeId(last_node.map_or(1, |it| it.0.saturating_add(1))),

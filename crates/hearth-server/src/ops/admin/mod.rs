@@ -87,6 +87,7 @@ impl AdminListener {
             .route("/set-aside", post(set_aside::survey))
             .route("/blank", get(blank::blank))
             .route("/backup", get(actions::backup))
+            .route("/reach", get(actions::reach))
             .route("/backup/look", post(backup::look::look))
             .route("/backup/chunk", post(backup::look::chunk))
             .route(

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use hearth_core::Warrant;
 use hearth_replica::NodeId;
-use hearth_replica::catalog::Order;
+use hearth_replica::catalog::{Given, Order};
 use serde_json::Value;
 
 use super::AdminClient;
@@ -18,6 +18,7 @@ use crate::node::signing::Spread;
 use crate::node::trust;
 use crate::ops::cluster::numbers;
 use crate::ops::orders::OrderArgs;
+use crate::ops::replaced::{self, Fate, Note, Replacements};
 
 /// Why the key is replaced, and what goes with it.
 #[derive(Debug, Args)]
@@ -25,9 +26,10 @@ pub(crate) struct Replacement {
     /// Also gives every node a new admin token.
     #[arg(long)]
     with_token: bool,
-    /// What may be in other hands. The proofs that a thief of that could forge become void.
-    #[arg(long, value_name = "WHAT", default_value = "one-disk")]
-    exposed: Exposed,
+    /// What may be in other hands. The proofs that a thief of that could forge become void. If a lost
+    /// edit may depend on the answer, the command asks [default: one-disk]
+    #[arg(long, value_name = "WHAT")]
+    exposed: Option<Exposed>,
     /// The nodes whose disks may be in other hands, if they are several.
     #[arg(
         long,
@@ -36,15 +38,44 @@ pub(crate) struct Replacement {
         conflicts_with = "exposed"
     )]
     disks: Vec<u16>,
+    #[arg(skip)]
+    is_for_removal: bool,
 }
 
 impl Replacement {
-    fn after_removal(with_token: bool) -> Self {
+    fn after_removal(with_token: bool, fate: Option<Fate>) -> Self {
         Self {
             with_token,
-            exposed: Exposed::AbsentDisks,
+            exposed: fate.map(|fate| match fate {
+                Fate::Safe => Exposed::AbsentDisks,
+                Fate::Stolen => Exposed::All,
+            }),
+            is_for_removal: true,
             disks: Vec::new(),
         }
+    }
+
+    fn is_answered(&self) -> bool {
+        self.exposed.is_some() || !self.disks.is_empty()
+    }
+
+    /// What is taken to be exposed. Nothing is assumed where lost edits depend on it.
+    fn exposed(&self, succession: &Succession) -> Result<Exposed> {
+        let (usual, safe, stolen) = match self.is_for_removal {
+            true => (
+                Exposed::AbsentDisks,
+                "--replaced-keys safe",
+                "--replaced-keys stolen",
+            ),
+            false => (Exposed::OneDisk, "--exposed one-disk", "--exposed all"),
+        };
+        ensure!(
+            self.is_answered() || !succession.is_in_doubt(usual),
+            "the old secrets are still valid, so run this again. The host has had a disaster, and \
+             some of what it lost may have yet to return. {}",
+            replaced::question(safe, stolen)
+        );
+        Ok(self.exposed.unwrap_or(usual))
     }
 }
 
@@ -54,21 +85,27 @@ pub(crate) fn replace_key(record: &OrderArgs, terms: &Replacement) -> Result<()>
     replace(record, record.node.client()?, authority, terms)
 }
 
-/// Replaces both, since `node` was removed while it could not be made to erase them.
-pub(crate) fn replace_after_removal(record: &OrderArgs, node: NodeId) -> Result<()> {
+/// Replaces the key, since whoever ran `node` may have a copy. The token goes too, unless the node
+/// `has_erased` it.
+pub(crate) fn replace_after_removal(
+    record: &OrderArgs,
+    node: NodeId,
+    has_erased: bool,
+    fate: Option<Fate>,
+) -> Result<()> {
     let client = record.node.client()?;
     let authority = record.authority_of(&client)?.with_context(|| {
         format!(
-            "node {node} did not erase the signing key and the admin token, and both are still \
-             valid. Run this again with --authority to replace them, or with --keep-secrets if you \
-             have erased its folder"
+            "the signing key and the admin token that node {node} had are still valid. Run this \
+             again with --authority to replace them, or with --keep-secrets if its folder is erased \
+             and no thief can have had the node"
         )
     })?;
     replace(
         record,
         client,
         &authority,
-        &Replacement::after_removal(true),
+        &Replacement::after_removal(!has_erased, fate),
     )
 }
 
@@ -84,7 +121,7 @@ pub(crate) fn deal_after_removal(record: &OrderArgs) -> Result<()> {
             record,
             client,
             &authority,
-            &Replacement::after_removal(false),
+            &Replacement::after_removal(false, Some(Fate::Safe)),
         )?;
     }
     Ok(())
@@ -121,7 +158,6 @@ fn replace(
     authority: &Path,
     terms: &Replacement,
 ) -> Result<()> {
-    let exposed = terms.exposed;
     let host = HostKey::load(&authority.join(HOST_KEY))?;
     let status: Value = client.get("/status")?;
     ensure!(
@@ -134,12 +170,16 @@ fn replace(
         succession.serial != Warrant::TRIAL_SERIAL,
         "this cluster is a trial, and with a new key it would pass for the real host"
     );
-    if let (Exposed::Nothing, Some(node)) = (exposed, succession.away.first()) {
+    if let (Some(Exposed::Nothing), Some(node)) = (terms.exposed, succession.away.first()) {
         bail!("node {node} is away, and would keep the old key; start it, or remove it");
     }
     // The node that is asked may have missed the last key, which the authority's folder has.
     let old = KeyFile::load(authority).ok();
     old.iter().for_each(|it| succession.catch_up(it));
+    let exposed = terms.exposed(&succession)?;
+    if let Some(keys) = succession.needed_since_upgrade() {
+        client.post::<Value>("/orders", &Given::on_lost_proofs(keys, true).order)?;
+    }
     let unused = NodeId(numbers::last(authority)?.0.saturating_add(1));
     succession.next_node = succession.next_node.max(unused);
     let mut file = (old.iter()).fold(
@@ -157,15 +197,16 @@ fn replace(
     record.note_spared(&file);
     let done = format!("The signing key is now {key}, serial {serial}.");
     record.give(&client, Order::ReplaceKey(serial), &done)?;
-    if matches!(exposed, Exposed::AbsentDisks | Exposed::OneDisk) {
-        println!(
-            "If a thief has had a node running in this cluster, also run `hearth cluster \
-             replace-key --exposed all`."
-        );
-    }
     if !spread.away.is_empty() {
         // By then a node that is cut off believes no attestation.
         std::thread::sleep(trust::LEASE);
+    }
+    let note = Note {
+        reach: client.get("/reach")?,
+        is_answered: terms.is_answered(),
+    };
+    if let Err(error) = Replacements::add(&record.of_host(&client, replaced::NOTE)?, serial, note) {
+        eprintln!("warning: {error:#}");
     }
     report(spread, authority)
 }

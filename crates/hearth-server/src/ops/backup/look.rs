@@ -125,7 +125,7 @@ async fn cluster(node: &Node, look: &Look) -> Option<Cluster> {
 }
 
 /// Asks each node once about all its shards, and then the next replica of those that had no answer.
-async fn heads(node: &Node, sources: &BTreeMap<ShardId, NodeId>) -> Vec<(NodeId, Head)> {
+pub(super) async fn heads(node: &Node, sources: &BTreeMap<ShardId, NodeId>) -> Vec<(NodeId, Head)> {
     let linked = node.peers().linked();
     let candidates = |shard| {
         let mut replicas = node.replicas(shard);

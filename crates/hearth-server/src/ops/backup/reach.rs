@@ -1,5 +1,6 @@
-//! How far a backup reaches, so that a recovery can tell that it would go on from less.
+//! How far the shards had come at some moment, so that a command can tell that it would go on from less.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -7,7 +8,10 @@ use anyhow::{Context, Result};
 use hearth_replica::ShardId;
 use serde::{Deserialize, Serialize};
 
+use super::look::heads;
+use super::take::data_shards;
 use crate::files;
+use crate::node::Node;
 use crate::ops::admin::AdminClient;
 use crate::ops::orders::OrderArgs;
 
@@ -22,6 +26,19 @@ pub(crate) struct Reach {
 }
 
 impl Reach {
+    /// All that has been committed. A shard that no majority confirms may have come any way.
+    pub(crate) async fn now(node: &Node) -> Self {
+        let heads = heads(node, &BTreeMap::new()).await.into_iter();
+        let catalog = node.catalog();
+        let unknown = data_shards(&catalog).into_iter().map(|it| (it, u64::MAX));
+        let mut indexes = BTreeMap::from_iter(unknown);
+        indexes.extend(heads.map(|(_, it)| (it.shard, it.committed)));
+        Self {
+            epoch: catalog.epoch(),
+            indexes: indexes.into_iter().filter(|it| it.1 > 0).collect(),
+        }
+    }
+
     /// Of two backups, the greater has the later edits.
     pub(super) fn rank(&self) -> (u64, u64) {
         let indexes = self.indexes.iter().map(|(_, index)| *index);

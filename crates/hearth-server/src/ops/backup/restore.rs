@@ -18,6 +18,7 @@ use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::{Disk, RealDisk};
 use hearth_store::state::{Import, Store};
 
+use super::Reach;
 use super::file::{DAMAGED, Reader, Record};
 use super::purpose::{Purpose, Sites};
 use crate::credentials::shares::nodes_from;
@@ -30,6 +31,7 @@ use crate::node::{Folder, Node, epoch_after};
 use crate::ops::cluster::{Layout, ensure_empty};
 use crate::ops::orders::reached::Reached;
 use crate::ops::orders::trials::EarlierRestores;
+use crate::ops::replaced::{self, Fate, Replacements};
 use crate::{Config, files};
 
 /// Stops a node of a restored cluster whose data folder is still that of the cluster before it.
@@ -59,6 +61,7 @@ pub(crate) fn restore(
     host_key: &Path,
     purpose: &Purpose,
     earlier: &EarlierRestores,
+    fate: Option<Fate>,
     mut layout: Layout,
     folder: &Path,
 ) -> Result<Vec<PathBuf>> {
@@ -130,6 +133,18 @@ pub(crate) fn restore(
     };
     let spared = record.spared_by(host, orders.last_serial());
     signing_key.spared = succession::inherit(&key, last, spared, orders.last_serial(), &serials);
+    let notes = Replacements::load(&record.of_host(host, Some(&old_authority), replaced::NOTE));
+    // A trial believes every key.
+    if !is_trial {
+        let falls_short = |reach: &Reach| {
+            let lacks = |(shard, index): &(_, _)| restored.indexes.get(shard) < Some(index);
+            restored.heritage.epoch < reach.epoch || reach.indexes.iter().any(lacks)
+        };
+        let ruled = notes.rule(&orders, &signing_key, falls_short, fate);
+        orders.merge(ruled.map_err(anyhow::Error::msg)?);
+        let in_use = orders.last_serial()..signing_key.warrant.serial;
+        orders.merge([Given::on_lost_proofs(in_use, true)]);
+    }
     for (holder, node) in holders.clone().zip(nodes_from(NodeId(1))) {
         write_all(&holder, signing_key.share_file(node).into_iter().collect())?;
     }

@@ -22,6 +22,7 @@ use crate::ops::commands::InitArgs;
 use crate::ops::orders::OrderArgs;
 use crate::ops::orders::trials::EarlierRestores;
 use crate::ops::recovery::command::RecoverArgs;
+use crate::ops::replaced::FateArg;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Command {
@@ -107,6 +108,8 @@ pub(crate) struct RestoreArgs {
     #[command(flatten)]
     earlier: EarlierRestores,
     #[command(flatten)]
+    fate: FateArg,
+    #[command(flatten)]
     cluster: InitArgs,
 }
 
@@ -127,6 +130,7 @@ impl Command {
                     &args.host_key,
                     &args.purpose,
                     &args.earlier,
+                    args.fate.replaced_keys,
                     layout,
                     folder,
                 )

@@ -17,6 +17,7 @@ use crate::ops::cluster::admin::{Member, NodeChange, Overview, PolicyChange};
 use crate::ops::cluster::{Addresses, Token};
 use crate::ops::commands::TlsArgs;
 use crate::ops::orders::OrderArgs;
+use crate::ops::replaced::{Fate, FateArg};
 
 const POLL: Duration = Duration::from_millis(300);
 
@@ -114,9 +115,11 @@ pub(crate) struct Emptying {
 pub(crate) struct Removal {
     #[command(flatten)]
     emptying: Emptying,
-    /// Keeps the signing key and the admin token, though the node is away and cannot erase them.
+    /// Keeps the signing key and the admin token, since no thief can have had the node or its disk.
     #[arg(long)]
     keep_secrets: bool,
+    #[command(flatten)]
+    fate: FateArg,
     #[command(flatten)]
     record: OrderArgs,
 }
@@ -236,9 +239,10 @@ impl Removal {
         let cluster = serde_json::from_value(admin.get::<Value>("/status")?["cluster"].take())?;
         let done = format!("Node {node} is removed. Erase its folder.");
         (self.record).give(&admin, Order::RemoveNode(cluster, node), &done)?;
-        match ending == Ending::Unseen && !self.keep_secrets {
-            true => secrets::replace_after_removal(&self.record, node),
-            false => secrets::deal_after_removal(&self.record),
+        let (has_erased, fate) = (ending == Ending::Left, self.fate.replaced_keys);
+        match self.keep_secrets && fate != Some(Fate::Stolen) {
+            true => secrets::deal_after_removal(&self.record),
+            false => secrets::replace_after_removal(&self.record, node, has_erased, fate),
         }
     }
 }

@@ -155,8 +155,18 @@ impl OwnRecord {
 
     /// The notes of how high the host's serials and epochs have been, in any of its clusters.
     fn notes(&self, host: PublicKey, authority: Option<&Path>) -> impl Iterator<Item = PathBuf> {
+        self.of_host(host, authority, "reached").into_iter()
+    }
+
+    /// The files with this extension that all of the host's clusters share.
+    pub(crate) fn of_host(
+        &self,
+        host: PublicKey,
+        authority: Option<&Path>,
+        extension: &str,
+    ) -> Vec<PathBuf> {
         let paths = self.paths(host, 0, authority).into_iter();
-        paths.map(|path| path.with_extension("reached"))
+        paths.map(|path| path.with_extension(extension)).collect()
     }
 
     /// The highest that those notes know of.
@@ -346,6 +356,12 @@ impl OrderArgs {
             .iter()
             .map(|it| it.with_extension(extension))
             .collect())
+    }
+
+    /// The same, for those that all of the host's clusters share.
+    pub(crate) fn of_host(&self, client: &AdminClient, extension: &str) -> Result<Vec<PathBuf>> {
+        let authority = self.authority_of(client)?;
+        Ok((self.own).of_host(host_of(client)?, authority.as_deref(), extension))
     }
 
     /// Whether the authority that was named is that of the node's own cluster.

@@ -10,6 +10,7 @@ use crate::ops::backup::Reach;
 use crate::ops::cluster::numbers;
 use crate::ops::orders::OrderArgs;
 use crate::ops::orders::trials::Word;
+use crate::ops::replaced::{self, FateArg, Replacements};
 
 #[derive(Debug, Args)]
 pub(crate) struct RecoverArgs {
@@ -38,6 +39,8 @@ pub(crate) struct RecoverArgs {
     record: OrderArgs,
     #[command(flatten)]
     word: Word,
+    #[command(flatten)]
+    fate: FateArg,
 }
 
 impl RecoverArgs {
@@ -59,7 +62,12 @@ impl RecoverArgs {
             "/epoch?epoch={epoch}&without={without}&withoutGroups={}&withoutBackup={}&lastNode={last_node}",
             self.without_groups, self.without_backup
         );
-        let backup = Reach::noted(record, &client)?.unwrap_or_default();
+        let notes = Notes {
+            key,
+            backup: Reach::noted(record, &client)?.unwrap_or_default(),
+            replacements: Replacements::load(&record.of_host(&client, replaced::NOTE)?),
+            fate: self.fate.replaced_keys,
+        };
         let Report {
             epoch,
             has_new_catalog,
@@ -68,7 +76,7 @@ impl RecoverArgs {
             has_given_up,
             late,
             unreadable,
-        } = client.post(&path, &Notes { key, backup })?;
+        } = client.post(&path, &notes)?;
         println!("Epoch {epoch} has begun.");
         record.end_trials(&client)?;
         if has_new_catalog {

@@ -24,6 +24,7 @@ use self::parts::{Enter, ListGroups, Resume, Stock, TakeStock, Unreadable};
 use crate::credentials::signing::KeyFile;
 use crate::node::{Node, epoch_after, orders, signing};
 use crate::ops::backup::{self, Reach};
+use crate::ops::replaced::{Fate, Replacements};
 
 /// How long the nodes get to say what they hold.
 const STOCK_WAIT: Duration = Duration::from_secs(12);
@@ -59,6 +60,10 @@ pub(crate) struct Notes {
     key: Option<KeyFile>,
     /// The last backup that was taken there.
     backup: Reach,
+    #[serde(default)]
+    replacements: Replacements,
+    /// The operator's word on the keys that those replaced.
+    fate: Option<Fate>,
 }
 
 /// How a recovery ended.
@@ -109,7 +114,15 @@ pub(crate) async fn run(node: Arc<Node>, terms: Terms) -> Result<Report, Problem
         // Only a restore makes a key that replaces none, and 0.1.0 gave no order with a new key.
         news.push(Given::replacing_keys(node.signing_key().warrant().serial));
     }
+    news.extend(rule_on_keys(&node, &recovery, &terms.notes).map_err(refusal)?);
     node.orders.clone().take(news).await;
+    let least = node.orders.book().last_serial();
+    let in_use = least..least.max(node.signing_key().warrant().serial) + 1;
+    (node
+        .orders
+        .clone()
+        .take(vec![Given::on_lost_proofs(in_use, true)]))
+    .await;
     unite_orders(&node).await?;
     if let Some(key) = &terms.notes.key {
         signing::spread(&node, key, nodes.iter().copied()).await?;
@@ -121,6 +134,19 @@ pub(crate) async fn run(node: Arc<Node>, terms: Terms) -> Result<Report, Problem
         return Err(refusal("a node changed or went away meanwhile; try again"));
     }
     resume(&node, recovery, &nodes).await
+}
+
+/// The orders about the keys that were replaced after what `plan` goes on from, or what to ask first.
+fn rule_on_keys(node: &Node, plan: &Recovery, notes: &Notes) -> Result<Vec<Given>, String> {
+    let falls_short = |reach: &Reach| {
+        (reach.indexes.iter()).any(|&(shard, index)| {
+            plan.lost.contains(&shard) || plan.falls_short(shard, (reach.epoch, index))
+        })
+    };
+    let own = node.credentials.keyring.file();
+    let newer = (notes.key.as_ref()).filter(|it| it.warrant.serial > own.warrant.serial);
+    let (book, key) = (node.orders.book(), newer.unwrap_or(&own));
+    (notes.replacements).rule(&book, key, falls_short, notes.fate)
 }
 
 fn refusal(why: impl std::fmt::Display) -> Problem {
@@ -181,6 +207,7 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
             let questions = [
                 (!groups.is_empty() && !terms.without_groups).then(|| advice::on_groups(&groups)),
                 (!short.is_empty() && !terms.without_backup).then(|| advice::on_backup(&short)),
+                rule_on_keys(node, &plan, &terms.notes).err(),
             ];
             return match Vec::from_iter(questions.into_iter().flatten()) {
                 questions if questions.is_empty() => Ok((plan, nodes)),

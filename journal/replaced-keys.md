@@ -1,0 +1,38 @@
+# When a replaced key counts
+
+## The problem
+
+[Proof keys](proof-keys.md) let a true proof outlast the replacement of its key. But any node that has linked holds those keys, and `remove` spared them for ever. A thief who had run a node
+could forge any edit after any later restore, even one from a backup that was taken years after his removal. Only a flag shut him out, so the default was unsafe. A review found it, and wrote the failing test.
+
+## The options
+
+None of the losers was built.
+
+| Option | A disaster that stays after the removal | One that goes back before it |
+|---|---|---|
+| Void the keys by default again | Safe | Rejects saved posts, after every routine replacement |
+| Always ask at the replacement | Unsafe if the thief went unnoticed | Right, if the operator knows |
+| Drop the keys below the backup's serial | Safe for a restore, but says nothing of a recovery | Rejects saved posts of a shard that was given up, or that an earlier disaster took |
+| Write the replacement into each shard's log | Safe | Still needs the question. It is also a new command and a new row in every shard, and a look-up in admission, on a node that may not hold the shard. |
+| **Note how far each shard had come, and compare at the disaster (chosen)** | Safe, whatever the operator says | Asks |
+
+So the rule is that **a replaced key proves nothing, unless a disaster may have taken what it proved and the operator has said that no thief has it.** The question is put at whichever comes second, the
+disaster or the replacement. The note is on the operator's side, and losing it costs only a question. The answer is an order, so it is in every book and backup, and a second disaster asks nothing again. "Stolen" outranks "safe".
+
+A fact in each shard's log would be finer: a wrong "safe" would open only the shards that fell short. But a backup from before a removal is short in every shard that has had an edit.
+
+## What was harder than expected
+
+- **The note cannot travel in the new key's file.** It has to be taken after the nodes have stopped signing with the old key, and by then the file has gone out.
+- **A recovery keeps the key.** So the key in use may have proved lost edits, and the first replacement afterwards has to ask, however late it comes. Nothing shows that the last absent member is back.
+  After a restore, `remove` need not ask, since no node of the new cluster has had the old keys.
+- **The node that runs a recovery may have missed the replacement,** and so has no list of what it spared. The questions come from the united books of orders, and not from that list.
+- **A thief need not lie about erasing.** We had thought of a stolen disk, whose node is away. But he can copy the keys from a running node, and let it leave in good order. `remove` then replaced nothing. It now always replaces the key,
+  at the price that every client connects again and renews its proofs. The admin token still stays in that case, since a new one stops `follow` and the monitors.
+
+## What is left
+
+- After a disaster that goes back before a thief's removal, his forgeries and the true proofs of that time have the same bytes. The lost edits of that time are checked as new ones.
+- A plain `replace-key`, and then a restore of an older backup, used to need no flag. The command now asks.
+- A node that returns from an absence signs with the old key until a peer has given it the new one. Such a proof is past the note. It matters only if its owner leaves before renewing it, and the disaster goes back to just between the two.
