@@ -36,20 +36,6 @@ size was not run here.
 **Faults come from outside the server,** which has no switch that injects one. The stories use signals, a proxy that passes nothing, ext4 on a loop device for power cuts and full disks, and a
 preloaded library for stalled or failed syncs. So they run on Linux only, and those with a loop device print `SKIPPED` without root.
 
-## What the checker cannot see
-
-`Property`, in `crates/hearth-load/src/check/report.rs`, lists what it checks. Its own tests bend a true history in each of those ways, and expect it to fail.
-
-- Views are sampled, so it may miss a wrong one that lasts less than the gap between two looks. A load run compares the entries and views of the first 200 readers of each block, but not the entries of one that has only
-  some channels open. The other readers compare their bytes with verified frames.
-- It compares a post's status and body, but not its counts of reactions and replies, nor the order of pinned lists.
-- It judges outages only where it is told of them, and so not in a run against nodes that the tool did not start.
-- It does not notice a timeout or invite that a reset should have moved and did not.
-- Between machines, two times that are closer than the clocks' error prove no order.
-- If a run ends with edits under way, those need no verdict, and the model stops at the first entry whose record was lost. The rest are checked only for their numbers and for agreement between nodes.
-
-In one way it is stricter than the product. A client unchains an edit from an `after` that waits for slow mode, a seal, a suspension or an upgrade, and the checker accepts only a wait for a missing edit.
-
 ## The model against the rules
 
 The model was written from the design's tables and the doc comments on `Action` and `Reason`, before
