@@ -2,7 +2,9 @@
 
 use hearth_core::Invalid;
 use hearth_core::log::compact::CompactFrame;
-use hearth_core::wire::{Call, Hello, Problem, ProblemCode, Reply, ServerMessage, Servers};
+use hearth_core::wire::{
+    Call, Hello, Problem, ProblemCode, Reply, ServerMessage, Servers, Unserved,
+};
 
 use super::Client;
 use crate::follow::Outline;
@@ -56,12 +58,8 @@ impl Client {
                 return Some(Output::Send { socket, message });
             }
         }
-        let owed = match (self.expectant, session.calls.len()) {
-            (1.., _) => Owed::Progress,
-            (0, 1..) => Owed::Life,
-            (0, 0) if self.watches => Owed::Watch,
-            (0, 0) => Owed::Nothing,
-        };
+        let owed = self.owed();
+        let session = &mut self.session;
         let owed = owed.max(session.uplink.owed(&session.outbox));
         session.link.set_uploading(session.uplink.is_uploading());
         let is_awaited = self.is_awaited();
@@ -70,14 +68,38 @@ impl Client {
         session.link.poll_output()
     }
 
-    /// Whether anyone may be waiting for a connection. Readers count unless a backlog shows that
+    /// What the server owes the followers and the calls.
+    fn owed(&self) -> Owed {
+        let session = &self.session;
+        let is_awaited = |(_, asker): &(u64, Asker)| match asker {
+            Asker::Follower(group) => {
+                (self.followers.get(group)).is_some_and(|it| !it.is_unwatched(session))
+            }
+            Asker::Caller(asked) => !matches!(asked.0, Call::KeepTexts(_) | Call::GetOwnPosts(_)),
+        };
+        if self.expectant > 0 {
+            Owed::Progress
+        } else if session.calls.values().any(is_awaited) {
+            Owed::Life
+        } else if self.watches {
+            Owed::Watch
+        } else if !session.calls.is_empty() {
+            Owed::Backlog
+        } else {
+            Owed::Nothing
+        }
+    }
+
+    /// Whether anyone may be waiting for a connection. Readers who look count unless a backlog shows that
     /// the client is returning from an absence.
     fn is_awaited(&self) -> bool {
         let Session { now_ms, outbox, .. } = &self.session;
         outbox.is_awaited(*now_ms)
             || *now_ms < self.awaited_until_ms
             || self.watches
-            || outbox.pending() == 0 && !self.followers.is_empty()
+            || outbox.pending() == 0
+                && !self.followers.is_empty()
+                && *now_ms < self.watched_until_ms
     }
 
     /// Whether nobody waits for the connection that this socket is being dialled for. A driver may
@@ -257,6 +279,16 @@ impl Client {
     }
 
     fn dispatch(&mut self, message: ServerMessage, bytes: usize) -> Result<(), Invalid> {
+        if let ServerMessage::Unserved(Unserved { group }) = &message
+            && self
+                .followers
+                .get(group)
+                .is_some_and(|it| it.is_unwatched(&self.session))
+            && self.owed() < Owed::Watch
+            && self.pending() == 0
+        {
+            return Ok(());
+        }
         let session = &mut self.session;
         match message {
             ServerMessage::Answers(answers) => {

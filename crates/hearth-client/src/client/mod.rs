@@ -22,7 +22,6 @@ use hearth_core::{
 use rand::Rng;
 
 use crate::follow::Follower;
-use crate::link::Owed;
 use crate::outbox::AWAITED_MS;
 use crate::session::Session;
 use crate::{Changes, Config, Event, Following, Queued, Status, View, Window, Writing};
@@ -38,6 +37,8 @@ pub struct Client {
     due: BTreeSet<(u64, GroupId)>,
     /// How many followers wait for something that a working server gives at once.
     expectant: usize,
+    /// Until when someone is looking at any of them.
+    watched_until_ms: u64,
     /// Whether any follower has been light, so that frames are worth skimming.
     skims: bool,
     /// Whether some of the bodies on offer are in no cache.
@@ -63,6 +64,7 @@ impl Client {
             barred: BTreeMap::new(),
             due: BTreeSet::new(),
             expectant: 0,
+            watched_until_ms: 0,
             skims: false,
             debts: owing::Debts::default(),
             watches: false,
@@ -325,6 +327,7 @@ impl Client {
         self.skims |= following.light;
         let now_ms = self.session.now_ms;
         let mut follower = Box::new(Follower::new(group, following, now_ms));
+        follower.renew_patience(&mut self.session);
         if follower.attention.is_rationed() && self.session.poll_ms.is_none() {
             self.session.poll_soon();
         }
@@ -538,8 +541,11 @@ impl Client {
         follower.drive(&mut self.session);
         let is_stale = !(follower.is_light() || follower.status(self.session.now_ms).fresh);
         (self.session.outbox).review(group, follower.view.core(), is_stale);
-        let expectant = follower.owed(self.session.now_ms) == Owed::Progress;
-        let new = (follower.deadline_ms(&self.session), expectant);
+        self.watched_until_ms = (self.watched_until_ms).max(follower.attention.awaited_until_ms());
+        let new = (
+            follower.deadline_ms(&self.session),
+            follower.is_expectant(&self.session),
+        );
         let old = std::mem::replace(&mut follower.noted, new);
         self.note(group, old, new);
         Some(result)

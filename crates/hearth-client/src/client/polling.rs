@@ -1,14 +1,14 @@
 //! One poll for all the groups that nobody is looking at.
 //!
-//! A poll stands in for their probes. It is not waited for: a group that it fails to confirm is soon due
-//! for a probe of its own, and that finds out what is wrong with the server.
+//! A poll stands in for their probes. The next is not sent before it has its answer, so a server that is
+//! late gets fewer.
 
 use hearth_core::wire::{ClientMessage, Heads, Poll};
 use hearth_core::{ChannelNo, GroupId};
 
 use super::Client;
 use crate::Event;
-use crate::follow::{Attention, POLL_MS};
+use crate::follow::{Attention, OVERDUE, POLL_MS};
 
 impl Client {
     /// Says that someone is looking at a [rationed](crate::Unattended) group, for the next 15 seconds. One
@@ -69,7 +69,7 @@ impl Client {
         // Time asleep, or before the first poll, drains nothing.
         Attention::drain(rationed, elapsed_ms.min(POLL_MS));
         session.events.push_back(Event::Polling);
-        if !session.hello.as_ref().is_some_and(|it| it.polls) {
+        if now_ms < session.poll_awaited_ms || !session.hello.as_ref().is_some_and(|it| it.polls) {
             return;
         }
         let summaries = Vec::from_iter(
@@ -79,6 +79,7 @@ impl Client {
         );
         if !summaries.is_empty() || self.followers.values().any(|it| it.is_polled(session)) {
             let token = session.token();
+            session.poll_awaited_ms = now_ms + OVERDUE.first_ms;
             let (mut awake, mut any_rests) = (Vec::new(), false);
             for (group, follower) in &mut self.followers {
                 let rests = follower.polled(token, now_ms);
@@ -95,6 +96,7 @@ impl Client {
     }
 
     pub(super) fn take_heads(&mut self, answer: Heads) {
+        self.session.poll_awaited_ms = 0;
         for head in answer.heads {
             if let Some(it) = self.followers.get_mut(&head.group) {
                 it.listed(head);

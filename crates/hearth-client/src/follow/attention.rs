@@ -75,6 +75,15 @@ impl Attention {
         self.is_rationed
     }
 
+    /// Until when someone may be waiting for it.
+    pub(crate) fn awaited_until_ms(&self) -> u64 {
+        if self.is_rationed {
+            self.until_ms
+        } else {
+            u64::MAX
+        }
+    }
+
     pub(crate) fn is_absent(&self, now_ms: u64) -> bool {
         // The probes of a busy group tell the host how far its readers lag.
         self.is_rationed && !(self.is_required && self.is_busy) && now_ms >= self.until_ms

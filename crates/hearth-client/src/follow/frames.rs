@@ -155,7 +155,11 @@ impl Follower {
         if self.live_after.is_some_and(|head| first > head) {
             self.attention.note_frame(bytes as u64);
         }
-        session.link.framed(session.now_ms);
+        // A burst of frames that have waited for a poll is no stream whose end would be a bad sign.
+        match self.is_unwatched(session) {
+            true => session.link.progressed(session.now_ms),
+            false => session.link.framed(session.now_ms),
+        }
         self.entries_taken += entries.len() as u64;
         let posts = self.track_bodies(session, &mut entries);
         session.events.push_back(Event::Advanced {

@@ -35,17 +35,16 @@ use self::loading::Loading;
 pub(crate) use self::loading::WARM_CHANNELS;
 use self::missing::Missing;
 pub use self::options::{Following, Start, Status, Window};
-pub(crate) use self::polled::POLL_MS;
+pub(crate) use self::polled::{OVERDUE, POLL_MS};
 pub(crate) use self::skim::Outline;
 pub use self::summary::WITNESSES;
-use crate::link::Owed;
 use crate::session::Session;
 use crate::view::{Bodies, Rationing};
 use crate::{Event, Reload, View};
 
 /// The pause after a refusal or fault.
 const PAUSE: Backoff = Backoff::new(50, 10_000);
-/// The same, if the server is only unavailable, and so may be back at any moment.
+/// The same, if the server is only unavailable, and so may be back at any moment, and someone waits.
 const PAUSE_UNAVAILABLE: Backoff = Backoff::new(50, 800);
 /// Enough pages for the longest window, with room to spare.
 const PAGES_MIN: usize = 64;
@@ -83,7 +82,7 @@ pub(crate) struct Follower {
     setbacks: u32,
     /// Whether the last setback was the server's own trouble, which another may not have.
     unavailable: bool,
-    /// What the client last noted of [`Follower::deadline_ms`] and [`Follower::owed`].
+    /// What the client last noted of [`Follower::deadline_ms`] and [`Follower::is_expectant`].
     pub(crate) noted: (Option<u64>, bool),
 }
 
@@ -161,8 +160,9 @@ impl Follower {
     /// A new connection began, and knows nothing of this follower.
     pub(crate) fn reconnected(&mut self, session: &mut Session) {
         let now_ms = session.now_ms;
+        self.renew_patience(session);
         if let Some(summaries) = &mut self.summaries {
-            summaries.restart(now_ms);
+            summaries.restart();
             session.poll_soon();
         }
         (self.pass, self.subscribed, self.paused_ms) = (None, false, 0);
@@ -349,7 +349,7 @@ impl Follower {
     }
 
     fn pause(&mut self, session: &mut Session, unavailable: bool) {
-        let pause = if unavailable {
+        let pause = if unavailable && !self.is_unwatched(session) {
             PAUSE_UNAVAILABLE
         } else {
             PAUSE
@@ -429,6 +429,9 @@ impl Follower {
         if self.subscribed && self.freshness.probe_ms <= now_ms {
             let token = session.token();
             self.freshness.probed(now_ms, token, seq);
+            if self.is_unwatched(session) {
+                self.freshness.probe_ms = now_ms + self.probe_pause_ms(session);
+            }
             let seq = Some(seq);
             session.send(ClientMessage::Probe(Probe { group, token, seq }));
         }
@@ -452,19 +455,9 @@ impl Follower {
             [probe_ms, pages_ms, self.missing.deadline_ms()]
         };
         let asks_ms = asks_ms.into_iter().filter(|_| session.hello.is_some());
-        let overdue_ms = self.summaries.as_ref().and_then(|it| it.overdue_ms());
+        let overdue_ms = self.attention.is_rationed().then(|| self.overdue_ms());
         let overdue_ms = overdue_ms.filter(|&at_ms| at_ms > session.now_ms);
         asks_ms.chain([stale_ms, overdue_ms]).flatten().min()
-    }
-
-    /// Whether it waits for something that a working server would give at once.
-    pub(crate) fn owed(&self, now_ms: u64) -> Owed {
-        let overdue_ms = self.summaries.as_ref().and_then(|it| it.overdue_ms());
-        let is_overdue = overdue_ms.is_some_and(|at_ms| at_ms <= now_ms);
-        if is_overdue || self.unavailable || self.subscribed && self.freshness.is_waiting() {
-            return Owed::Progress;
-        }
-        Owed::Nothing
     }
 
     fn call(&mut self, session: &mut Session, token: u64, call: Call) {

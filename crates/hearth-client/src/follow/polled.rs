@@ -1,7 +1,13 @@
 //! A follower's part in its connection's polls.
+//!
+//! Nobody waits for a group that is polled, and a host has a hundred thousand such connections, which all see
+//! the same lateness. So such a group asks for nothing more when it goes stale. It is probed, and another server is
+//! tried, only once it is *overdue*, and that takes twice as long after each move that has not helped.
 
-use hearth_core::Seq;
+use hearth_core::backoff::Backoff;
 use hearth_core::wire::{GroupHead, Head};
+use hearth_core::{Seq, limits};
+use rand::Rng;
 
 use super::Follower;
 use super::freshness::PROBE_MS;
@@ -9,8 +15,11 @@ use crate::session::Session;
 
 /// The longest time between two polls.
 pub(crate) const POLL_MS: u64 = 5_000;
-/// How long after a poll that confirmed it a group is probed, if no later poll has. It is then still fresh.
-const FALLBACK_MS: u64 = POLL_MS + 2_000;
+/// How long after it was last confirmed a group is overdue. Another server then has time to tell of a
+/// retraction within 30 seconds.
+pub(crate) const OVERDUE: Backoff = Backoff::new(16_000, 64_000);
+/// Each client waits up to this much longer, so that a crowd does not move together.
+const SPREAD_MS: u64 = 6_000;
 
 #[derive(Default)]
 pub(super) struct Polled {
@@ -20,13 +29,64 @@ pub(super) struct Polled {
     listed: Option<GroupHead>,
     /// Whether a poll has said that frames may wait for the next.
     pub(super) is_resting: bool,
+    /// Since when the server in use could have confirmed the group.
+    since_ms: u64,
+    /// How many servers in a row have let it become overdue.
+    lapses: u32,
+    spread_ms: u64,
 }
 
 impl Follower {
+    /// The group is new to the server in use, or there is none now.
+    pub(crate) fn renew_patience(&mut self, session: &mut Session) {
+        let has_lapsed = self.has_shown && session.now_ms >= self.overdue_ms();
+        self.polled.lapses = self.lapses() + u32::from(has_lapsed);
+        self.polled.since_ms = session.now_ms;
+        if self.attention.is_rationed() {
+            self.polled.spread_ms = session.rng.random_range(0..SPREAD_MS);
+        }
+    }
+
+    fn confirmed_ms(&self) -> u64 {
+        let by_frames_ms = (self.freshness.fresh_until_ms).saturating_sub(limits::FRESH_MS);
+        by_frames_ms.max(self.summaries.as_ref().map_or(0, |it| it.current_ms))
+    }
+
+    fn lapses(&self) -> u32 {
+        self.polled.lapses * u32::from(self.confirmed_ms() < self.polled.since_ms)
+    }
+
+    fn patience_ms(&self) -> u64 {
+        OVERDUE.ms(self.lapses()) + self.polled.spread_ms
+    }
+
+    pub(super) fn overdue_ms(&self) -> u64 {
+        self.confirmed_ms().max(self.polled.since_ms) + self.patience_ms()
+    }
+
+    /// Whether nobody waits for the group, and polls are to keep it current.
+    pub(crate) fn is_unwatched(&self, session: &Session) -> bool {
+        self.attention.is_absent(session.now_ms)
+            && !self.freshness.is_requested()
+            && session.hello.as_ref().is_some_and(|it| it.polls)
+    }
+
+    /// Whether it waits for something that a working server would have given.
+    pub(crate) fn is_expectant(&self, session: &Session) -> bool {
+        let is_waiting = self.unavailable || self.subscribed && self.freshness.is_waiting();
+        let is_kept = is_waiting || self.subscribed || self.is_aside();
+        match self.is_unwatched(session) {
+            true => is_kept && session.now_ms >= self.overdue_ms(),
+            false => is_waiting,
+        }
+    }
+
     pub(crate) fn attend(&mut self, now_ms: u64) {
+        if self.attention.is_absent(now_ms) {
+            self.freshness.probe_ms = (self.freshness.probe_ms).min(self.confirmed_ms() + PROBE_MS);
+        }
         self.attention.look(now_ms);
         self.end_rest();
-        self.freshness.probe_ms = self.freshness.probe_ms.min(now_ms + PROBE_MS);
     }
 
     pub(crate) fn require(&mut self, now_ms: u64, is_required: bool) {
@@ -48,15 +108,14 @@ impl Follower {
 
     /// Whether polls keep it fresh.
     pub(crate) fn is_polled(&self, session: &Session) -> bool {
-        self.subscribed
-            && self.attention.is_absent(session.now_ms)
-            && session.hello.as_ref().is_some_and(|it| it.polls)
+        self.subscribed && self.is_unwatched(session)
     }
 
     /// How long after an answered probe or poll the next probe is due.
     pub(super) fn probe_pause_ms(&self, session: &mut Session) -> u64 {
-        match self.is_polled(session) {
-            true => FALLBACK_MS,
+        let can_poll = session.hello.as_ref().is_some_and(|it| it.polls);
+        match can_poll && self.attention.is_absent(session.now_ms) {
+            true => self.patience_ms(),
             false => PROBE_MS / 2 + session.jitter(PROBE_MS / 2),
         }
     }

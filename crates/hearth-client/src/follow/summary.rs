@@ -23,8 +23,8 @@ use crate::{Applied, Event, Hints, Reload, View};
 
 /// How many of a group's members witness a retraction, on average, beside the owner. Each costs the host two calls.
 pub const WITNESSES: u32 = 16;
-/// A server that brings no current summary for this long owes one at once.
-const OVERDUE_MS: u64 = 8_000;
+/// The pause after a signed summary that was false.
+const DOUBT_MS: u64 = 8_000;
 /// The longest time between two signed summaries of a group that is set aside.
 const PROOF_MS: u64 = 120_000;
 /// Entries that are no further apart than this are fetched in one call.
@@ -67,7 +67,7 @@ pub(super) struct Summaries {
     /// The head that the last one came with.
     head: Seq,
     /// When one last reached the head before it.
-    current_ms: u64,
+    pub(super) current_ms: u64,
     /// The last poll's token, and when it was sent.
     pub(super) polled: (u64, u64),
     /// Until when they are as recent as a fresh view.
@@ -97,7 +97,7 @@ impl Summaries {
             head: 0,
             polled: (0, 0),
             fresh_until_ms: 0,
-            current_ms: now_ms,
+            current_ms: 0,
             has_terms: false,
             counts: BTreeMap::new(),
             own: BTreeSet::new(),
@@ -127,10 +127,9 @@ impl Summaries {
     }
 
     /// The calls so far will get no reply, and the next server knows no terms.
-    pub(super) fn restart(&mut self, now_ms: u64) {
+    pub(super) fn restart(&mut self) {
         (self.own).extend(std::mem::take(&mut self.calls).into_values().flatten());
         self.renew_terms();
-        self.current_ms = now_ms;
     }
 
     /// Drops what only polls have said of the entries after `head`, which may not exist. Later polls say it again.
@@ -157,10 +156,6 @@ impl Summaries {
     pub(super) fn awaits(&self, token: u64) -> bool {
         self.calls.contains_key(&token) || self.proving.is_some_and(|it| it.0 == token)
     }
-
-    pub(super) fn overdue_ms(&self) -> Option<u64> {
-        self.is_aside.then_some(self.current_ms + OVERDUE_MS)
-    }
 }
 
 impl Follower {
@@ -179,9 +174,12 @@ impl Follower {
         is_whole && summaries.is_some_and(|it| now_ms < it.fresh_until_ms)
     }
 
-    /// Asks for what a write lacks. A group that takes frames becomes fresh by itself.
+    /// Asks for what a write lacks.
     pub(crate) fn prepare_write(&mut self, session: &mut Session) {
         let Some(it) = self.summaries.as_ref().filter(|it| it.is_aside) else {
+            if !self.status(session.now_ms).fresh && !self.freshness.is_requested() {
+                self.freshness.probe_after(session.now_ms);
+            }
             return;
         };
         if session.now_ms >= it.fresh_until_ms {
@@ -435,7 +433,7 @@ impl Follower {
             (_, Reply::Problem(problem)) => self.refused(session, problem),
             (Some((_, asked)), reply) => {
                 if let Err(invalid) = self.take_proof(session, asked, reply) {
-                    let until_ms = session.now_ms + OVERDUE_MS;
+                    let until_ms = session.now_ms + DOUBT_MS;
                     self.summaries
                         .iter_mut()
                         .for_each(|it| it.doubted_ms = until_ms);

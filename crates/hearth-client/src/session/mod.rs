@@ -60,6 +60,8 @@ pub(crate) struct Session {
     /// When the next poll is due, while any group is rationed, and when the last one was.
     pub(crate) poll_ms: Option<u64>,
     pub(crate) polled_ms: u64,
+    /// Until when the answer to that is waited for, if it has none yet.
+    pub(crate) poll_awaited_ms: u64,
     pub(crate) rng: SmallRng,
     tokens: u64,
 }
@@ -83,6 +85,7 @@ impl Session {
             attested: BTreeMap::new(),
             poll_ms: None,
             polled_ms: 0,
+            poll_awaited_ms: 0,
             rng,
             tokens: 0,
         }
@@ -183,6 +186,7 @@ impl Session {
     pub(crate) fn switch(&mut self, hello: Option<Hello>) {
         self.flow.rest();
         self.views.restart();
+        self.poll_awaited_ms = 0;
         self.uplink = Uplink::new(hello.as_ref().is_some_and(|hello| hello.pieces));
         match &hello {
             Some(hello) => {

@@ -16,6 +16,7 @@ mod random;
 mod replay;
 mod sockets;
 mod summaries;
+mod unwatched;
 mod uplink;
 mod views;
 mod world;

@@ -486,11 +486,15 @@ impl World {
                         }
                         host.summary(wish.after, &line.members)
                     });
+                    let (epoch, seq, confirms) =
+                        (host.epoch, host.head(), health != Health::CutOff);
+                    let followed = line.follow.as_ref().map(|it| it.group);
+                    let head = followed.map(|group| GroupHead { group, epoch, seq });
                     said.push(ServerMessage::Heads(Heads {
                         token: poll.token,
-                        heads: Vec::new(),
-                        unconfirmed: Vec::from_iter(line.follow.as_ref().map(|it| it.group)),
-                        summaries: summaries.collect(),
+                        heads: Vec::from_iter(head.filter(|_| confirms)),
+                        unconfirmed: Vec::from_iter(followed.filter(|_| !confirms)),
+                        summaries: summaries.filter(|_| confirms).collect(),
                     }));
                 }
                 ClientMessage::Call(request) => said.push(ServerMessage::Reply(Response {

@@ -310,8 +310,16 @@ impl Feed {
         }
     }
 
+    /// The last entry that it has, while it is open.
+    pub(crate) fn head(&self) -> Option<Seq> {
+        match &*self.state.read() {
+            State::Open(open) => Some(open.buffer.head()),
+            State::Opening | State::Closed(_) => None,
+        }
+    }
+
     fn has_reached(&self, seq: Seq) -> bool {
-        matches!(&*self.state.read(), State::Open(open) if open.buffer.head() >= seq)
+        self.head() >= Some(seq)
     }
 
     async fn reach(&self, seq: Seq) {

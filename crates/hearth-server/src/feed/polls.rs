@@ -1,21 +1,23 @@
 //! Confirms each feed once for all the polls that came before a round began.
 //!
 //! Nobody waits for a poll, so polls gather for a while. A round then asks each source of its feeds once:
-//! a shard of this node by one confirmation, and a link upstream by one poll.
+//! a shard of this node by one confirmation, and a link upstream by one poll. Rounds do not overlap, so the later
+//! the sources are, the less they are asked. A feed that rounds fail to confirm is soon probed by its own pump, which
+//! finds out what is wrong with its upstream.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::StreamExt;
-use futures_util::future::{BoxFuture, join_all};
+use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use hearth_replica::ShardId;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, coop::consume_budget};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Feed;
 use super::pump::Supplier;
@@ -25,16 +27,20 @@ use crate::upstream::Confirmed;
 const GATHER: Duration = Duration::from_millis(500);
 /// How long a round waits for a majority. A shard that has none holds up the others' heads no longer.
 const WAIT: Duration = Duration::from_secs(1);
-
-/// The same for a relay's poll, and how long the relay waits for the answer before it probes each feed.
-const RELAY_WAIT: Duration = Duration::from_millis(400);
-const LINK_WAIT: Duration = Duration::from_millis(700);
+/// The same for a link upstream, whose node may wait as long first.
+const LINK_WAIT: Duration = Duration::from_secs(2);
+/// How much longer a round waits while no source has answered, since all are then only late.
+const LATE_WAIT: Duration = Duration::from_secs(6);
 /// How long it waits for the frame that reaches a head, so that a summary is as new as its head.
 const FRAME_WAIT: Duration = Duration::from_millis(100);
 
-/// The round that has yet to begin, if anyone waits for one.
 #[derive(Clone, Default)]
-pub(crate) struct Polls(Arc<Mutex<Option<Gathering>>>);
+pub(crate) struct Polls {
+    /// The round that has yet to begin, if anyone waits for one.
+    next: Arc<Mutex<Option<Gathering>>>,
+    /// Held by the round that is under way.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
 
 struct Gathering {
     began: Instant,
@@ -67,7 +73,7 @@ impl Polls {
         feeds: impl Iterator<Item = &'a Arc<Feed>>,
         runtime: &Handle,
     ) -> BoxFuture<'static, Arc<Round>> {
-        let mut next = self.0.lock();
+        let mut next = self.next.lock();
         let next = next.get_or_insert_with(|| {
             runtime.spawn(self.clone().run());
             Gathering {
@@ -90,8 +96,10 @@ impl Polls {
 
     async fn run(self) {
         sleep(GATHER).await;
-        let Gathering { feeds, done, .. } = self.0.lock().take().expect("only this task takes it");
-        let round = Round::run(feeds.into_values().collect(), WAIT).await;
+        let _turn = self.turn.lock().await;
+        let Gathering { feeds, done, .. } =
+            self.next.lock().take().expect("only this task takes it");
+        let round = Round::run(feeds.into_values().collect()).await;
         done.send_replace(Some(round));
     }
 }
@@ -112,7 +120,7 @@ impl Round {
         runtime: &Handle,
     ) -> BoxFuture<'static, Arc<Self>> {
         let mut task = JoinSet::new();
-        task.spawn_on(Self::run(feeds, RELAY_WAIT), runtime);
+        task.spawn_on(Self::run(feeds), runtime);
         Box::pin(async move {
             task.join_next()
                 .await
@@ -121,7 +129,7 @@ impl Round {
         })
     }
 
-    async fn run(feeds: Vec<Arc<Feed>>, wait: Duration) -> Arc<Self> {
+    async fn run(feeds: Vec<Arc<Feed>>) -> Arc<Self> {
         let mut sources = HashMap::<Source, Supplied>::default();
         for feed in feeds {
             let Some(supplier) = feed.supplier.borrow().clone() else {
@@ -140,37 +148,32 @@ impl Round {
             }
             round.lock().heads.insert(key_of(&feed), (feed, head));
         };
+        let has_links = sources.keys().any(|it| matches!(it, Source::Link(_)));
         let confirm = async |supplied: Supplied| {
             let (heads, later) = (heads_of(&supplied).await, FuturesUnordered::new());
-            for ((feed, supplier), head) in supplied.into_iter().zip(heads) {
+            for ((feed, _), head) in supplied.into_iter().zip(heads.into_iter().flatten()) {
                 consume_budget().await;
-                match (head, supplier) {
-                    (Some(head), _) if feed.has_reached(head.seq) => note(feed, head).await,
-                    (None, Supplier::Here(_)) => {}
-                    // A probe finds out what is wrong with an upstream, and has the feed try another.
-                    _ => later.push(async move {
-                        let head = if head.is_some() {
-                            head
-                        } else {
-                            feed.probe().await
-                        };
-                        note(feed, head?).await;
-                        Some(())
-                    }),
+                match head {
+                    Some(head) if feed.has_reached(head.seq) => note(feed, head).await,
+                    Some(head) => later.push(note(feed, head)),
+                    None => {}
                 }
             }
             later.count().await;
         };
-        timeout(wait, join_all(sources.into_values().map(confirm)))
-            .await
-            .ok();
+        let mut asked = FuturesUnordered::from_iter(sources.into_values().map(confirm));
+        let end = Instant::now() + if has_links { LINK_WAIT } else { WAIT };
+        timeout_at(end + LATE_WAIT, asked.next()).await.ok();
+        // If the first was late, the others may be as late.
+        let end = end.max(Instant::now() + WAIT / 2);
+        timeout_at(end, asked.count()).await.ok();
         Arc::new(round.into_inner())
     }
 }
 
 /// The head of each of one source's feeds, as far as a majority confirms them after this call.
-async fn heads_of(supplied: &Supplied) -> Vec<Option<Confirmed>> {
-    let heads = match &supplied[0].1 {
+async fn heads_of(supplied: &Supplied) -> Option<Vec<Option<Confirmed>>> {
+    match &supplied[0].1 {
         Supplier::Here(first) => first.confirmed_head().await.map(|Confirmed { epoch, .. }| {
             let heads = supplied.iter().map(|(_, supplier)| match supplier {
                 Supplier::Here(replica) => replica.head_in(epoch),
@@ -180,8 +183,7 @@ async fn heads_of(supplied: &Supplied) -> Vec<Option<Confirmed>> {
         }),
         Supplier::Upstream(link) => {
             let groups = Vec::from_iter(supplied.iter().map(|(feed, _)| feed.group));
-            timeout(LINK_WAIT, link.poll(&groups)).await.ok().flatten()
+            link.poll(&groups).await
         }
-    };
-    heads.unwrap_or_else(|| vec![None; supplied.len()])
+    }
 }

@@ -436,6 +436,7 @@ impl Pump<'_> {
         let pushed = opened
             .iter()
             .try_for_each(|(frame, entries, header)| buffer.push(frame, header, entries, now));
+        buffer.has_resters = self.feed.resting.load(Relaxed) > 0;
         buffer.trim(most_bytes, now);
         let counted = std::mem::replace(&mut self.counted_bytes, buffer.size_bytes());
         let all_bytes = &self.feeds.buffered_bytes;

@@ -128,11 +128,12 @@ impl Session {
         };
         self.polling.open = None;
         for (&group, followed) in &mut self.followed {
-            let is_cleared = || followed.clearance.holds_now(&followed.feed);
-            let confirmed = round.head_of(&followed.feed).filter(|_| is_cleared());
-            // One that is not confirmed may have to be told why.
-            match confirmed.filter(|_| followed.may_rest) {
-                Some(head) => followed.rest.begin_after(head.seq),
+            let is_cleared = followed.clearance.holds_now(&followed.feed);
+            let confirmed = round.head_of(&followed.feed).filter(|_| is_cleared);
+            let head = confirmed.map(|it| it.seq).or_else(|| followed.feed.head());
+            // One that is not cleared may have to be told why.
+            match head.filter(|_| is_cleared && followed.may_rest) {
+                Some(head) => followed.rest.begin_after(head),
                 None => followed.rest.end(),
             }
             match confirmed {

@@ -21,11 +21,13 @@ use super::shared::SharedFrame;
 use crate::door::{Cleared, Exclusions, Withdrawal};
 
 /// How long a frame is kept after a reader last took it: enough for one to move here from a server
-/// that died, and for one that rests until its next poll. So a crowd that falls behind together is still served from memory, where it would
+/// that died. So a crowd that falls behind together is still served from memory, where it would
 /// otherwise turn to the nodes for the log and for every body, and never catch up.
 pub(super) const KEEP: Duration = Duration::from_secs(6);
 /// How long a frame is kept at most.
 pub(super) const KEEP_AT_MOST: Duration = Duration::from_secs(30);
+/// A buffer no larger than this keeps them that long for readers who rest, whose polls may be late.
+const RESTED_BYTES: usize = 128 << 10;
 
 struct Held {
     frame: Arc<SharedFrame>,
@@ -50,6 +52,8 @@ pub(super) struct Buffer {
     bodies: HashMap<EditId, Vec<(ChannelNo, Seq, Did)>>,
     /// Who has written lately, for compact frames.
     authors: AuthorTable,
+    /// Whether any of the feed's readers rests.
+    pub(super) has_resters: bool,
 }
 
 impl Buffer {
@@ -64,6 +68,7 @@ impl Buffer {
             exclusions: Exclusions::new(head, public, seal),
             bodies: HashMap::default(),
             authors: AuthorTable::default(),
+            has_resters: false,
         }
     }
 
@@ -165,7 +170,9 @@ impl Buffer {
         }
         while let Some(oldest) = self.frames.front() {
             let crowded = self.size_bytes > most_bytes && self.frames.len() > 1;
-            let is_wanted = oldest.taken.load(Relaxed) || now.duration_since(oldest.wanted) < KEEP;
+            let is_wanted = oldest.taken.load(Relaxed)
+                || now.duration_since(oldest.wanted) < KEEP
+                || self.has_resters && self.size_bytes <= RESTED_BYTES;
             if !crowded && is_wanted && now.duration_since(oldest.frame.made) < KEEP_AT_MOST {
                 break;
             }

@@ -1,0 +1,66 @@
+//! A group that nobody is looking at makes no work of a server's lateness, and still leaves one that is useless.
+
+use hearth_client::{Following, Unattended};
+use hearth_core::wire::ClientMessage;
+
+use crate::world::{Health, World};
+
+/// The client has long followed the group, with nobody looking.
+fn unwatched(unattended: Unattended) -> World {
+    let mut world = World::offline();
+    world.polls = true;
+    world.client.connect();
+    let following = Following {
+        unattended,
+        ..Following::default()
+    };
+    world.client.follow(world.host.group, following);
+    world.run(30_000);
+    world.sent.clear();
+    world
+}
+
+fn is_current(world: &mut World) -> bool {
+    world.status().fresh || world.client.is_summarised(world.host.group)
+}
+
+#[test]
+fn late_answers_and_bursts_of_frames_bring_nothing_but_polls() {
+    let polls_with = |delay_ms| {
+        let mut world = unwatched(Unattended::Rationed);
+        world.delay_ms = delay_ms;
+        for _ in 0..30 {
+            world.host.post("ann", 0, "news");
+            world.run(1);
+        }
+        world.run(60_000);
+        let is_poll = |it: &ClientMessage| matches!(it, ClientMessage::Poll(_));
+        assert!(world.sent.iter().all(is_poll), "{:?}", world.sent);
+        assert_eq!(world.dials, 1);
+        world.sent.len()
+    };
+    assert!(polls_with(7_900) < polls_with(1));
+}
+
+#[test]
+fn a_frozen_or_cut_off_server_is_left_in_time_to_hear_of_a_retraction() {
+    for unattended in [Unattended::Rationed, Unattended::Busy] {
+        for health in [Health::Frozen, Health::CutOff] {
+            let mut world = unwatched(unattended);
+            world.health[0] = health;
+            let took_ms = world.until(|it| !is_current(it)) + world.until(is_current);
+            assert!(took_ms < 27_000, "{unattended:?}, {health:?}: {took_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_host_with_no_majority_is_dialled_ever_less_often_and_a_look_waits_for_no_poll() {
+    let mut world = unwatched(Unattended::Rationed);
+    world.health = [Health::CutOff; 3];
+    world.run(300_000);
+    assert!(world.dials <= 6, "{}", world.dials);
+    world.health = [Health::Up; 3];
+    world.client.attend(world.host.group);
+    assert!(world.until(is_current) < 100);
+}
