@@ -73,4 +73,4 @@ pub use self::net::{
     first_to_answer, now_ms, tls_provider,
 };
 pub use self::outbox::{FAILED_GUARDS, Queued, UNGUARDED, Writing};
-pub use self::view::{Changes, View};
+pub use self::view::{Changes, PagePool, View};

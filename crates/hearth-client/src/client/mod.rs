@@ -24,7 +24,7 @@ use rand::Rng;
 use crate::follow::Follower;
 use crate::outbox::AWAITED_MS;
 use crate::session::Session;
-use crate::{Changes, Config, Event, Following, Queued, Status, View, Window, Writing};
+use crate::{Changes, Config, Event, Following, PagePool, Queued, Status, View, Window, Writing};
 
 /// One connection's worth of client: an outbox, followers and calls. It has no socket and no clock.
 /// Everything works offline, and catches up when there is a connection.
@@ -404,6 +404,15 @@ impl Client {
     pub fn shrink(&mut self, group: GroupId, max_bytes: usize) {
         if let Some(view) = self.view_mut(group) {
             view.shrink(max_bytes);
+        }
+    }
+
+    /// For a thread that runs many clients: has a group's view let go of its bodies, and share the pages that
+    /// others have too.
+    pub fn economise(&mut self, group: GroupId, pool: &mut PagePool) {
+        if let Some(view) = self.view_mut(group) {
+            view.bodies.shrink(0);
+            pool.share(view);
         }
     }
 

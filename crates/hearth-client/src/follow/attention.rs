@@ -26,7 +26,9 @@ pub enum Unattended {
     /// Its probes give way to one poll for the connection. If it turns busy it is
     /// [set aside](crate::Event::SetAside).
     Rationed,
-    /// The same, for a group that is known to be busy and that nobody is looking at now.
+    /// The same, for a group that nobody is looking at now.
+    Unwatched,
+    /// The same, for one that is also known to be busy.
     Busy,
 }
 
@@ -45,7 +47,11 @@ impl Attention {
         let is_busy = unattended == Unattended::Busy;
         Self {
             is_rationed: unattended != Unattended::Followed,
-            until_ms: if is_busy { 0 } else { now_ms + LOOK_MS },
+            until_ms: if is_busy || unattended == Unattended::Unwatched {
+                0
+            } else {
+                now_ms + LOOK_MS
+            },
             is_required: false,
             level_bytes: if is_busy { FULL_BYTES } else { 0 },
             is_busy,

@@ -47,8 +47,8 @@ pub struct Subscription {
     pub problem: Option<Problem>,
     /// Whether the newest posts are still being fetched.
     pub warming: bool,
-    /// Whether the group is known to be busy before it is followed.
-    pub starts_busy: bool,
+    /// What is known of the group before it is followed, if more than that it is rationed.
+    pub starts: Option<Unattended>,
 }
 
 impl Subscription {
@@ -80,10 +80,7 @@ impl Subscription {
             max_pages: room.pages,
             max_body_bytes: room.body_bytes,
             max_frame_bytes: room.frame_bytes,
-            unattended: match self.starts_busy {
-                true => Unattended::Busy,
-                false => Unattended::Rationed,
-            },
+            unattended: self.starts.unwrap_or(Unattended::Rationed),
             ..Following::default()
         };
         client.follow(group, following);

@@ -89,6 +89,11 @@ impl Connection {
         &self.client
     }
 
+    /// [`Client::economise`], which sends nothing, so nobody is woken.
+    pub fn economise(&mut self, group: hearth_core::GroupId, pool: &mut crate::PagePool) {
+        self.client.economise(group, pool);
+    }
+
     /// The servers, and how they are reached.
     pub fn network(&self) -> &Network {
         &self.network

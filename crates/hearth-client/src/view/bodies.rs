@@ -170,7 +170,7 @@ impl Bodies {
     }
 
     /// [Trims](Self::trim), and gives the memory back.
-    pub(super) fn shrink(&mut self, max_bytes: usize) {
+    pub(crate) fn shrink(&mut self, max_bytes: usize) {
         if self.bytes > max_bytes {
             self.trim(max_bytes);
             self.rebuild();

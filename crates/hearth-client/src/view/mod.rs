@@ -4,6 +4,7 @@ mod bodies;
 mod history;
 mod pages;
 mod parts;
+mod pool;
 mod recent;
 mod saved;
 
@@ -24,6 +25,7 @@ pub(crate) use self::bodies::Bodies;
 use self::history::History;
 use self::pages::Pages;
 pub use self::parts::Changes;
+pub use self::pool::PagePool;
 use self::recent::Recent;
 pub(crate) use self::saved::Rationing;
 use crate::Applied;

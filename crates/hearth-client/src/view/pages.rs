@@ -6,6 +6,7 @@
 //! last change.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use hearth_core::log::frame::follows;
@@ -17,7 +18,8 @@ const TAIL_ENTRIES: usize = 16_384;
 
 #[derive(Clone, Debug)]
 struct Held {
-    page: Page,
+    /// Other views may [share](super::PagePool) it.
+    page: Arc<Page>,
     /// The page has been as it is since this number, at the latest.
     changed: Seq,
     /// When it was last read or changed, on the counter `uses`.
@@ -42,22 +44,27 @@ impl Pages {
     }
 
     pub(crate) fn get(&self, key: PageKey) -> Option<&Page> {
-        self.held.get(&key).map(|held| &held.page)
+        self.held.get(&key).map(|held| &*held.page)
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (PageKey, &Page)> {
-        self.held.iter().map(|(key, held)| (*key, &held.page))
+        self.held.iter().map(|(key, held)| (*key, &*held.page))
     }
 
     /// Each page, with a number that rises when it changes.
     pub(crate) fn versions(&self) -> impl Iterator<Item = (PageKey, Seq, &Page)> {
-        (self.held.iter()).map(|(key, held)| (*key, held.changed, &held.page))
+        (self.held.iter()).map(|(key, held)| (*key, held.changed, &*held.page))
+    }
+
+    /// The same, for putting equal pages in their places.
+    pub(super) fn versions_mut(&mut self) -> impl Iterator<Item = (PageKey, Seq, &mut Arc<Page>)> {
+        (self.held.iter_mut()).map(|(key, held)| (*key, held.changed, &mut held.page))
     }
 
     /// The page, if it has not changed after `seq`.
     pub(crate) fn as_of(&self, key: PageKey, seq: Seq) -> Option<&Page> {
         let held = self.held.get(&key).filter(|held| held.changed <= seq);
-        held.map(|held| &held.page)
+        held.map(|held| &*held.page)
     }
 
     /// The oldest number that a page can be brought up from.
@@ -90,7 +97,7 @@ impl Pages {
         self.held.insert(
             key,
             Held {
-                page,
+                page: page.into(),
                 changed,
                 used,
             },
@@ -109,7 +116,7 @@ impl Pages {
         };
         for key in entry.opens().into_iter().chain(count).filter(followed) {
             let held = Held {
-                page: opened(key),
+                page: opened(key).into(),
                 changed: entry.seq,
                 used: self.uses,
             };
@@ -119,7 +126,7 @@ impl Pages {
         for key in entry.touches().into_iter().filter(followed) {
             match self.held.get_mut(&key) {
                 Some(held) => {
-                    held.page.apply(key, entry);
+                    Arc::make_mut(&mut held.page).apply(key, entry);
                     (held.changed, held.used) = (entry.seq, self.uses);
                 }
                 None => missed = true,
@@ -192,7 +199,7 @@ impl Pages {
         loose.into_iter().map(|(_, key)| key).collect()
     }
 
-    fn let_go(&mut self, key: PageKey) -> Page {
+    fn let_go(&mut self, key: PageKey) -> Arc<Page> {
         let held = self.held.remove(&key).expect("just listed");
         self.raise_floor(held.changed);
         held.page

@@ -60,7 +60,12 @@ impl Homes {
     pub(super) fn are_ready(&mut self) -> bool {
         self.moving_in
             .retain(|home| !home.borrow_mut().has_moved_in());
-        while self.moving_in.len() < MOVING_IN
+        let waiting = self
+            .moving_in
+            .iter()
+            .filter(|it| !it.borrow().is_loading())
+            .count();
+        while self.moving_in.len() < MOVING_IN + waiting
             && let Some((home, residence)) = self.newcomers.pop()
         {
             let home = Rc::clone(self.home(home));

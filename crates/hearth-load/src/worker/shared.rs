@@ -35,6 +35,7 @@ pub(super) struct Shared {
     pub(super) clock: Clock,
     pub(super) groups: OnceCell<Vec<GroupId>>,
     pub(super) records: RefCell<Records>,
+    pub(super) commons: RefCell<super::home::Commons>,
     nodes: Servers,
     relays: Option<Servers>,
     crowd: RefCell<Weak<RefCell<Crowd>>>,
@@ -69,6 +70,7 @@ impl Shared {
             relays: (!briefing.relays.is_empty())
                 .then(|| servers(&briefing.relays))
                 .transpose()?,
+            commons: RefCell::default(),
             records: RefCell::new(Records::open(
                 briefing.seed,
                 briefing.private,

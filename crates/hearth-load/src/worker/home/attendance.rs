@@ -38,6 +38,16 @@ impl PersonalServer {
         })
     }
 
+    /// Whether it is moving in, and waits for more than a poll's answer.
+    pub(in crate::worker) fn is_loading(&self) -> bool {
+        let client = self.connection.peek();
+        !client.is_connected()
+            || self
+                .resident
+                .as_ref()
+                .is_some_and(|it| it.is_loading(client))
+    }
+
     pub(super) fn tend_sweeps(&mut self, cx: &mut Context<'_>) {
         if let Some(resident) = &mut self.resident
             && self.connection.peek().is_connected()

@@ -27,6 +27,7 @@ use tokio::time::{Instant, Sleep};
 pub(super) use self::attendance::Heads;
 use self::edits::Awaited;
 pub(super) use self::edits::SealedCopy;
+pub(super) use self::resident::Commons;
 use self::resident::Resident;
 use self::storm::Storm;
 use super::dial::Meter;
@@ -271,6 +272,9 @@ impl Worker for PersonalServer {
     fn work(&mut self, cx: &mut Context<'_>) {
         while let Poll::Ready(event) = self.connection.poll_event(cx) {
             self.on_event(event);
+        }
+        if let Some(resident) = &mut self.resident {
+            resident.economise(&mut self.connection);
         }
         self.tend_sweeps(cx);
         if let Err(error) = self.tend_cut(cx) {

@@ -1,13 +1,14 @@
 //! A connected personal server's groups, kept by the code that `hearth home` runs.
 //!
 //! [`hearth_client::home`] decides what is followed and asked. This stands in for the real server's
-//! disk, and keeps less of what arrives: a view has less room.
+//! disk, and keeps less of what arrives: a view has less room, shares its pages with its neighbours', and drops
+//! bodies once they are checked. Before time 0, it begins from a neighbour's view as it would from its own disk.
 
 use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
 use hearth_client::home::{Duties, Room, Seat, Subscription, standing_after};
-use hearth_client::{Client, Event};
+use hearth_client::{Client, Connection, Event, PagePool, Unattended, View};
 use hearth_core::wire::Problem;
 use hearth_core::{Device, Did, Effect, GroupId, Seq, Standing, Verdict};
 
@@ -24,6 +25,14 @@ const ROOM: Room = Room {
     frame_bytes: 0,
 };
 
+/// What a worker's connected servers have in common.
+#[derive(Default)]
+pub(in crate::worker) struct Commons {
+    pages: PagePool,
+    /// The first view of each group that a server had, once it had moved in.
+    views: HashMap<GroupId, View>,
+}
+
 pub(super) struct Resident {
     pub(super) shared: Rc<Shared>,
     pub(super) devices: HashMap<Did, Device>,
@@ -33,6 +42,8 @@ pub(super) struct Resident {
     pub(super) moving_in: bool,
     /// The groups that must be current before it has caught up.
     behind: HashSet<GroupId>,
+    /// The groups whose views have grown since they were last made small.
+    changed: Vec<GroupId>,
 }
 
 #[derive(Default)]
@@ -69,6 +80,7 @@ impl Resident {
             };
             let followed = groups.entry(shared.group_id(group)).or_default();
             followed.subscription.seats.insert(did, seat);
+            followed.subscription.starts = Some(Unattended::Unwatched);
         }
         for &group in &residence.watched {
             let followed = groups.entry(shared.group_id(group)).or_default();
@@ -79,7 +91,7 @@ impl Resident {
                 .entry(shared.group_id(group))
                 .or_default()
                 .subscription
-                .starts_busy = true;
+                .starts = Some(Unattended::Busy);
         }
         let mut resident = Self {
             shared: Rc::clone(shared),
@@ -88,6 +100,7 @@ impl Resident {
             questions: Questions::default(),
             moving_in: true,
             behind: HashSet::default(),
+            changed: Vec::new(),
         };
         for group in Vec::from_iter(resident.groups.keys().copied()) {
             resident.follow(client, group);
@@ -96,12 +109,12 @@ impl Resident {
         resident
     }
 
-    /// Starts to wait until every view is current. The probes that tell are sent in any case. A group
-    /// that is set aside is current with its next summary.
+    /// Starts to wait until every view is current. A stale one is so once it is fresh, and a group that is set aside
+    /// with its next summary.
     pub(super) fn catch_up(&mut self, client: &mut Client) {
         for (&group, followed) in &mut self.groups {
             followed.current = false;
-            if !client.is_aside(group) {
+            if client.status(group).is_some_and(|it| it.fresh) {
                 client.sync(group);
             }
         }
@@ -111,6 +124,11 @@ impl Resident {
 
     pub(super) fn is_catching_up(&self) -> bool {
         !self.behind.is_empty()
+    }
+
+    /// Whether it has any more to ask before it has caught up, but for the summaries that its polls bring.
+    pub(super) fn is_loading(&self, client: &Client) -> bool {
+        !self.questions.are_answered() || self.behind.iter().any(|it| !client.is_aside(*it))
     }
 
     /// A followed group whose view is short of its head, and the view's number.
@@ -151,6 +169,22 @@ impl Resident {
             && followed.is_caught_up()
         {
             self.behind.remove(&group);
+            if self.moving_in && !client.is_aside(group) {
+                let Commons { pages, views } = &mut *self.shared.commons.borrow_mut();
+                client.economise(group, pages);
+                if let Some(view) = client.view(group) {
+                    views.entry(group).or_insert_with(|| view.clone());
+                }
+            }
+        }
+    }
+
+    /// Makes the views that have changed small again. That is cheapest while they are still in the cache.
+    pub(super) fn economise(&mut self, connection: &mut Connection) {
+        for group in self.changed.drain(..) {
+            if !self.groups[&group].subscription.warming {
+                connection.economise(group, &mut self.shared.commons.borrow_mut().pages);
+            }
         }
     }
 
@@ -195,6 +229,13 @@ impl Resident {
         if let Some(watcher) = &mut followed.watcher {
             watcher.observe(event, now);
         }
+        let has_grown = matches!(
+            event,
+            Event::Advanced { .. } | Event::Loaded { .. } | Event::Bodies { .. }
+        );
+        if has_grown && !self.changed.contains(&group) {
+            self.changed.push(group);
+        }
         match event {
             Event::Advanced { entries, .. } | Event::Summary { entries, .. } => {
                 followed.subscription.problem = None;
@@ -211,7 +252,7 @@ impl Resident {
                 }
             }
             Event::Reset { .. } => followed.subscription.began_anew(),
-            Event::Fresh { .. } => followed.subscription.problem = None,
+            Event::Fresh { .. } => (followed.subscription.problem, followed.current) = (None, true),
             Event::Current { .. } => followed.current = true,
             Event::Ended { problem, .. } => self.ended(client, group, problem),
             _ => {}
@@ -222,7 +263,10 @@ impl Resident {
     fn follow(&mut self, client: &mut Client, group: GroupId) {
         let followed = self.groups.entry(group).or_default();
         let device_of = |did: &Did| self.devices.get(did).cloned();
-        if !(followed.subscription).follow(client, group, None, ROOM, device_of) {
+        // A timed server fetches its own.
+        let may_borrow = self.moving_in && followed.watcher.is_none();
+        let saved = may_borrow.then(|| self.shared.commons.borrow().views.get(&group).cloned());
+        if !(followed.subscription).follow(client, group, saved.flatten(), ROOM, device_of) {
             client.unfollow(group);
             self.behind.remove(&group);
             if let Some(watcher) = &mut followed.watcher {
