@@ -52,6 +52,7 @@ def parser() -> argparse.ArgumentParser:
         )
         mode.add_argument("--replicas", type=int, choices=(3, 5), default=3)
         mode.add_argument("--spares", type=int, default=0, help="nodes beyond the replicas")
+        mode.add_argument("--tls", action="store_true", help="for all clients; needs openssl")
         mode.add_argument("--shards", type=int, default=shards)
         mode.add_argument("--fault", action="append", default=[], help="only this one; repeatable")
     long.add_argument("--seconds", type=float, default=300)
@@ -89,7 +90,7 @@ def make_histories(options: argparse.Namespace, folder: Path) -> list[History]:
     else:
         plan = Plan(seed, rate, options.fault, (0.3, 1, 2, 3, 6, 12), options.seconds)
     plan.replicas, plan.spares, plan.shards = options.replicas, options.spares, options.shards
-    plan.disaster = options.disaster
+    plan.disaster, plan.tls = options.disaster, options.tls
     return asyncio.run(run_own(plan, options.hearth.resolve(), folder / "cluster"))
 
 

@@ -316,7 +316,8 @@ class Story:
             else:
                 await self._recover()
             if self.replaces_key:
-                await cluster.operate("replace-key", f"--authority={cluster.folder}/authority")
+                authority = f"--authority={cluster.folder}/authority"
+                await cluster.operate("replace-key", "--exposed=one-disk", authority)
         log.info("era %d has begun; quiet: %s", self.record.era, play.quiet and play.quiet.name)
         for home in running:
             home.note_online()

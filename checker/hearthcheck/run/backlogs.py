@@ -52,8 +52,11 @@ def guarded(community: Community) -> list[list[Draft]]:
     else:
         guard = write(device, action, member=target, on=action == "ban" or None)
     posts = [write(device, "post", channel=community.channel()) for _ in range(2)]
-    for post in posts:
-        post.edit.guards = [guard.edit.id]
+    if random.random() < 0.25:
+        posts[0].false_guard = guard.edit.id
+    else:
+        for post in posts:
+            post.edit.guards = [guard.edit.id]
     runs = [posts, [guard]]
     if random.random() < 0.2:
         runs.append([write(member.root, "abandon", edit=guard.edit.id)])

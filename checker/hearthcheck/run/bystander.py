@@ -13,7 +13,7 @@ from random import Random
 from ..check import Promise
 from ..model.formats import Device, Map, base32, cid_of, post_uri, record, unbase32
 from . import disks
-from .cluster import RECOVERY_S, Cluster, Process, Stuck, until
+from .cluster import RECOVERY_S, Cluster, Stuck, until
 from .community import MARKER, Draft
 from .connection import LOST
 from .homes import Home
@@ -31,8 +31,7 @@ class Bystander(Scene):
     def __init__(self, cluster: Cluster, founder: Device) -> None:
         super().__init__(cluster, founder, Random(founder.key + b"bystander"), size=0)
         self.random = self.community.random
-        process = Process("bystander", [], cluster.folder / "bystander.log")
-        self.home = Home(cluster.hearth, cluster.folder / "bystander", process, peer_listen=None)
+        self.home = Home.beside(cluster, "bystander")
 
     @asynccontextmanager
     async def standing_by(self) -> AsyncIterator[None]:

@@ -16,6 +16,7 @@ from pathlib import Path
 from ..model.formats import Map, base32
 from .connection import LOST, World
 from .links import Links
+from .tls import Certificate
 
 RECOVERY_S = 90.0
 ZONES = "abc"
@@ -136,6 +137,7 @@ class Cluster:
         self.nodes: list[Node] = []
         self.relays: list[Process] = []
         self.replicas = 0
+        self.certificate: Certificate | None = None
         self._policy: list[str] = []
         self._relay_credentials = folder / "relay.toml"
         self._network, self._claim = claim_network()
@@ -143,6 +145,15 @@ class Cluster:
         self._unused_numbers: list[int] = []
         self._relay_ports = free_ports(f"{self._network}.254", 2)
         folder.mkdir()
+
+    def use_tls(self) -> Path:
+        """Call it before `found`. Gives the certificate that clients must trust."""
+        self.certificate = Certificate(self.folder, self._network)
+        self.flags = [*self.flags, *self.certificate.flags]
+        return self.certificate.file
+
+    def url(self, address: str) -> str:
+        return f"{'wss' if self.certificate else 'ws'}://{address}"
 
     def members_addresses(self, wanted: int) -> list[str]:
         ip = f"{self._network}.253"
@@ -191,11 +202,13 @@ class Cluster:
             command = self.relay_command(address, upstreams)
             self.relays.append(Process(name, command, self.folder / f"{name}.log"))
             self.relays[-1].start()
-            self.world.urls[name] = f"ws://{address}"
-            upstreams = [f"ws://{address}"]
+            self.world.urls[name] = self.url(address)
+            upstreams = [self.url(address)]
 
     def relay_command(self, address: str, upstreams: Sequence[str]) -> list[str]:
         command = [self.hearth, "relay", "run", f"--credentials={self._relay_credentials}"]
+        if self.certificate:
+            command += [*self.certificate.flags, f"--upstream-ca={self.certificate.file}"]
         return [*command, f"--listen={address}", *(f"--upstream={url}" for url in upstreams)]
 
     async def add_node(self, zone: str | None) -> Node:
@@ -297,7 +310,7 @@ class Cluster:
         addresses += f",zone={zone}" if zone else ""
         folder = self.folder / name
         process = Process(name, self._command(folder), self.folder / f"{name}.log")
-        urls = f"ws://{ip}:{client}", f"http://{ip}:{admin}"
+        urls = self.url(f"{ip}:{client}"), f"http://{ip}:{admin}"
         return Node(number, ip, folder, addresses, *urls, process, zone)
 
     def _command(self, folder: Path) -> list[str]:

@@ -54,6 +54,8 @@ class Draft:
     encoded: bytes
     body: Map | None
     grounds: Map | None = None
+    false_guard: bytes | None = None
+    """A carrier states this guard, though the author has not."""
 
 
 @dataclass

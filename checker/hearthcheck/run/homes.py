@@ -22,6 +22,7 @@ from .cluster import RECOVERY_S, Cluster, Process, Stuck, until
 from .community import MARKER
 from .connection import LOST, Caller
 from .readers import CALL_IDS
+from .tls import Certificate
 
 PAUSE_S = 0.15
 OFFLINE_S = 5.0
@@ -51,6 +52,7 @@ class Home:
     folder: Path
     process: Process
     peer_listen: str | None
+    certificate: Certificate | None = None
     did: str = ""
     servers: list[str] = field(default_factory=list)
     posts: list[Post] = field(default_factory=list)
@@ -58,6 +60,13 @@ class Home:
     """What it last said of each edit that it accepted."""
     seq: int = 0
     """The highest number that its view has shown."""
+
+    @staticmethod
+    def beside(cluster: Cluster, name: str, peer_listen: str | None = None) -> "Home":
+        process = Process(name, [], cluster.folder / f"{name}.log")
+        return Home(
+            cluster.hearth, cluster.folder / name, process, peer_listen, cluster.certificate
+        )
 
     def saved_text(self, post: Post) -> str | None:
         """The digits of the last version that is saved."""
@@ -97,6 +106,7 @@ class Home:
         self.servers = servers
         flags = [f"--server={url}" for url in servers]
         flags += [f"--peer-listen={self.peer_listen}"] if self.peer_listen else []
+        flags += [f"--ca={self.certificate.file}"] if self.certificate else []
         self.process.command = self.command("home", *flags)
         self.process.start()
 
@@ -112,8 +122,8 @@ class Homes:
     def __init__(self, cluster: Cluster, random: Random, is_private: bool) -> None:
         self.cluster, self.world, self.random = cluster, cluster.world, random
         *addresses, unused = cluster.members_addresses(4)
-        self._dead_url = f"ws://{unused}"
-        self.homes = [self.plan(f"home-{n}", address) for n, address in enumerate(addresses, 1)]
+        self._dead_url = cluster.url(unused)
+        self.homes = [Home.beside(cluster, f"home-{n}", at) for n, at in enumerate(addresses, 1)]
         self.owner, self.group = self.homes[0], ""
         self.is_private = is_private
         self.addresses: list[str] = []
@@ -124,10 +134,6 @@ class Homes:
         """The highest number that any of them has shown."""
         self._old_rejections: set[str] = set()
         """The edits that were rejected before the new epoch."""
-
-    def plan(self, name: str, peer_listen: str | None) -> Home:
-        process = Process(name, [], self.cluster.folder / f"{name}.log")
-        return Home(self.cluster.hearth, self.cluster.folder / name, process, peer_listen)
 
     async def start(self, online: bool) -> None:
         await asyncio.gather(*(self.restart(home, online) for home in self.homes))

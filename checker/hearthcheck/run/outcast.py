@@ -12,7 +12,7 @@ from time import monotonic
 from ..check import Promise
 from . import disks
 from .cluster import RECOVERY_S, Stuck, until
-from .homes import Homes
+from .homes import Home, Homes
 
 OUT_S = 8.0
 
@@ -22,7 +22,7 @@ log = logging.getLogger(__name__)
 class Outcast:
     def __init__(self, homes: Homes) -> None:
         self.homes, self.random = homes, homes.random
-        self.home = homes.plan("outcast", peer_listen=None)
+        self.home = Home.beside(homes.cluster, "outcast")
 
     @asynccontextmanager
     async def coming_and_going(self) -> AsyncIterator[None]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import ssl
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
@@ -53,19 +54,25 @@ class Plan:
     shards: int = 4
     disaster: str | None = None
     """Ends the first epoch, and is followed by a short second one."""
+    tls: bool = False
 
 
-def http_session() -> aiohttp.ClientSession:
+def http_session(trust: ssl.SSLContext | None = None) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0, force_close=True),
+        connector=aiohttp.TCPConnector(limit=0, force_close=True, ssl=trust or True),
         timeout=aiohttp.ClientTimeout(total=5),
     )
 
 
 async def run_own(plan: Plan, hearth: Path, folder: Path) -> list[History]:
     """Starts a cluster in `folder`, and strikes it under load. Gives each epoch's history."""
-    async with http_session() as session:
-        run = OwnRun(plan, World(session), hearth, folder)
+    trust = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    async with http_session(trust) as session:
+        short_log = ["--log-mib=1", "--lagging-log-mib=1"] if plan.seed % 2 else []
+        cluster = Cluster(World(session), hearth, folder, short_log)
+        if plan.tls:
+            trust.load_verify_locations(cluster.use_tls())
+        run = OwnRun(plan, cluster)
         try:
             await run.run()
         except* Stuck as stuck:
@@ -79,12 +86,11 @@ async def run_own(plan: Plan, hearth: Path, folder: Path) -> list[History]:
 
 
 class OwnRun:
-    def __init__(self, plan: Plan, world: World, hearth: Path, folder: Path) -> None:
+    def __init__(self, plan: Plan, cluster: Cluster) -> None:
+        self.cluster, world = cluster, cluster.world
         self.plan, self.world, self.histories = plan, world, [world.history]
         random = Random(plan.seed)
         self.founder = Device.root(random.randbytes(32))
-        short_log = ["--log-mib=1", "--lagging-log-mib=1"] if plan.seed % 2 else []
-        self.cluster = Cluster(world, hearth, folder, short_log)
         self.faults = Faults(self.cluster, Random(random.random()), plan.lengths)
         self.load = Load(world, random, self.founder, plan.rate)
         self.faults.by_name["crowd"] = partial(self.load.readers.crowd, max(plan.lengths))

@@ -113,6 +113,10 @@ class Writers:
         line: Callable[[], Awaitable[Connection]] | None = None,
     ) -> None:
         await asyncio.sleep(away_s)
+        if guard := drafts[0].false_guard:
+            run = submission(drafts) | {"conditions": {"guards": [{"edit": 0, "id": guard}]}}
+            with suppress(*LOST):
+                await (await self.line()).submit([draft.edit.id for draft in drafts], run)
         while drafts:
             run = submission(drafts) | {"backlog": away_s > 0}
             run["owes"] = bool(run["bodies"]) and self.random.random() < 0.7
