@@ -83,7 +83,8 @@ so it never asked for more, and took the stolen token for good. A token now has 
 `remove --no-wait` had also skipped the replacement without a word. Both are tested in `removing.rs`.
 
 **A wrong guess about trials.** A restore was real unasked if all its addresses were the old cluster's, "since that cannot then be running". It can: a rehearsal on the machine of one node of three was taken for real,
-and a member who visited it stopped their group on the other two. It must now take the places of most serving nodes. Always asking would be simpler and would also cover a cloned private network, but it breaks every script that restores in place.
+and a member who visited it stopped their group on the other two. It must now take the places of most serving nodes. That still took a rehearsal in a cloned private network for real, so it holds only on loopback.
+Always asking would delete about 100 lines, but it breaks every test that restores in place on one machine.
 Personal servers of all three releases were taken to a `--trial` and back, and none stopped anything on the real host.
 
 ## Two cases that stay

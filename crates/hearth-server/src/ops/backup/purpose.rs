@@ -3,8 +3,8 @@
 //! A real restore replaces the old host: members go over to it, and what it signs stops their groups
 //! there. A trial must do neither. Nothing that a client shows can tell the two apart unless the trial
 //! has a [key of its own kind](hearth_core::Warrant::TRIAL_SERIAL), so a restore never guesses. It is
-//! taken for real unasked only if it takes the places of most of the nodes that served, since the old cluster
-//! cannot then be running.
+//! taken for real unasked only if it is all on loopback, in the places of most of the nodes that served.
+//! The old cluster cannot then be running. Other addresses may be in a copy of a private network.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -17,13 +17,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
 
+/// Stands between a loopback address and its machine's name.
+const MACHINE: char = ' ';
+
 /// The operator's word, if they gave it.
 #[derive(Debug, Args)]
 pub(crate) struct Purpose {
     /// Says that this is a rehearsal. Members' servers refuse it, and it can never stop the real host.
     #[arg(long, conflicts_with = "real")]
     trial: bool,
-    /// Says that this replaces the old cluster. That needs no saying at the old cluster's addresses.
+    /// Says that this replaces the old cluster. That needs no saying at the old cluster's loopback addresses.
     #[arg(long)]
     real: bool,
 }
@@ -32,11 +35,11 @@ impl Purpose {
     /// Whether nodes at `new` are a trial. The backup is of nodes at `old`.
     pub(super) fn is_trial(&self, new: &Sites, old: &Sites) -> Result<bool> {
         let taken = new.0.intersection(&old.0).count();
+        let is_local = new.0.iter().all(|it| it.contains(MACHINE));
         match (self.trial, self.real) {
-            (false, false) if taken * 2 > old.0.len() => Ok(false),
+            (false, false) if is_local && taken * 2 > old.0.len() => Ok(false),
             (false, false) => bail!(
-                "the backup does not show that these are the addresses of most of the old cluster. If \
-                 this is a rehearsal, add --trial. If it is to replace the old cluster, add --real"
+                "if this is a rehearsal, add --trial. If it is to replace the old cluster, add --real"
             ),
             (is_trial, _) => Ok(is_trial),
         }
@@ -63,9 +66,31 @@ impl Sites {
     pub(super) fn of<'a>(nodes: impl IntoIterator<Item = &'a NodeInfo>) -> Self {
         let machine = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
         let site = |node: &NodeInfo| match node.address.parse::<SocketAddr>() {
-            Ok(address) if address.ip().is_loopback() => format!("{address} {}", machine.trim()),
+            Ok(address) if address.ip().is_loopback() => {
+                format!("{address}{MACHINE}{}", machine.trim())
+            }
             _ => node.address.clone(),
         };
         Self(nodes.into_iter().map(site).collect())
+    }
+}
+
+#[test]
+fn only_loopback_addresses_make_a_restore_real_unasked() {
+    let unsaid = Purpose {
+        trial: false,
+        real: false,
+    };
+    for (address, is_real) in [
+        ("127.0.0.1:7701", true),
+        ("10.0.0.1:7701", false),
+        ("one.example.org:7701", false),
+    ] {
+        let node = serde_json::json!({"address": address, "zone": ""});
+        let sites = Sites::of([&serde_json::from_value(node).unwrap()]);
+        assert_eq!(
+            unsaid.is_trial(&sites, &sites).ok(),
+            is_real.then_some(false)
+        );
     }
 }
