@@ -39,3 +39,20 @@ for those that joined later. Both ways need the cluster's certificates, so a str
 
 A personal server has one host, and nothing tells it which others its member uses: a second server can be made from the recovery phrase alone. So it cannot list the hosts that a
 revocation has missed. It names the one that it reached, says that all others were missed, and gives the steps, which a test follows on two clusters.
+
+## A whole host of each release, upgraded to 0.2.0
+
+The stored files in the tests are of one node, and no old program runs beside them. [`whole.py`](experiments/upgrades/whole.py) covers the rest, with debug builds of the three releases. It is not in CI, since each release takes minutes to build.
+
+Each release ran three nodes with compacted logs, a relay, a following backup where it had one, and three personal servers. A public and a private group had 1,009 entries each. Two paired devices had 81 queued edits.
+The script then followed the changelog's steps.
+
+| Check | c46a7bf | 56c5a26 | 981eb36 |
+|---|---|---|---|
+| With no author online, each node and the relay give the same numbers, roots, texts, reactions and file | Passed | Passed | Passed |
+| The release's personal servers join, found, post, read and retract, also through the relay | Passed | Passed | Passed |
+| Its TypeScript example runs | Passed | Passed | Passed |
+| The upgraded personal servers show all old posts, and their queues are saved once and in order | Passed | Passed | Passed |
+| The release's backup restores to the same roots, and no upgraded process had logged an error | Passed | Passed | Passed |
+
+It found no fault in the product.
