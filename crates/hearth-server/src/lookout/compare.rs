@@ -1,10 +1,15 @@
 //! Holding what a host once signed against the log that it has now.
 
+use std::sync::LazyLock;
+
 use hearth_core::log::seen::Statement;
+use hearth_core::proof::LogTree;
 use hearth_core::rules::Decided;
 use hearth_core::{Attestation, Frame, FrameHeader, Hash, Seq, Verdict};
 use hearth_replica::machine::{Entries, GroupReader};
 use hearth_store::Error;
+
+use super::milestones::Milestones;
 
 /// The most entries that are read for one statement. Past that, only its number is compared.
 const MAX_ENTRIES: Seq = 1 << 16;
@@ -41,14 +46,17 @@ fn has_frame(group: &GroupReader, header: &FrameHeader) -> Result<bool, Error> {
 
 /// The root at `seq` follows from the subtrees that the head shares with it, and the entries since.
 pub(crate) fn has_root(group: &GroupReader, seq: Seq, root: Hash) -> Result<bool, Error> {
-    let mut tree = group.view(&[], &[])?.log.shared_with(seq);
-    let Some(parts) = read(group, tree.seq(), seq)? else {
+    static MILESTONES: LazyLock<Milestones> = LazyLock::new(Milestones::new);
+    let head = group.view(&[], &[])?.log;
+    if seq - head.clone().shared_with(seq).seq() > MAX_ENTRIES {
         return Ok(true);
-    };
-    for (_, bytes) in parts.iter().flat_map(Entries::iter) {
-        tree.push(bytes);
     }
-    Ok(tree.root() == root)
+    let leaves = |after| {
+        let parts = read(group, after, seq)?.unwrap_or_default();
+        let entries = parts.iter().flat_map(Entries::iter);
+        Ok(entries.map(|(_, bytes)| LogTree::leaf(bytes)).collect())
+    };
+    MILESTONES.has_root(&head, seq, root, leaves)
 }
 
 fn has_verdicts(group: &GroupReader, attestation: &Attestation) -> Result<bool, Error> {

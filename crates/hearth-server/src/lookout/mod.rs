@@ -12,6 +12,7 @@
 
 mod compare;
 mod doubts;
+mod milestones;
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
