@@ -71,7 +71,11 @@ fn a_following_backups_folder_is_taken_up_where_it_ended() {
         let verdicts = dev.verdicts(&expected.public, &[post.text("id").into()]);
         assert_eq!(verdicts.len(), 1);
 
-        // What the release wrote is kept as it was, as the way back.
+        // What the release wrote is kept as it was, as the way back, if the format has changed.
+        if dev.way_back() == way_back {
+            assert!(!fs::exists(way_back).unwrap());
+            continue;
+        }
         assert_eq!(fs::read(format!("{way_back}/index")).unwrap(), old_index);
         let mut restore = Cli::new(dev.dir()).command(&["cluster", "restore", "--real"]);
         restore
@@ -107,8 +111,10 @@ fn the_way_back_is_the_backup_as_it_was_when_the_nodes_were_upgraded() {
         dev.start_node();
         let _follower = Backup::of_nodes(&dev, "", &[NODE]);
         until_caught_up(&dev, NODE);
-        assert_eq!(fs::read(format!("{way_back}/index")).unwrap(), old_index);
-        assert!(fs::exists(format!("{way_back}.older-1/index")).unwrap());
+        let is_converted = dev.way_back() != way_back;
+        let is_kept = fs::read(format!("{way_back}/index")).unwrap() == old_index;
+        let is_moved = fs::exists(format!("{way_back}.older-1/index")).unwrap();
+        assert_eq!([is_kept, is_moved], [is_converted; 2]);
     }
 }
 
