@@ -6,7 +6,7 @@ set -euo pipefail
 cd "$(dirname "$0")"
 seconds=${1:?usage: run.sh SECONDS [TARGET...]}
 shift
-[ $# -gt 0 ] || set -- runs messages frames entries pages views packets wal snapshots bodies
+[ $# -gt 0 ] || set -- runs messages frames entries pages views parts submissions admitted summaries media packets wal snapshots bodies
 
 host=$(rustc --print host-tuple)
 coverage=(-Cllvm-args=-sanitizer-coverage-{level=4,inline-8bit-counters,pc-table,trace-compares})

@@ -50,8 +50,9 @@ pub const BODIES: Target = Target {
         for entry in &SAMPLE.ledger.entries {
             let label = Label::new(&entry.id.founded_group(), &entry.author, entry.seq);
             shelf.store(label, &entry.id, b"body");
+            shelf.note_evicted(label);
         }
-        shelf.settle().unwrap();
+        shelf.sync().unwrap();
         let shelf = BodyCache::new(damaged(&disk, input)).shelf(SHARD).unwrap();
         shelf.settle().unwrap();
         for post in posts() {

@@ -4,8 +4,11 @@
 #![no_main]
 
 mod disk;
+mod media;
 mod packets;
+mod returning;
 mod sample;
+mod views;
 mod wire;
 
 use std::sync::LazyLock;
@@ -26,7 +29,12 @@ static TARGET: LazyLock<Target> = LazyLock::new(|| {
         "frames" => wire::FRAMES,
         "entries" => wire::ENTRIES,
         "pages" => wire::PAGES,
-        "views" => wire::VIEWS,
+        "views" => views::WHOLE,
+        "parts" => views::PARTS,
+        "summaries" => views::SUMMARIES,
+        "submissions" => returning::SUBMISSIONS,
+        "admitted" => returning::ADMITTED,
+        "media" => media::MEDIA,
         "packets" => packets::PACKETS,
         "wal" => disk::WAL,
         "snapshots" => disk::SNAPSHOTS,

@@ -1,6 +1,6 @@
 //! What clients and servers send each other. The quick codecs must also agree with `serde`.
 
-use hearth_client::{Client, Config, Following, Output, Start, View};
+use hearth_client::{Client, Config, Following, Output, Start};
 use hearth_core::log::compact::{CompactFrame, Legend, Packed, ROWS, Told};
 use hearth_core::rules::{Terms, admit};
 use hearth_core::wire::call::GetPages;
@@ -32,20 +32,24 @@ pub const RUNS: Target = Target {
 };
 
 /// A client that is following the sample from its beginning, and has been sent `message`.
-fn client_after(message: &[u8]) -> Client {
+pub fn client_after(message: &[u8]) -> Client {
+    following(Following::default(), &[message])
+}
+
+pub fn following(how: Following, messages: &[&[u8]]) -> Client {
     let mut client = Client::new(1, Config::default());
     client.connect();
     client.follow(
         SAMPLE.group,
         Following {
             start: Start::Beginning,
-            ..Following::default()
+            ..how
         },
     );
     let Some(Output::Dial { socket, .. }) = client.poll_output(true) else {
         panic!("it dials")
     };
-    for message in [&hello().encode(), message] {
+    for message in [&[&hello().encode()[..]], messages].concat() {
         client.receive(socket, message);
         while client.poll_output(true).is_some() {}
     }
@@ -53,20 +57,23 @@ fn client_after(message: &[u8]) -> Client {
 }
 
 fn hello() -> ServerMessage {
+    let challenge = Blob::from([&[0; 8][..], &SAMPLE.host.public().0].concat());
+    let (session, urls) = (Some(Hash([1; 32])), vec![ANY_PROXY.into()]);
+    let (approach, keys) = (Approach { session, urls }, vec![PublicKey([2; 32])]);
     ServerMessage::Hello(Hello {
         v: 1,
         host: SAMPLE.host.public(),
-        challenge: vec![1].into(),
         credit: 9,
         epoch: Some(1),
         warrant: None,
         revoked: Vec::new(),
         node: None,
         pieces: false,
-        polls: false,
+        polls: true,
         rules: Some(hearth_core::rules::RULES_VERSION),
-        identity: None,
-        revocations: None,
+        identity: Some(Identity::of_node(&SAMPLE.host, approach, &challenge).into()),
+        revocations: Some(Signed::new(&RevokedRelays { keys }, &SAMPLE.host).into()),
+        challenge,
     })
 }
 
@@ -79,6 +86,11 @@ pub const MESSAGES: Target = Target {
             && let Ok(header) = frame.header.unverified()
         {
             frame.entries(&header, None).ok();
+        }
+        if let Ok(Some(ServerMessage::Hello(hello))) = ServerMessage::decode(input) {
+            hello.time_ms();
+            hello.identity.as_ref().map(|it| it.verify(&hello));
+            hello.revocations.map(|it| it.verify(hello.host));
         }
         client_after(input);
         serde_json::from_slice::<Submit>(input).ok();
@@ -114,7 +126,46 @@ pub const MESSAGES: Target = Target {
             outcome: Outcome::Answers(vec![Answer::Saved(1)]),
             proof: None,
         };
+        let (author, edit) = (SAMPLE.owner.author, SAMPLE.ledger.entries[5].id);
+        let terms = wire::Terms {
+            members: vec![author],
+            share: 2,
+            lot: Some(1),
+            pass: None,
+        };
+        let summaries = vec![Summarise {
+            group,
+            after: 1,
+            terms: Some(terms.into()),
+        }];
+        let (token, awake) = (1, Some(vec![group]));
+        let texts = vec![call::OwnText::of(edit, edit, 6)];
+        let paid = vec![call::PaidTexts {
+            group,
+            author,
+            edits: vec![edit],
+        }];
+        let carried = Carried {
+            guest: 1,
+            bytes: vec![1].into(),
+            more: true,
+        };
+        let devices = vec![(author, SAMPLE.owner.key.public())];
         vec![
+            serde_json::to_vec(&Call::KeepTexts(call::KeepTexts { group, texts })).unwrap(),
+            ClientMessage::Poll(Poll {
+                token,
+                summaries,
+                awake,
+            })
+            .encode(),
+            ClientMessage::Carried(carried).encode(),
+            ServerMessage::Paid(call::Paid {
+                epoch: 1,
+                texts: paid,
+            })
+            .encode(),
+            ServerMessage::Revoked(RevokedDevices { devices }).encode(),
             serde_json::to_vec(&submit).unwrap(),
             serde_json::to_vec(&call).unwrap(),
             ClientMessage::Submit(submit).encode(),
@@ -235,17 +286,4 @@ pub const PAGES: Target = Target {
         }
     },
     seeds: || SAMPLE.ledger.pages.values().map(Page::encode).collect(),
-};
-
-pub const VIEWS: Target = Target {
-    run: |input| {
-        if let Ok(view) = View::restore(input) {
-            view.posts(0, None, 50);
-            view.save();
-        }
-    },
-    seeds: || {
-        let client = client_after(&ServerMessage::Frame(SAMPLE.frame()).encode());
-        vec![client.view(SAMPLE.group).expect("it follows").save()]
-    },
 };
