@@ -66,6 +66,20 @@ fn a_leader_that_wakes_from_a_freeze_confirms_nothing_old() {
 }
 
 #[test]
+fn a_followers_read_is_confirmed_over_lines_that_are_all_slow() {
+    let mut cluster = cluster(3);
+    for (from, to) in [(A, B), (B, C), (C, A)] {
+        cluster.set_lag_ms(from, to, 600);
+        cluster.set_lag_ms(to, from, 600);
+    }
+    cluster.wait(30_000);
+    let index = write(&mut cluster, B);
+    for id in [A, B, C] {
+        assert!(matches!(read(&mut cluster, id), Outcome::At(at) if at >= index));
+    }
+}
+
+#[test]
 fn a_leader_without_a_majority_refuses_writes_until_one_returns() {
     let mut cluster = cluster(3);
     cluster.kill(B);

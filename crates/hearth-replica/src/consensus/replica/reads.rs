@@ -16,10 +16,13 @@ use crate::NodeId;
 use crate::consensus::host::Host;
 use crate::consensus::members::ReplicaId;
 use crate::consensus::packet::Body;
+use crate::consensus::trips::delay_ms;
 use crate::consensus::{Refusal, Task, Token};
 
 /// A read is refused after this long, which is enough to outlast a failover.
 const READ_MS: u64 = 2_000;
+/// And after this many slow round trips more: a follower's to the leader, the leader's own, and one that it waits for.
+const READ_TRIPS: u64 = 3;
 /// The most reads that wait on one shard.
 const MAX_READS: usize = 1 << 16;
 /// The most rounds that a leader has under way. Further requests share the next.
@@ -189,7 +192,9 @@ impl Replica {
         if self.raft.pending_read_count() > 0 {
             self.raft.ping();
         }
-        while let Some(batch) = self.reads.pop_if(|b| host.now_ms - b.since_ms >= READ_MS) {
+        let trip_ms = self.leader().and_then(|leader| host.trip_ms(leader));
+        let limit_ms = READ_MS + READ_TRIPS * delay_ms(trip_ms.unwrap_or(0));
+        while let Some(batch) = self.reads.pop_if(|b| host.now_ms - b.since_ms >= limit_ms) {
             let refusal = batch.index.map_or(Refusal::NoMajority, |_| Refusal::Busy);
             for token in batch.tokens {
                 host.refuse(token, refusal);
