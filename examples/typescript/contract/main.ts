@@ -187,7 +187,7 @@ const calls: [method: string, input: object, list: string][] = [
   ["getBodies", { group, refs: [version] }, "bodies"],
   ["getParts", { ...wanted, warm: true }, "parts"],
   ["getVerdicts", { group, ids: [idToText(post)], runs: [rejected.run], signed: true }, "receipts"],
-  ["listGroups", { query: "lexicons", cursor: 0, limit: 9 }, "groups"],
+  ["listGroups", { query: "lexicons", cursor: 0, limit: 9, own: false }, "groups"],
 ];
 for (const [method, input, list] of calls) {
   assert((await call(method, input))[list].length > 0, `${method} gave no ${list}`);
@@ -197,7 +197,7 @@ for (const list of [core.roles, core.invites, core.lists, core.hidden, core.door
   assert.equal(list.length, 1);
 }
 const authorization = `Bearer ${Buffer.from(encode(pass)).toString("base64url")}`;
-const own = await send("getOwnPosts", { group, cursor: 0 }, { authorization });
+const own = await send("getOwnPosts", { group, cursor: 0, versions: true }, { authorization });
 assert(own.posts.length > 0, "getOwnPosts gave no posts");
 await assertFails("getOwnPosts", { group }, "AuthRequired");
 const summary = await call("getSummary", {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 pub use super::attest::{Attestations, GetAttestations, Proof, Readers};
 pub use super::keep::{KeepTexts, Keeping, KeptTexts, OwnText, Paid, PaidTexts};
-pub use super::own::{GetOwnPosts, OwnPost, OwnPosts, PostList};
+pub use super::own::{GetOwnPosts, OwnPost, OwnPosts, OwnVersion, PostList};
 pub use super::poll::{GetSummary, SignedSummary, SummaryFor};
 use super::{PostView, Problem};
 use crate::page::{Core, Member};
@@ -496,7 +496,7 @@ pub struct Part {
     pub bytes: Option<Blob>,
 }
 
-/// Asks for the host's public groups.
+/// Asks for the host's public groups, or for the asker's own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListGroups {
     /// Only those with this in their name or description, in either case.
@@ -508,9 +508,12 @@ pub struct ListGroups {
     /// How many at most; 50 if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub limit: Option<u32>,
+    /// Whether to list instead the groups that know the member whose pass comes with the call.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub own: bool,
 }
 
-/// Public groups.
+/// Groups of a host.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Groups {
     /// Whether some group could not be read, or not confirmed to be current.
@@ -522,7 +525,7 @@ pub struct Groups {
     pub cursor: Option<u32>,
 }
 
-/// A public group.
+/// A group in a list. Of one that the asker may not read, all but the id is empty.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListedGroup {
     /// Its id.

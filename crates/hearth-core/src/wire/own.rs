@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Did, EditId, GroupId, Seq, Signable, Signed};
+use crate::{Cid, Did, EditId, GroupId, Seq, Signable, Signed};
 
 /// Asks for the posts of the member whose pass comes with the call.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,21 @@ pub struct GetOwnPosts {
     /// Rejected posts of theirs. Those that they have retracted are added to the end of the list.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rejected: Vec<EditId>,
+    /// Whether to name the current version of each post that is not retracted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub versions: bool,
+}
+
+impl GetOwnPosts {
+    /// Asks only for the ids of those after an entry.
+    pub fn after(group: GroupId, cursor: Seq) -> Self {
+        Self {
+            group,
+            cursor,
+            rejected: Vec::new(),
+            versions: false,
+        }
+    }
 }
 
 /// The author's posts in one stretch of the log.
@@ -38,6 +53,22 @@ pub struct OwnPost {
     pub id: EditId,
     /// Whether it is retracted by now.
     pub retracted: bool,
+    /// Its current version, if that was asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<OwnVersion>,
+}
+
+/// One version of a post.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnVersion {
+    /// The edit that made it.
+    pub edit: EditId,
+    /// That edit's number.
+    pub seq: Seq,
+    /// Its record's hash.
+    pub cid: Cid,
+    /// That record's length.
+    pub size: u32,
 }
 
 /// The host's statement of all that one author posted in a stretch of a log.

@@ -118,6 +118,7 @@ methods! {
     "list-records" ListRecords -> Records,
     "export" Export -> Archive,
     "import" Import -> Imported,
+    "fetch-records" FetchRecords -> FetchedRecords,
     "status" GetStatus -> ServerStatus,
     "list-groups" ListGroups -> Groups,
     "show-group" ShowGroup -> GroupInfo,

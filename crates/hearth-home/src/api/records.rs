@@ -1,6 +1,6 @@
 //! Listing, exporting and importing what a member wrote.
 
-use hearth_core::{Blob, Cid, Did, EditId, GroupId, Signature, Verdict};
+use hearth_core::{Blob, Cid, Did, EditId, GroupId, Seq, Signature, Verdict};
 use serde::{Deserialize, Serialize};
 
 use super::{EditState, KnownDevice};
@@ -79,6 +79,17 @@ pub enum Item {
         guards: Vec<EditId>,
         text: Option<String>,
     },
+    /// A version of a post that was fetched from the host, and whose edit is not here.
+    Record {
+        group: GroupId,
+        post: EditId,
+        edit: EditId,
+        seq: Seq,
+        body: Blob,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        parts: Vec<Blob>,
+        text: Option<String>,
+    },
     /// The last line, by which a file that was cut short is known.
     End {},
 }
@@ -97,4 +108,25 @@ pub struct Imported {
     pub edits: u64,
     /// Those of them that are pending, and will now be sent from here.
     pub pending: u64,
+}
+
+/// Takes up a group of the member's, and fetches from the host the records that this server lacks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchRecords {
+    /// The group's id.
+    pub group: GroupId,
+    /// The `next` of the last reply.
+    #[serde(default)]
+    pub after: Seq,
+}
+
+/// What was fetched of the member's posts in one stretch of a log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchedRecords {
+    /// The posts whose current text and files have come.
+    pub records: u64,
+    /// Those of which the host did not give the text, or some file.
+    pub missing: u64,
+    /// Where it goes on, unless this is the log's end.
+    pub next: Option<Seq>,
 }

@@ -99,6 +99,7 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
                 home.export(&me, it).await
             })
             .member(|home, me, it: Import| async move { home.import(&me, it).await })
+            .member(|home, me, it: FetchRecords| async move { home.fetch_records(&me, it).await })
             .member(|home, me, _: GetStatus| async move { home.status(&me).await })
             .member(|home, me, _: ListGroups| async move { home.list_groups(&me).await })
             .member(|home, me, it: ShowGroup| async move { home.show_group(&me, &it.group).await })

@@ -6,14 +6,16 @@
 use futures_util::future::join_all;
 use hearth_client::peer::{self, Genuine};
 use hearth_core::wire::call::Body;
-use hearth_core::{Action, Did, EditId, FORMAT_VERSION, GroupId, Invalid, PostUri};
+use hearth_core::{
+    Action, Cid, Content, Did, EditId, FORMAT_VERSION, GroupId, Invalid, PostUri, Record,
+};
 use rusqlite::Connection;
 
 use super::believing::{is_believed, is_suspect};
 use crate::Error;
 use crate::api::{
-    Archive, Export, Import, Imported, Item, KnownDevice, ListRecords, OwnRecord, PAGE_ITEMS,
-    Records,
+    Archive, EditState, Export, Import, Imported, Item, KnownDevice, ListRecords, OwnRecord,
+    PAGE_ITEMS, Records,
 };
 use crate::connection::{Link, Note};
 use crate::home::Home;
@@ -21,6 +23,7 @@ use crate::members::Member;
 use crate::peers::whole_item;
 use crate::store::edits::{self, DISOWNED, Fate, Stored};
 use crate::store::groups::{self, Membership};
+use crate::store::recovered::{self, Recovered};
 use crate::store::{attestations, closings, offers, returning};
 use crate::store::{guesses, members, records, retractions, settings};
 use crate::views::{CONFIRM_PATIENCE, text_of};
@@ -42,10 +45,20 @@ impl Home {
             Some(name) => Some(self.group_named(member, &name).await?),
             None => None,
         };
-        let all = self.db.read(move |db| with_records(db, &did)).await?;
+        let all = move |db: &_| Ok((recovered::all(db, &did)?, with_records(db, &did)?));
+        let (recovered, all) = self.db.read(all).await?;
+        let is_wanted = |group| only.is_none_or(|only| only == group);
+        let recovered = recovered.iter().filter(|it| is_wanted(it.group));
+        let recovered = recovered.filter_map(|it| {
+            Some(OwnRecord {
+                text: text_of(&it.record.bytes)?,
+                cid: Cid::of(&it.record.bytes),
+                edit: EditState::recovered(it),
+            })
+        });
         let wanted = all
             .into_iter()
-            .filter(|(stored, _)| only.is_none_or(|only| only == stored.group));
+            .filter(|(stored, _)| is_wanted(stored.group));
         let records = wanted.filter_map(|(stored, record)| {
             Some(OwnRecord {
                 text: text_of(&record?.bytes)?,
@@ -54,7 +67,7 @@ impl Home {
             })
         });
         Ok(Records {
-            records: records.collect(),
+            records: recovered.chain(records).collect(),
         })
     }
 
@@ -79,6 +92,25 @@ impl Home {
                 let item = whole_item(db, stored.unchainable_by(&device), false)?;
                 (place, bytes) = (at, bytes + item.bytes());
                 items.push(exported(item));
+            }
+            let recovered = recovered::all(db, &did)?.into_iter();
+            for it in recovered.filter(|it| place_of(it) > request.from.unwrap_or(0)) {
+                if bytes >= PAGE_BYTES && place_of(&it) > place {
+                    let next = Some(place);
+                    return Ok(Archive { items, next });
+                }
+                let parts = records::parts(db, it.group, &it.record)?;
+                place = place_of(&it);
+                bytes += it.record.bytes.len() + parts.iter().map(|it| it.len()).sum::<usize>();
+                items.push(Item::Record {
+                    group: it.group,
+                    post: it.record.uri.post,
+                    edit: it.edit,
+                    seq: it.seq,
+                    text: text_of(&it.record.bytes),
+                    body: it.record.bytes,
+                    parts,
+                });
             }
             items.push(Item::End {});
             Ok(Archive { items, next: None })
@@ -156,6 +188,12 @@ fn with_records(db: &Connection, did: &Did) -> Result<Vec<(Stored, Option<Body>)
         .collect()
 }
 
+/// A recovered record's place in an export: after every edit, by the time at which it was written.
+fn place_of(it: &Recovered) -> u64 {
+    const FIRST: u64 = 1 << 52;
+    FIRST + it.edit.created_us().min(FIRST - 1)
+}
+
 fn exported(item: peer::Item) -> Item {
     Item::Edit {
         text: item.body.as_ref().and_then(|body| text_of(body)),
@@ -181,6 +219,7 @@ pub(crate) struct Checked {
     pub(crate) memberships: Vec<Membership>,
     /// Each with whether its body is for a private group.
     pub(crate) edits: Vec<Prepared>,
+    pub(crate) recovered: Vec<Recovered>,
     pub(crate) attestations: Vec<Signed<Attestation>>,
     /// The posts that may be retracted, where only the host's word will do.
     pub(crate) doubted: Vec<(GroupId, PostUri)>,
@@ -228,6 +267,40 @@ impl Checked {
                         member,
                         standing: None,
                         since: 0,
+                    });
+                }
+                Item::Record {
+                    group,
+                    post,
+                    edit,
+                    seq,
+                    body,
+                    parts,
+                    ..
+                } => {
+                    let pinned = Record::parts_of(&body);
+                    Invalid::within(
+                        "a record's size in bytes",
+                        body.len(),
+                        hearth_core::limits::BODY_BYTES,
+                    )?;
+                    if !parts.iter().all(|it| pinned.contains(&Content::of(it))) {
+                        return Err(Invalid::Mismatch("a part of an attachment").into());
+                    }
+                    let record = Body {
+                        uri: PostUri {
+                            owner: member,
+                            post,
+                        },
+                        uncached: Record::forbids_caching(&body),
+                        bytes: body,
+                    };
+                    checked.recovered.push(Recovered {
+                        group,
+                        edit,
+                        seq,
+                        record,
+                        parts,
                     });
                 }
                 Item::Edit {
@@ -331,6 +404,11 @@ impl Checked {
             } else if !is_outdated && matches!(edit.stored.fate, Fate::Decided(_)) {
                 self.heard.push(edit.stored);
             }
+        }
+        for it in self.recovered.drain(..) {
+            recovered::put(db, &it)?;
+            // It may have been retracted since it was listed.
+            self.doubted.push((it.group, it.record.uri));
         }
         for (group, uri) in std::mem::take(&mut self.tombstones) {
             if records::is_retracted(db, group, &uri)? || is_believed(db, group, &uri)? {

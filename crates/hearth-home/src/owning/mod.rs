@@ -4,6 +4,7 @@
 mod archive;
 mod believing;
 mod devices;
+mod fetching;
 mod renewing;
 mod retract_all;
 mod revoking;

@@ -50,7 +50,7 @@ impl Home {
         }
         loop {
             let list = self
-                .own_posts(member, group, traces.reached, Vec::new())
+                .own_posts(member, GetOwnPosts::after(group, traces.reached))
                 .await?;
             for post in list.posts {
                 traces.posts.insert(post.id);
@@ -63,20 +63,14 @@ impl Home {
         }
     }
 
-    /// The host's signed list of a member's posts in one stretch of a log, which begins after entry
-    /// `cursor`. `NotFound` means that the group does not know the member or this device.
+    /// The host's signed list of a member's posts in one stretch of a log.
+    /// `NotFound` means that the group does not know the member or this device.
     pub(crate) async fn own_posts(
         &self,
         member: &Member,
-        group: GroupId,
-        cursor: Seq,
-        rejected: Vec<EditId>,
+        request: GetOwnPosts,
     ) -> Result<PostList, Problem> {
-        let request = GetOwnPosts {
-            group,
-            cursor,
-            rejected,
-        };
+        let GetOwnPosts { group, cursor, .. } = request;
         let found = self
             .call_within(LOG_PATIENCE, &member.device, request)
             .await?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use hearth_client::home::{SWEEP_PAUSE, SWEEPS_AT_ONCE, Sweep, next_sweep_pause};
 use hearth_core::wire::ProblemCode;
-use hearth_core::wire::call::PostList;
+use hearth_core::wire::call::{GetOwnPosts, PostList};
 use hearth_core::{Did, EditId, GroupId, PostUri, Seq, limits};
 use tokio::time::Instant;
 
@@ -93,7 +93,11 @@ impl Home {
         rejected: Vec<EditId>,
     ) -> Result<Option<PostList>, Error> {
         let member = self.member(Some(owner.as_str())).await?;
-        let list = match self.own_posts(&member, group, from, rejected).await {
+        let request = GetOwnPosts {
+            rejected,
+            ..GetOwnPosts::after(group, from)
+        };
+        let list = match self.own_posts(&member, request).await {
             Ok(list) => list,
             Err(problem) if problem.error == ProblemCode::NotFound => return Ok(None),
             Err(problem) => return Err(Error::Unavailable(problem.message)),

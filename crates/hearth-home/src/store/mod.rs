@@ -27,6 +27,7 @@ pub(crate) mod prepared;
 pub(crate) mod pushes;
 pub(crate) mod read_marks;
 pub(crate) mod records;
+pub(crate) mod recovered;
 pub(crate) mod removals;
 pub(crate) mod resends;
 pub(crate) mod retractions;

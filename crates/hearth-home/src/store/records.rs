@@ -42,7 +42,8 @@ pub(crate) fn put(db: &Connection, group: GroupId, body: &Body) -> Result<(), Er
     let (post, owner, group) = key(group, &uri);
     let (slot, size) = (slots::fill(db, &body.bytes)?, body.bytes.len());
     let row = (post, owner, group, cid.0.0, slot, size, body.uncached);
-    execute(db, "INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?)", row).map(drop)
+    let sql = "INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?, NULL, NULL)";
+    execute(db, sql, row).map(drop)
 }
 
 /// One version of one post. It may have been written for a sending whose [twin](resends::twins) that is.
@@ -131,6 +132,13 @@ pub(crate) fn parts(db: &Connection, group: GroupId, record: &Body) -> Result<Ve
     let part = |cid| Ok(get(db, group, &BodyRef { uri, cid })?.map(|part| part.bytes));
     let found = pinned.iter().filter_map(|it| part(it.cid).transpose());
     found.collect()
+}
+
+/// Whether a version is here with all its attachments.
+pub(crate) fn is_whole(db: &Connection, group: GroupId, at: &BodyRef) -> Result<bool, Error> {
+    get(db, group, at)?.map_or(Ok(false), |record| {
+        Ok(parts(db, group, &record)?.len() == Record::parts_of(&record.bytes).len())
+    })
 }
 
 /// Erases a post that the host has said is retracted, for good.

@@ -3,7 +3,7 @@
 use hearth_core::{Did, EditId, GroupId};
 use rusqlite::Connection;
 
-use super::edits;
+use super::{edits, recovered};
 use crate::Error;
 
 /// Run at every start. The count is never on disk.
@@ -24,7 +24,8 @@ pub(crate) fn version(db: &Connection) -> Result<u64, Error> {
     Ok(statement.query_row([], |row| row.get(0))?)
 }
 
-/// A member's newest edits whose records `fit`, newest first, after skipping some.
+/// A member's newest edits whose records `fit`, newest first, after skipping some. Those of
+/// [recovered] records come last.
 pub(crate) fn with_records(
     db: &Connection,
     author: &Did,
@@ -56,6 +57,15 @@ pub(crate) fn with_records(
                 false => {}
             }
         }
+    }
+    if found.len() < limit {
+        let all = recovered::all(db, author)?.into_iter().rev();
+        let fitting =
+            all.filter(|it| group.is_none_or(|only| only == it.group) && fit(&it.record.bytes));
+        let page = fitting
+            .skip((skip - skipped) as usize)
+            .take(limit - found.len());
+        found.extend(page.map(|it| it.edit));
     }
     Ok(found)
 }

@@ -16,7 +16,7 @@ use crate::following::{Download, Parts};
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
-use crate::store::records;
+use crate::store::{records, recovered};
 
 /// Parts that are asked for at once. Their owner goes on sending those that miss a reply.
 const BATCH: RangeInclusive<usize> = 1..=8;
@@ -158,13 +158,16 @@ impl Home {
             let is_meant = |it: &Stored| {
                 it.author == did && it.uri() == Some(uri) && (may_be_saved || it.seq().is_none())
             };
-            let Some(post) = edits::get(db, uri.post)?.filter(is_meant) else {
-                return Ok(None);
+            let (group, record) = match edits::get(db, uri.post)?.filter(is_meant) {
+                Some(post) => (post.group, post.record(db)?.ok_or_else(retracted)?),
+                None => match recovered::of_post(db, &uri)? {
+                    Some(it) if may_be_saved && uri.owner == did => (it.group, it.record),
+                    _ => return Ok(None),
+                },
             };
-            let record = post.record(db)?.ok_or_else(retracted)?;
             let attachment = nth(Record::read(&record.bytes), file)?;
             let part =
-                |&cid| records::get(db, post.group, &BodyRef { uri, cid })?.ok_or_else(unavailable);
+                |&cid| records::get(db, group, &BodyRef { uri, cid })?.ok_or_else(unavailable);
             let parts = attachment.parts.iter().map(|cid| Ok(part(cid)?.bytes));
             let bytes = attachment.join(&parts.collect::<Result<Vec<_>, Error>>()?)?;
             Ok(Some(whole(attachment, bytes.into())))

@@ -19,6 +19,7 @@ use crate::Error;
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
+use crate::store::recovered;
 
 /// How long an edit waits for the host to say which group its post is in.
 const CHECK_PATIENCE: Duration = Duration::from_secs(1);
@@ -194,6 +195,9 @@ impl Home {
             };
             if let Some(made) = own.iter().find(proves) {
                 return Ok(Some(made.group));
+            }
+            if let Some(found) = self.db.read(move |db| recovered::of_post(db, &uri)).await? {
+                return Ok(Some(found.group));
             }
         }
         let holds = |&group: &GroupId| {

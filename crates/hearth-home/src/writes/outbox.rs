@@ -13,6 +13,7 @@ use crate::connection::Link;
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
+use crate::store::recovered::Recovered;
 use crate::store::web;
 use crate::views::intents::{about, action_name, intent};
 
@@ -201,6 +202,25 @@ impl EditState {
             Fate::Pending => state.status = Status::Pending,
         }
         state
+    }
+
+    /// That of the edit which made a record that was fetched from the host.
+    pub(crate) fn recovered(it: &Recovered) -> Self {
+        let is_first = it.edit == it.record.uri.post;
+        Self {
+            id: it.edit,
+            group: it.group,
+            action: if is_first { "post" } else { "revise" }.into(),
+            summary: None,
+            uri: Some(it.record.uri),
+            status: Status::Saved,
+            seq: Some(it.seq),
+            reason: None,
+            cause: None,
+            why: None,
+            message: None,
+            resent: None,
+        }
     }
 }
 

@@ -42,7 +42,7 @@ pub(crate) fn check_call(
     }
 }
 
-/// Whether a call only offers the host its asker's own bodies.
+/// Whether a call is only about its asker's own bodies.
 pub(crate) fn is_own(call: &Call, asker: &Asker) -> bool {
     let Asker::Member(pass) = asker else {
         return false;
@@ -50,7 +50,7 @@ pub(crate) fn is_own(call: &Call, asker: &Asker) -> bool {
     let is_theirs = |body: &BodyRef| body.uri.owner == pass.author;
     match call {
         Call::GetBodies(get) => !get.refs.is_empty() && get.refs.iter().all(is_theirs),
-        Call::GetParts(get) => get.warm && is_theirs(&get.post),
+        Call::GetParts(get) => is_theirs(&get.post),
         _ => false,
     }
 }

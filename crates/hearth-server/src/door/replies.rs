@@ -189,7 +189,7 @@ impl Search<'_> {
 }
 
 impl Cleared<Reply> {
-    /// A list of groups, each of which has answered a stranger's call.
+    /// A list of groups, each of which has answered a call of its asker's.
     pub(crate) fn listing(groups: Groups) -> Self {
         Self(Reply::ListGroups(groups.into()))
     }

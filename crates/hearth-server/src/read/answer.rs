@@ -9,13 +9,13 @@ use hearth_core::proof::sign_view;
 use hearth_core::rules::Barred;
 use hearth_core::wire::call::{
     Bodies, EditVerdict, GetLog, GetMembers, GetOwnPosts, GetPages, GetPosts, GetSummary,
-    GetVerdicts, GetView, Group, KeptTexts, Log, MemberView, Members, OwnPost, OwnPosts, Pages,
-    Parts, PostList, Posts, SignedSummary, SummaryFor, Verdicts,
+    GetVerdicts, GetView, Group, KeptTexts, Log, MemberView, Members, OwnPost, OwnPosts,
+    OwnVersion, Pages, Parts, PostList, Posts, SignedSummary, SummaryFor, Verdicts,
 };
 use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply};
 use hearth_core::{
-    Blob, ChannelNo, Did, EditId, FORMAT_VERSION, Frame, GroupId, Invalid, Page, PageKey, PostAt,
-    PublicKey, Run, Seq, Signed, SigningKey, limits,
+    Blob, ChannelNo, Content, Did, EditId, FORMAT_VERSION, Frame, GroupId, Invalid, Page, PageKey,
+    PostAt, PublicKey, Run, Seq, Signed, SigningKey, limits,
 };
 use hearth_replica::machine::GroupReader;
 
@@ -330,19 +330,41 @@ impl Answerer<'_> {
             last = found[limits::CALL_ITEMS - 1].0;
         }
         let mut keys: Vec<_> = found.iter().map(|&(.., at)| PageKey::marks(at)).collect();
+        if get.versions {
+            keys.extend(found.iter().map(|&(.., at)| PageKey::timeline(at)));
+        }
         keys.sort_unstable_by_key(|key| key.path());
         keys.dedup();
         let moment = self.moment(keys)?;
         let posts = found.into_iter().map(|(_, id, at)| {
             let mark = moment.page(PageKey::marks(at)).and_then(|it| it.mark(at));
             let retracted = mark.is_some_and(|mark| mark.retracted.is_some());
-            OwnPost { id, retracted }
+            let standing = moment.post(at).filter(|_| !retracted);
+            let version = standing.map(|(wrapper, mark)| {
+                let (edit, Content { cid, size }) = wrapper.current(mark);
+                let seq = Version::current(wrapper, mark).seq;
+                OwnVersion {
+                    edit,
+                    seq,
+                    cid,
+                    size,
+                }
+            });
+            OwnPost {
+                id,
+                retracted,
+                version,
+            }
         });
         let mut posts = Vec::from_iter(posts);
         for &id in &get.rejected {
             let retracted = self.group.is_barred(&author, Barred::Post(id));
             let retracted = retracted.map_err(unreadable)?;
-            posts.extend(retracted.then_some(OwnPost { id, retracted }));
+            posts.extend(retracted.then_some(OwnPost {
+                id,
+                retracted,
+                version: None,
+            }));
         }
         let list = PostList {
             v: FORMAT_VERSION,

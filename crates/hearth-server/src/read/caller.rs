@@ -207,7 +207,7 @@ impl Caller {
         };
         let asked = Asked::now();
         let Some(group) = call.group() else {
-            return self.reads.source.call(call, &Asker::Anyone, line).await;
+            return Box::pin(self.list_groups(call, pass, line)).await;
         };
         let asker = self.identify(pass)?;
         if let (Call::GetOwnPosts(_) | Call::KeepTexts(_), Asker::Anyone) = (&call, &asker) {
@@ -258,6 +258,32 @@ impl Caller {
             _ => {}
         }
         Ok(reply)
+    }
+
+    /// Only a member is told which groups are theirs, and not by a device that they have revoked.
+    async fn list_groups(
+        &self,
+        call: Call,
+        pass: Option<Pass>,
+        line: Line<'_>,
+    ) -> Result<Cleared<Reply>, Problem> {
+        if !matches!(&call, Call::ListGroups(list) if list.own) {
+            return self.reads.source.call(call, &Asker::Anyone, line).await;
+        }
+        let asker = self.identify(pass)?;
+        let Asker::Member(pass) = &asker else {
+            return Err(ProblemCode::AuthRequired.because("send the member's pass with this call"));
+        };
+        let reply = self.reads.source.call(call, &asker, line).await?;
+        // Last, since a server that was away may hear of a revocation only now.
+        self.check_credentials()?;
+        match self.is_revoked(pass) {
+            true => {
+                Err(ProblemCode::Forbidden
+                    .because("this device's key is revoked; use another device"))
+            }
+            false => Ok(reply),
+        }
     }
 
     /// Reads the log for a reader whom a relay or another node has let in.

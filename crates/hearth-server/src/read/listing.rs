@@ -1,4 +1,4 @@
-//! Finding a host's public groups.
+//! Finding a host's public groups, or a member's own.
 //!
 //! No list of them is kept. Each group is asked, as anyone could ask it, so one that has just turned
 //! private is not named. A call looks at a bounded number. Its cursor is a place among the first four
@@ -9,9 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use hearth_core::wire::call::{GetGroup, Group, Groups, ListGroups, ListedGroup, Method};
+use hearth_core::wire::call::{
+    GetGroup, GetOwnPosts, Group, Groups, ListGroups, ListedGroup, Method,
+};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{GroupId, text};
+use hearth_core::{GroupId, Seq, text};
 
 use super::Replicas;
 use super::limits::DEFAULT_ROWS;
@@ -25,9 +27,10 @@ const AT_ONCE: usize = 16;
 /// How long it goes on, so that shards without a majority cannot hold it up.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-pub(super) async fn public_groups(
+pub(super) async fn groups(
     replicas: &Arc<Replicas>,
     list: &ListGroups,
+    asker: &Asker,
     line: Line<'_>,
 ) -> Groups {
     let (from, limit) = (list.cursor.unwrap_or(0), list.limit.unwrap_or(DEFAULT_ROWS));
@@ -42,8 +45,12 @@ pub(super) async fn public_groups(
     };
 
     let look = |(id, is_suspended): (GroupId, bool)| async move {
-        let id = (!is_suspended).then_some(id)?;
-        Some((id, read(replicas, id, line).await))
+        let id = (list.own || !is_suspended).then_some(id)?;
+        let found = match list.own {
+            true => read_own(replicas, id, asker, line).await,
+            false => ask(replicas, GetGroup { group: id }, &Asker::Anyone, line).await,
+        };
+        Some((id, found))
     };
     let replies = stream::iter(ids).take(EXAMINED).map(look).buffered(AT_ONCE);
     let mut replies = pin!(replies.take_until(tokio::time::sleep(PATIENCE)));
@@ -71,7 +78,7 @@ pub(super) async fn public_groups(
                     });
                 }
             }
-            Some((_, Err(problem))) => found.stale |= problem.error == ProblemCode::Unavailable,
+            Some((_, Err(problem))) => found.stale |= !is_refusal(&problem),
             None => {}
         }
     }
@@ -87,10 +94,37 @@ fn place(id: &GroupId) -> u32 {
     u32::from_be_bytes(*id.0.first_chunk().expect("4 of 20 bytes"))
 }
 
-async fn read(replicas: &Arc<Replicas>, group: GroupId, line: Line<'_>) -> Result<Group, Problem> {
-    let (place, call) = (
-        replicas.locate(group).await?,
-        GetGroup { group }.into_call(),
-    );
-    GetGroup::output(place.ask(call, &Asker::Anyone, line).await?.into_inner())
+fn is_refusal(problem: &Problem) -> bool {
+    use ProblemCode::{AuthRequired, Forbidden, NotFound};
+    matches!(problem.error, AuthRequired | Forbidden | NotFound)
+}
+
+/// A group that would list `asker` their posts. Its core is empty if they may no longer read it.
+async fn read_own(
+    replicas: &Arc<Replicas>,
+    group: GroupId,
+    asker: &Asker,
+    line: Line<'_>,
+) -> Result<Group, Problem> {
+    let no_posts = GetOwnPosts::after(group, Seq::MAX);
+    ask(replicas, no_posts, asker, line).await?;
+    match ask(replicas, GetGroup { group }, asker, line).await {
+        Err(problem) if is_refusal(&problem) => Ok(Group {
+            seq: 0,
+            stale: false,
+            core: Default::default(),
+        }),
+        read => read,
+    }
+}
+
+async fn ask<M: Method>(
+    replicas: &Arc<Replicas>,
+    input: M,
+    asker: &Asker,
+    line: Line<'_>,
+) -> Result<M::Output, Problem> {
+    let call = input.into_call();
+    let place = replicas.locate(call.group().expect("it names one")).await?;
+    M::output(place.ask(call, asker, line).await?.into_inner())
 }

@@ -132,7 +132,7 @@ impl Source {
     ) -> Result<Cleared<Reply>, Problem> {
         let group = match (self, &call) {
             (Self::Node(replicas), Call::ListGroups(list)) => {
-                let groups = Box::pin(super::listing::public_groups(replicas, list, line)).await;
+                let groups = Box::pin(super::listing::groups(replicas, list, asker, line)).await;
                 return Ok(Cleared::listing(groups));
             }
             (Self::Relay(routes, _), Call::ListGroups(_)) => {

@@ -1,6 +1,6 @@
 //! An author's list of their own posts.
 
-use hearth_core::wire::call::{GetAttestations, GetOwnPosts, OwnPost};
+use hearth_core::wire::call::{GetAttestations, GetOwnPosts, ListGroups, OwnPost};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{Action, GroupId, Seq};
 
@@ -19,14 +19,7 @@ impl Client {
         let (mut posts, mut ends, mut next) = (Vec::new(), Vec::new(), Some(0));
         while let Some(cursor) = next {
             let found = self
-                .call(
-                    GetOwnPosts {
-                        group,
-                        cursor,
-                        rejected: Vec::new(),
-                    },
-                    Some(by),
-                )
+                .call(GetOwnPosts::after(group, cursor), Some(by))
                 .await?;
             let list = found.signed.verify(self.hello.host).unwrap();
             assert_eq!((list.author, &list.posts), (by.device.author, &found.posts));
@@ -55,18 +48,15 @@ async fn a_banned_author_learns_of_their_own_posts_and_a_stranger_of_no_group() 
 
     for address in paths.addresses {
         let mut client = connect(address).await;
-        let own = [(first, true), (second, false)].map(|(id, retracted)| OwnPost { id, retracted });
+        let own = [(first, true), (second, false)].map(|(id, retracted)| OwnPost {
+            id,
+            retracted,
+            version: None,
+        });
         let found = client.own_posts(group.id, &kept).await;
         assert_eq!(found, Ok((own.into(), vec![ban])));
         let (group, cursor) = (group.id, Seq::MAX);
-        let beyond = client.call(
-            GetOwnPosts {
-                group,
-                cursor,
-                rejected: Vec::new(),
-            },
-            Some(&kept),
-        );
+        let beyond = client.call(GetOwnPosts::after(group, cursor), Some(&kept));
         assert_eq!(beyond.await.unwrap().signed.unverified().unwrap().last, ban);
 
         let missing = client.own_posts(GroupId([7; 20]), &kept).await;
@@ -110,5 +100,39 @@ async fn someone_who_was_unbanned_is_not_told_that_there_were_no_closings() {
         let readers = client.call(get, Some(&gone)).await.unwrap().readers;
         let newest = readers.map(|it| it.closings.last().map(|it| it.seq));
         assert_eq!(newest, on.then_some(Some(seq)));
+    }
+}
+
+#[tokio::test]
+async fn only_a_member_is_told_their_groups_and_no_name_of_one_that_they_have_left() {
+    let (mut paths, [kept, lost]) = (Paths::private().await, two_devices());
+    let (group, writer) = (paths.group, &mut paths.writer);
+    let public = writer.found(&kept).await;
+    writer.found(&paths.owner).await;
+    let key = lost.device.key.public();
+    (writer.act(&kept, public, Action::RevokeKey { key, sig: None })).await;
+    for action in [Action::Join { invitation: None }, Action::Leave {}] {
+        writer.act(&kept, group, action).await;
+    }
+    let mut expected = vec![(group.id, false), (public.id, true)];
+    expected.sort();
+
+    for address in paths.addresses {
+        let mut client = connect(address).await;
+        let mut list = async |by: Option<&Member>| {
+            let own = ListGroups {
+                own: true,
+                ..ListGroups::default()
+            };
+            let found = client.call(own, by).await.map_err(|it| it.error)?.groups;
+            Ok(Vec::from_iter(found.iter().map(|it| {
+                (it.group, !it.name.is_empty() || it.members > 0)
+            })))
+        };
+        let stranger = Member::new();
+        assert_eq!(list(Some(&kept)).await, Ok(expected.clone()));
+        assert_eq!(list(Some(&stranger)).await, Ok(Vec::new()));
+        assert_eq!(list(Some(&lost)).await, Err(ProblemCode::Forbidden));
+        assert_eq!(list(None).await, Err(ProblemCode::AuthRequired));
     }
 }

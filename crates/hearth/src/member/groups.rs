@@ -154,6 +154,7 @@ impl Group {
                     query,
                     cursor,
                     limit,
+                    own: false,
                 });
                 let found = session.home.call(&asked)?;
                 let call::Groups {

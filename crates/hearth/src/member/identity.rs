@@ -14,7 +14,7 @@ use hearth_home::api::{
 };
 use serde::Serialize;
 
-use super::Session;
+use super::{Session, recovery};
 use crate::output;
 
 #[derive(Subcommand)]
@@ -36,10 +36,13 @@ pub(crate) enum Command {
 pub(crate) enum Account {
     /// Add a new member. Act as them with --as NAME
     Add { name: String },
-    /// Bring an existing member here, from the recovery phrase on standard input
+    /// Bring an existing member here, from the recovery phrase on standard input, with their groups and posts
     Recover {
         #[arg(default_value = "me")]
         name: String,
+        /// Fetch no group or post, as on a machine that should not hold them
+        #[arg(long)]
+        no_fetch: bool,
     },
     /// List the members here
     List,
@@ -97,7 +100,23 @@ impl Command {
         match self {
             Self::Whoami => session.show(&home.call(&WhoAmI {})?, show_did),
             Self::Account(Account::Add { name }) => add(name, Origin::New),
-            Self::Account(Account::Recover { name }) => add(name, Origin::Phrase(read_phrase()?)),
+            Self::Account(Account::Recover { name, no_fetch }) => {
+                let origin = Origin::Phrase(read_phrase()?);
+                let member = home.call(&AddMember { name, origin })?;
+                let added = session.show_done(&member, show_did);
+                if no_fetch {
+                    return Ok(added);
+                }
+                let home = home.clone().acting_as(Some(member.did.to_string()));
+                match recovery::fetch(&Session { home, ..*session }) {
+                    Ok(_) if session.json => {}
+                    Ok(fetched) => output::note(fetched.to_string()),
+                    Err(error) => output::note(format!(
+                        "warning: your groups and posts are not all here ({error}); to go on, run `hearth fetch-records`"
+                    )),
+                }
+                Ok(added)
+            }
             Self::Account(Account::List) => session.show(&home.call(&ListResidents {})?, |all| {
                 let mut members = all.members.iter();
                 members
@@ -205,7 +224,7 @@ fn unreached(status: &ServerStatus, key: &str) -> String {
         "A revocation from here reaches {reach}. On every other host the device can still act as you. \
          For each one that you use, run `hearth --home FOLDER device revoke {key}` on your personal \
          server for that host. If you have none, start one with `hearth --home FOLDER home --server \
-         ADDRESS`, and before revoking run `account recover` there, and `read` each of your groups by its id."
+         ADDRESS`, and before revoking run `account recover` there."
     )
 }
 

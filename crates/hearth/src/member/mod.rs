@@ -11,6 +11,7 @@ mod ownership;
 mod peers;
 mod posts;
 mod reading;
+mod recovery;
 mod roles;
 mod sign_ups;
 mod tokens;

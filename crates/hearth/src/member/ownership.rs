@@ -13,7 +13,7 @@ use hearth_home::api::{
     Retracting,
 };
 
-use super::{Session, outbox};
+use super::{Session, outbox, recovery};
 use crate::new_file::new_file;
 use crate::output;
 
@@ -32,6 +32,8 @@ pub(crate) enum Command {
     ExportRecords { file: PathBuf },
     /// Add an export of yours to this personal server
     ImportRecords { file: PathBuf },
+    /// Find your groups on the host, and fetch the posts of yours that this server lacks
+    FetchRecords,
     /// Retract all your posts in a group, or everywhere, for good
     RetractAll {
         /// The group's id or name
@@ -75,6 +77,10 @@ impl Command {
                         output::line(format!("added {edits} edits, {pending} of them pending"))
                     }),
                 )
+            }
+            Self::FetchRecords => {
+                let fetched = recovery::fetch(session)?;
+                Ok(session.show_done(&fetched, |it| output::line(it.to_string())))
             }
             Self::RetractAll { group, .. } => {
                 let Retracting {

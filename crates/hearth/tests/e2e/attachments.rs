@@ -153,7 +153,7 @@ fn an_attachment_written_offline_survives_a_rejection_and_an_export_and_may_forb
     let (new, phrase) = (dev.add_home("new"), b.ok(&["key", "phrase"]));
     dev.kill("home-b");
     new.typing(&phrase.text("phrase"))
-        .ok(&["account", "recover"]);
+        .ok(&["account", "recover", "--no-fetch"]);
     new.ok(&["import-records", &export]);
     dev.go_offline("new");
     assert!(!dev.files_holding("new", "kept 0").is_empty());

@@ -10,7 +10,7 @@ use crate::harness::{Cli, Dev, Fields, NODES, eventually, thin_link};
 pub(crate) fn recovered(dev: &mut Dev, old: &Cli, name: &str) -> Cli {
     let (new, phrase) = (dev.add_home(name), old.ok(&["key", "phrase"]));
     new.typing(&phrase.text("phrase"))
-        .ok(&["account", "recover"]);
+        .ok(&["account", "recover", "--no-fetch"]);
     new
 }
 

@@ -231,7 +231,10 @@ fn a_member_who_lost_every_device_retracts_old_posts_and_revokes_the_device() {
     dev.kill("home-b");
 
     let new = dev.add_home("new").typing(&phrase);
-    assert_eq!(new.ok(&["account", "recover"])["did"], lost["did"]);
+    assert_eq!(
+        new.ok(&["account", "recover", "--no-fetch"])["did"],
+        lost["did"]
+    );
     new.ok(&["retract", first, "--group", group]);
     assert_eq!(
         new.ok(&["retract-all", group]).column("edits", "status"),
@@ -400,7 +403,7 @@ fn a_revocation_says_that_it_misses_other_hosts_and_its_advice_reaches_one() {
     );
     first.kill("home-a");
     let new = new.typing(&phrase);
-    new.ok(&["account", "recover"]);
+    new.ok(&["account", "recover", "--no-fetch"]);
     for group in &groups {
         new.fresh(&["read", group]);
     }

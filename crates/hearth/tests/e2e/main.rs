@@ -48,6 +48,7 @@ mod processes;
 mod proofs;
 mod published;
 mod reads;
+mod recovering;
 mod refilling;
 mod rejections;
 mod removing;

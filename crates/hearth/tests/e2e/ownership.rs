@@ -214,7 +214,7 @@ fn a_new_device_retracts_posts_in_private_groups_that_its_member_can_no_longer_r
     dev.kill("home-b");
 
     let new = dev.add_home("new").typing(&phrase);
-    new.ok(&["account", "recover"]);
+    new.ok(&["account", "recover", "--no-fetch"]);
     let unnamed = new.fails(&["retract-all", "--everywhere"]);
     assert!(unnamed.contains("name each by its id"), "{unnamed}");
     for group in [banned, left] {

@@ -307,7 +307,7 @@ fn a_server_that_missed_a_revocation_gives_the_revoked_device_nothing() {
     a.ok(&["device", "revoke", &laptop.ok(&["whoami"]).text("device")]);
     let desk = dev.add_home("desk");
     desk.typing(&a.ok(&["key", "phrase"]).text("phrase"))
-        .ok(&["account", "recover"]);
+        .ok(&["account", "recover", "--no-fetch"]);
     desk.post(
         &a.ok(&["group", "list"])["groups"][0].text("group"),
         "not for the laptop",
@@ -337,7 +337,8 @@ fn a_revoked_devices_retractions_are_offered_to_be_signed_again() {
     laptop.ok(&["peer", "sync"]);
     let desk = dev.add_home("desk");
     let phrase = a.ok(&["key", "phrase"]).text("phrase");
-    desk.typing(&phrase).ok(&["account", "recover"]);
+    desk.typing(&phrase)
+        .ok(&["account", "recover", "--no-fetch"]);
     desk.texts(group);
     desk.typing(&phrase).ok(&["device", "revoke", key]);
     dev.go_online("home-a");

@@ -154,7 +154,7 @@ fn a_device_that_was_revoked_unseen_reads_nothing_by_way_of_a_housemate() {
         let phrase = dev.members().1.ok(&["key", "phrase"]).text("phrase");
         dev.kill("home-b");
         let other = dev.add_home("other").typing(&phrase);
-        other.ok(&["account", "recover"]);
+        other.ok(&["account", "recover", "--no-fetch"]);
         other.texts(group);
         other.ok(&["device", "revoke", &who.text("device")]);
         dev.restart("home-b");

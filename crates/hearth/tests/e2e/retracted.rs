@@ -401,7 +401,9 @@ fn a_server_that_imported_before_it_was_paired_gets_its_host_and_sends_its_retra
     a.ok(&["export-records", &export]);
     let laptop = dev.add_home_with("laptop", &[]);
     let phrase = a.ok(&["key", "phrase"]).text("phrase");
-    laptop.typing(&phrase).ok(&["account", "recover"]);
+    laptop
+        .typing(&phrase)
+        .ok(&["account", "recover", "--no-fetch"]);
     laptop.ok(&["import-records", &export]);
     laptop.ok(&["pair", &a.ok(&["pair"]).text("code")]);
     dev.kill("home-a");

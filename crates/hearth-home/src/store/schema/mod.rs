@@ -94,6 +94,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("11-outbox.sql"),
             // Finding a record by its hash alone.
             include_str!("11-uncached.sql"),
+            // Records that have come back from the host without their edits.
+            include_str!("11-recovered.sql"),
         ],
     ),
 ];

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use hearth_core::page::{Channel, Core};
 use hearth_core::wire::PostStatus;
-use hearth_core::{Action, Did, EditId, GroupId, PostUri, Seq};
+use hearth_core::{Action, Content, Did, EditId, GroupId, PostUri, Seq};
 use rusqlite::Connection;
 
 use super::search::Sieve;
@@ -13,6 +13,7 @@ use crate::Error;
 use crate::api::{EditState, FileInfo, Status};
 use crate::home::now_us;
 use crate::store::edits::{self, Stored};
+use crate::store::recovered::{self, Recovered};
 use crate::store::{records, searching, web};
 use crate::views::intents::intent;
 use crate::views::{place_in, text_of};
@@ -40,6 +41,29 @@ pub(in crate::web) struct OwnEdit {
     pub(in crate::web) is_shut_out: bool,
     /// Where else a rejected post can go, if its own channel takes none.
     pub(in crate::web) elsewhere: Vec<(EditId, String)>,
+}
+
+impl OwnEdit {
+    /// Of a recovered record's edit, only the post and the text are known, as of a revision.
+    fn recovered(it: &Recovered) -> Self {
+        let (post, bytes) = (it.record.uri.post, &it.record.bytes[..]);
+        Self {
+            state: EditState::recovered(it),
+            action: Action::Revise {
+                post,
+                replaces: post,
+                content: Content::of(bytes),
+            },
+            text: text_of(bytes),
+            files: FileInfo::all_of(Some(bytes)),
+            intent: Some("Post".into()),
+            is_dismissed: false,
+            is_copy: false,
+            is_replaced: false,
+            is_shut_out: false,
+            elsewhere: Vec::new(),
+        }
+    }
 }
 
 /// An edit of the member's, other than a new post, that the view may not show yet.
@@ -198,12 +222,19 @@ impl Look<'_> {
             .own_matches
             .of(asked, self.home.db.read(page))
             .await?;
+        let same = ids.clone();
+        let get_recovered = move |db: &_| {
+            let get = |id| recovered::get(db, &did, id).transpose();
+            same.into_iter().filter_map(get).collect()
+        };
+        let recovered: Vec<_> = self.home.db.read(get_recovered).await?;
         let get = move |db: &_| {
             ids.iter()
                 .filter_map(|id| edits::get(db, *id).transpose())
                 .collect()
         };
-        let found = self.own(get).await?;
+        let mut found = self.own(get).await?;
+        found.extend(recovered.iter().map(OwnEdit::recovered));
         let next = (found.len() == FOUND).then_some(skip.saturating_add(FOUND as u32));
         Ok((found, next))
     }

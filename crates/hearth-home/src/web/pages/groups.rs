@@ -42,6 +42,7 @@ fn find(look: &Look) -> Markup {
         query: Some(look.place.q.clone()),
         cursor: look.place.start(),
         limit: Some(LISTED),
+        own: false,
     };
     let name = format!("find {request:?}");
     let found = look.fetch(name, 0, async |home, me| {

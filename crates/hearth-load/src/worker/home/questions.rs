@@ -161,6 +161,7 @@ impl Resident {
             Asked::Posts(sweep) => {
                 let cursor = sweep.cursor().expect("the sweep is not over");
                 GetOwnPosts {
+                    versions: false,
                     group,
                     cursor,
                     rejected: Vec::new(),

@@ -70,7 +70,7 @@ fn a_revocation_reaches_a_group_that_is_found_afterwards() {
     let key = &a.ok(&["whoami"]).text("device");
 
     let new = dev.add_home("new").typing(&phrase);
-    new.ok(&["account", "recover"]);
+    new.ok(&["account", "recover", "--no-fetch"]);
     new.ok(&["device", "revoke", key]);
     new.fresh(&["read", group]);
     eventually("it is repeated there", || has_revoked(&new, group));

@@ -1,0 +1,164 @@
+//! Fetching a member's records from their host, after they have lost every device.
+//!
+//! The host signs which versions are current, and each record is checked against that. The edits cannot
+//! come back: the host has them in the runs that they were sent in, and only the lost key could sign them singly.
+
+use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetOwnPosts, GetParts, OwnVersion, Part};
+use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::{Cid, GroupId, PostUri, Record};
+
+use super::Checked;
+use crate::Error;
+use crate::api::{FetchRecords, FetchedRecords};
+use crate::home::Home;
+use crate::members::Member;
+use crate::store::groups::Membership;
+use crate::store::records;
+use crate::store::recovered::Recovered;
+use crate::views::CONFIRM_PATIENCE;
+
+/// One call asks for records until they have this many bytes.
+const CALL_BYTES: u32 = 64 << 10;
+
+impl Home {
+    /// Takes up a group, and fetches what this server lacks of the member's posts in one stretch of its log.
+    pub(crate) async fn fetch_records(
+        &self,
+        member: &Member,
+        FetchRecords { group, after }: FetchRecords,
+    ) -> Result<FetchedRecords, Error> {
+        let (owner, versions) = (member.did, true);
+        let request = GetOwnPosts {
+            versions,
+            ..GetOwnPosts::after(group, after)
+        };
+        let list = self.own_posts(member, request).await.map_err(failure)?;
+        if after == 0 && !self.link.lock().has_forgotten(group, &owner) {
+            let (standing, since) = (None, 0);
+            let memberships = vec![Membership {
+                group,
+                member: owner,
+                standing,
+                since,
+            }];
+            self.keep(
+                member,
+                Checked {
+                    memberships,
+                    ..Checked::default()
+                },
+            )
+            .await?;
+            // Someone who has gone from a private group is refused, and so learns where they stand.
+            self.visit(member, group, CONFIRM_PATIENCE).await.ok();
+        }
+        let current = list
+            .posts
+            .iter()
+            .filter_map(|it| Some((PostUri { owner, post: it.id }, it.version?)));
+        let current = Vec::from_iter(current);
+        let lacking = self.db.read(move |db| {
+            let mut lacking = Vec::new();
+            for (uri, version) in current {
+                if !records::is_whole(
+                    db,
+                    group,
+                    &BodyRef {
+                        uri,
+                        cid: version.cid,
+                    },
+                )? {
+                    lacking.push((uri, version));
+                }
+            }
+            Ok(lacking)
+        });
+        let lacking = lacking.await?;
+        let (mut rest, mut records) = (lacking.iter().copied().peekable(), 0);
+        while rest.peek().is_some() {
+            let (mut some, mut size_bytes) = (Vec::new(), 0);
+            while let Some(next) = rest.next_if(|_| size_bytes < CALL_BYTES) {
+                size_bytes = next.1.size.saturating_add(size_bytes);
+                some.push(next);
+            }
+            records += self.fetch_versions(member, group, &some).await?;
+        }
+        Ok(FetchedRecords {
+            records,
+            missing: lacking.len() as u64 - records,
+            next: list.more.then_some(list.last),
+        })
+    }
+
+    /// Stores what the host has of these versions, and says how many came with all their files.
+    async fn fetch_versions(
+        &self,
+        member: &Member,
+        group: GroupId,
+        versions: &[(PostUri, OwnVersion)],
+    ) -> Result<u64, Error> {
+        let refs = Vec::from_iter(
+            versions
+                .iter()
+                .map(|&(uri, it)| BodyRef { uri, cid: it.cid }),
+        );
+        let reply = self
+            .call(&member.device, GetBodies { group, refs })
+            .await
+            .map_err(failure)?;
+        let (mut checked, mut whole) = (Checked::default(), 0);
+        for &(uri, OwnVersion { edit, seq, cid, .. }) in versions {
+            let is_it = |it: &&Body| it.uri == uri && Cid::of(&it.bytes) == cid;
+            let Some(record) = reply.bodies.iter().find(is_it).cloned() else {
+                continue;
+            };
+            let pinned = Record::parts_of(&record.bytes);
+            let ask = GetParts {
+                group,
+                post: BodyRef { uri, cid },
+                parts: pinned.iter().map(|it| it.cid).collect(),
+                warm: false,
+            };
+            let mut parts = Vec::new();
+            let came = |new: Vec<Part>| {
+                parts.extend(new.into_iter().filter_map(|it| it.bytes));
+                Ok(())
+            };
+            whole += u64::from(self.fetch_parts(member, ask, came).await.is_ok());
+            checked.recovered.push(Recovered {
+                group,
+                edit,
+                seq,
+                record,
+                parts,
+            });
+            // So that only one post's files are in memory.
+            if !pinned.is_empty() {
+                self.keep(member, std::mem::take(&mut checked)).await?;
+            }
+        }
+        self.keep(member, checked).await?;
+        match reply.stale && reply.bodies.len() < versions.len() {
+            true => Err(Error::Unavailable(
+                "the host cannot tell just now which of your texts it has".into(),
+            )),
+            false => Ok(whole),
+        }
+    }
+
+    async fn keep(&self, member: &Member, checked: Checked) -> Result<(), Error> {
+        let _turn = self.turn(member).await;
+        self.take_in(member.did, checked, &Default::default(), false)
+            .await
+            .map(drop)
+    }
+}
+
+fn failure(problem: Problem) -> Error {
+    match problem.error {
+        ProblemCode::NotFound => Error::NotFound(
+            "the host has no such group, you never joined it, or this device is revoked".into(),
+        ),
+        _ => Error::Unavailable(problem.message),
+    }
+}

@@ -1,0 +1,103 @@
+//! Records that have come back from the host without their edits.
+//!
+//! They are [records](super::records) like any other, so they are supplied and erased in the same way.
+//! Their rows only name the edit too, so that they can be listed.
+
+use hearth_core::wire::call::Body;
+use hearth_core::{Blob, Cid, Did, EditId, GroupId, PostUri, Seq};
+use rusqlite::Connection;
+
+use super::{execute, records, rooms, rows};
+use crate::Error;
+
+/// One version of a post.
+#[derive(Clone)]
+pub(crate) struct Recovered {
+    pub(crate) group: GroupId,
+    /// The edit that made it, and the number which that had when it was fetched.
+    pub(crate) edit: EditId,
+    pub(crate) seq: Seq,
+    pub(crate) record: Body,
+    /// The parts of its attachments that are to be stored with it.
+    pub(crate) parts: Vec<Blob>,
+}
+
+/// Stores one, unless its post is retracted.
+pub(crate) fn put(db: &Connection, it: &Recovered) -> Result<(), Error> {
+    let (record, PostUri { owner, post }) = (&it.record, &it.record.uri);
+    records::put(db, it.group, record)?;
+    for bytes in it.parts.iter().cloned() {
+        records::put(db, it.group, &Body { bytes, ..*record })?;
+    }
+    let sql = "UPDATE records SET made_by = ?, made_at = ?
+               WHERE post = ? AND owner = ? AND grp = ? AND cid = ?";
+    let cid = Cid::of(&record.bytes).0.0;
+    execute(
+        db,
+        sql,
+        (it.edit.0, it.seq, post.0, owner.as_str(), it.group.0, cid),
+    )?;
+    match rooms::of(db, owner)? {
+        Some(room) if room.used() > room.limit => Err(rooms::full()),
+        _ => Ok(()),
+    }
+}
+
+/// The first of a member's whose edit is later than `after` and is not here. It comes with no parts.
+pub(crate) fn next(
+    db: &Connection,
+    owner: &Did,
+    after: Option<EditId>,
+) -> Result<Option<Recovered>, Error> {
+    first(db, owner, "made_by > coalesce(?, x'')", after)
+}
+
+/// The same for the one that an edit made.
+pub(crate) fn get(db: &Connection, owner: &Did, edit: EditId) -> Result<Option<Recovered>, Error> {
+    first(db, owner, "made_by = ?", Some(edit))
+}
+
+fn first(
+    db: &Connection,
+    owner: &Did,
+    which: &str,
+    edit: Option<EditId>,
+) -> Result<Option<Recovered>, Error> {
+    let sql = format!(
+        "SELECT grp, made_by, made_at, post, substr(bytes, 1, size), uncached
+               FROM records INDEXED BY recovered_records JOIN slots USING (slot)
+               WHERE owner = ? AND {which}
+               AND NOT EXISTS (SELECT 1 FROM edits WHERE id = made_by) ORDER BY made_by LIMIT 1"
+    );
+    let mut found = rows(db, &sql, (owner.as_str(), edit.map(|it| it.0)), |row| {
+        let (owner, post) = (*owner, EditId(row.get(3)?));
+        Ok(Recovered {
+            group: GroupId(row.get(0)?),
+            edit: EditId(row.get(1)?),
+            seq: row.get(2)?,
+            record: Body {
+                uri: PostUri { owner, post },
+                bytes: row.get::<_, Vec<u8>>(4)?.into(),
+                uncached: row.get(5)?,
+            },
+            parts: Vec::new(),
+        })
+    })?;
+    Ok(found.pop())
+}
+
+/// All such records of a member's, oldest first.
+pub(crate) fn all(db: &Connection, owner: &Did) -> Result<Vec<Recovered>, Error> {
+    let mut all: Vec<Recovered> = Vec::new();
+    while let Some(found) = next(db, owner, all.last().map(|it| it.edit))? {
+        all.push(found);
+    }
+    Ok(all)
+}
+
+/// The newest such version of a post.
+pub(crate) fn of_post(db: &Connection, uri: &PostUri) -> Result<Option<Recovered>, Error> {
+    let sql = "SELECT max(made_by) FROM records WHERE post = ? AND +owner = ?";
+    let edit: Option<_> = db.query_row(sql, (uri.post.0, uri.owner.as_str()), |row| row.get(0))?;
+    edit.map_or(Ok(None), |edit| get(db, &uri.owner, EditId(edit)))
+}
