@@ -36,8 +36,23 @@ A verdict depends on rows, so nothing can stand in for one that is bad in every 
 (`state/bad_rows.rs`). That stops a group which might have gone on for a long time, but its first unlucky edit would have stopped the shard for good. It costs one more reading of the layers at each pass of mending, and at the start of a marked shard.
 The first version spared groups whose heads were not in the layer. Its test hung, as such a group still met the block: a filter lets some absent keys through, and a scan asks no filter. Only groups that are younger than the layer are now spared, and they skip it.
 
-An edit that is committed before anyone has noticed still stops the shard: `lost-row-stops-shard`. That loses nothing and answers nothing wrongly. This design for it was thought through and not built:
+## An edit that needs a lost row before anyone has noticed
+
+That still stopped the shard, in the story `lost-row-stops-shard`. It lost nothing and answered nothing wrongly. The first design for it was not built:
 
 - The catalog records that the group is stopped from the newest checkpoint that any voter has. Only voters at that checkpoint reopen, and they skip the group's runs. Skipping from the stuck command would not do, since earlier ones were applied from memory.
 - The group has then gone back in time. Every read of it must fail, its members' proofs must not halt the host, and backups must carry the mark.
 - It drops saved edits from the log. If the block was only unreadable for a while, a hang has become a loss, so the operator would have to ask for it.
+
+All three points come from *skipping* the group's runs. They go away if the runs are only put off.
+
+- **Fix:** Once every voter is stuck and no node has the block, each reopens its files and stops that group as of its own last checkpoint (`state/stopped.rs`). It keeps the group's later runs, with their times and rules, in the note of each new layer.
+  So they outlast the log's compaction, and travel with snapshots. The group cannot be read. If its rows come back, its next run first has the held ones decided, and they get the numbers that they always had.
+  Putting off is each copy's own affair, so the catalog and the operator have no part in it.
+- **What groups share.** A held run still moves the shard's time. It might also have spent part of its command's allowance for strangers' rejections, which nobody can know.
+  If a later run of that command comes so near the end of the allowance that this could matter, the copy stays stuck, as before.
+- **A trap:** mending takes a peer's blocks up to one that both share, since "histories never join again". Copies that stop or resume a group at different entries write the same blocks in another order, and so can join again.
+  Each copy therefore keeps a sum of where it did so, and gives no block of its log to a copy with another sum.
+- **Tests:** `damage::rows_that_go_bad_on_every_node_stop_only_their_group_and_cost_no_saved_edit`, and the one after it for a single node. The two rules above have no test of their own.
+- **Cost:** One atomic load for each run. A copy holds at most 8 MiB of runs, and is stuck beyond that.
+- **Left:** A group whose rows are back stays unreadable until somebody writes to it. If all replicas resume it at different entries, their digests differ from then on, so none can be outvoted.

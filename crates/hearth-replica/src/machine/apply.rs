@@ -7,7 +7,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hearth_core::rules::RULES_VERSION;
 use hearth_core::{Answer, Run, Seq};
-use hearth_store::state::{Ahead, Shard};
+use hearth_store::state::{Ahead, Doubt, Shard};
 
 use super::{Applied, Command, Entries, Error};
 
@@ -45,6 +45,7 @@ pub(super) fn apply(
     let (mut places, mut unpaused_edits) = (HashMap::default(), 0);
     let open = |run| Run::open_admitted_shared(&bytes.slice_ref(run));
     let (mut runs, mut opened) = (command.runs().map(open), Vec::new());
+    let (mut encoded, mut doubt) = (command.runs(), Doubt::default());
     loop {
         opened.extend(runs.by_ref().take(helper.map_or(1, |_| AHEAD_RUNS)));
         if opened.is_empty() {
@@ -56,7 +57,7 @@ pub(super) fn apply(
             ahead
         });
         let mut turn = 0;
-        for run in opened.drain(..) {
+        for (run, bytes) in opened.drain(..).zip(&mut encoded) {
             let Ok(run) = run else {
                 applied.answers.push(Vec::new());
                 continue;
@@ -75,7 +76,8 @@ pub(super) fn apply(
                 applied.groups.len() - 1
             });
             let entries = &mut applied.groups[place].1;
-            let answers = shard.admit(&run, &mut admission, entries)?;
+            let answers =
+                shard.admit_or_hold((bytes, &run), (&mut admission, &mut doubt), entries)?;
             let first = entries.entries().first().map_or(Seq::MAX, |it| it.seq);
             (applied.earlier).extend(answers.iter().filter_map(|answer| match *answer {
                 Answer::Saved(seq) if seq < first => Some((run.group, seq)),

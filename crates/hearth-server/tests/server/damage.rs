@@ -4,8 +4,8 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use hearth_core::wire::Submission;
-use hearth_core::wire::call::{GetLog, GetPages, GetView};
+use hearth_core::wire::call::{GetGroup, GetLog, GetPages, GetView};
+use hearth_core::wire::{ProblemCode, Submission};
 use hearth_core::{Action, EditId, Verdict};
 
 use crate::bodies::{FILE, post_with_file, setting};
@@ -286,14 +286,7 @@ async fn rows_that_are_known_to_be_bad_on_every_node_stop_their_group_and_no_oth
     let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
     let damaged = client.found(&owner).await;
-    let mut layers = Vec::new();
-    for node in 1..=3 {
-        cluster.until_checkpoint(node, damaged, 2).await;
-        let files = fs::read_dir(state(&cluster, node))
-            .unwrap()
-            .map(|it| it.unwrap().path());
-        layers.extend(files.filter(|it| it.extension().is_some_and(|it| it == "layer")));
-    }
+    let layers = layers_of(&cluster, damaged).await;
     let sound = client.found(&owner).await;
     for node in 1..=3 {
         cluster.until_checkpoint(node, sound, 2).await;
@@ -315,4 +308,81 @@ async fn rows_that_are_known_to_be_bad_on_every_node_stop_their_group_and_no_oth
         assert_eq!(other.save(&owner.posts(sound, 1)).await, [seq]);
         sender.submit(&owner.posts(damaged, 1)).await;
     }
+}
+
+async fn edits_are_committed_before_their_rows_are_found_lost(nodes: usize) {
+    let mut cluster = Cluster::start_with(nodes, |layout| layout.shards = 1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let damaged = client.found(&owner).await;
+    let layers = layers_of(&cluster, damaged).await;
+    let sound = client.found(&owner).await;
+    layers_of(&cluster, sound).await;
+    let restart = |cluster: &mut Cluster| {
+        (1..=nodes).for_each(|node| cluster.kill(node));
+        (1..=nodes).for_each(|node| cluster.start_node(node));
+    };
+    // A replica may take another's state meanwhile, and then has the same layers under other names.
+    let contents = Vec::from_iter(layers.iter().map(|it| fs::read(it).unwrap()));
+    let flip = |cluster: &Cluster| {
+        for layer in (1..=nodes).flat_map(|node| layers_on(cluster, node)) {
+            let bytes = fs::read(&layer).unwrap_or_default();
+            if contents.iter().any(|it| it.get(21..) == bytes.get(21..)) {
+                let layer = fs::OpenOptions::new().write(true).open(layer).unwrap();
+                layer.write_all_at(&[bytes[20] ^ 1], 20).unwrap();
+            }
+        }
+    };
+    restart(&mut cluster);
+    let (saved, stuck) = (owner.posts(damaged, 1), owner.posts(damaged, 1));
+    assert_eq!(cluster.connect(1).await.save(&saved).await, [3]);
+    flip(&cluster);
+    cluster.connect(1).await.submit(&stuck).await;
+
+    for seq in [3, 4] {
+        assert_eq!(
+            cluster.connect(1).await.save(&owner.posts(sound, 1)).await,
+            [seq]
+        );
+        for node in 1..=nodes {
+            cluster.until_checkpoint(node, sound, seq).await;
+        }
+        let read = connect(cluster.configs[&1].listen)
+            .await
+            .call(GetGroup { group: damaged.id }, None)
+            .await;
+        assert_eq!(read.unwrap_err().error, ProblemCode::Unavailable);
+        if seq == 3 {
+            restart(&mut cluster);
+        }
+    }
+    flip(&cluster);
+    let mut client = cluster.connect(1).await;
+    assert_eq!(client.save(&stuck).await, [4]);
+    assert_eq!(client.save(&saved).await, [3]);
+}
+
+#[tokio::test]
+async fn rows_that_go_bad_on_every_node_stop_only_their_group_and_cost_no_saved_edit() {
+    edits_are_committed_before_their_rows_are_found_lost(3).await;
+}
+
+#[tokio::test]
+async fn nor_do_such_rows_stop_the_shard_of_a_node_that_has_the_only_copy() {
+    edits_are_committed_before_their_rows_are_found_lost(1).await;
+}
+
+/// Every node's layers, once they hold a new group.
+async fn layers_of(cluster: &Cluster, group: Group) -> Vec<PathBuf> {
+    let mut layers = Vec::new();
+    for node in cluster.running() {
+        cluster.until_checkpoint(node, group, 2).await;
+        layers.extend(layers_on(cluster, node));
+    }
+    layers
+}
+
+fn layers_on(cluster: &Cluster, node: usize) -> Vec<PathBuf> {
+    let files = fs::read_dir(state(cluster, node)).unwrap();
+    let paths = files.map(|it| it.unwrap().path());
+    Vec::from_iter(paths.filter(|it| it.extension().is_some_and(|it| it == "layer")))
 }

@@ -6,9 +6,11 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use super::GroupReader;
+use hearth_core::GroupId;
+
 use super::keys::{self, GroupNo};
 use super::rows::Head;
+use super::space::Space;
 use crate::Error;
 use crate::layers::{Layer, Rows};
 
@@ -33,13 +35,12 @@ impl BadRows {
     }
 
     /// Whether a look-up for `group` may lead into one. This reads the group's head.
-    pub(super) fn touch(&self, group: &GroupReader) -> bool {
-        let space = &group.shard.space;
+    pub(super) fn touch(&self, space: &Space, group: &GroupId) -> bool {
         let is_among = |number| {
             let mut layers = self.0.iter().filter(|(layer, _)| !predates(layer, number));
             layers.any(|(_, among)| among.iter().any(|it| it.contains(&number)))
         };
-        match space.group(&space.rows(), &group.id) {
+        match space.group(&space.rows(), group) {
             Ok(row) => row.is_some_and(|row| is_among(row.number)),
             Err(_) => true,
         }
@@ -53,5 +54,5 @@ pub(super) fn since_founding(rows: &Rows, group: GroupNo) -> Rows {
 }
 
 fn predates(layer: &Layer, group: GroupNo) -> bool {
-    Head::decode(&layer.note).is_ok_and(|head| head.progress.groups <= group)
+    Head::decode(&layer.note).is_ok_and(|(head, _)| head.progress.groups <= group)
 }

@@ -62,7 +62,8 @@ impl DeadEnds {
                 _ => false,
             };
             has(DeadEnd::EveryEdit)
-                || !self.rows.is_empty() && open(run.group).is_none_or(|it| self.rows.touch(&it))
+                || !self.rows.is_empty()
+                    && open(run.group).is_none_or(|it| self.rows.touch(&it.shard.space, &it.id))
                 || run.edits.iter().any(is_stopped)
         })
     }
@@ -92,6 +93,18 @@ impl Store {
 }
 
 impl Shard {
+    /// Whether the last review has found bad blocks among a group's rows.
+    pub(super) fn has_bad_rows(&self, group: &GroupId) -> bool {
+        let found = self
+            .space
+            .commons
+            .dead_ends
+            .lock()
+            .get(&self.space.shard)
+            .cloned();
+        found.is_some_and(|it| it.rows.touch(&self.space, group))
+    }
+
     /// Looks for dead ends, if this copy has a flaw or its shard had some. That reads all its layers,
     /// and the last page of every channel.
     pub fn review_dead_ends(&self) -> io::Result<()> {

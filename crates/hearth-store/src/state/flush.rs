@@ -30,6 +30,7 @@ pub struct Flush {
     pub(super) epoch: u64,
     pub(super) term: u64,
     pub(super) progress: Progress,
+    pub(super) stops: Vec<u8>,
     pub(super) groups: Vec<FrozenGroup>,
     pub(super) size_bytes: usize,
 }
@@ -89,7 +90,11 @@ impl Flush {
         groups.sort_unstable_by_key(|group| group.number);
         let mut heads = Batch::default();
         for group in groups {
-            writer.group(group, &mut heads)?;
+            (writer.group(group, &mut heads)).inspect_err(|error| {
+                if matches!(error, Error::Damaged(_)) {
+                    space.culprit.set(group.id).ok();
+                }
+            })?;
         }
         heads.drain_into(&mut writer.layer)?;
         let head = Head {
@@ -100,7 +105,8 @@ impl Flush {
             epoch: self.epoch,
             term: self.term,
         };
-        space.add(writer.layer.finish(codec::encode(&head))?)?;
+        let note = [&codec::encode(&head)[..], &self.stops].concat();
+        space.add(writer.layer.finish(note)?)?;
         Ok(head)
     }
 

@@ -67,23 +67,31 @@ impl GroupReader {
 
 impl Shard {
     /// Has this copy, which was just opened on the files of `old`, go on without the pages that need the
-    /// blocks which `old` has written off.
+    /// blocks which `old` has written off, and without [the groups](super::stopped) that need their rows.
     pub(super) fn give_up_pages(&self, old: &Self) -> Result<(), Error> {
         let (space, mut lost) = (&self.space, Vec::new());
         *space.flaw.lock() = old.flaw();
         space.holes.lock().clone_from(&old.space.holes.lock());
         self.write_off(true);
-        for group in self.groups()? {
-            if let Some(row) = space.group(&space.rows(), &group)? {
-                let pages = self.unreadable_pages(&space.stored(row.number))?;
+        for group in unless_bad(self.groups())? {
+            if let Some(row) = unless_bad(space.group(&space.rows(), &group))? {
+                let pages = unless_bad(self.unreadable_pages(&space.stored(row.number)))?;
                 lost.extend(pages.into_iter().map(|(key, _)| (row.number, key)));
             }
         }
         // Applying would stop at the same edit again.
-        if old.space.lost_pages.get() == Some(&lost) {
-            return Err(Error::Damaged("an edit needs a row that no node has"));
+        if !self.stop_groups(old)? && old.space.lost_pages.get() == Some(&lost) {
+            return Err(Error::Damaged("an edit needs what no node has"));
         }
         space.lost_pages.get_or_init(|| lost);
         Ok(())
+    }
+}
+
+/// Bad rows hide the pages of their groups, which are stopped if an edit needs them.
+fn unless_bad<T: Default>(read: Result<T, Error>) -> Result<T, Error> {
+    match read {
+        Err(Error::Damaged(_)) => Ok(T::default()),
+        read => read,
     }
 }

@@ -26,6 +26,8 @@ pub struct Gap {
     /// `None` for the log.
     pub(super) layer: Option<(Span, Extent)>,
     pub(super) offset: u64,
+    /// Copies that [stopped a group](super::stopped) at different entries have logs that part and may join again.
+    pub(super) detours: u64,
 }
 
 impl Gap {
@@ -38,7 +40,12 @@ impl Gap {
     /// The file that it is in, and how much of that is real, if `shard` has it.
     fn file(&self, shard: &Shard) -> Option<(BlockFile, u64)> {
         let Some((span, extent)) = self.layer else {
-            return Some((shard.space.log().ok()?.clone(), shard.log_bytes()));
+            let log = shard
+                .space
+                .log()
+                .ok()
+                .filter(|_| shard.space.stops.detours() == self.detours);
+            return Some((log?.clone(), shard.log_bytes()));
         };
         let rows = shard.space.rows();
         let layer = (rows.0.iter()).find(|it| (it.span, it.extent) == (span, extent))?;

@@ -61,6 +61,9 @@ impl Shard {
     /// A reader of one of this shard's groups.
     pub fn group(self: &Arc<Self>, id: GroupId) -> Result<GroupReader, Error> {
         self.space.check()?;
+        if self.space.stops.has(&id) {
+            return Err(Error::Damaged("the group needs rows that no node has"));
+        }
         let shard = self.clone();
         Ok(GroupReader { shard, id })
     }

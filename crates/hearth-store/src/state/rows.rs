@@ -39,9 +39,15 @@ pub(super) struct Progress {
 }
 
 impl Head {
-    /// Reads a head of any format. One that lacks the last fields takes the zeros after it.
-    pub(super) fn decode(bytes: &[u8]) -> Result<Self, Error> {
-        codec::decode(&[bytes, &[0; 2]].concat())
+    /// Reads a head of any format, and gives what follows it. One that lacks the last fields takes zeros.
+    pub(super) fn decode(note: &[u8]) -> Result<(Self, &[u8]), Error> {
+        const LONGEST_BYTES: usize = 256;
+        let padded = [&note[..note.len().min(LONGEST_BYTES)], &[0; 2]].concat();
+        let (head, rest) = codec::decode_first(&padded)?;
+        Ok((
+            head,
+            note.get(padded.len() - rest.len()..).unwrap_or_default(),
+        ))
     }
 }
 

@@ -23,14 +23,15 @@ impl Scrub {
     pub fn new(shard: Arc<Shard>) -> Self {
         let head = shard.head();
         Self {
-            shard,
             log_bytes: head.log.size_bytes,
             index: head.index,
             passed_index: 0,
             place: Gap {
                 layer: None,
                 offset: 0,
+                detours: 0,
             },
+            shard,
         }
     }
 
@@ -43,6 +44,7 @@ impl Scrub {
     pub(super) fn read(&mut self, limit_bytes: usize) -> Result<bool, Error> {
         let space = &self.shard.space;
         let (rows, mut left_bytes) = (space.rows(), limit_bytes as u64);
+        self.place.detours = space.stops.detours();
         while left_bytes > 0 && self.index > 0 {
             // A layer that was merged since the pass began was checked by that.
             let mut layers = rows.0.iter().filter(|it| it.span.index <= self.index);
@@ -52,10 +54,7 @@ impl Scrub {
                 None => (None, space.log()?, self.log_bytes),
             };
             if name != self.place.layer {
-                self.place = Gap {
-                    layer: name,
-                    offset: 0,
-                };
+                (self.place.layer, self.place.offset) = (name, 0);
             }
             let start = self.place.offset;
             match name {

@@ -101,15 +101,24 @@ impl Shard {
         admission: &mut Admission,
         entries: &mut Entries,
     ) -> Result<Vec<Answer>, Error> {
+        self.change(|live| {
+            let terms = live.terms_for(&self.space, run, admission);
+            let answers = live.admit(&self.space, run, terms, admission, entries);
+            answers.inspect_err(|_| _ = self.space.culprit.set(run.group))
+        })
+    }
+
+    pub(super) fn change<T>(
+        &self,
+        work: impl FnOnce(&mut Live) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let mut live = self.live.lock();
-        let answers = self
-            .space
-            .guard(|| live.admit(&self.space, run, admission, entries));
-        if answers.is_err() {
+        let done = self.space.guard(|| work(&mut live));
+        if done.is_err() {
             // Before the lock is let go, so that no reader sees half of an edit.
             self.condemn("a run was cut short");
         }
-        answers
+        done
     }
 
     /// Takes all that has changed, as the checkpoint at `index` and `term` of a log of `epoch`.
@@ -130,6 +139,7 @@ impl Shard {
             epoch,
             term,
             progress: live.progress,
+            stops: self.space.stops.encode(),
             groups: live.changed.drain(..).map(freeze).collect(),
             size_bytes: std::mem::take(&mut live.changed_bytes),
         })
@@ -150,13 +160,13 @@ impl Shard {
 }
 
 impl Live {
-    fn admit(
+    /// Moves the shard's time and rules on to those of a run.
+    pub(super) fn terms_for(
         &mut self,
         space: &Space,
         run: &OpenRun,
-        admission: &mut Admission,
-        entries: &mut Entries,
-    ) -> Result<Vec<Answer>, Error> {
+        admission: &Admission,
+    ) -> Terms {
         let progress = &mut self.progress;
         let written_us = run.edits.last().map_or(0, |(_, edit)| edit.created_us);
         let now_ms = admission.stamp.after(progress.now_ms, written_us / 1000);
@@ -166,6 +176,21 @@ impl Live {
         }
         progress.now_ms = now_ms;
         progress.rules = progress.rules.max(admission.rules);
+        Terms {
+            rules: progress.rules,
+            now_ms,
+        }
+    }
+
+    pub(super) fn admit(
+        &mut self,
+        space: &Space,
+        run: &OpenRun,
+        terms: Terms,
+        admission: &mut Admission,
+        entries: &mut Entries,
+    ) -> Result<Vec<Answer>, Error> {
+        let (progress, now_ms) = (&mut self.progress, terms.now_ms);
         let group = match self.groups.entry(run.group) {
             Entry::Occupied(group) => group.into_mut(),
             Entry::Vacant(room) => {
@@ -178,10 +203,6 @@ impl Live {
             }
         };
         let (head, young_bytes) = (group.log.seq(), group.young_bytes);
-        let terms = Terms {
-            rules: progress.rules,
-            now_ms: progress.now_ms,
-        };
         entries.reserve(run.edits.len());
         let mut desk = Desk {
             group,

@@ -14,6 +14,7 @@ use super::keys::{self, GroupKeys, GroupNo, SpaceNo};
 use super::mend::Gap;
 use super::rows::{GroupRow, Head};
 use super::sheaf::Stack;
+use super::stopped::Stops;
 use super::stored::Stored;
 use crate::disk::Disk;
 use crate::file::BlockFile;
@@ -79,6 +80,9 @@ pub(super) struct Space {
     pub(super) is_written_off: Mutex<bool>,
     /// The pages that applying [goes on without](super::lost_pages).
     pub(super) lost_pages: OnceLock<Vec<(GroupNo, PageKey)>>,
+    pub(super) stops: Stops,
+    /// The group whose edit or flush could not go on.
+    pub(super) culprit: OnceLock<GroupId>,
 }
 
 impl Space {
@@ -96,6 +100,8 @@ impl Space {
             holes: Mutex::default(),
             is_written_off: Mutex::default(),
             lost_pages: OnceLock::new(),
+            stops: Stops::default(),
+            culprit: OnceLock::new(),
         }
     }
 
@@ -118,7 +124,8 @@ impl Space {
                 None => left_over.push(&name.text),
             }
         }
-        let head = Head::decode(&rows.0.last().ok_or(MISSING)?.note)?;
+        let (head, stops) = Head::decode(&rows.0.last().ok_or(MISSING)?.note)?;
+        self.stops.decode(stops)?;
         let log = BlockFile::open(disk, log)?;
         if head.index != index || log.size_bytes()? < head.log.size_bytes {
             return Err(Error::Damaged("the log's file is too short"));

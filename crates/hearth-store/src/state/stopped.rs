@@ -1,0 +1,237 @@
+//! Going on without a group whose committed edit needs a row that no node has.
+//!
+//! Such an edit cannot be decided, and must not be dropped: a replica that had the row in memory may have
+//! acknowledged it. But no other group's verdict depends on it. So a copy that is reopened *stops* the group
+//! as of its last checkpoint, and *holds* the group's later runs with their terms, in each layer's note.
+//! A stopped group cannot be read, since it may be behind what was acknowledged. If its rows come back, its
+//! next run first has the held ones decided, which gives them the verdicts that they always had.
+//!
+//! Safety: groups share only the shard's time, which a held run still moves, and a command's allowance for
+//! strangers. A copy gives up if what a held run might have spent of that could change a verdict.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use hearth_core::rules::Terms;
+use hearth_core::{Answer, GroupId, Hash, OpenRun, Run};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::bad_rows::BadRows;
+use super::{Admission, Shard};
+use crate::log::Entries;
+use crate::{Error, codec};
+
+/// A copy gives up rather than hold more. Leaders propose nothing for a group that they know to have bad rows.
+const HELD_BYTES: usize = 8 << 20;
+
+/// One copy's stopped groups.
+#[derive(Default)]
+pub(super) struct Stops {
+    has_any: AtomicBool,
+    noted: Mutex<Noted>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Noted {
+    /// Sums up where groups were stopped and taken up again. Copies that differ in that have the same
+    /// entries in other places of their logs' files.
+    detours: u64,
+    groups: BTreeMap<[u8; 20], Vec<Held>>,
+    size_bytes: usize,
+}
+
+/// A run, with all that its command would have decided it under.
+#[derive(Serialize, Deserialize)]
+struct Held {
+    run: Vec<u8>,
+    now_ms: u64,
+    rules: u16,
+    epoch: u32,
+    strangers: u16,
+    doubt: Doubt,
+}
+
+/// How much of a command's allowance for strangers its held runs might have spent.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Doubt(usize);
+
+impl Doubt {
+    /// Judges a run that has taken the allowance from `before` to `after`.
+    fn check(self, before: u16, after: u16) -> Result<(), Error> {
+        match after < before && usize::from(after) < self.0 {
+            true => Err(Error::Damaged(
+                "a verdict depends on a group that is stopped",
+            )),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Noted {
+    fn add_detour(&mut self, group: GroupId, place: u64) {
+        let hash = Hash::of(&[&group.0, &place.to_le_bytes()]);
+        let detour = u64::from_le_bytes(*hash.0.first_chunk().expect("8 of 32 bytes"));
+        self.detours = self.detours.wrapping_add(detour);
+    }
+}
+
+impl Stops {
+    /// What follows the head in a layer's note. That is nothing unless a group was ever stopped.
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let noted = self.noted.lock();
+        match noted.detours {
+            0 => Vec::new(),
+            _ => codec::encode(&*noted),
+        }
+    }
+
+    pub(super) fn decode(&self, bytes: &[u8]) -> Result<(), Error> {
+        if !bytes.is_empty() {
+            let noted: Noted = codec::decode(bytes)?;
+            self.has_any.store(!noted.groups.is_empty(), SeqCst);
+            *self.noted.lock() = noted;
+        }
+        Ok(())
+    }
+
+    pub(super) fn detours(&self) -> u64 {
+        self.noted.lock().detours
+    }
+
+    pub(super) fn has(&self, group: &GroupId) -> bool {
+        self.has_any.load(SeqCst) && self.noted.lock().groups.contains_key(&group.0)
+    }
+}
+
+impl Shard {
+    /// Has this copy, which was just opened on the files of `old`, stop the groups that `old` had stopped, and
+    /// the one whose bad rows ended it. Says whether there was such a one.
+    pub(super) fn stop_groups(&self, old: &Self) -> Result<bool, Error> {
+        let (space, index) = (&self.space, self.head().index);
+        let bad_rows = BadRows::find(&space.rows())?;
+        let culprit = old
+            .space
+            .culprit
+            .get()
+            .filter(|it| bad_rows.touch(space, it));
+        let earlier = Vec::from_iter(
+            old.space
+                .stops
+                .noted
+                .lock()
+                .groups
+                .keys()
+                .copied()
+                .map(GroupId),
+        );
+        let mut noted = space.stops.noted.lock();
+        for &group in earlier.iter().chain(culprit) {
+            if !noted.groups.contains_key(&group.0) {
+                tracing::error!(shard = %space.shard, %group, "a group needs rows that no node has, and can be neither read nor written; only a backup has them");
+                noted.add_detour(group, index);
+            }
+            noted.groups.entry(group.0).or_default();
+            space.stops.has_any.store(true, SeqCst);
+        }
+        Ok(culprit.is_some_and(|it| !earlier.contains(it)))
+    }
+
+    /// [Admits](Self::admit) the run that `bytes` hold, unless its group is stopped. It then gets no answers.
+    pub fn admit_or_hold(
+        &self,
+        (bytes, run): (&[u8], &OpenRun),
+        (admission, doubt): (&mut Admission, &mut Doubt),
+        entries: &mut Entries,
+    ) -> Result<Vec<Answer>, Error> {
+        let space = &self.space;
+        if !space.stops.has_any.load(SeqCst) && doubt.0 == 0 {
+            return self.admit(run, admission, entries);
+        }
+        space.guard(|| {
+            if space.stops.has(&run.group) {
+                if self.has_bad_rows(&run.group) {
+                    self.hold(bytes, run, admission, *doubt)?;
+                    doubt.0 += run.edits.len();
+                    return Ok(Vec::new());
+                }
+                self.take_up(run.group, entries)?;
+            }
+            let before = admission.strangers;
+            let answers = self.admit(run, admission, entries)?;
+            doubt.check(before, admission.strangers).map(|()| answers)
+        })
+    }
+
+    fn hold(
+        &self,
+        bytes: &[u8],
+        run: &OpenRun,
+        admission: &Admission,
+        doubt: Doubt,
+    ) -> Result<(), Error> {
+        let Terms { rules, now_ms } = self.live.lock().terms_for(&self.space, run, admission);
+        let Admission {
+            epoch, strangers, ..
+        } = *admission;
+        let mut noted = self.space.stops.noted.lock();
+        noted.size_bytes += bytes.len();
+        if noted.size_bytes > HELD_BYTES {
+            return Err(Error::Damaged(
+                "too many edits wait for rows that no node has",
+            ));
+        }
+        let held = Held {
+            run: bytes.to_vec(),
+            now_ms,
+            rules,
+            epoch,
+            strangers,
+            doubt,
+        };
+        noted.groups.entry(run.group.0).or_default().push(held);
+        Ok(())
+    }
+
+    /// Decides a group's held runs. Readers are let in only after the last.
+    fn take_up(&self, group: GroupId, entries: &mut Entries) -> Result<(), Error> {
+        let stops = &self.space.stops;
+        let all = std::mem::take(stops.noted.lock().groups.entry(group.0).or_default());
+        for held in &all {
+            let Held {
+                now_ms,
+                rules,
+                epoch,
+                strangers,
+                doubt,
+                ..
+            } = *held;
+            let run = Run::open_admitted(&held.run)
+                .map_err(|_| Error::Damaged("a held run does not decode"))?;
+            let mut admission = Admission {
+                stamp: now_ms.into(),
+                rules,
+                epoch,
+                strangers,
+            };
+            self.change(|live| {
+                live.admit(
+                    &self.space,
+                    &run,
+                    Terms { rules, now_ms },
+                    &mut admission,
+                    entries,
+                )
+            })?;
+            doubt.check(strangers, admission.strangers)?;
+        }
+        tracing::warn!(shard = %self.space.shard, %group, "a stopped group has its rows again, and goes on");
+        let mut noted = stops.noted.lock();
+        noted.groups.remove(&group.0);
+        noted.size_bytes = noted.groups.values().flatten().map(|it| it.run.len()).sum();
+        noted.add_detour(group, all.len() as u64);
+        stops.has_any.store(!noted.groups.is_empty(), SeqCst);
+        Ok(())
+    }
+}
