@@ -65,6 +65,18 @@ misread, and each refusal named a cause, though of relay credentials only that t
 
 `cargo deny check` passes in full against the RustSec database of 21 August 2026. `deny.toml` says why its two advisories do not apply.
 
+## The switches that are off
+
+No gain in speed hides behind a switch. Each of these gives up some safety, and the code says so beside it.
+
+| Switch | What it gains | Why it is off |
+|---|---|---|
+| `anyone_may_found` | No list of founders | A stranger could fill the disks with groups. |
+| `behind_proxy`, `--plain-upstream` | No TLS at the node | Private groups would cross the network in the clear. |
+| `--older-host` | A host can go back to an earlier release. | Anyone with a certificate could pose as one. |
+| `--peer-listen`, `--peer-network` | Sync without the host | One opens a port, and the other lets others' addresses lead into a private network. |
+| `sign-up open` | Members with only a browser | The operator holds their records and keys. |
+
 ## What we left
 
 | What | Why |

@@ -45,6 +45,7 @@ pub struct HomeArgs {
     system_ca: bool,
     /// Connect again to a host that has gone back to a release whose servers do not prove who they
     /// are. Give this once, and only on the operator's word
+    // It is off since whoever holds a revoked relay's certificate could pose as such a release (journal/who-answers.md).
     #[arg(long)]
     older_host: bool,
     /// Where the web app and the local API listen; it must be a loopback address. Port 0 is the

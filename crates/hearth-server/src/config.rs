@@ -30,9 +30,12 @@ pub struct Config {
     pub admin_listen: SocketAddr,
     /// The members who may found groups.
     pub founders: Vec<Did>,
-    /// Whether everyone else may too.
+    /// Whether everyone else may too, which spares the operator that list. It is off since each group takes
+    /// disk that the operator pays for. Turn it on where only known people can connect (journal/safe-defaults.md).
     pub anyone_may_found: bool,
-    /// Whether a proxy ends clients' TLS, so that `listen` may be plain on any address.
+    /// Whether a proxy ends clients' TLS, so that `listen` may be plain on any address. That spares the node
+    /// its handshakes. It is off since a plain port shows private groups to anyone on the way. Turn it on where
+    /// only the proxy can reach `listen` (journal/who-answers.md).
     pub behind_proxy: bool,
     /// The URLs at which proxies end clients' TLS for this node. Once any relay is revoked, clients refuse any other.
     pub proxy_urls: Vec<String>,

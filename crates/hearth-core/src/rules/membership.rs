@@ -48,14 +48,24 @@ impl<L: Ledger> Case<'_, L> {
             ban.is_some() || core.hidden.len() < limits::HIDING_BANS,
             Reason::LimitReached,
         )?;
-        let mut effect = self.stand(did, Standing::Banned, None)?;
+        self.stand_with(did, Standing::Banned, (true, with_reactions))
+    }
+
+    /// Gives `did` a standing, and says whether their posts and their reactions are `hidden`.
+    pub(super) fn stand_with(
+        &mut self,
+        did: &Did,
+        to: Standing,
+        hidden: (bool, bool),
+    ) -> Ruling<Effect, L> {
+        let mut effect = self.stand(did, to, None)?;
         if let Effect::Standing {
             hides,
             hides_reactions,
             ..
         } = &mut effect
         {
-            (*hides, *hides_reactions) = (true, with_reactions);
+            (*hides, *hides_reactions) = hidden;
         }
         Ok(effect)
     }

@@ -36,6 +36,8 @@ use crate::members::Member;
 #[derive(Debug, clap::Args)]
 pub(crate) struct PeerArgs {
     /// Let other personal servers dial this one here. Without it, this one only dials
+    // Two servers can sync without their host only if one listens. It is off since it opens a port to
+    // strangers, so turn it on where the host is often out of reach (journal/peer-sync.md).
     #[arg(long, value_name = "IP:PORT")]
     peer_listen: Option<SocketAddr>,
     /// What they must dial to get there [default: --peer-listen]
@@ -45,6 +47,7 @@ pub(crate) struct PeerArgs {
     #[arg(long, default_value_t = 16, value_name = "MIB")]
     peer_quota: u16,
     /// A private network that addresses which others chose may lie in, such as a village's mesh
+    // There is none by default, since another member could then have this server dial into it (journal/safe-defaults.md).
     #[arg(long = "peer-network", value_name = "CIDR")]
     peer_networks: Vec<IpNetwork>,
 }

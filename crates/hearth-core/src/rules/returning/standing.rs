@@ -22,16 +22,7 @@ pub(super) fn taking(member: MemberNo, roles: &[RoleNo]) -> Option<Effect> {
 impl<L: Ledger> Case<'_, L> {
     /// Gives `did` a standing, and hides their posts or shows them.
     pub(super) fn stand_hiding(&mut self, did: Did, to: Standing, on: bool) -> Ruling<Effect, L> {
-        let mut effect = self.stand(&did, to, None)?;
-        if let Effect::Standing {
-            hides,
-            hides_reactions,
-            ..
-        } = &mut effect
-        {
-            (*hides, *hides_reactions) = (on, on);
-        }
-        Ok(effect)
+        self.stand_with(&did, to, (on, on))
     }
 
     /// The roles that `did` holds.

@@ -2,6 +2,9 @@
 //!
 //! The browser makes the root key, and sends only its grant of a key that this server made. Each step
 //! can be repeated, so a sign-up that was cut short is finished by trying it again.
+//!
+//! This lets people join with only a browser. It is off by default, since the operator then stores strangers'
+//! records and can act as them. Open it for a community that trusts them (journal/joining-by-a-link.md).
 
 use std::sync::Arc;
 

@@ -62,6 +62,7 @@ struct RunArgs {
     #[arg(long, value_name = "FILE")]
     upstream_ca: Option<PathBuf>,
     /// Allows ws:// upstreams on other machines. Anyone on the way can then read every group.
+    // That is why it is off. It spares the nodes a certificate, so turn it on inside a tunnel (journal/safe-defaults.md).
     #[arg(long)]
     plain_upstream: bool,
     /// The longest that it takes to send its clients away after SIGTERM. A second signal stops it at once.
