@@ -76,3 +76,18 @@ test("removing one's own paired device is confirmed", async () => {
   await tab.press("Remove");
   await tab.sees("Stop syncing with this device of yours?");
 });
+
+test("someone who keeps asking to join is banned from their request", async () => {
+  const { group } = await dev.a.run("group", "create", "Quartet", "--open");
+  await dev.a.run("group", "door", group, "--approval", "true");
+  const [ash, birch] = [await signIn(dev.a), await signIn(dev.b)];
+  await birch.press("Add a group");
+  await birch.fill("Invite link, or a group's id", group);
+  await birch.press("Join");
+  await birch.press("Ask to join");
+  await ash.go(`group=${group}&page=members`);
+  await ash.confirm("Ban");
+  await eventually("it is saved", async () =>
+    JSON.stringify(await dev.a.run("members", group)).includes('"banned"'),
+  );
+});

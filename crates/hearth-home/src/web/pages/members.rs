@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hearth_core::page::PAGE_ROWS;
-use hearth_core::{Did, PageKey, Permission, Standing};
+use hearth_core::{Action, Did, PageKey, Permission, Standing};
 use maud::{Markup, html};
 
 use super::{Pane, pager};
@@ -109,9 +109,12 @@ fn list(group: &Group, title: &str, numbers: &[u32], next: u32) -> Markup {
         })
     };
     let rows = numbers.iter().copied().filter_map(row);
+    let rows = Vec::from_iter(rows.filter(|(_, row)| row.standing != Standing::Requested));
+    // Those who ask to join have numbers too, and are listed apart.
+    let has_all = rows.len() + group.core.door.requests.len() == group.core.known as usize;
     let members = html! {
         div {
-            @for seated in rows.filter(|(_, row)| row.standing != Standing::Requested) {
+            @for seated in rows {
                 button.line id={ "member-" (seated.0) } type="button" data-adjust={ "dialog=member&member=" (seated.1.did) } {
                     (who(group, &seated.1.did)) (tags(group, &seated))
                 }
@@ -121,7 +124,7 @@ fn list(group: &Group, title: &str, numbers: &[u32], next: u32) -> Markup {
     };
     html! {
         (card(title, members))
-        (pager(group.look, (next < group.core.known).then_some(next)))
+        (pager(group.look, (next < group.core.known && !has_all).then_some(next)))
     }
 }
 
@@ -135,6 +138,12 @@ fn requests(group: &Group) -> Markup {
                     (unsent::marks(group, Subject::Member(request.did)))
                     fieldset.row disabled[group.pending(Subject::Member(request.did)).next().is_some()] {
                         (answer(request.did, false).button("button small", "Turn away"))
+                        @if group.may(Permission::Ban) {
+                            @let (member, on) = (request.did, true);
+                            (Call::write(group.id, Change::Ban { member, on })
+                                .confirm_as(group, &Action::Ban { member, on })
+                                .button("button small danger", "Ban"))
+                        }
                         (answer(request.did, true).button("button small primary", "Let in"))
                     }
                 }
