@@ -279,6 +279,9 @@ pub struct Audience {
     pub readers: u32,
     /// The part of the usual backlog that those readers can take now, in percent.
     pub room: u8,
+    /// Whether any reader there takes only some channels, and so may be on a thin line.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub partial: bool,
 }
 
 /// Asks for the entries after a number, as a follower would be sent them. It waits for no majority.

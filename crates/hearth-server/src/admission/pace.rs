@@ -24,10 +24,14 @@ use crate::node::{Message, Node};
 const COPIES_PER_SECOND: f64 = 15e6;
 /// The most backlog entries that one of a crowd is asked to take each second: about 20 Mbit.
 const ENTRIES_PER_SECOND: f64 = 10e3;
-/// A group with fewer readers than this on any one server or relay is not paced.
+/// The same while anyone takes only some channels. An eighth of them fits beside a live event on a phone's line.
+const PARTIAL_ENTRIES_PER_SECOND: f64 = 3.5e3;
+/// Without such a reader, a group with fewer than this on any one server or relay is not paced.
 const CROWD_READERS: u32 = 50;
 /// How often nodes tell each other of their crowds.
 const NEWS_PERIOD: Duration = Duration::from_millis(50);
+/// A limit that has not changed is repeated once in so many periods.
+const REPEAT_PERIODS: usize = 10;
 /// A crowd is forgotten this long after the last news of it, which outlasts a failover.
 const NEWS_LASTS: Duration = Duration::from_secs(3);
 /// Another node counts as draining a group for this long after it last said so.
@@ -110,9 +114,13 @@ impl Pace {
 
 /// The backlog edits a second that an audience can be sent, if it is a crowd.
 fn limit_for(audience: &Audience) -> Option<(GroupId, f64)> {
-    let usual = (COPIES_PER_SECOND / f64::from(audience.readers)).min(ENTRIES_PER_SECOND);
+    let most = match audience.partial {
+        true => PARTIAL_ENTRIES_PER_SECOND,
+        false => ENTRIES_PER_SECOND,
+    };
+    let usual = (COPIES_PER_SECOND / f64::from(audience.readers)).min(most);
     let limit = usual * f64::from(audience.room) / 100.0;
-    (audience.readers >= CROWD_READERS).then_some((audience.group, limit))
+    (audience.partial || audience.readers >= CROWD_READERS).then_some((audience.group, limit))
 }
 
 /// The pace of each crowded group on this node.
@@ -136,7 +144,8 @@ impl Pacer {
         });
         let (this, node) = (pacer.clone(), node.clone());
         tokio::spawn(async move {
-            loop {
+            let mut told = HashMap::default();
+            for period in (0..REPEAT_PERIODS).cycle() {
                 tokio::time::sleep(NEWS_PERIOD).await;
                 this.forget(Instant::now());
                 let draining = this.draining(Instant::now());
@@ -144,7 +153,11 @@ impl Pacer {
                     let peers = node.peers();
                     peers.send_to_all(peers.linked(), &Draining(draining));
                 }
-                let crowds: Vec<_> = audiences().iter().filter_map(limit_for).collect();
+                if period == 0 {
+                    told.clear();
+                }
+                let mut crowds: Vec<_> = audiences().iter().filter_map(limit_for).collect();
+                crowds.retain(|&(group, limit)| told.insert(group, limit) != Some(limit));
                 if !crowds.is_empty() {
                     let nodes = node.peers().linked().into_iter().chain([node.id()]);
                     node.peers().send_to_all(nodes, &Crowds(crowds));
@@ -303,18 +316,19 @@ mod tests {
     #[test]
     fn a_small_crowd_is_sent_no_more_than_one_reader_can_take_and_a_late_one_less() {
         let group = HOT;
-        let limit = |(readers, room)| {
-            Some(
-                limit_for(&Audience {
-                    group,
-                    readers,
-                    room,
-                })?
-                .1,
-            )
+        let limit = |(readers, room), partial| {
+            let audience = Audience {
+                group,
+                readers,
+                room,
+                partial,
+            };
+            Some(limit_for(&audience)?.1)
         };
-        let limits = [(49, 100), (50, 100), (5000, 100), (5000, 25)].map(limit);
+        let limits = [(49, 100), (50, 100), (5000, 100), (5000, 25)].map(|it| limit(it, false));
         assert_eq!(limits, [None, Some(10e3), Some(3e3), Some(750.0)]);
+        let with_a_phone = [(1, 100), (5000, 100)].map(|it| limit(it, true));
+        assert_eq!(with_a_phone, [Some(3.5e3), Some(3e3)]);
     }
 
     #[test]

@@ -358,13 +358,14 @@ impl Feed {
     fn audience(&self) -> Audience {
         let now = Instant::now();
         let readers = self.awake() + pace::fan_out(self.servers.load(Relaxed));
-        let readers = readers.max(pace::least_crowd(self.partial.load(Relaxed)));
         let here = (readers as u32, self.room.lock().percent(now));
-        let (readers, room) = self.downstream.lock().worst(here, now);
+        let downstream = self.downstream.lock();
+        let (readers, room) = downstream.worst(here, now);
         Audience {
             group: self.group,
             readers,
             room,
+            partial: self.partial.load(Relaxed) > 0 || downstream.has_partial(now),
         }
     }
 
@@ -412,6 +413,23 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn one_reader_of_some_channels_gets_long_frames_through_any_number_of_relays() {
+        let (group, epoch) = (GroupId([1; 20]), crate::epoch::Epoch::default());
+        let chain = [(); 3].map(|()| Feed::new(group, epoch.lease(), Handle::current()));
+        let frames_ms = || {
+            chain[1].report_audience(&chain[0].audience());
+            chain[2].report_audience(&chain[1].audience());
+            (chain.each_ref()).map(|it| pace::interval_for(&it.audience(), 0).as_millis())
+        };
+        chain[0].readers.store(1, Relaxed);
+        assert_eq!(frames_ms(), [0; 3]);
+        chain[0].partial.store(1, Relaxed);
+        assert_eq!(frames_ms(), [12; 3]);
+        // So other groups' frames are no longer for it.
+        assert_eq!(chain.each_ref().map(Feed::weight), [1; 3]);
+    }
+
+    #[tokio::test]
     async fn a_few_late_readers_elsewhere_do_not_set_a_large_crowds_pace() {
         let room_with = |crowds: [(u32, u8); 2]| {
             let (group, lease) = (GroupId([1; 20]), crate::epoch::Epoch::default().lease());
@@ -421,6 +439,7 @@ mod tests {
                     group,
                     readers,
                     room,
+                    partial: false,
                 });
             }
             feed.audience().room

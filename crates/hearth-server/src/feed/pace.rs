@@ -18,6 +18,9 @@ use super::follower::FEW_READERS;
 
 /// The shortest frames of a crowd. Shorter ones would be mostly signature.
 const SHORTEST_FRAME: Duration = Duration::from_millis(2);
+/// The shortest while anyone takes only some channels. That reader gets a hash of each other channel with every
+/// frame, and is likely to be on a thin line, which shorter frames would fill. See `journal/resting.md`.
+const PARTIAL_FRAME: Duration = Duration::from_millis(12);
 /// The longest, whatever the audience.
 const LONGEST_FRAME: Duration = Duration::from_millis(200);
 /// The longest that a frame waits for a body.
@@ -63,13 +66,12 @@ pub(super) fn frame_for(readers: usize) -> Duration {
     }
 }
 
-/// What an audience counts for at least, if so many of it take only some channels. Those are likely to be on
-/// thin lines, which a small crowd's pace would fill with headers and backlog. See `journal/resting.md`.
-pub(super) fn least_crowd(partial_readers: usize) -> usize {
-    match partial_readers {
-        ..=FEW_READERS => 0,
-        _ => 2_500,
-    }
+/// The least time between the frames of `audience`, on a process whose busy feeds have `all_readers`.
+///
+/// Those share the threads that send, so each counts as having at least half of them.
+pub(super) fn interval_for(audience: &Audience, all_readers: usize) -> Duration {
+    let readers = weight_of(audience.readers, audience.room).max(all_readers / 2);
+    frame_for(readers).max(PARTIAL_FRAME * audience.partial.into())
 }
 
 /// The time between two visits to a reader, when a round keeps each walker `busy` for so long.
@@ -198,6 +200,8 @@ impl Room {
 pub(super) struct Downstream {
     /// Each report's readers and room, in order of arrival.
     reports: VecDeque<((u32, u8), Instant)>,
+    /// When one last had a reader of only some channels.
+    partial: Option<((), Instant)>,
 }
 
 impl Downstream {
@@ -206,6 +210,13 @@ impl Downstream {
         while self.reports.pop_front_if(is_old).is_some() {}
         let room = audience.room.clamp(LEAST_ROOM, 100);
         self.reports.push_back(((audience.readers, room), now));
+        if audience.partial {
+            self.partial = Some(((), now));
+        }
+    }
+
+    pub(super) fn has_partial(&self, now: Instant) -> bool {
+        recent(self.partial, now).is_some()
     }
 
     /// The most readers and the least room, of the relays and of those who are `here`.
@@ -315,6 +326,7 @@ mod tests {
             group,
             readers,
             room,
+            partial: false,
         };
         relays.report(&audience(2500, 100), start);
         relays.report(&audience(1000, 50), start);

@@ -218,7 +218,8 @@ impl Pump<'_> {
             if self.head < head || self.head - before == Seq::from(FRAME_ENTRIES) {
                 continue;
             }
-            let interval = pace::frame_for(self.audience());
+            let interval =
+                pace::interval_for(&feed.audience(), self.feeds.busy_audience.load(Relaxed));
             if self.head > before && !interval.is_zero() {
                 // Entries that come near the end of the interval end it, and so wait for no timer.
                 let (near, end) = (started + interval * 3 / 4, started + interval);
@@ -240,7 +241,7 @@ impl Pump<'_> {
         &self,
         replica: &Replica,
     ) -> Result<(Option<Cleared<Frame>>, Seq), Problem> {
-        let deadline = Instant::now() + pace::body_wait_for(self.audience());
+        let deadline = Instant::now() + pace::body_wait_for(self.feed.weight());
         loop {
             let texts = replica.until_texts_come();
             let entries = match self.feed.pushed.after(self.head, FRAME_ENTRIES as usize) {
@@ -319,9 +320,10 @@ impl Pump<'_> {
                 (self.seen, unconfirmed) = (newest, None);
             }
             // A quiet group costs only its ticks.
-            if Instant::now() >= report_due && !pace::frame_for(feed.weight()).is_zero() {
+            let audience = feed.audience();
+            if Instant::now() >= report_due && !pace::interval_for(&audience, 0).is_zero() {
                 report_due = Instant::now() + pace::REVIEW_PERIOD;
-                link.report_audience(feed.audience())?;
+                link.report_audience(audience)?;
             }
         }
     }
@@ -362,13 +364,6 @@ impl Pump<'_> {
             return Err(Halt::Epoch);
         }
         Ok(())
-    }
-
-    /// The readers that its frames are paced for. All busy feeds share the threads that send, so each
-    /// counts as having at least half their readers.
-    fn audience(&self) -> usize {
-        let all = self.feeds.busy_audience.load(Relaxed);
-        self.feed.weight().max(all / 2)
     }
 
     /// Counts the feed's readers among the busy ones or ceases to.
