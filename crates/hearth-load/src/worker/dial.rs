@@ -156,9 +156,44 @@ impl Dial for Dialer {
             let (socket, one_way) = (socket.await?, this.round_trip / 2);
             Ok(match this.keeper {
                 _ if one_way.is_zero() && this.throttle.is_none() => this.meter.on(socket),
-                Some(keeper) => this.meter.on(delay_on(&keeper, socket, one_way)?),
+                Some(keeper) => this
+                    .meter
+                    .on(delay_on(&keeper, socket, one_way, this.throttle)?),
                 None => this.meter.on(shape(socket, one_way, this.throttle)),
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_thin_line_is_as_thin_for_a_reader_that_is_timed() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = format!("ws://{}", listener.local_addr().unwrap());
+        for keeper in [None, Some(Handle::current())] {
+            let start = Instant::now();
+            let throttle = Throttle {
+                bytes_per_second: 100_000.0,
+                until: Arc::new((start + Duration::from_secs(600)).into()),
+            };
+            let dialer = Dialer {
+                source: None,
+                round_trip: Duration::ZERO,
+                throttle: Some(throttle),
+                meter: Meter::default(),
+                keeper,
+            };
+            let mut near = dialer.dial(&address.parse().unwrap()).await.unwrap();
+            let (mut far, _) = listener.accept().await.unwrap();
+            far.write_all(&[1; 5_000]).await.unwrap();
+            near.read_exact(&mut [0; 5_000]).await.unwrap();
+            assert!(start.elapsed() >= Duration::from_millis(50));
+        }
     }
 }

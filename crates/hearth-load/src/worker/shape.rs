@@ -60,16 +60,17 @@ pub(super) fn shape(
     tokio::io::join(incoming, near)
 }
 
-/// Delays both directions of `socket` on another thread. A delay then begins when the bytes arrive.
+/// The same on another thread. A delay then begins when the bytes arrive.
 /// Otherwise a client on a busy thread waits for its turn twice, before the delay and after it.
 pub(super) fn delay_on(
     keeper: &Handle,
     socket: TcpStream,
     one_way: Duration,
+    throttle: Option<Throttle>,
 ) -> io::Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>> {
     let _on_keeper = keeper.enter();
     let socket = TcpStream::from_std(socket.into_std()?)?;
-    Ok(shape(socket, one_way, None))
+    Ok(shape(socket, one_way, throttle))
 }
 
 /// Takes bytes from its source as they come, and hands each on when it is due.
