@@ -40,10 +40,11 @@ pub(crate) enum Command {
     Groups(Vec<GroupId>),
     /// Things for personal servers to do, each at its time.
     Orders(Vec<(Micros, Home, Order)>),
-    /// Readers to make, and each group's head.
+    /// Readers to make, each group's head, and how many readers all the workers have.
     Readers {
         plans: Vec<ReaderPlan>,
         heads: Vec<Seq>,
+        all: u32,
     },
     /// Asks for [`Notice::Ready`] once all connections for time 0 are open, and live readers current.
     GetReady,

@@ -223,8 +223,9 @@ impl<'a> Copy<'a> {
         self.send_orders();
         self.plans = draw_readers(&self.workload, &self.world);
         for (worker, plans) in self.staffing.deal(&self.plans).into_iter().enumerate() {
-            let heads = self.world.heads();
-            self.crew.send(worker, Command::Readers { plans, heads });
+            let (heads, all) = (self.world.heads(), self.plans.len() as u32);
+            self.crew
+                .send(worker, Command::Readers { plans, heads, all });
         }
         self.await_ready(STALL_LIMIT)
     }

@@ -27,6 +27,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use hearth_core::Seq;
+use rand::Rng;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinSet, LocalSet, spawn_local};
@@ -48,6 +49,10 @@ const POLL: Duration = Duration::from_millis(20);
 
 /// How many of a worker's readers get their first view at once, before time 0.
 const PREPARING_READERS: usize = 64;
+
+/// Readers begin that at random moments, on average this far apart. A server sends to them in the order that they came,
+/// so if the timed ones came together they would get each frame together, and queue for the tool's cores.
+const READERS_APART: Duration = Duration::from_micros(400);
 
 /// How often a worker of readers looks at how late it is.
 const PULSE: Micros = 20 * MILLISECOND;
@@ -143,7 +148,7 @@ async fn serve(
                     .into_iter()
                     .try_for_each(|(at, home, order)| homes.obey(at, home, order))?;
             }
-            Command::Readers { plans, heads } => readers.add(&shared, plans, &heads)?,
+            Command::Readers { plans, heads, all } => readers.add(&shared, plans, &heads, all)?,
             Command::GetReady => {
                 while !readers.are_ready() || homes.as_mut().is_some_and(|homes| !homes.are_ready())
                 {
@@ -198,17 +203,26 @@ struct Readers {
 }
 
 impl Readers {
-    fn add(&mut self, shared: &Rc<Shared>, plans: Vec<ReaderPlan>, heads: &[Seq]) -> Result<()> {
+    fn add(
+        &mut self,
+        shared: &Rc<Shared>,
+        plans: Vec<ReaderPlan>,
+        heads: &[Seq],
+        all: u32,
+    ) -> Result<()> {
         self.are_timed = !plans.iter().all(ReaderPlan::is_in_crowd);
         let turns = Rc::new(Semaphore::new(PREPARING_READERS));
         for plan in plans {
             let (head, stage) = (heads[plan.group as usize], self.stage.subscribe());
+            let mut rng = crate::draw::stream(shared.briefing.seed, "arrival", plan.id.into());
+            let wait = (READERS_APART * all).mul_f64(rng.random());
             let (mut reader, turns, unprepared) = (
                 Reader::new(shared, plan)?,
                 Rc::clone(&turns),
                 Rc::clone(&self.unprepared),
             );
             self.tasks.spawn_local(async move {
+                tokio::time::sleep(wait).await;
                 let turn = turns.acquire().await;
                 reader.prepare(head).await;
                 drop((turn, unprepared));
