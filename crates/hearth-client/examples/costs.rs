@@ -67,6 +67,7 @@ fn connected(config: Config) -> (Client, Socket) {
         node: None,
         pieces: false,
         polls: false,
+        lag_ms: None,
         rules: Some(hearth_core::rules::RULES_VERSION),
         identity: None,
         revocations: None,

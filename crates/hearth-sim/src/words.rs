@@ -18,6 +18,7 @@ pub(crate) fn hello(host: &SecretKey) -> ServerMessage {
         node: None,
         pieces: false,
         polls: false,
+        lag_ms: None,
         rules: Some(hearth_core::rules::RULES_VERSION),
         identity: None,
         revocations: None,

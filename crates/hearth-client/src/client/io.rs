@@ -256,6 +256,8 @@ impl Client {
         let in_use = self.session.hello.as_ref().and_then(|it| it.node);
         if self.seeks_another(socket) && in_use.is_some() && in_use == hello.node {
             self.closed(socket, "it is the node in use".into());
+        } else if self.session.link.is_no_quicker(socket, hello.lag_ms) {
+            self.closed(socket, "it is no quicker than the relay in use".into());
         } else if let Some(server) = self.session.link.greeted(self.session.now_ms, socket) {
             self.session.events.push_back(Event::Connected { server });
             self.switch(Some(hello));
@@ -345,6 +347,9 @@ impl Client {
                 (session.link).unserved(session.now_ms, excuse, &mut session.rng);
             }
             ServerMessage::Slow(_) => session.link.advise_any(session.now_ms, &mut session.rng),
+            ServerMessage::Lagging(it) => {
+                (session.link).lagging(session.now_ms, it, &mut session.rng)
+            }
             ServerMessage::Want(want) => session.events.push_back(Event::Want(want)),
             _ => {}
         }

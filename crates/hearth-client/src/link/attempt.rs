@@ -4,6 +4,8 @@
 //! attempt that the client could do without is given up unless it reaches its server promptly: if
 //! it does not, the network is probably full, and a crowd's handshakes would keep it so.
 
+use hearth_core::wire::Lagging;
+
 use super::Socket;
 
 /// How long an attempt may take: before it has reached its server, after, and if patient.
@@ -27,6 +29,8 @@ pub(super) struct Attempt {
     prompt_ms: Option<u64>,
     /// Whether its socket was closed for that reason.
     pub(super) is_given_up: bool,
+    /// The lag of the relay in use, if the attempt is only to find a quicker one.
+    pub(super) to_outdo: Option<Lagging>,
 }
 
 impl Attempt {
@@ -39,6 +43,7 @@ impl Attempt {
             is_patient,
             prompt_ms: None,
             is_given_up: false,
+            to_outdo: None,
         }
     }
 

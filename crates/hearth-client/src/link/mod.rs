@@ -10,7 +10,8 @@
 //! *reached* its server is given much longer than one that has not.
 //!
 //! A server may also *advise* another. The link dials that one alone, and moves if it says hello.
-//! It does the same when the server says that it [cannot serve](escape) some group.
+//! It does the same when the server says that it [cannot serve](escape) some group. If a relay
+//! only says that it lags, the other must also say that it lags less.
 
 mod attempt;
 mod current;
@@ -19,7 +20,7 @@ mod escape;
 use std::collections::VecDeque;
 
 use hearth_core::backoff::{Backoff, RetryBudget};
-use hearth_core::wire::{Beat, ClientMessage};
+use hearth_core::wire::{Beat, ClientMessage, Lagging};
 use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
 
 use self::attempt::Attempt;
@@ -168,6 +169,25 @@ impl Link {
             let other = server + rng.random_range(1..self.servers);
             self.advise(now_ms, other % self.servers);
         }
+    }
+
+    /// Looks for a relay that is quicker than the one in use. A lone address may stand for several.
+    pub(crate) fn lagging(&mut self, now_ms: u64, lagging: Lagging, rng: &mut SmallRng) {
+        if let Some(server) = self.server().filter(|_| now_ms >= self.next_advice_ms) {
+            self.drop_advice();
+            count!("dials.lagging");
+            let other = server + rng.random_range(1..self.servers.max(2));
+            let attempt = self.dial(now_ms, other % self.servers);
+            self.advised.insert(attempt).to_outdo = Some(lagging);
+            self.next_advice_ms = now_ms + ADVICE_MS;
+        }
+    }
+
+    /// Whether this attempt was to find a quicker relay, and one that states `lag_ms` is none.
+    pub(crate) fn is_no_quicker(&self, socket: Socket, lag_ms: Option<u32>) -> bool {
+        let advised = self.advised.as_ref().filter(|it| it.socket == socket);
+        (advised.and_then(|it| it.to_outdo))
+            .is_some_and(|own| lag_ms.is_none_or(|it| !own.is_outdone_by(it)))
     }
 
     /// The server in use said that it cannot serve some group.

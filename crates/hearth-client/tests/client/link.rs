@@ -312,6 +312,31 @@ fn a_server_that_says_it_is_slow_is_left() {
 }
 
 #[test]
+fn a_relay_that_lags_is_left_only_for_one_that_lags_clearly_less() {
+    for (other_ms, servers) in [(Some(30), 2), (Some(80), 1), (None, 1)] {
+        let mut world = World::following(Host::new(), Following::default());
+        let dials = world.dials;
+        world.meddler = Box::new(move |message| {
+            match message {
+                ServerMessage::Hello(hello) => hello.lag_ms = other_ms,
+                ServerMessage::Checkpoint(_) => {
+                    *message = ServerMessage::Lagging(hearth_core::wire::Lagging { lag_ms: 100 });
+                }
+                _ => {}
+            }
+            true
+        });
+        for _ in 0..20 {
+            world.host.post("bob", 0, "chatter");
+            world.host.flush();
+            world.run(500);
+        }
+        assert_eq!((world.servers().len(), world.dials), (servers, dials + 1));
+        assert_eq!(world.view().seq(), world.host.head());
+    }
+}
+
+#[test]
 fn progress_in_one_group_does_not_excuse_a_server_that_cannot_serve_another() {
     for second in [Health::Stranded, Health::Dead, Health::Frozen] {
         let mut world = World::following(Host::new(), Following::default());

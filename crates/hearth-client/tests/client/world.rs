@@ -419,6 +419,7 @@ impl World {
                 node: self.is_balanced.then_some(line.server as _),
                 pieces: self.pieces,
                 polls: self.polls,
+                lag_ms: None,
                 rules: Some(host.rules),
                 identity: None,
                 revocations: None,

@@ -130,6 +130,8 @@ messages! {
         CutOff(Beat) = "#cutOff",
         /// The node keeps being held up while others are not, so another would serve the client better.
         Slow(Beat) = "#slow",
+        /// The relay is slow to send frames, and another may be quicker.
+        Lagging(Lagging) = "#lagging",
         /// The server cannot serve a group that the client has just asked about, and another may.
         Unserved(Unserved) = "#unserved",
         /// Says where the host's nodes are.
@@ -177,6 +179,9 @@ pub struct Hello {
     /// The version of the rules that the host decides by, if the server knows it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rules: Option<u16>,
+    /// From a relay that would take readers off another: what it would say in `#lagging`.
+    #[serde(default, rename = "lagMs", skip_serializing_if = "Option::is_none")]
+    pub lag_ms: Option<u32>,
     /// Shows that the server is the host's own. It comes only on a WebSocket.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub identity: Option<Box<super::Identity>>,
@@ -203,6 +208,21 @@ impl Hello {
     /// The server's clock, in milliseconds since 1970. A challenge begins with it, in seconds.
     pub fn time_ms(&self) -> Option<u64> {
         u64::from_be_bytes(*self.challenge.first_chunk()?).checked_mul(1000)
+    }
+}
+
+/// How slow a relay is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Lagging {
+    /// How long a frame may lately have waited to reach a reader, beyond the reader's own distance.
+    pub lag_ms: u32,
+}
+
+impl Lagging {
+    /// Whether a relay that states `other_ms` is worth the move.
+    pub fn is_outdone_by(self, other_ms: u32) -> bool {
+        u64::from(other_ms) * 4 / 3 + 5 < self.lag_ms.into()
     }
 }
 

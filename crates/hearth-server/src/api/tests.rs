@@ -64,6 +64,7 @@ impl Service for [Puppet; 2] {
             node: None,
             pieces: false,
             polls: false,
+            lag_ms: None,
             rules: Some(hearth_core::rules::RULES_VERSION),
             identity: None,
             revocations: None,

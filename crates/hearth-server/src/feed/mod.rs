@@ -14,6 +14,7 @@ mod digest;
 mod follower;
 mod glance;
 mod lacks;
+mod lag;
 mod pace;
 mod past;
 mod polls;
@@ -51,6 +52,7 @@ pub(crate) use self::crowd::Berth;
 use self::crowd::{Crowd, Party};
 pub(crate) use self::follower::Follower;
 pub(crate) use self::glance::Glance;
+pub(crate) use self::lag::Advice;
 pub(crate) use self::pace::Progress;
 use self::past::Past;
 pub(crate) use self::polls::Round;
@@ -74,6 +76,7 @@ pub(crate) struct Feeds {
     /// The sum of the audiences of those that have had a frame in the last second.
     busy_audience: AtomicUsize,
     walkers: Walkers<Party>,
+    lag: Mutex<lag::Lag>,
     pub(crate) polls: polls::Polls,
 }
 
@@ -110,6 +113,7 @@ impl Feeds {
             buffered_bytes: AtomicUsize::new(0),
             busy_audience: AtomicUsize::new(0),
             walkers: Walkers::start(cores)?,
+            lag: lag::Lag::new(Instant::now()).into(),
             polls: Default::default(),
         }))
     }
@@ -338,15 +342,17 @@ impl Feed {
         self.crowd.ring();
     }
 
-    /// A reader says that it has the entries up to `seq`. `progress` is that reader's own.
-    pub(crate) fn note_progress(&self, seq: Seq, progress: &mut Progress) {
+    /// A reader says that it has the entries up to `seq`. `progress` is that reader's own. Gives how much further
+    /// behind than usual it is, unless it has just had its say.
+    pub(crate) fn note_progress(&self, seq: Seq, progress: &mut Progress) -> Option<Duration> {
         let State::Open(open) = &*self.state.read() else {
-            return;
+            return None;
         };
-        let (now, readers) = (Instant::now(), self.awake());
-        if let Some(late) = progress.note(open.buffer.lag(seq, now), readers, now) {
-            self.room.lock().note(late, now);
-        }
+        let now = Instant::now();
+        let lag = open.buffer.lag(seq, now);
+        let late = progress.note(lag.clone(), self.awake(), now)?;
+        self.room.lock().note(late, now);
+        Some(lag.start().saturating_sub(progress.usual))
     }
 
     /// Takes a relay's word for its audience.

@@ -112,7 +112,7 @@ pub(super) fn body_wait_for(readers: usize) -> Duration {
 /// What one reader has said of itself.
 pub(crate) struct Progress {
     /// The least that its lag is known to have been, which is about its round trip.
-    usual: Duration,
+    pub(super) usual: Duration,
     heard: Option<Instant>,
     /// How often in a row it has been late.
     late: u8,

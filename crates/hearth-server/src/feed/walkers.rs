@@ -50,6 +50,8 @@ struct Line<W> {
     arrivals: u64,
     /// The sum of the costs of those turns, and of the ones that are being walked.
     cost: Duration,
+    /// The longest that any stop has stood here, since that was last asked.
+    longest_wait: Duration,
     is_closed: bool,
 }
 
@@ -57,6 +59,8 @@ struct Turn<W> {
     stop: Arc<Stop<W>>,
     /// The processor time of the stop's last walk.
     cost: Duration,
+    /// When that began, or the stop was rung after a rest.
+    since: Instant,
 }
 
 /// Some work, with its place in the walkers' line.
@@ -72,6 +76,7 @@ impl<W: Walk> Walkers<W> {
             turns: BTreeMap::new(),
             arrivals: 0,
             cost: Duration::ZERO,
+            longest_wait: Duration::ZERO,
             is_closed: false,
         };
         let walkers = Self(Arc::new(Shared {
@@ -85,6 +90,11 @@ impl<W: Walk> Walkers<W> {
             thread.spawn(move || shared.go_round())?;
         }
         Ok(walkers)
+    }
+
+    /// The longest that news can have waited for a walk, since the last call.
+    pub(super) fn take_longest_wait(&self) -> Duration {
+        std::mem::take(&mut self.0.line.lock().longest_wait)
     }
 
     pub(super) fn stop(&self, work: W) -> Arc<Stop<W>> {
@@ -109,8 +119,8 @@ impl<W> Stop<W> {
     /// Has a walk begin after this call, within a round.
     pub(super) fn ring(self: &Arc<Self>) {
         if self.state.swap(RUNG, SeqCst) == IDLE {
-            let (stop, cost) = (self.clone(), Duration::ZERO);
-            (self.walkers.line.lock()).add(Instant::now(), Turn { stop, cost });
+            let (stop, cost, since) = (self.clone(), Duration::ZERO, Instant::now());
+            (self.walkers.line.lock()).add(since, Turn { stop, cost, since });
             self.walkers.bell.notify_one();
         }
     }
@@ -140,7 +150,13 @@ impl<W> Line<W> {
 impl<W: Walk> Shared<W> {
     fn go_round(&self) {
         Priority::Sending.take();
-        while let Some((began, Turn { stop, cost: before })) = self.next_turn() {
+        while let Some((
+            began,
+            Turn {
+                stop, cost: before, ..
+            },
+        )) = self.next_turn()
+        {
             if (stop.state.compare_exchange(RESTING, IDLE, SeqCst, SeqCst)).is_ok() {
                 self.line.lock().cost -= before;
                 continue;
@@ -154,7 +170,14 @@ impl<W: Walk> Shared<W> {
             let mut line = self.line.lock();
             line.cost = line.cost + cost - before;
             let due = began + pace::round_for(line.cost / self.threads);
-            line.add(due, Turn { stop, cost });
+            line.add(
+                due,
+                Turn {
+                    stop,
+                    cost,
+                    since: began,
+                },
+            );
         }
     }
 
@@ -168,6 +191,7 @@ impl<W: Walk> Shared<W> {
                 Some(due) if due > now + EARLY => _ = self.bell.wait_until(&mut line, due),
                 Some(due) => {
                     let (_, turn) = line.turns.pop_first()?;
+                    line.longest_wait = line.longest_wait.max(now - turn.since);
                     if line.first_due().is_some_and(|next| next <= now) {
                         self.bell.notify_one();
                     }

@@ -76,6 +76,7 @@ impl Reads {
             node: None,
             pieces: true,
             polls: true,
+            lag_ms: None,
             rules: Some(hearth_core::rules::RULES_VERSION),
             identity: None,
             revocations: self.passes.signed_revocations(),

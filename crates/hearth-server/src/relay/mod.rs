@@ -184,6 +184,7 @@ impl Service for Front {
     fn hello(&self) -> Hello {
         Hello {
             epoch: self.reads.epoch().get(),
+            lag_ms: self.unready().is_none().then(|| self.feeds.lag_ms()),
             ..self.reads.hello(FIRST_CREDIT)
         }
     }
@@ -211,7 +212,8 @@ impl Service for Front {
             Box::new(KeyWatch::new(self.reads.clone())),
         ];
         parts.extend(welcome());
-        parts.push(Box::new(Session::new(caller.clone(), self.feeds.clone())));
+        let session = Session::new(caller.clone(), self.feeds.clone());
+        parts.push(Box::new(session.with_advice()));
         parts.push(Box::new(self.lookout.clone()));
         parts.push(Box::new(Guests::new(caller, welcome)));
         parts

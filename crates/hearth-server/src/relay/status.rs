@@ -26,7 +26,7 @@ impl Front {
     }
 
     /// Why it should be sent no clients, if so.
-    fn unready(&self) -> Option<&'static str> {
+    pub(super) fn unready(&self) -> Option<&'static str> {
         if self.is_draining.load(Relaxed) {
             Some("this relay is stopping\n")
         } else if !self.carriers.are_open() {
@@ -61,6 +61,7 @@ async fn page(State(front): State<Front>) -> impl IntoResponse {
         ("groups_followed", "The groups that have a reader here", audiences.len()),
         ("readers", "Their readers, each counted for every group that it follows", readers().sum()),
         ("largest_audience", "The most readers of a group, here or on a relay behind this one", readers().max().unwrap_or(0)),
+        ("lag_milliseconds", "How long a frame may lately have waited to reach a reader", front.feeds.lag_ms() as usize),
         ("unsent_bytes", "Edits with no answer yet, and replies that clients have yet to take", places.unsent_bytes),
     ];
     #[rustfmt::skip]

@@ -22,7 +22,7 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, BoxStream, FuturesUnordered};
 use hearth_core::wire::{
-    Audience, Call, ClientMessage, Ended, Follow, Head, Locate, Located, Probe, Problem,
+    Audience, Call, ClientMessage, Ended, Follow, Head, Lagging, Locate, Located, Probe, Problem,
     ProblemCode, Request, ServerMessage,
 };
 use hearth_core::{GroupId, Invalid, limits};
@@ -37,7 +37,7 @@ use self::streams::Streams;
 use self::telling::Telling;
 pub(crate) use self::unserved::UnservedWatch;
 use crate::api::{Account, Outgoing, Outlet, Part};
-use crate::feed::{Berth, Clearance, Feed, Feeds, Follower, Progress, Rest};
+use crate::feed::{Advice, Berth, Clearance, Feed, Feeds, Follower, Progress, Rest};
 use crate::read::Caller;
 use crate::upstream::Confirmed;
 
@@ -71,6 +71,8 @@ pub(crate) struct Session {
     /// Present for a server that has asked for the revoked devices.
     telling: Option<Box<Telling>>,
     outlet: Option<Outlet>,
+    /// Present on a relay.
+    advice: Option<Advice>,
 }
 
 struct Followed {
@@ -80,7 +82,7 @@ struct Followed {
     rest: Arc<Rest>,
     /// Whether the last poll said that it may rest, and no probe has come since.
     may_rest: bool,
-    _berth: Option<Berth>,
+    berth: Option<Berth>,
     /// The epoch and head that the answer to a poll last gave.
     listed: Option<(u32, hearth_core::Seq)>,
 }
@@ -101,7 +103,14 @@ impl Session {
             is_dismissed: false,
             telling: None,
             outlet: None,
+            advice: None,
         }
+    }
+
+    /// The same, for a client who may be told to look for a quicker relay.
+    pub(crate) fn with_advice(mut self) -> Self {
+        self.advice = Some(Advice::new(self.feeds.clone()));
+        self
     }
 
     fn follow(&mut self, order: Follow) {
@@ -135,7 +144,7 @@ impl Session {
             progress: Progress::default(),
             rest,
             may_rest: false,
-            _berth: berth,
+            berth,
             listed: None,
         };
         self.followed.insert(group, followed);
@@ -154,10 +163,14 @@ impl Session {
         };
         followed.may_rest = false;
         followed.rest.end();
-        if let Some(seq) = seq.filter(|_| followed.clearance.was_given()) {
-            followed.feed.note_progress(seq, &mut followed.progress);
-        }
         let (feed, mut clearance) = (followed.feed.clone(), followed.clearance.clone());
+        if let Some(seq) = seq.filter(|_| clearance.was_given())
+            && let Some(behind) = feed.note_progress(seq, &mut followed.progress)
+            && let Some(advice) = self.advice.as_mut().filter(|_| followed.berth.is_some())
+            && let Some(lag_ms) = advice.on_probe(behind)
+        {
+            self.say(ServerMessage::Lagging(Lagging { lag_ms }));
+        }
         let asked = Instant::now();
         self.probes.push(Box::pin(async move {
             clearance.holds(&feed).await?;
