@@ -224,15 +224,33 @@ impl Lane {
         };
         let mut awaited = needs.ids();
         awaited.extend(after.filter(|_| kind == Kind::Hurried));
-        let [.., hurried, old] = &mut self.queues;
+        let [withdrawals, .., hurried, old] = &mut self.queues;
         let reach = if awaited.is_empty() { 0 } else { HURRIED_EDITS };
         let mut near = old.edits.iter().take(reach);
         let last = near.rposition(|edit| edit.is_open() && awaited.contains(&edit.draft.id));
         let count = last.map_or(0, |last| last + 1);
         old.base += count;
+        let mut textless = HashSet::default();
         for mut edit in old.edits.drain(..count).filter(Pending::is_open) {
             (edit.state, edit.backlog) = (State::Ready, false);
+            if let (Topic::Body(post), None) = (edit.topic, &edit.body) {
+                textless.insert(post);
+            }
             hurried.edits.push_back(edit);
+        }
+        // A post that was retracted while queued has no text. Saved first, every reader would ask for one.
+        for edit in withdrawals
+            .edits
+            .iter_mut()
+            .take_while(|_| !textless.is_empty())
+        {
+            if edit.backlog && matches!(edit.topic, Topic::Retraction(it) if textless.contains(&it))
+            {
+                (edit.backlog, withdrawals.cursor) = (false, withdrawals.base);
+                if edit.state == State::Sent {
+                    edit.state = State::Ready;
+                }
+            }
         }
         kind
     }

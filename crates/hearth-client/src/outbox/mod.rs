@@ -247,6 +247,7 @@ impl Outbox {
             if let Some(order) = self.orders.get(&pair) {
                 let lane = self.lanes.get_mut(&number).expect("a listed lane");
                 kind = lane.admit(kind, edit.after, &order.needs_of(edit));
+                self.list((number, Kind::Withdrawal));
                 self.list((number, Kind::Hurried));
             }
         }

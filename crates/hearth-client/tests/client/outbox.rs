@@ -158,6 +158,37 @@ fn a_few_edits_stay_live_through_a_short_outage() {
 }
 
 #[test]
+fn a_hurried_post_that_was_retracted_in_its_queue_takes_the_retraction_along() {
+    let mut world = World::offline();
+    let queue = |world: &mut World, writing| {
+        let backlog = true;
+        world.send("ann", Writing { backlog, ..writing })
+    };
+    let writings = ["regretted", "kept"].map(|it| world.writing(it));
+    let [post, kept] = writings.map(|it| queue(&mut world, it));
+    let retraction = queue(&mut world, Writing::new(Action::Retract { post }, 1));
+    world.health = [Health::Queueing; 3];
+    world.client.connect();
+    world.run(200);
+    world.sent.clear();
+    let mut revision = world.writing("revised");
+    let (content, replaces) = (*revision.action.content().unwrap(), kept);
+    revision.action = Action::Revise {
+        post: kept,
+        replaces,
+        content,
+    };
+    world.send("ann", revision);
+    world.run(50);
+    let live = world.submissions().into_iter().filter(|it| !it.backlog);
+    let edits = live.flat_map(|it| hearth_core::Run::open(&it.run).unwrap().edits);
+    assert!(edits.map(|it| it.0).take(3).eq([retraction, post, kept]));
+    world.health = [Health::Up; 3];
+    world.drain();
+    assert!(world.seq_of(retraction) < world.seq_of(kept));
+}
+
+#[test]
 fn live_writes_moderation_and_retractions_overtake_the_backlog() {
     let mut world = World::offline();
     let old = world.host.post("owner", 0, "old");
