@@ -18,7 +18,7 @@ use super::forward::Forwarder;
 use super::founding::Foundings;
 use super::inbox::Inbox;
 use super::lobby::Lobby;
-use super::pace;
+use super::pace::{self, Waiting};
 use super::piles::{Key, Piles};
 use super::queue::Queue;
 use super::shipping::{Shipped, Shipper};
@@ -276,14 +276,19 @@ impl<'a> Gate<'a> {
                 key.and_then(|it| rooms.get(&it).copied())
                     .unwrap_or(most_edits)
             };
-            let (has_room, is_due) = (|key| room(key) > 0, |group| !ahead.contains(&group));
+            let (has_room, is_due) = (|key| room(key) > 0, |group| !ahead.contains_key(&group));
             let is_spare = node.spare.allows_backlog();
             if is_spare {
                 self.admit(has_room, is_due, storm, now);
             }
             let is_open = is_spare || node.spare.allows_prompt();
             let may_go = |key| is_open && has_room(key);
-            let Some(key) = self.piles.next(may_go, is_spare.then_some(is_due), storm) else {
+            let Some(key) = self.piles.next(
+                may_go,
+                is_open_by(&ahead),
+                is_spare.then_some(is_due),
+                storm,
+            ) else {
                 self.is_blocked[Tempo::Backlog as usize] = self.has_backlog();
                 break;
             };
@@ -291,15 +296,18 @@ impl<'a> Gate<'a> {
             while runs < ROUND_RUNS
                 && size.edits < end_edits
                 && size.bytes < ROUND.bytes
-                && let Some(mut ticket) =
-                    (self.piles).pop(key, is_spare.then_some(|group| !ahead.contains(&group)))
+                && let Some(mut ticket) = (self.piles).pop(
+                    key,
+                    is_open_by(&ahead),
+                    is_spare.then_some(|group| !ahead.contains_key(&group)),
+                )
             {
                 runs += 1;
                 size += ticket.size;
-                if ticket.can_wait() {
-                    ticket.paced = pace::weight_of(ticket.size.edits, &ticket.submission.bodies);
-                    ahead.extend(pacer.take(ticket.group, ticket.paced, now));
-                }
+                let weight = pace::weight_of(ticket.size.edits, &ticket.submission.bodies);
+                ticket.paced = if ticket.can_wait() { weight } else { 0 };
+                let waiting = pacer.take(ticket.group, weight, !ticket.can_wait(), now);
+                ahead.extend(waiting.map(|it| (ticket.group, it)));
                 round.extend(self.place(ticket, &catalog));
             }
             node.spare.charge(size.edits - before);
@@ -402,6 +410,11 @@ impl<'a> Gate<'a> {
         }
         self.forwarder.forward(tempo, genuine, &mut self.courier);
     }
+}
+
+/// Whether any of a group's backlog may go, when these are ahead of their pace.
+fn is_open_by(ahead: &HashMap<GroupId, Waiting>) -> impl Fn(GroupId) -> bool {
+    |group| ahead.get(&group) != Some(&Waiting::All)
 }
 
 /// What the sender of `ticket` is told, if its group's suspension bars it.

@@ -5,6 +5,9 @@
 //! each lets through its part of the backlog that the crowd can bear. The rest waits in the queue.
 //! Only edits that are saved use up the pace, and what one node leaves unused goes to the others.
 //!
+//! Queued retractions and short backlogs go first, and have a least pace of their own however late the readers are.
+//! They are paced all the same, since a storm brings thousands, and live retractions would stand behind them.
+//!
 //! The pace starts low. A storm is at its worst in its first seconds, and readers can only say that
 //! they are behind once they are.
 
@@ -36,13 +39,16 @@ const REPEAT_PERIODS: usize = 10;
 const NEWS_LASTS: Duration = Duration::from_secs(3);
 /// Another node counts as draining a group for this long after it last said so.
 const DRAINING_LASTS: Duration = Duration::from_millis(500);
-/// How long the pace takes to rise from nothing, slowly at first, and the part of it that it starts at.
-const RISE: Duration = Duration::from_secs(8);
-const FIRST_PART: f64 = 0.05;
+/// How long the pace takes to rise, and the part of it that it starts at.
+const RISE: Duration = Duration::from_secs(6);
+const FIRST_PART: f64 = 0.25;
+/// The least pace of queued retractions and short backlogs, and the most of the whole that they take from the rest.
+const PROMPT_PER_SECOND: f64 = 1_500.0;
+const PROMPT_PART: f64 = 0.875;
 /// It starts anew once no node has been offered backlog for this long.
 const LULL: Duration = Duration::from_secs(5);
-/// How far ahead of its pace a group may get.
-const BURST: Duration = Duration::from_millis(20);
+/// How far a group may fall behind its pace between two turns, and still make that up.
+const BURST: Duration = Duration::from_millis(40);
 
 /// What a run counts for. The pace is in edits of the usual size, so long texts count for more.
 pub(super) fn weight_of(edits: usize, bodies: &[AttachedBody]) -> usize {
@@ -70,6 +76,14 @@ impl Message for Draining {
     const NAME: &str = "draining";
 }
 
+/// Which of a group's backlogs wait, since it is ahead of its pace.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Waiting {
+    /// Retractions, moderation and short backlogs may still go.
+    Long,
+    All,
+}
+
 struct Pace {
     /// What each node last said that the whole cluster may let through each second, and when.
     limits: HashMap<NodeId, (f64, Instant)>,
@@ -83,11 +97,18 @@ struct Pace {
     passed: (f64, f64),
     /// The edits that were let through have taken up the time until this.
     spent_until: Instant,
+    /// The same for those that are prompt.
+    prompt_until: Instant,
 }
 
 impl Pace {
-    fn is_ahead(&self, now: Instant) -> bool {
-        self.spent_until > now + BURST
+    /// What must wait, if anything.
+    fn wait(&self, now: Instant) -> Option<Waiting> {
+        match (self.prompt_until > now, self.spent_until > now) {
+            (true, true) => Some(Waiting::All),
+            (false, true) => Some(Waiting::Long),
+            (_, false) => None,
+        }
     }
 
     fn note_offer(&mut self, now: Instant) {
@@ -101,11 +122,12 @@ impl Pace {
     }
 
     /// The time that `edits` take up on this node. It has an equal part, or all that others leave.
-    fn cost(&self, edits: usize, now: Instant) -> Duration {
+    fn cost(&self, edits: usize, is_prompt: bool, now: Instant) -> Duration {
         let limits = self.limits.values().map(|(limit, _)| *limit);
         let age = self.spell.map_or(Duration::ZERO, |(since, _)| now - since);
-        let part = (FIRST_PART + age.div_duration_f64(RISE).powi(2)).min(1.0);
+        let part = age.div_duration_f64(RISE).clamp(FIRST_PART, 1.0);
         let all = limits.fold(ENTRIES_PER_SECOND, f64::min) * part;
+        let all = all.max(if is_prompt { PROMPT_PER_SECOND } else { 0.0 });
         let others = (self.others.values()).filter(|(_, at)| now - *at < DRAINING_LASTS);
         let (nodes, taken) = others.fold((1.0, 0.0), |sum, it| (sum.0 + 1.0, sum.1 + it.0));
         Duration::from_secs_f64(edits as f64 / f64::max(all / nodes, all - taken))
@@ -177,6 +199,7 @@ impl Pacer {
                 offered: None,
                 passed: (0.0, 0.0),
                 spent_until: now,
+                prompt_until: now,
             });
             pace.limits.insert(node, (limit, now));
         }
@@ -214,31 +237,41 @@ impl Pacer {
         self.0.lock().contains_key(group)
     }
 
-    /// The groups that are ahead of their pace, so that their backlog waits.
-    pub(super) fn ahead(&self, now: Instant) -> Vec<GroupId> {
-        let mut paces = self.0.lock();
-        let ahead = paces.iter_mut().filter(|(_, pace)| pace.is_ahead(now));
-        let offered = ahead.map(|(group, pace)| {
+    /// The groups that are ahead of their pace.
+    pub(super) fn ahead(&self, now: Instant) -> HashMap<GroupId, Waiting> {
+        let ahead = |(group, pace): (&GroupId, &mut Pace)| {
+            let waiting = pace.wait(now)?;
             pace.note_offer(now);
-            *group
-        });
-        offered.collect()
+            Some((*group, waiting))
+        };
+        self.0.lock().iter_mut().filter_map(ahead).collect()
     }
 
-    /// Counts backlog that is let through. Gives the group back if it is now ahead of its pace.
-    pub(super) fn take(&self, group: GroupId, edits: usize, now: Instant) -> Option<GroupId> {
+    /// Counts backlog that is let through. Says what must now wait.
+    pub(super) fn take(
+        &self,
+        group: GroupId,
+        edits: usize,
+        is_prompt: bool,
+        now: Instant,
+    ) -> Option<Waiting> {
         let mut paces = self.0.lock();
         let pace = paces.get_mut(&group)?;
         pace.note_offer(now);
-        pace.spent_until = pace.spent_until.max(now) + pace.cost(edits, now);
+        let (mut cost, earliest) = (pace.cost(edits, is_prompt, now), now - BURST);
+        if is_prompt {
+            pace.prompt_until = pace.prompt_until.max(earliest) + cost;
+            cost = cost.mul_f64(PROMPT_PART);
+        }
+        pace.spent_until = pace.spent_until.max(earliest) + cost;
         pace.passed.0 += edits as f64;
-        pace.is_ahead(now).then_some(group)
+        pace.wait(now)
     }
 
     /// Takes back the time of edits that were let through and made no entry.
     pub(super) fn refund(&self, group: GroupId, edits: usize, now: Instant) {
         if let Some(pace) = self.0.lock().get_mut(&group) {
-            let earlier = pace.spent_until.checked_sub(pace.cost(edits, now));
+            let earlier = pace.spent_until.checked_sub(pace.cost(edits, false, now));
             pace.passed.0 -= edits as f64;
             pace.spent_until = earlier.unwrap_or(pace.spent_until);
         }
@@ -258,9 +291,9 @@ mod tests {
     fn passed(pacer: &Pacer, group: GroupId, start: Instant, refunded: bool) -> usize {
         let passes = |ms: &u64| {
             let now = start + Duration::from_millis(*ms);
-            let passes = !pacer.ahead(now).contains(&group);
+            let passes = !pacer.ahead(now).contains_key(&group);
             if passes {
-                pacer.take(group, 100, now);
+                pacer.take(group, 100, false, now);
             }
             if passes && refunded {
                 pacer.refund(group, 100, now);
@@ -274,7 +307,7 @@ mod tests {
     fn at_full_pace() -> (Pacer, Instant) {
         let (pacer, mut now) = (Pacer::default(), Instant::now());
         for _ in 0..=RISE.as_secs() {
-            pacer.take(HOT, 0, now);
+            pacer.take(HOT, 0, false, now);
             now += SECOND;
             pacer.hear(NODE, &[(HOT, 6000.0)], now);
         }
@@ -285,7 +318,7 @@ mod tests {
     fn only_a_crowded_groups_backlog_is_paced_and_only_while_the_crowd_stays() {
         let (pacer, start) = at_full_pace();
         pacer.hear(NodeId(2), &[(HOT, 9000.0)], start);
-        assert_eq!(passed(&pacer, HOT, start, false), 6200);
+        assert_eq!(passed(&pacer, HOT, start, false), 6300);
         assert_eq!(passed(&pacer, GroupId([2; 20]), start, false), 100_000);
         pacer.forget(start + NEWS_LASTS);
         assert_eq!(passed(&pacer, HOT, start + NEWS_LASTS, false), 100_000);
@@ -297,7 +330,24 @@ mod tests {
         pacer.hear(NODE, &[(HOT, 10e3)], start);
         let seconds = [0, 1, 2, 5, 9, 10, 20];
         let rates = seconds.map(|it| passed(&pacer, HOT, start + it * SECOND, false) / 500);
-        assert_eq!(rates, [1, 1, 3, 10, 20, 20, 1]);
+        assert_eq!(rates, [5, 5, 8, 19, 20, 20, 5]);
+    }
+
+    #[test]
+    fn queued_retractions_are_paced_but_neither_late_readers_nor_a_long_run_holds_them_up() {
+        for (limit, expected) in [(6000.0, 6000..7500), (10.0, 1500..1600)] {
+            let (pacer, start) = at_full_pace();
+            pacer.hear(NODE, &[(HOT, limit)], start);
+            pacer.take(HOT, 100, false, start);
+            let mut passed = 0;
+            for now in (0..1000).map(|ms| start + Duration::from_millis(ms)) {
+                while pacer.ahead(now).get(&HOT) != Some(&Waiting::All) {
+                    pacer.take(HOT, 1, true, now);
+                    passed += 1;
+                }
+            }
+            assert!(expected.contains(&passed), "{passed}");
+        }
     }
 
     #[test]
@@ -305,12 +355,12 @@ mod tests {
         let (pacer, now) = at_full_pace();
         let rates = [6000.0, 3000.0, 1000.0, 0.0].map(|taken| {
             pacer.hear_draining(NodeId(2), &[(HOT, taken)], now);
-            pacer.0.lock()[&HOT].cost(30_000, now).as_secs()
+            pacer.0.lock()[&HOT].cost(30_000, false, now).as_secs()
         });
         assert_eq!(rates, [10, 10, 6, 5]);
         pacer.hear_draining(NodeId(2), &[(HOT, 3000.0)], now);
         let later = now + DRAINING_LASTS;
-        assert_eq!(pacer.0.lock()[&HOT].cost(6000, later), SECOND);
+        assert_eq!(pacer.0.lock()[&HOT].cost(6000, false, later), SECOND);
     }
 
     #[test]

@@ -5,6 +5,8 @@
 //!
 //! A pile grows by itself while there is no room for it. In a storm it also waits a little until it is
 //! *ripe*, and meanwhile more senders are let in. A few returning servers never wait.
+//!
+//! A pile with a [paced](super::pace) group goes before the others, since that can never make up for a turn that it misses.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -41,11 +43,13 @@ struct Pile {
     queue: Queue,
     /// When the first run came since it was empty. What a turn leaves of a ripe pile is soon due too.
     begun: Instant,
+    /// Whether it has had a run since then that waits for a pace.
+    is_paced: bool,
 }
 
 impl Pile {
     fn is_ripe(&self, storm: Option<Instant>) -> bool {
-        let wait = match self.queue.has_prompt() {
+        let wait = match self.is_paced || self.queue.has_prompt(|_| true) {
             true => PROMPT_AFTER,
             false => RIPE_AFTER,
         };
@@ -67,8 +71,10 @@ impl Piles {
             Pile {
                 queue: Queue::default(),
                 begun: Instant::now(),
+                is_paced: false,
             }
         });
+        pile.is_paced |= ticket.is_aside;
         assert!(
             pile.queue.push(ticket).is_none(),
             "only live runs are refused"
@@ -86,21 +92,26 @@ impl Piles {
         open.any(|(_, pile)| pile.is_ripe(storm) && pile.queue.has_ordinary(&is_due))
     }
 
-    /// The next pile that has anything to send. A long backlog counts only if its group `is_due`.
+    /// The next pile that has anything to send. A run counts only if its group `is_open`, and a long backlog if that `is_due`.
     /// During a `storm`, that is the time.
     pub(super) fn next(
         &mut self,
         has_room: impl Fn(Key) -> bool,
+        is_open: impl Fn(GroupId) -> bool,
         is_due: Option<impl Fn(GroupId) -> bool>,
         storm: Option<Instant>,
     ) -> Option<Key> {
         let ripe =
             |key: &Key| Some(&self.piles[key]).filter(|it| it.is_ripe(storm) && has_room(*key));
-        let is_hurried = |key: &Key| ripe(key).is_some_and(|it| it.queue.has_prompt());
-        let may_go = |key: &Key| {
-            let has_due = |(pile, is_due): (&Pile, _)| pile.queue.has_ordinary(is_due);
-            is_hurried(key) || ripe(key).zip(is_due.as_ref()).is_some_and(has_due)
+        let has_due = |pile: &Pile| {
+            is_due
+                .as_ref()
+                .is_some_and(|it| pile.queue.has_ordinary(it))
         };
+        let is_hurried = |key: &Key| {
+            ripe(key).is_some_and(|it| it.queue.has_prompt(&is_open) || it.is_paced && has_due(it))
+        };
+        let may_go = |key: &Key| is_hurried(key) || ripe(key).is_some_and(has_due);
         let oldest = self.order.iter().position(may_go)?;
         self.turns = (self.turns + 1) % TURNS;
         let hurried = self.order.iter().position(is_hurried);
@@ -113,10 +124,11 @@ impl Piles {
     pub(super) fn pop(
         &mut self,
         key: Key,
+        is_open: impl Fn(GroupId) -> bool,
         is_due: Option<impl Fn(GroupId) -> bool>,
     ) -> Option<Ticket> {
         let pile = &mut self.piles.get_mut(&key)?.queue;
-        let ticket = pile.pop(|_| true, is_due);
+        let ticket = pile.pop(is_open, is_due);
         if pile.is_empty() {
             self.piles.remove(&key);
             self.order.retain(|it| *it != key);
@@ -154,8 +166,8 @@ mod tests {
     fn turns(piles: &mut Piles, most_runs: usize, is_spare: bool) -> Vec<(u16, usize)> {
         let is_due = is_spare.then_some(|_| true);
         let turn = || {
-            let key = piles.next(|_| true, is_due, None)?;
-            let runs = std::iter::from_fn(|| piles.pop(key, is_due));
+            let key = piles.next(|_| true, |_| true, is_due, None)?;
+            let runs = std::iter::from_fn(|| piles.pop(key, |_| true, is_due));
             Some((key?.0, runs.take(most_runs).count()))
         };
         std::iter::from_fn(turn).collect()
@@ -165,7 +177,7 @@ mod tests {
     fn runs_that_came_mixed_leave_by_shard_in_turn() {
         let mut piles = Piles::default();
         (0..30).for_each(|it| add(&mut piles, it % 3, Class::Backlog, 10));
-        assert_eq!(piles.next(|_| false, Some(|_| true), None), None);
+        assert_eq!(piles.next(|_| false, |_| true, Some(|_| true), None), None);
         let expected = [(0, 7), (1, 7), (2, 7), (0, 3), (1, 3), (2, 3)];
         assert_eq!(turns(&mut piles, 7, true), expected);
         assert!(piles.is_empty());
@@ -185,6 +197,16 @@ mod tests {
     }
 
     #[test]
+    fn a_paced_group_goes_before_older_piles() {
+        let (mut piles, sender) = (Piles::default(), Sender::new(1, Arc::default()));
+        (0..2).for_each(|shard| add(&mut piles, shard, Class::Backlog, 10));
+        let mut ticket = Ticket::sample(&sender, Class::Backlog, 2, 10);
+        ticket.is_aside = true;
+        piles.add(Some(ShardId(2)), ticket);
+        assert_eq!(turns(&mut piles, 9, true), [(2, 1), (0, 1), (1, 1)]);
+    }
+
+    #[test]
     fn in_a_storm_a_pile_waits_until_it_is_high_or_old_and_a_retraction_waits_least() {
         let (mut piles, start) = (Piles::default(), Instant::now());
         add(&mut piles, 0, Class::Backlog, 10);
@@ -195,9 +217,12 @@ mod tests {
         }
         for (wait, shard) in [(Duration::ZERO, 2), (PROMPT_AFTER, 1), (RIPE_AFTER, 0)] {
             let (key, now) = (Some(ShardId(shard)), Some(start + wait));
-            assert_eq!(piles.next(|_| true, Some(|_| true), now), Some(key));
-            assert!(piles.pop(key, Some(|_| true)).is_some());
-            assert_eq!(piles.next(|_| true, Some(|_| true), now), None);
+            assert_eq!(
+                piles.next(|_| true, |_| true, Some(|_| true), now),
+                Some(key)
+            );
+            assert!(piles.pop(key, |_| true, Some(|_| true)).is_some());
+            assert_eq!(piles.next(|_| true, |_| true, Some(|_| true), now), None);
         }
     }
 
@@ -206,7 +231,7 @@ mod tests {
         let (mut piles, sender) = (Piles::default(), Sender::new(1, Arc::default()));
         piles.add(None, Ticket::sample(&sender, Class::Backlog, 1, 1));
         add(&mut piles, 1, Class::Backlog, 2);
-        let runs = std::iter::from_fn(|| piles.pop(None, Some(|_| true)));
+        let runs = std::iter::from_fn(|| piles.pop(None, |_| true, Some(|_| true)));
         assert!(runs.map(|it| it.size.edits).eq([1, 2]));
     }
 }

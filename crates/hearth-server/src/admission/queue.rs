@@ -248,9 +248,9 @@ impl Queue {
         self.ordinary.order.iter().any(|group| is_open(*group))
     }
 
-    /// Whether any run waits that is urgent or short.
-    pub(super) fn has_prompt(&self) -> bool {
-        !(self.urgent.is_empty() && self.short.is_empty())
+    /// The same for a run that is urgent or short.
+    pub(super) fn has_prompt(&self, is_open: impl Fn(GroupId) -> bool) -> bool {
+        (self.urgent.order.iter().chain(&self.short.order)).any(|group| is_open(*group))
     }
 
     pub(super) fn has(&self, group: &GroupId) -> bool {
