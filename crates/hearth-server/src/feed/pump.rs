@@ -423,14 +423,22 @@ impl Pump<'_> {
             digest.note(entries.clone().map(|it| &it.entry), is_read);
         }
         self.feed.past.note(entries.map(|it| &it.entry), now);
+        let mut prepared = Vec::new();
+        let pushed = opened.iter().try_for_each(|(frame, entries, header)| {
+            if let State::Open(contents) = &*self.feed.state.read() {
+                let frame = contents.buffer.prepare(frame, header, entries, now)?;
+                prepared.extend(frame.map(|it| (it, entries)));
+            }
+            Ok(())
+        });
         let (most_bytes, mut state) = (self.allowance_bytes(), self.feed.state.write());
         let State::Open(contents) = &mut *state else {
             unreachable!("a feed is open while its pump has a supplier");
         };
         let buffer = &mut contents.buffer;
-        let pushed = opened
-            .iter()
-            .try_for_each(|(frame, entries, header)| buffer.push(frame, header, entries, now));
+        for (frame, entries) in prepared {
+            buffer.push(frame, entries);
+        }
         buffer.has_resters = self.feed.resting.load(Relaxed) > 0;
         buffer.trim(most_bytes, now);
         let counted = std::mem::replace(&mut self.counted_bytes, buffer.size_bytes());
@@ -450,6 +458,6 @@ impl Pump<'_> {
         if advanced || newer {
             self.feed.ring();
         }
-        Ok(pushed?)
+        pushed
     }
 }

@@ -9,6 +9,7 @@ use hearth_core::wire::{Problem, ServerMessage};
 use hearth_core::{ChannelNo, Frame, Section, Seq};
 use parking_lot::Mutex;
 
+use super::follower::FEW_READERS;
 use crate::api::Outgoing;
 use crate::door::{Admitted, Cleared};
 
@@ -146,6 +147,21 @@ struct Forms {
 struct Kept {
     filter: Filter,
     encoded: Encoded,
+    /// How many readers have had it.
+    readers: usize,
+}
+
+impl Forms {
+    fn keep(&mut self, filter: Filter, encoded: Encoded, frame_bytes: usize) {
+        if self.kept_bytes < KEPT_COPIES * frame_bytes {
+            self.kept_bytes += encoded.size_bytes();
+            self.messages.push(Kept {
+                filter,
+                encoded,
+                readers: 0,
+            });
+        }
+    }
 }
 
 impl SharedFrame {
@@ -173,19 +189,28 @@ impl SharedFrame {
     ) -> Result<Outgoing, Problem> {
         reader.check(self.last)?;
         let forms = &mut *self.forms.lock();
-        if let Some(kept) = forms.messages.iter().find(|it| it.filter == *filter) {
+        if let Some(kept) = forms.messages.iter_mut().find(|it| it.filter == *filter) {
+            kept.readers += 1;
             return Ok(kept.encoded.message(told));
         }
         let encoded = filter.encode(&forms.frame, forms.cast.as_ref());
         let message = encoded.message(told);
-        if forms.kept_bytes < KEPT_COPIES * self.size_bytes {
-            forms.kept_bytes += encoded.size_bytes();
-            forms.messages.push(Kept {
-                filter: filter.clone(),
-                encoded,
-            });
-        }
+        forms.keep(filter.clone(), encoded, self.size_bytes);
         Ok(message)
+    }
+
+    /// The filters with which a crowd has had it.
+    pub(super) fn crowds_filters(&self) -> Vec<Filter> {
+        let forms = self.forms.lock();
+        let common = forms.messages.iter().filter(|it| it.readers > FEW_READERS);
+        common.map(|it| it.filter.clone()).collect()
+    }
+
+    /// Encodes it before any reader with this filter asks.
+    pub(super) fn prepare(&self, filter: Filter) {
+        let forms = &mut *self.forms.lock();
+        let encoded = filter.encode(&forms.frame, forms.cast.as_ref());
+        forms.keep(filter, encoded, self.size_bytes);
     }
 
     /// Takes out the body of entry `seq`, and forgets every message that held it.

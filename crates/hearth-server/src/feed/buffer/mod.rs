@@ -16,6 +16,7 @@ use hearth_core::log::compact::AuthorTable;
 use hearth_core::log::frame::Incoming;
 use hearth_core::page::Seal;
 use hearth_core::{ChannelNo, Did, EditId, Frame, FrameHeader, Invalid, Seq};
+use parking_lot::Mutex;
 
 use super::shared::SharedFrame;
 use crate::door::{Cleared, Exclusions, Withdrawal};
@@ -28,6 +29,8 @@ pub(super) const KEEP: Duration = Duration::from_secs(6);
 pub(super) const KEEP_AT_MOST: Duration = Duration::from_secs(30);
 /// A buffer no larger than this keeps them that long for readers who rest, whose polls may be late.
 const RESTED_BYTES: usize = 128 << 10;
+/// Readers who keep up want one of so many of the newest frames.
+const NEWEST: usize = 8;
 
 struct Held {
     frame: Arc<SharedFrame>,
@@ -50,8 +53,8 @@ pub(super) struct Buffer {
     exclusions: Exclusions,
     /// Where each post's bodies are, and whose.
     bodies: HashMap<EditId, Vec<(ChannelNo, Seq, Did)>>,
-    /// Who has written lately, for compact frames.
-    authors: AuthorTable,
+    /// Who has written lately, for compact frames, and the last entry that this covers.
+    authors: Mutex<(AuthorTable, Seq)>,
     /// Whether any of the feed's readers rests.
     pub(super) has_resters: bool,
 }
@@ -67,7 +70,7 @@ impl Buffer {
             reviewed: Instant::now(),
             exclusions: Exclusions::new(head, public, seal),
             bodies: HashMap::default(),
-            authors: AuthorTable::default(),
+            authors: (AuthorTable::default(), head).into(),
             has_resters: false,
         }
     }
@@ -89,26 +92,41 @@ impl Buffer {
         self.size_bytes
     }
 
-    /// Adds a whole frame, which may begin before the head. `entries` are the frame's own.
-    pub(super) fn push(
-        &mut self,
+    /// Readies the next whole frame, unless it has nothing new. It may begin before the head, and must then be
+    /// [pushed](Self::push). `entries` are the frame's own.
+    ///
+    /// It is encoded as a crowd has had those before it. Otherwise all walkers would wait while one did that.
+    pub(super) fn prepare(
+        &self,
         frame: &Cleared<Frame>,
         header: &FrameHeader,
         entries: &[Incoming],
         now: Instant,
-    ) -> Result<(), Invalid> {
-        if header.first > self.head + 1 {
+    ) -> Result<Option<SharedFrame>, Invalid> {
+        let (authors, head) = &mut *self.authors.lock();
+        if header.first > *head + 1 {
             return Err(Invalid::Shape("a frame leaves a gap in the log"));
         }
-        if header.last <= self.head {
-            return Ok(());
+        if header.last <= *head {
+            return Ok(None);
         }
-        let cast = self.authors.cast(entries);
-        let frame = Arc::new(SharedFrame::new(frame.clone(), cast, header.last, now));
+        *head = header.last;
+        let frame = SharedFrame::new(frame.clone(), authors.cast(entries), header.last, now);
+        let mut filters =
+            (self.frames.iter().rev().take(NEWEST)).map(|it| it.frame.crowds_filters());
+        for filter in filters.find(|it| !it.is_empty()).unwrap_or_default() {
+            frame.prepare(filter);
+        }
+        Ok(Some(frame))
+    }
+
+    /// Adds the next frame that was prepared.
+    pub(super) fn push(&mut self, frame: SharedFrame, entries: &[Incoming]) {
+        let frame = Arc::new(frame);
         self.size_bytes += frame.size_bytes;
         self.frames.push_back(Held {
             frame: frame.clone(),
-            wanted: now,
+            wanted: frame.made,
             taken: AtomicBool::new(false),
             posts: Vec::new(),
         });
@@ -134,8 +152,7 @@ impl Buffer {
             }
         }
         self.frames.back_mut().expect("just pushed").posts = posts;
-        self.head = header.last;
-        Ok(())
+        self.head = frame.last;
     }
 
     fn withdraw(&mut self, withdrawal: Withdrawal) {
@@ -189,7 +206,7 @@ impl Buffer {
             }
         }
         if self.frames.is_empty() {
-            self.authors = AuthorTable::default();
+            self.authors.get_mut().0 = AuthorTable::default();
         }
         self.exclusions.forget(self.base);
     }
@@ -212,9 +229,8 @@ impl Buffer {
         if cursor >= self.head {
             return None;
         }
-        // Most readers want one of the newest.
         let is_had = |held: &Held| held.frame.last <= cursor;
-        let next = match self.frames.iter().rev().take(8).position(is_had) {
+        let next = match self.frames.iter().rev().take(NEWEST).position(is_had) {
             Some(lacking) => self.frames.len() - lacking,
             None => self.frames.partition_point(is_had),
         };

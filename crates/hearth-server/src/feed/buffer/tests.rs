@@ -81,7 +81,10 @@ fn push(buffer: &mut Buffer, log: &[Effect], range: RangeInclusive<Seq>) -> Resu
     let frame = sealed(log, range);
     let header = frame.header.unverified()?;
     let entries = frame.entries(&header, None)?;
-    buffer.push(&frame, &header, &entries, Instant::now())
+    if let Some(frame) = buffer.prepare(&frame, &header, &entries, Instant::now())? {
+        buffer.push(frame, &entries);
+    }
+    Ok(())
 }
 
 fn admitted_until(seq: Seq) -> Admitted {
