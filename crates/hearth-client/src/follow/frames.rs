@@ -5,6 +5,7 @@
 
 use std::rc::Rc;
 
+use bytes::BytesMut;
 use hearth_core::log::frame::{Incoming, follows};
 use hearth_core::wire::Head;
 use hearth_core::wire::call::BodyRef;
@@ -143,7 +144,9 @@ impl Follower {
                 return Err(Invalid::Mismatch("the group's founding entry"));
             }
             entries.reserve_exact(incoming.len());
-            entries.extend(incoming.into_iter().map(|it| self.view.apply(it)));
+            let bodies = incoming.iter().filter_map(|it| it.body);
+            let room = &mut BytesMut::with_capacity(bodies.map(<[u8]>::len).sum());
+            entries.extend(incoming.into_iter().map(|it| self.view.apply(it, room)));
             self.view.pages.trim(self.options.max_pages);
             self.view.bodies.trim(self.options.max_body_bytes);
         }

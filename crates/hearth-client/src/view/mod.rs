@@ -10,6 +10,7 @@ mod saved;
 
 use std::ops::Range;
 
+use bytes::BytesMut;
 use hearth_core::log::frame::{Incoming, follows};
 use hearth_core::log::seen::Seen;
 use hearth_core::page::{Core, Mark, PAGE_ROWS, Reactor, Wrapper};
@@ -382,8 +383,12 @@ impl View {
         }
     }
 
-    /// Applies the next entry that this view follows.
-    pub(crate) fn apply(&mut self, Incoming { entry, bytes, body }: Incoming) -> Applied {
+    /// Applies the next entry that this view follows. The caller's copy of its body is cut from `room`.
+    pub(crate) fn apply(
+        &mut self,
+        Incoming { entry, bytes, body }: Incoming,
+        room: &mut BytesMut,
+    ) -> Applied {
         self.seq = entry.seq;
         if let Some(history) = &mut self.history {
             history.push(bytes);
@@ -413,7 +418,10 @@ impl View {
         if let Some(owner) = entry.hides_all() {
             self.drop_bodies_of(owner);
         }
-        let body = body.map(|body| Blob::from(body.to_vec()));
+        let body = body.map(|body| {
+            room.extend_from_slice(body);
+            Blob(room.split().freeze())
+        });
         Applied { entry, body }
     }
 

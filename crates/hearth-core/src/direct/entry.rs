@@ -1,6 +1,6 @@
-//! Entries that post, revise or react.
+//! Entries that post, revise, react or retract.
 
-use super::{Reader, Writer};
+use super::{NULL, Reader, Writer};
 use crate::log::entry::{Posted, Reacted, Revised};
 use crate::{Effect, Entry, Invalid, PostAt, cbor};
 
@@ -8,6 +8,7 @@ use crate::{Effect, Entry, Invalid, PostAt, cbor};
 const POST: &[u8] = b"\xa1\x64post\x84\x82";
 const REVISE: &[u8] = b"\xa1\x66revise\x84\x82";
 const REACT: &[u8] = b"\xa1\x65react\x85\x82";
+const RETRACT: &[u8] = b"\xa1\x67retract\xa2\x62at";
 
 impl Entry {
     /// Appends the entry's encoding to `out`.
@@ -30,6 +31,13 @@ impl Entry {
                     .text(&change.emoji)
                     .flag(change.on)
                     .flag(change.overflow);
+            }
+            Effect::Retract { post, at } => {
+                match at {
+                    Some(at) => writer.raw(RETRACT).array(2).at(*at),
+                    None => writer.raw(RETRACT).raw(&[NULL]),
+                };
+                writer.text("post").id(post);
             }
             effect => cbor::encode_into(writer.0, effect),
         }

@@ -144,6 +144,12 @@ proptest! {
             prop_assert_eq!(&Entry::decode(&cbor::encode(&entry))?, &entry);
             (edit.action, entry.effect) = (Action::Leave {}, Effect::Timeout { member: 1, until: 2 });
         }
+        for at in [None, Some(crate::PostAt { channel: noise.into(), index: entry.seq as u32 })] {
+            let mut bytes = Vec::new();
+            entry.effect = Effect::Retract { post: entry.id, at };
+            entry.encode_into(&mut bytes);
+            prop_assert_eq!(bytes, cbor::encode(&entry));
+        }
     }
 
     #[test]
