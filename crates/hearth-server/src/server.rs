@@ -15,7 +15,7 @@ use crate::Config;
 use crate::admission::Admission;
 use crate::api::{Listener, Part, Service};
 use crate::bodies::Bodies;
-use crate::feed::{Feeds, SendThreads};
+use crate::feed::{Cores, Feeds, SendThreads};
 use crate::lookout::Lookout;
 use crate::node::{Dialer, Node, Observer, Opened, Threads};
 use crate::ops::admin::{Admin, AdminListener, Tally, page, seals, serving};
@@ -151,7 +151,7 @@ impl Running {
             Source::Node(replicas),
             send_threads.handle().clone(),
         );
-        let feeds = Feeds::start()?;
+        let feeds = Feeds::start(Cores::Shared)?;
         reads.epoch().follow(&node);
         let admission = Admission::new(&node, bodies.clone(), feeds.clone(), config);
         let (steward, newcomers) = Steward::start(&node, bodies.clone(), config);

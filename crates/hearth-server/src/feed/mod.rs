@@ -59,6 +59,7 @@ pub(crate) use self::polls::Round;
 use self::pump::Supplier;
 pub(crate) use self::rest::Rest;
 pub(crate) use self::threads::SendThreads;
+pub(crate) use self::walkers::Cores;
 use self::walkers::Walkers;
 use crate::epoch::Lease;
 use crate::node::Observer;
@@ -106,13 +107,13 @@ impl Observer for Feeds {
 }
 
 impl Feeds {
-    pub(crate) fn start() -> io::Result<Arc<Self>> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    pub(crate) fn start(cores: Cores) -> io::Result<Arc<Self>> {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
         Ok(Arc::new(Self {
             open: RwLock::default(),
             buffered_bytes: AtomicUsize::new(0),
             busy_audience: AtomicUsize::new(0),
-            walkers: Walkers::start(cores)?,
+            walkers: Walkers::start(threads, cores)?,
             lag: lag::Lag::new(Instant::now()).into(),
             polls: Default::default(),
         }))

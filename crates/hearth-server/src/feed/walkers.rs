@@ -35,6 +35,15 @@ pub(super) trait Walk: Send + Sync + 'static {
     fn walk(&self) -> bool;
 }
 
+/// What else the process's cores are for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Cores {
+    /// Saving edits, so a walker should go wherever there is room.
+    Shared,
+    /// Little. Each walker keeps to one, or the system would often leave two on one core and another idle.
+    Own,
+}
+
 /// The threads. They end when this is dropped.
 pub(super) struct Walkers<W>(Arc<Shared<W>>);
 
@@ -71,7 +80,7 @@ pub(super) struct Stop<W> {
 }
 
 impl<W: Walk> Walkers<W> {
-    pub(super) fn start(threads: usize) -> io::Result<Self> {
+    pub(super) fn start(threads: usize, cores: Cores) -> io::Result<Self> {
         let line = Line {
             turns: BTreeMap::new(),
             arrivals: 0,
@@ -84,10 +93,15 @@ impl<W: Walk> Walkers<W> {
             bell: Condvar::new(),
             threads: threads as u32,
         }));
-        for _ in 0..threads {
+        for number in 0..threads {
             let shared = walkers.0.clone();
             let thread = std::thread::Builder::new().name("walk".into());
-            thread.spawn(move || shared.go_round())?;
+            thread.spawn(move || {
+                if cores == Cores::Own {
+                    keep_to_core(number, threads);
+                }
+                shared.go_round();
+            })?;
         }
         Ok(walkers)
     }
@@ -203,6 +217,24 @@ impl<W: Walk> Shared<W> {
     }
 }
 
+/// Pins this thread to one of the process's cores, if there are just as many of those as `threads`.
+#[cfg(target_os = "linux")]
+fn keep_to_core(number: usize, threads: usize) -> Option<()> {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+    let all = (sched_getaffinity(None).ok()).filter(|it| it.count() as usize == threads)?;
+    let mut own = CpuSet::new();
+    own.set(
+        (0..CpuSet::MAX_CPU)
+            .filter(|it| all.is_set(*it))
+            .nth(number)?,
+    );
+    sched_setaffinity(None, &own).ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn keep_to_core(_: usize, _: usize) {}
+
 /// The processor time of this thread. The wall's would stretch everyone's round for one stall.
 fn thread_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
@@ -227,7 +259,7 @@ mod tests {
 
     #[test]
     fn no_ring_is_lost_and_a_stop_with_no_news_leaves_the_line() {
-        let (walkers, (tell, seen)) = (Walkers::start(3).unwrap(), channel());
+        let (walkers, (tell, seen)) = (Walkers::start(3, Cores::Shared).unwrap(), channel());
         let stop = walkers.stop(Echo(0.into(), tell));
         let until = |wanted| while seen.recv_timeout(Duration::from_secs(60)).unwrap() != wanted {};
         for news in (2..200).step_by(2) {

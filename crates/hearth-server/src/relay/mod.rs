@@ -29,7 +29,7 @@ use self::lookout::Lookout;
 use crate::Tls;
 use crate::api::{self, Limits, Listener, Part, Places, Service};
 use crate::door::Attachments;
-use crate::feed::{Feeds, SendThreads};
+use crate::feed::{Cores, Feeds, SendThreads};
 use crate::priority::Priority;
 use crate::read::{Caller, Origin, Reads, Source};
 use crate::schedule::Scheduler;
@@ -116,7 +116,7 @@ impl Relay {
         listener.scheduler = Some(Scheduler::new(clients.clone(), None));
         let front = Front {
             reads,
-            feeds: Feeds::start()?,
+            feeds: Feeds::start(Cores::Own)?,
             carriers,
             line: Line::new(),
             lookout,
