@@ -8,4 +8,5 @@ mod node;
 mod recovery;
 mod serving;
 mod snapshots;
+mod stopping;
 mod traffic;
