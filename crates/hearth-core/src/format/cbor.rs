@@ -8,8 +8,23 @@ use crate::Invalid;
 
 /// Encodes one of our own types.
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(256);
-    encode_into(&mut bytes, value);
+    written(|out| encode_into(out, value))
+}
+
+/// What `write` appends to an empty buffer. That buffer is used again, since growing a new one in steps
+/// costs more than one copy at the end.
+pub(crate) fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    const KEPT_BYTES: usize = 128 << 10;
+    thread_local!(static KEPT: std::cell::Cell<Vec<u8>> = const { std::cell::Cell::new(Vec::new()) });
+
+    let mut buffer = KEPT.take();
+    buffer.clear();
+    write(&mut buffer);
+    if buffer.capacity() > KEPT_BYTES {
+        return buffer;
+    }
+    let bytes = buffer.clone();
+    KEPT.set(buffer);
     bytes
 }
 

@@ -73,9 +73,7 @@ impl Page {
 
     /// The bytes that the state's root covers.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(256);
-        self.encode_into(&mut bytes);
-        bytes
+        cbor::written(|out| self.encode_into(out))
     }
 
     /// Appends those bytes to `out`.

@@ -53,9 +53,10 @@ macro_rules! messages {
 }
 
 fn join(op: i8, t: Option<&str>, payload: &impl Serialize) -> Vec<u8> {
-    let mut bytes = cbor::encode(&Header { op, t });
-    cbor::encode_into(&mut bytes, payload);
-    bytes
+    cbor::written(|out| {
+        cbor::encode_into(out, &Header { op, t });
+        cbor::encode_into(out, payload);
+    })
 }
 
 messages! {

@@ -70,12 +70,12 @@ impl Stock for OfShard<'_> {
         self.bodies.transit.peek(edits)
     }
 
-    fn cached(&self, post: &EditId, part: Option<u8>) -> Option<Bytes> {
-        match part {
-            None => self.records.as_ref()?.get(post),
-            Some(place) => {
-                (self.bodies.parts.shelf(self.shard).ok()?).get(&parts::part_id(post, place))
-            }
-        }
+    fn records(&self, posts: &[&EditId]) -> Vec<Option<Bytes>> {
+        let shelf = self.records.as_ref().filter(|_| !posts.is_empty());
+        shelf.map_or_else(|| vec![None; posts.len()], |it| it.get_all(posts))
+    }
+
+    fn part(&self, post: &EditId, place: u8) -> Option<Bytes> {
+        (self.bodies.parts.shelf(self.shard).ok()?).get(&parts::part_id(post, place))
     }
 }

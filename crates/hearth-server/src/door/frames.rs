@@ -37,7 +37,8 @@ impl Door<'_> {
             version.is_withdrawn = withdrawn.contains(&post);
             self.permits(&version)?;
             let is_sure = leads && in_transit.is_none();
-            let cached = || (self.stock.cached(&post, None)).filter(|it| version.shown.matches(it));
+            let cached =
+                || (self.stock.records(&[&post]).pop()?).filter(|it| version.shown.matches(it));
             let body = in_transit.map(|(body, _)| body.0).or_else(cached);
             if body.is_some() && !is_sure {
                 doubtful.push(place);

@@ -84,8 +84,10 @@ pub(crate) trait Stock {
     fn is_swept(&self) -> bool;
     /// The body that came with each edit, and whether it is uncached, while it is in transit.
     fn in_transit(&self, edits: &mut dyn Iterator<Item = &EditId>) -> Vec<Option<(Blob, bool)>>;
-    /// A post's cached record, or one of its parts. This may read the disk.
-    fn cached(&self, post: &EditId, part: Option<u8>) -> Option<Bytes>;
+    /// Each post's cached record. This may read the disk.
+    fn records(&self, posts: &[&EditId]) -> Vec<Option<Bytes>>;
+    /// The same for one of a post's parts.
+    fn part(&self, post: &EditId, place: u8) -> Option<Bytes>;
 }
 
 /// One group on this node, at one moment.
@@ -137,9 +139,20 @@ impl<'a> Door<'a> {
             return vec![Err(Refusal::NotAtHand); permitted.len()];
         }
         let edits = &mut permitted.iter().map(|shown| &shown.version);
+        let in_transit = self.stock.in_transit(edits);
+        let elsewhere = (permitted.iter().zip(&in_transit))
+            .filter(|(it, found)| it.part.is_none() && found.is_none());
+        let posts = Vec::from_iter(elsewhere.map(|(it, _)| &it.reference.uri.post));
+        let mut records = self.stock.records(&posts).into_iter();
         let body = |(shown, in_transit): (&Shown, Option<(Blob, bool)>)| {
             let uri = shown.reference.uri;
-            let cached = || Some((Blob(self.stock.cached(&uri.post, shown.part)?), false));
+            let cached = || {
+                let bytes = match shown.part {
+                    Some(place) => self.stock.part(&uri.post, place),
+                    None => records.next()?,
+                };
+                Some((Blob(bytes?), false))
+            };
             let here = in_transit.filter(|_| shown.part.is_none()).or_else(cached);
             let here = here.filter(|(bytes, _)| shown.matches(bytes));
             let here = here.map(|(bytes, uncached)| Body {
@@ -150,7 +163,6 @@ impl<'a> Door<'a> {
             let body = here.or_else(|| fetched.get(&shown.reference).cloned());
             body.map(|body| shown.label(body)).ok_or(Refusal::NotAtHand)
         };
-        let in_transit = self.stock.in_transit(edits);
         permitted.iter().zip(in_transit).map(body).collect()
     }
 }

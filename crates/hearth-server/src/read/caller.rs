@@ -197,6 +197,7 @@ impl Caller {
     ) -> Result<Cleared<Reply>, Problem> {
         let (line, is_view) = (self.line(&call), matches!(call, Call::GetView(_)));
         limits::check(&call)?;
+        let came = Asked::now();
         let _under_way = match self
             .reads
             .source
@@ -205,7 +206,7 @@ impl Caller {
             Some(turns) => Some(turns.begin_view(line).await?),
             None => None,
         };
-        let asked = Asked::now();
+        let asked = came.after_waiting();
         let Some(group) = call.group() else {
             return Box::pin(self.list_groups(call, pass, line)).await;
         };
@@ -223,7 +224,11 @@ impl Caller {
         // Its reply does not show that the asker may read the group.
         let is_own = super::access::is_own(&call, &asker);
         count!("view_calls", is_view.into());
-        let reply = self.reads.source.call(call, &asker, line).await;
+        let reply = self
+            .reads
+            .source
+            .call_since(call, &asker, line, asked)
+            .await;
         // A node that was away may hear of this device's revocation only now.
         let is_revoked_now = matches!(&asker, Asker::Member(pass) if self.is_revoked(pass));
         let mut reply = reply.map_err(|problem| match problem.error {

@@ -6,8 +6,8 @@
 //! was frozen and deposed, whether before its confirmation or after, says "stale".
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use hearth_client::now_ms;
@@ -26,16 +26,24 @@ const WAIT_AGAIN: Duration = Duration::from_millis(200);
 /// How many more of those it waits while the shard has a leader. That shard is busy, and a stale answer
 /// would only be asked for again.
 const BUSY_WAITS: u32 = 20;
+/// One round serves all the views that were in line when it began, for this long.
+const SHARED_MS: u64 = 150;
 
 /// When a request came.
 #[derive(Clone, Copy)]
-pub(super) struct Asked {
-    at_ms: u64,
+pub(crate) struct Asked {
+    pub(super) at_ms: u64,
 }
 
 impl Asked {
     pub(super) fn now() -> Self {
         Self { at_ms: now_ms() }
+    }
+
+    /// The same for a request that has since stood in line. It counts as having come at most [`SHARED_MS`] ago.
+    pub(super) fn after_waiting(self) -> Self {
+        let at_ms = self.at_ms.max(now_ms().saturating_sub(SHARED_MS));
+        Self { at_ms }
     }
 
     /// Whether what was confirmed for the request still counts as fresh.
@@ -48,6 +56,8 @@ impl Asked {
 pub(super) struct Confirmations {
     rounds: Rounds<()>,
     failing: AtomicBool,
+    /// When the last round that succeeded began.
+    confirmed_ms: Arc<AtomicU64>,
 }
 
 impl Confirmations {
@@ -55,20 +65,26 @@ impl Confirmations {
         Self {
             rounds: Rounds::new(runtime),
             failing: AtomicBool::new(false),
+            confirmed_ms: Arc::default(),
         }
     }
 
-    /// Whether this node's replica was found, after this call, to hold all that is committed.
-    pub(super) async fn confirm(&self, node: &Arc<Node>, shard: ShardId) -> bool {
-        let this = node.clone();
+    /// Whether this node's replica was found, after it was `asked`, to hold all that is committed.
+    pub(super) async fn confirm(&self, node: &Arc<Node>, shard: ShardId, asked: Asked) -> bool {
+        if self.confirmed_ms.load(Acquire) > asked.at_ms {
+            return true;
+        }
+        let shared = (node.clone(), self.confirmed_ms.clone());
         let round = move || {
-            let node = this.clone();
+            let (node, confirmed_ms) = shared.clone();
             async move {
                 let came_ms = now_ms();
                 let confirmed = while_led(|| is_led(&node, shard), WAIT, node.confirm(shard)).await;
                 // A node that was away may also have missed what is in no shard's log.
                 let confirmed = confirmed.and_then(Result::ok);
                 let is_current = confirmed.is_some() && node.catch_up(shard, came_ms, WAIT).await;
+                hearth_client::count!("confirmations");
+                confirmed_ms.fetch_max(came_ms * u64::from(is_current), Release);
                 (is_current.then_some(()), Duration::ZERO)
             }
         };

@@ -16,6 +16,7 @@ use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{GroupId, Seq, text};
 
 use super::Replicas;
+use super::fresh::Asked;
 use super::limits::DEFAULT_ROWS;
 use crate::pass::Asker;
 use crate::turns::Line;
@@ -126,5 +127,6 @@ async fn ask<M: Method>(
 ) -> Result<M::Output, Problem> {
     let call = input.into_call();
     let place = replicas.locate(call.group().expect("it names one")).await?;
-    M::output(place.ask(call, asker, line).await?.into_inner())
+    let reply = place.ask(call, asker, line, Asked::now()).await?;
+    M::output(reply.into_inner())
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use futures_util::future::BoxFuture;
-use hearth_client::{Address, Dial, Network, Stream, now_ms};
+use hearth_client::{Address, Dial, Network, Stream};
 use hearth_core::wire::{Call, Problem, ProblemCode, Reply};
 use hearth_core::{Checkpoint, Frame, GroupId, Seq, Signed};
 use hearth_replica::NodeId;
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use super::answer::Answerer;
-use super::fresh::Confirmations;
+use super::fresh::{Asked, Confirmations};
 use super::stranded::Stranded;
 use super::summaries::Summaries;
 use super::{Place, access};
@@ -182,13 +182,16 @@ impl Replicas {
     }
 
     async fn confirm(&self, shard: ShardId) -> bool {
+        self.confirm_since(shard, Asked::now()).await
+    }
+
+    async fn confirm_since(&self, shard: ShardId, asked: Asked) -> bool {
         let new = || Arc::new(Confirmations::new(self.runtime.clone()));
         let of_shard = Arc::clone(self.confirmations.lock().entry(shard).or_insert_with(new));
-        let asked_ms = now_ms();
         let is_confirmed =
-            of_shard.confirm(&self.node, shard).await && !self.node.catalog().is_halted();
+            of_shard.confirm(&self.node, shard, asked).await && !self.node.catalog().is_halted();
         if is_confirmed {
-            self.bodies.note_confirmed(shard, asked_ms);
+            self.bodies.note_confirmed(shard, asked.at_ms);
         }
         is_confirmed
     }
@@ -247,8 +250,9 @@ impl Replica {
         call: Call,
         asker: &Asker,
         mut line: Line<'_>,
+        asked: Asked,
     ) -> Result<Cleared<Reply>, Problem> {
-        let stale = !self.all.confirm(self.shard).await;
+        let stale = !self.all.confirm_since(self.shard, asked).await;
         if matches!(call, Call::GetAttestations(_) | Call::GetVerdicts(_))
             && !signing::until_shared(&self.all.node).await
         {

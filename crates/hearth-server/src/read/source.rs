@@ -7,6 +7,7 @@ use hearth_core::wire::call::GetParts;
 use hearth_core::wire::{Call, CatchUp, Problem, ProblemCode, Reply};
 use hearth_core::{Frame, GroupId};
 
+use super::fresh::Asked;
 use super::replica::{Replica, Replicas};
 use crate::door::{self, Attachments, Cleared};
 use crate::pass::Asker;
@@ -35,9 +36,10 @@ impl Place {
         call: Call,
         asker: &Asker,
         line: Line<'_>,
+        asked: Asked,
     ) -> Result<Cleared<Reply>, Problem> {
         match self {
-            Self::Here(replica) => replica.answer(call, asker, line).await,
+            Self::Here(replica) => replica.answer(call, asker, line, asked).await,
             Self::Elsewhere(upstreams) => {
                 let (_under_way, call) = (line.upstream().await?, &call);
                 let ask = |upstream: Arc<Upstream>| async move {
@@ -130,6 +132,17 @@ impl Source {
         asker: &Asker,
         line: Line<'_>,
     ) -> Result<Cleared<Reply>, Problem> {
+        self.call_since(call, asker, line, Asked::now()).await
+    }
+
+    /// The same for a call that came earlier.
+    pub(super) async fn call_since(
+        &self,
+        call: Call,
+        asker: &Asker,
+        line: Line<'_>,
+        asked: Asked,
+    ) -> Result<Cleared<Reply>, Problem> {
         let group = match (self, &call) {
             (Self::Node(replicas), Call::ListGroups(list)) => {
                 let groups = Box::pin(super::listing::groups(replicas, list, asker, line)).await;
@@ -137,7 +150,7 @@ impl Source {
             }
             (Self::Relay(routes, _), Call::ListGroups(_)) => {
                 return Place::Elsewhere(routes.to_any())
-                    .ask(call, asker, line)
+                    .ask(call, asker, line, asked)
                     .await;
             }
             // An owner's call for its own record would be an offer of it.
@@ -145,7 +158,8 @@ impl Source {
                 if !get.warm
                     && !matches!(asker, Asker::Member(it) if it.author == get.post.uri.owner) =>
             {
-                let ask = |call| Place::Elsewhere(routes.to(get.group)).ask(call, asker, line);
+                let ask =
+                    |call| Place::Elsewhere(routes.to(get.group)).ask(call, asker, line, asked);
                 return Box::pin(attachments.answer(GetParts::clone(get), ask)).await;
             }
             _ => call.group().expect("any other call names one"),
@@ -153,7 +167,7 @@ impl Source {
         loop {
             let place = self.locate(group).await?;
             let was_here = matches!(place, Place::Here(_));
-            match place.ask(call.clone(), asker, line).await {
+            match place.ask(call.clone(), asker, line, asked).await {
                 // The replica moved away meanwhile, or came into doubt.
                 Err(it)
                     if it.error == ProblemCode::Unavailable

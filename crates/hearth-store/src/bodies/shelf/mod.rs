@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{io, mem};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use hearth_core::{EditId, Seq};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
@@ -274,6 +274,30 @@ impl Shelf {
                 return Some(body);
             }
         }
+    }
+
+    /// The same for several posts, with one look at the index and one buffer for all that is in files.
+    pub fn get_all(&self, posts: &[&EditId]) -> Vec<Option<Bytes>> {
+        let state = self.state.lock();
+        let places = Vec::from_iter(posts.iter().map(|post| state.index.place(key(post))));
+        let file = |place: &Option<Place>| {
+            let (place, segment) = ((*place)?, state.segments.get(&(*place)?.segment())?);
+            (segment.file.clone()).filter(|_| place.offset() < segment.written)
+        };
+        let files = Vec::from_iter(places.iter().map(file));
+        drop(state);
+        let mut room = BytesMut::zeroed(places.iter().flatten().map(|it| it.len()).sum());
+        let bodies = (posts.iter().zip(places).zip(files)).map(|((post, place), file)| {
+            let (place, mut record) = (place?, room.split_to(place?.len()));
+            let from_file = || {
+                file?.read_at(place.offset() as u64, &mut record).ok()?;
+                let record = record.freeze();
+                let (owner, _, body) = segment::read(&record)?;
+                (owner == **post).then(|| record.slice_ref(body))
+            };
+            from_file().or_else(|| self.get(post))
+        });
+        bodies.collect()
     }
 
     fn read(state: MutexGuard<State>, place: Place, post: &EditId) -> Option<Bytes> {
