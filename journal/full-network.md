@@ -1,9 +1,9 @@
-# A full network: `squeeze` is still missed
+# A full network: telling the clients to be quiet
 
 ## The problem
 
 `squeeze` cuts each node to 20 Mbit/s as the storm begins. Quiet groups should still be saved in 3 s. We had read the cause as one long queue on the links between nodes, and made the window small.
-That was wrong. **The nodes have no majority for the whole 30 s,** before and after all that is below.
+That was wrong. **The nodes had no majority for the whole 30 s,** so a retraction from just before was hidden too late. Nothing changed that until [the node spoke first](#the-node-speaks-first).
 
 ## What happens
 
@@ -43,10 +43,46 @@ Meanwhile the node kept its runs, let in no backlog, and greeted ten patient cli
 The two runs are not comparable, but neither had a majority, so we did not keep it. Clients still began 2,500 to 11,000 dials a second, and 300 of those ended in a move with all its edits sent again. Two thirds of
 all dials were hedges beside a slow dial. Clients wrote only 2.5 to 3 MB a second of the 7.5 that the three links carry, so handshakes that are given up, and TCP's own repeats, must be the rest. We did not confirm that.
 
-## What we would try next
+## The node speaks first
 
-- A client whose dial has been slow to reach its server should make no second dial, and should remember that across connections until it has had a verdict.
-- Retries that back off by delay settle where the queue is just long enough to hold them back, and that is too long for Raft. The demand must fall below the link whatever the delay. A node should **keep** a run
-  that is sent a second time, until it has a majority, so that nothing is uploaded again and verdicts set the pace.
-- A first credit of a few edits, with the backlog's length as a number, would halve the first burst.
-- A private network for the nodes' own links should avoid all of it. We did not try one.
+Every attempt above had each client find out for itself that the network is full. It finds out by pinging and dialling, which is what fills the network. But the way *out* of a node is empty, so the node can tell them all at once.
+
+### How the figures were taken
+
+[The workload](experiments/jam/squeeze.toml) has all the writers, the whole storm and 20 readers of the hot group. Each row is **one run,** built without LTO, on 12 or 16 cores of a busy machine. That is too few: the nodes were already
+half a second late when the throttle began, and much of the storm dialled only after it. So the first burst is larger than in the real file. [A script](experiments/jam/sniff.py) sorted every packet that passed one node's throttle.
+Each row adds to the one before. The first two had a throttle of only 20 s.
+
+| Build | A node's longest queue, MB | It was empty after | Verdicts a second from then on | What filled it |
+|---|---|---|---|---|
+| The queue on the links scales backlog, credit, views and greetings, and a full node keeps its runs | 35 | never | | 62 MB that clients wrote in the first 2 s. The node heard no peer, so it measured nothing, and gave up 26,000 edits. |
+| Slow handshakes count as a queue when no peer is heard. A window on patient handshakes. Clients send a silent server nothing, and pause their dials. Awaited handshakes are paced. | 18 | not in 20 s | | Steady chatter took half of the link, so the queue shrank by only 1 MB a second. |
+| A first credit of 17 edits in place of 32, and half the pool | 15 | about 28 s | 0 | The same. Clients whose handshakes were put off sent further ones to other nodes, so that pacing went again. |
+| **A credit of 0 asks for quiet** | 10 | **11 s** | 0 to 1,500 | Nodes advised 700 clients a second to move, and ended the quiet for all at once. |
+| No advice in a jam, the least windows, and the word renewed to a few at a time | 8 | 10 s | 135 to 2,200 | Each verdict let a client send all that its member had written meanwhile: bursts of 4 MB. The slowest retraction took 29.99 s. |
+| Two live edits for each verdict, lost proposals sent again 48 edits at a time, and Raft's repeats spaced by the round trip | 9 | 11 s | 740 to 1,600 | The links' own backlog. **The slowest retraction took 27 s,** apart from those in the run's last seconds, which had no time to settle. |
+
+What the script showed, in a queue of several seconds:
+
+- **A quarter to two fifths of the bytes are TCP's own repeats.** A flow that waits times out again and again, and each time adds a packet to the same queue.
+- **First messages of TLS are another fifth to two fifths.** Each has a post-quantum key share of 1.2 KB. We kept that.
+- Acknowledgments, openings and pings are a sixth.
+
+### Wrong guesses
+
+- We meant to give each client one congestion window for all that it sends. But 12,000 clients with one packet each on the way already make a queue of over two seconds. Only a server that withholds its answers, and says why, brings the demand below that.
+- We expected the links' round trips to show the jam. They show a thin network, but a full one is silent, just like a cut. Only the clients' handshakes tell those two apart.
+- Holding a client's patience at its worst round trip made no difference that we could see, and is out.
+
+### What it costs
+
+- A client that was asked for quiet does not leave its node for 8 to 16 s, even if that node then goes silent.
+- If only one node is flooded, by strangers, its clients stay for up to 25 s more before it lets them go. Strangers' slow handshakes do nothing by themselves: the node must also hear no peer, or hear all of them late.
+- If a node's line to all others becomes slower by 100 ms or more, it takes that for a queue for 20 to 40 s, and lets in an eighth of its backlog or less.
+- A node behind a proxy that ends TLS sees no handshakes, and so never asks for quiet.
+
+## Next
+
+- **Quiet groups still wait for the network to return,** where the limit is 3 s. They stand behind the proposals that were let in before the jam was seen. A closed window should have room for each shard that has none waiting.
+- The first burst decides the 10 s. Half of it is first messages of TLS, and the rest is what clients had credit for.
+- An edit costs the links about 2 KB in a jam, since commands are tiny. Longer ticks would carry more.

@@ -90,3 +90,5 @@ pub const PAGE_REACTORS: usize = 1 << 16;
 
 /// How long a view stays fresh after it sent a probe that was answered.
 pub const FRESH_MS: u64 = 10_000;
+/// A client that is given no credit keeps quiet for at least this long, unless it is given some.
+pub const QUIET_MS: u64 = 8_000;

@@ -25,6 +25,7 @@ mod schedule;
 mod server;
 mod session;
 mod spare;
+mod strain;
 mod turns;
 mod upstream;
 

@@ -131,7 +131,7 @@ pub(crate) struct Scheduler {
     lines: Mutex<Lines<Piece>>,
     threads: Handle,
     /// Absent on a relay, which has no replicas to be late.
-    spare: Option<Arc<Spare>>,
+    pub(crate) spare: Option<Arc<Spare>>,
 }
 
 impl Scheduler {

@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::strain::Strain;
+
 /// The idle time that pays for one edit of a backlog while live edits are on time, and at most.
 const EDIT_US: f64 = 5.0;
 const DEAREST_EDIT_US: f64 = 200.0;
@@ -56,10 +58,15 @@ const WAVE_LEAD: Duration = Duration::from_millis(100);
 const WAVE_REST: Duration = Duration::from_millis(4);
 
 /// A node's account of that.
-pub(crate) struct Spare(Mutex<Ledger>);
+pub(crate) struct Spare {
+    ledger: Mutex<Ledger>,
+    pub(crate) strain: Strain,
+}
 
 struct Ledger {
     cores: f64,
+    /// The part of all earnings that the network has room for.
+    share: f64,
     /// How many have lately been idle.
     idle_cores: f64,
     /// What backlog may spend. It may overdraw once.
@@ -79,57 +86,59 @@ struct Ledger {
 impl Default for Spare {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self(Mutex::new(Ledger::new(
-            cores as f64,
-            Instant::now(),
-            processor_time(),
-        )))
+        Self {
+            ledger: Ledger::new(cores as f64, Instant::now(), processor_time()).into(),
+            strain: Strain::default(),
+        }
     }
 }
 
 impl Spare {
     /// Whether more backlog may be let in now.
     pub(crate) fn allows_backlog(&self) -> bool {
-        self.0.lock().allows(Instant::now(), processor_time)
+        let mut ledger = self.ledger.lock();
+        ledger.share = self.strain.share();
+        ledger.allows(Instant::now(), processor_time)
     }
 
     /// Whether queued retractions and short backlogs may be, even if no other backlog may.
     pub(crate) fn allows_prompt(&self) -> bool {
-        self.0.lock().prompt_edits > 0.0
+        self.ledger.lock().prompt_edits > 0.0
     }
 
     /// Counts this many edits of backlog as let in.
     pub(crate) fn charge(&self, edits: usize) {
-        self.0.lock().charge(edits);
+        self.ledger.lock().charge(edits);
     }
 
     /// The node is applying a live edit.
     pub(crate) fn note_live(&self) {
-        self.0.lock().live = Some(Instant::now());
+        self.ledger.lock().live = Some(Instant::now());
     }
 
     /// Takes how much longer than usual the replicas have needed for a live edit.
     pub(crate) fn note_lateness(&self, late: Duration) {
-        self.0.lock().note_lateness(late, Instant::now());
+        self.ledger.lock().note_lateness(late, Instant::now());
     }
 
     /// A client for which nobody waits has been greeted.
     pub(crate) fn note_arrival(&self) {
-        self.0.lock().note_arrival(Instant::now());
+        self.ledger.lock().note_arrival(Instant::now());
     }
 
     /// How long to pause after a view, if a wave is arriving.
     pub(crate) fn wave_rest(&self) -> Option<Duration> {
-        self.0
+        self.ledger
             .lock()
             .is_in_wave(Instant::now())
             .then_some(WAVE_REST)
     }
 
-    /// How long to pause after a view or a patient handshake, if live edits are late.
+    /// How long to pause after a view or a patient handshake, if live edits are late or the network is strained.
     pub(crate) fn rest(&self) -> Option<Duration> {
-        let late = self.0.lock().lateness(Instant::now());
-        (late > REST_FROM).then(|| (late / REST_PART).min(LONGEST_REST))
+        let late = self.ledger.lock().lateness(Instant::now());
+        let rest = (late > REST_FROM).then(|| (late / REST_PART).min(LONGEST_REST));
+        rest.max(self.strain.rest())
     }
 }
 
@@ -137,6 +146,7 @@ impl Ledger {
     fn new(cores: f64, now: Instant, used: Duration) -> Self {
         Self {
             cores,
+            share: 1.0,
             idle_cores: 0.0,
             credit_edits: 0.0,
             prompt_edits: 0.0,
@@ -148,7 +158,7 @@ impl Ledger {
     }
 
     fn allows(&mut self, now: Instant, used: impl FnOnce() -> Duration) -> bool {
-        let is_late = self.lateness(now) > LATE;
+        let is_late = self.lateness(now) > LATE || self.share < 1.0;
         let (then, used_then) = self.reading;
         if now - then >= READING {
             self.reading = (now, used());
@@ -165,9 +175,9 @@ impl Ledger {
             };
             let edits_s =
                 (earning_cores * 1e6 / self.price_us(now)).max(LEAST_EDITS_S * self.cores);
-            let credit_edits = self.credit_edits + edits_s * span.as_secs_f64();
+            let credit_edits = self.credit_edits + edits_s * self.share * span.as_secs_f64();
             self.credit_edits = credit_edits.min(SAVED_EDITS * self.cores);
-            let prompt_edits = PROMPT_EDITS_S * self.cores * span.as_secs_f64();
+            let prompt_edits = PROMPT_EDITS_S * self.cores * self.share * span.as_secs_f64();
             self.prompt_edits = (self.prompt_edits + prompt_edits).min(SAVED_PROMPT_EDITS);
         }
         self.credit_edits > 0.0 || !is_late && self.live.is_none_or(|at| now - at > LULL)

@@ -1,6 +1,7 @@
 //! The client as its driver sees it: the time and messages in, outputs and events out.
 
 use hearth_core::Invalid;
+use hearth_core::limits::QUIET_MS;
 use hearth_core::log::compact::CompactFrame;
 use hearth_core::wire::{
     Call, Hello, Problem, ProblemCode, Reply, ServerMessage, Servers, Unserved,
@@ -43,7 +44,10 @@ impl Client {
 
     /// The next event.
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.session.events.pop_front()
+        self.session
+            .events
+            .pop_front()
+            .inspect(|it| self.heed_paid(it))
     }
 
     /// The next thing to do with the sockets. Runs are sealed only if the socket `has_room`, and
@@ -52,6 +56,7 @@ impl Client {
         self.expire();
         let session = &mut self.session;
         if let Some(socket) = session.link.socket() {
+            let has_room = has_room && !session.link.is_silent();
             let message = (session.uplink).poll(session.now_ms, has_room, &mut session.outbox);
             session.events.extend(session.outbox.sealings.drain(..));
             if let Some(message) = message {
@@ -269,14 +274,38 @@ impl Client {
     pub(super) fn switch(&mut self, hello: Option<Hello>) {
         self.session.switch(hello);
         self.show_attestations();
-        if let Some(hello) = &self.session.hello {
-            self.session.uplink.offer(&self.session.outbox, hello);
-        }
         // The last server may have crashed with the only copies.
         self.debts.patient_ms = 0;
+        self.owes_offers = true;
+        if let Some(credit) = self.session.hello.as_ref().map(|it| it.credit) {
+            self.take_credit(credit);
+        }
+        self.offer();
         self.pay_now();
         for group in self.followers.keys().copied().collect::<Vec<_>>() {
             self.with_follower(group, |it, session| it.reconnected(session));
+        }
+    }
+
+    /// No credit at all says that the server's network is jammed. Whatever can wait then does.
+    fn take_credit(&mut self, credit: u32) {
+        let session = &mut self.session;
+        session.outbox.set_credit(credit);
+        if credit > 0 {
+            return session.link.hush(0);
+        }
+        let until_ms = session.now_ms + session.jitter(2 * QUIET_MS);
+        session.link.hush(until_ms);
+        (session.views.paused_ms, self.debts.patient_ms) = (until_ms, until_ms);
+    }
+
+    fn offer(&mut self) {
+        let session = &mut self.session;
+        if let Some(hello) = &session.hello
+            && session.now_ms >= session.views.paused_ms
+            && std::mem::take(&mut self.owes_offers)
+        {
+            session.uplink.offer(&session.outbox, hello);
         }
     }
 
@@ -294,7 +323,8 @@ impl Client {
         let session = &mut self.session;
         match message {
             ServerMessage::Answers(answers) => {
-                session.outbox.set_credit(answers.credit);
+                self.take_credit(answers.credit);
+                let session = &mut self.session;
                 if answers.runs.is_empty() {
                     session.outbox.excused(session.now_ms);
                     session.link.excused(session.now_ms);
@@ -389,6 +419,7 @@ impl Client {
         {
             self.with_follower(group, |_, _| {});
         }
+        self.offer();
         self.poll();
         self.pay();
         while let Some(group) = self.session.views.next(now_ms) {

@@ -43,6 +43,8 @@ pub struct Client {
     skims: bool,
     /// Whether some of the bodies on offer are in no cache.
     watches: bool,
+    /// Whether the server in use has yet to be offered the members' bodies.
+    owes_offers: bool,
     debts: owing::Debts,
     /// Until when the caller counts as waiting for a connection.
     awaited_until_ms: u64,
@@ -66,6 +68,7 @@ impl Client {
             expectant: 0,
             watched_until_ms: 0,
             skims: false,
+            owes_offers: false,
             debts: owing::Debts::default(),
             watches: false,
             awaited_until_ms: 0,

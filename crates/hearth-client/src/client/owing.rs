@@ -92,15 +92,29 @@ impl Client {
             return;
         }
         if texts.is_empty() {
-            self.debts.patient_ms = self.session.now_ms + PATIENCE_MS;
+            self.debts.patient_ms = (self.debts.patient_ms).max(self.session.now_ms + PATIENCE_MS);
         }
-        for PaidTexts {
+        let event = |PaidTexts {
+                         group,
+                         author,
+                         edits,
+                     }| Event::Paid {
             group,
             author,
             edits,
-        } in texts
+        };
+        self.session.events.extend(texts.into_iter().map(event));
+    }
+
+    /// A word counts when the caller takes its event. Only by then has it seen the verdicts, and said what it owes.
+    pub(super) fn heed_paid(&mut self, event: &Event) {
+        if let Event::Paid {
+            group,
+            author,
+            edits,
+        } = event
         {
-            let (debts, debtor) = (&mut self.debts, (group, author));
+            let (debts, debtor) = (&mut self.debts, (*group, *author));
             if debts.asking.is_none_or(|it| it.1 != debtor)
                 && let Some(debt) = debts.all.get_mut(&debtor)
             {
@@ -117,11 +131,6 @@ impl Client {
                     Some(_) => {}
                 }
             }
-            self.session.events.push_back(Event::Paid {
-                group,
-                author,
-                edits,
-            });
         }
     }
 

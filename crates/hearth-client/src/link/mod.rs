@@ -40,6 +40,10 @@ const HEDGE_REACHED: Backoff = Backoff::new(700, 8_000);
 const HEDGE_AFTER_TROUBLE: Backoff = Backoff::new(2_000, 8_000);
 /// The same, if it told that server that nobody waits for it.
 const HEDGE_PATIENT: Backoff = Backoff::new(10_000, 30_000);
+/// Once as many attempts were slow to reach their servers as there are other servers, within these bounds, the
+/// fault lies with the network. A client that has one server to hope for then pauses between further attempts.
+const SLOW_DIALS: (u32, u32) = (2, 8);
+const ALL_SLOW: Backoff = Backoff::new(4_000, 10_000);
 /// Up to this many servers are tried in turn.
 const FEW_SERVERS: usize = 5;
 /// The pause between rounds of attempts, which doubles twice with each. Within a round it is the first.
@@ -98,6 +102,10 @@ pub(crate) struct Link {
     failures: u32,
     /// Moves in a row that did not help.
     moves: u32,
+    /// Attempts that were slow to reach their servers, since anything was last done.
+    slow_dials: u32,
+    /// When the last attempt began.
+    dialled_ms: u64,
     pub(crate) budget: RetryBudget,
     /// Whether anyone waits for a connection.
     is_awaited: bool,
@@ -124,6 +132,8 @@ impl Link {
             patient_ms: 0,
             failures: 0,
             moves: 0,
+            slow_dials: 0,
+            dialled_ms: 0,
             budget: RetryBudget::new(CALM_MS),
             is_awaited: false,
             sockets: 0,
@@ -229,7 +239,7 @@ impl Link {
             self.next_server = server;
         }
         (self.wanted, self.next_dial_ms, self.patient_ms) = (false, 0, 0);
-        (self.failures, self.moves) = (0, 0);
+        (self.failures, self.moves, self.slow_dials) = (0, 0, 0);
     }
 
     /// Whether a server may put off this attempt.
@@ -250,6 +260,12 @@ impl Link {
     /// Whether there is a server in use, and no other is being tried.
     pub(crate) fn is_steady(&self) -> bool {
         self.current.is_some() && self.attempts.is_empty()
+    }
+
+    /// Whether the server in use has been silent for so long that others are being tried. It is then either
+    /// gone or behind a full network, and is best sent nothing more.
+    pub(crate) fn is_silent(&self) -> bool {
+        self.current.as_ref().is_some_and(|it| it.is_pinged) && !self.attempts.is_empty()
     }
 
     /// A server's machine has accepted an attempt's connection.
@@ -278,6 +294,7 @@ impl Link {
         for attempt in open.filter(|it| is_lost(it)) {
             count!("dials_wasted.slow_to_reach");
             attempt.is_given_up = true;
+            self.slow_dials += 1;
             let socket = attempt.socket;
             self.outputs.push_back(Output::Close { socket });
         }
@@ -376,6 +393,7 @@ impl Link {
     pub(crate) fn progressed(&mut self, now_ms: u64) {
         if let Some(current) = &mut self.current {
             self.budget.answered(now_ms, current.progressed(now_ms));
+            self.slow_dials = 0;
             self.forgive_moves(now_ms);
         }
     }
@@ -398,6 +416,11 @@ impl Link {
             self.budget.answered(now_ms, false);
             self.forgive_moves(now_ms);
         }
+    }
+
+    /// The server in use has asked for quiet until this time.
+    pub(crate) fn hush(&mut self, until_ms: u64) {
+        (self.current.iter_mut()).for_each(|it| it.hushed_ms = until_ms);
     }
 
     /// The server in use refused something, because it has too much to do.
@@ -476,6 +499,7 @@ impl Link {
             && let Some(server) = self.candidate()
         {
             self.count_dial();
+            self.dialled_ms = now_ms;
             let mut attempt = self.dial(now_ms, server);
             if let Some((round_trip_ms, since_ms)) = self.standby() {
                 attempt.rival(round_trip_ms, now_ms - since_ms);
@@ -496,6 +520,12 @@ impl Link {
 
     /// The earliest time for the next attempt.
     fn dial_ms(&self) -> u64 {
+        let enough = (self.servers as u32).clamp(SLOW_DIALS.0 + 1, SLOW_DIALS.1 + 1) - 1;
+        if let Some(more) = self.slow_dials.checked_sub(enough)
+            && self.standby().is_some()
+        {
+            return (self.next_dial_ms).max(self.dialled_ms + ALL_SLOW.ms(more));
+        }
         match self.is_awaited || self.current.is_some() {
             true => self.next_dial_ms,
             false => self.next_dial_ms.max(self.patient_ms),
@@ -703,6 +733,20 @@ mod tests {
             }
         }
         assert_eq!(handshakes, 1);
+    }
+
+    #[test]
+    fn a_client_to_which_every_server_is_silent_dials_rarely() {
+        let (mut link, mut rng) = in_order(3, 1);
+        link.start();
+        link.watch(0, Owed::Nothing, true, &mut rng);
+        link.reached(40, Socket(1));
+        link.greeted(80, Socket(1));
+        for now_ms in (100..30_000).step_by(10) {
+            link.watch(now_ms, Owed::Progress, true, &mut rng);
+            assert!(now_ms != 1_000 || link.sockets == 3 && link.is_silent());
+        }
+        assert!((4..=6).contains(&link.sockets), "{}", link.sockets);
     }
 
     #[test]

@@ -44,6 +44,8 @@ const ELECTION_RETRIES: u8 = 14;
 /// A live chain that has had no verdict for this long sends no more until it has an answer. Its next
 /// edits would only wait behind those, and can then share one signature and one message.
 const HELD_MS: u64 = 1_000;
+/// While the server asks for quiet, a live chain has one run on its way, of at most this many edits.
+const QUIET_RUN_EDITS: usize = 2;
 /// The pauses that a server may ask for.
 const DELAY_MS: Range<u64> = 5..60_000;
 
@@ -253,12 +255,18 @@ impl Outbox {
                 let sendable = lane.sendable(kind, order);
                 let queue = lane.queue(kind);
                 let is_held = kind == Kind::Live
-                    && queue.moved_ms + HELD_MS <= now_ms
+                    && (queue.moved_ms + HELD_MS <= now_ms || self.credit == 0)
                     && queue
                         .edits
                         .front()
                         .is_some_and(|it| it.state == State::Sent);
-                let waiting = sendable.min(if is_held { 0 } else { self.run_edits });
+                let waiting = sendable.min(match is_held {
+                    true => 0,
+                    false if self.credit == 0 && kind == Kind::Live => {
+                        self.run_edits.min(QUIET_RUN_EDITS)
+                    }
+                    false => self.run_edits,
+                });
                 if waiting > room && !plenty {
                     self.ready[kind as usize].push_front(number);
                     break;

@@ -499,3 +499,26 @@ fn a_returning_server_that_first_dials_a_dead_node_keeps_a_new_post_out_of_its_b
             .eq([false, true])
     );
 }
+
+#[test]
+fn a_client_with_no_credit_sends_one_live_run_and_nothing_else_for_a_while() {
+    let mut world = World::offline();
+    (world.credit, world.health[0]) = (0, Health::Queueing);
+    world.client.hold(device("ann"));
+    world.client.connect();
+    world.run(10);
+    (world.credit, world.health[0]) = (1000, Health::Frozen);
+    for _ in 0..7 {
+        world.post("ann", "hello");
+        world.run(hearth_core::limits::QUIET_MS / 8);
+    }
+    assert_eq!((world.sent.len(), world.dials), (1, 1));
+    assert!(world.drain() < 10_000);
+    assert_eq!(world.servers(), [0, 1]);
+    assert!(
+        world
+            .sent
+            .iter()
+            .any(|it| matches!(it, ClientMessage::Hold(_)))
+    );
+}

@@ -128,3 +128,18 @@ fn a_host_whose_word_is_late_is_not_called_but_cannot_put_that_off_for_ever() {
     }
     assert!(world.now_ms >= began_ms + LONGEST_PATIENCE_MS);
 }
+
+#[test]
+fn a_word_that_arrives_before_the_caller_has_seen_its_verdict_still_counts() {
+    let mut world = World::online();
+    let texts = vec![PaidTexts {
+        group: GroupId([1; _]),
+        author: device("owner").author,
+        edits: vec![EditId([1; _])],
+    }];
+    let word = ServerMessage::Paid(Paid { epoch: 1, texts });
+    world.client.receive(world.socket(), &word.encode());
+    owe(&mut world, 1);
+    world.until(|world| world.client.texts_owed() == 0);
+    assert!(calls(&world).is_empty());
+}

@@ -22,6 +22,8 @@ const SPELL_MS: u64 = 1_000;
 const MEMORY_MS: u64 = 10_000;
 /// No answer is awaited longer for a line's sake. A longer trip may show that the peer hears nothing.
 const LONGEST_MS: u64 = 10_000;
+/// A line's quickest trip is remembered for once to twice this long.
+const QUICKEST_MS: u64 = 20_000;
 
 /// How much longer to wait for an answer over a line with this trip. A quick line's trip is all
 /// waiting for a heartbeat, and adds nothing.
@@ -39,6 +41,8 @@ pub(super) fn rival_ms(trip_ms: u64) -> u64 {
 pub(super) struct Timing {
     sent_ms: u64,
     echo_ms: Option<u64>,
+    /// For how long the sender had had that.
+    held_ms: u64,
     /// The sender's trips to the fit peers that it hears. They are told only over a slow line.
     trips: Vec<(NodeId, u64)>,
 }
@@ -50,6 +54,12 @@ pub(super) struct Trip {
     pub(super) took_ms: u64,
     /// The time in the peer's last packet.
     echo_ms: Option<u64>,
+    /// When that came.
+    heard_ms: u64,
+    /// How much of the last trip was spent in queues, if it was measured.
+    queued_ms: Option<u64>,
+    /// The least time on the way since some moment and in the span before that, and the moment.
+    quickest: Option<([u64; 2], u64)>,
     /// The peer's own trips, as it last told them.
     onward: Vec<(NodeId, u64)>,
     slow_since_ms: Option<u64>,
@@ -63,6 +73,9 @@ impl Trip {
         self.onward.clone_from(&timing.trips);
         let echo_ms = (timing.echo_ms).filter(|at| near_since_ms.is_some_and(|since| *at >= since));
         self.took_ms = echo_ms.map_or(0, |at| now_ms.saturating_sub(at));
+        let way_ms = self.took_ms.saturating_sub(timing.held_ms);
+        self.queued_ms = echo_ms.map(|_| way_ms - self.quickest_ms(way_ms, now_ms));
+        self.heard_ms = now_ms;
         if !self.is_slow() {
             self.slow_since_ms = None;
         } else if now_ms - *self.slow_since_ms.get_or_insert(now_ms) >= SPELL_MS {
@@ -71,11 +84,26 @@ impl Trip {
         }
     }
 
+    fn quickest_ms(&mut self, way_ms: u64, now_ms: u64) -> u64 {
+        let (least_ms, since_ms) = self.quickest.get_or_insert(([way_ms; 2], now_ms));
+        if now_ms - *since_ms > QUICKEST_MS {
+            (*least_ms, *since_ms) = ([way_ms, least_ms[0]], now_ms);
+        }
+        least_ms[0] = least_ms[0].min(way_ms);
+        least_ms[0].min(least_ms[1])
+    }
+
+    /// How much longer than usual a packet is on its way there and back, if that has just been measured.
+    pub(super) fn queued_ms(&self, now_ms: u64) -> Option<u64> {
+        (self.queued_ms).filter(|_| now_ms - self.heard_ms < 2 * BEAT_MS)
+    }
+
     /// For a packet to this peer. `trips` are those of this node.
     pub(super) fn tell(&self, now_ms: u64, trips: &[(NodeId, u64)]) -> Timing {
         Timing {
             sent_ms: now_ms,
             echo_ms: self.echo_ms,
+            held_ms: now_ms - self.heard_ms,
             trips: if self.is_slow() { trips } else { &[] }.to_vec(),
         }
     }
@@ -92,5 +120,24 @@ impl Trip {
     /// Whether the peer says that its own trip to `node` takes at most this long.
     pub(super) fn reaches(&self, node: NodeId, within_ms: u64) -> bool {
         (self.onward.iter()).any(|(to, took_ms)| *to == node && *took_ms <= within_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neither_distance_nor_the_wait_for_a_heartbeat_is_a_queue() {
+        let (mut own, mut other) = (Trip::default(), Trip::default());
+        let trips = [(0, 150, 0), (1_000, 150, 90), (2_000, 200, 30)];
+        let queued_ms = trips.map(|(sent_ms, way_ms, held_ms)| {
+            other.hear(&own.tell(sent_ms, &[]), Some(0), sent_ms + way_ms);
+            let (left_ms, back_ms) = (sent_ms + way_ms + held_ms, sent_ms + 2 * way_ms + held_ms);
+            own.hear(&other.tell(left_ms, &[]), Some(0), back_ms);
+            own.queued_ms(back_ms)
+        });
+        assert_eq!(queued_ms, [0, 0, 100].map(Some));
+        assert_eq!(own.queued_ms(3_000), None);
     }
 }

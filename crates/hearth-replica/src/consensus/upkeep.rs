@@ -111,6 +111,13 @@ impl Consensus {
         trips.flatten().max().unwrap_or(0)
     }
 
+    /// The shortest queue on the line to any peer that has just been heard. If it is long, it is probably
+    /// this node's own network that is full.
+    pub fn shortest_queue_ms(&self) -> Option<u64> {
+        let peers = self.host.peers.all.values();
+        (peers.filter_map(|it| it.trip.queued_ms(self.host.now_ms))).min()
+    }
+
     /// Whether the disk is short of room, or has stopped taking the log, commands or a checkpoint.
     /// The node may then follow its leaders, but is no part of any majority to count on.
     pub fn is_held_up(&self) -> bool {

@@ -35,9 +35,9 @@ const LITTLE: Size = Size {
 pub(super) const PLAIN_BYTES: usize = 4 << 10;
 
 /// The backlog edits that credit aims to have waiting, among all senders.
-const CREDIT_POOL: usize = 32_768;
+const CREDIT_POOL: usize = 16_384;
 /// Enough for a short backlog, or to keep a long one's place in the lobby.
-pub(super) const MIN_CREDIT: usize = 32;
+pub(super) const MIN_CREDIT: usize = 17;
 const MAX_CREDIT: usize = 8192;
 
 /// What is unanswered on the whole node.

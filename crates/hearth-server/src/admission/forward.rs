@@ -37,8 +37,10 @@ const LEADER_WAIT: Duration = Duration::from_millis(400);
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
 /// How long it waits in all, with or without a leader, while the links between nodes are strained.
 const STRAINED_WAIT: Duration = Duration::from_secs(20);
+/// While the network is jammed, batches that have lost their leader are sent again this many edits at a time.
+const JAMMED_EDITS: usize = 48;
 /// A batch that is this late stops filling the window, so that a frozen leader holds up only its
-/// own shards. It goes on counting against its shard.
+/// own shards. It goes on counting against its shard, and against the window too in a full network.
 const OVERDUE: Duration = Duration::from_millis(300);
 /// A shard that has answered nothing for this long while a batch waited is not merely busy.
 const STUCK: Duration = Duration::from_secs(2);
@@ -252,6 +254,9 @@ impl<'a> Forwarder<'a> {
         self.leaderless
             .retain(|shard, _| node.route(*shard).leader.is_none());
         self.is_stuck = false;
+        if node.spare.strain.is_jammed() {
+            self.windows.iter_mut().for_each(Window::close);
+        }
         let now = Instant::now();
         self.send_from(0, now, courier);
         if let Some(late) = self.undecided.longest(now).filter(|it| *it > OVERDUE) {
@@ -317,12 +322,13 @@ impl<'a> Forwarder<'a> {
 
     fn send_from(&mut self, first_id: u64, now: Instant, courier: &mut Courier) {
         let mut parcels: BTreeMap<NodeId, Vec<Proposal>> = BTreeMap::new();
-        let mut given_up = Vec::new();
-        let is_strained = self.node.peers().are_strained();
+        let (mut given_up, mut sent_edits) = (Vec::new(), 0);
+        let (is_strained, is_jammed) =
+            (self.node.is_strained(), self.node.spare.strain.is_jammed());
         for (&id, batch) in self.batches.range_mut(first_id..) {
             let (shard, age) = (batch.shard, now - batch.made);
             let is_live = batch.tempo == Tempo::Live;
-            if age > OVERDUE && batch.counted_edits > 0 {
+            if age > OVERDUE && batch.counted_edits > 0 && !is_strained {
                 let edits = std::mem::take(&mut batch.counted_edits);
                 self.windows[batch.tempo as usize].used_edits -= edits;
                 if is_live {
@@ -342,13 +348,17 @@ impl<'a> Forwarder<'a> {
                 self.undecided.excuse(shard);
             }
             let waited = now - batch.proposed.unwrap_or(batch.made);
-            if (is_lost || waited > ANSWER_WAIT) && (!is_strained || age > STRAINED_WAIT) {
+            let is_kept = is_jammed || is_strained && age <= STRAINED_WAIT;
+            if (is_lost || waited > ANSWER_WAIT) && !is_kept {
                 count!("proposals_given_up", batch.edits);
                 self.by_shard.remove(&(shard, id));
                 given_up.push((id, batch.excuse(is_lost, is_stuck)));
             } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard))
-                && (batch.sent_to == Some(leader) || self.node.may_propose(shard, leader, age))
+                && (batch.sent_to == Some(leader)
+                    || self.node.may_propose(shard, leader, age)
+                        && !(is_jammed && sent_edits >= JAMMED_EDITS))
             {
+                sent_edits += batch.edits;
                 if batch.sent_to == Some(leader) {
                     continue;
                 }

@@ -188,6 +188,9 @@ impl<'a> Gate<'a> {
         self.shipper.release(&mut self.courier);
         self.forwarder.review(&mut self.courier);
         self.hurry();
+        if self.admission.node.spare.strain.is_jammed() {
+            self.admission.hush.tell(hearth_client::now_ms());
+        }
         self.inbox.is_stuck.store(self.forwarder.is_stuck, Relaxed);
         if self.foundings.is_empty() {
             return;
@@ -328,7 +331,7 @@ impl<'a> Gate<'a> {
     ) {
         while !self.lobby.is_empty()
             && !self.piles.has_ordinary(&has_room, &is_due, storm)
-            && let Some(tickets) = self.lobby.admit()
+            && let Some(tickets) = self.lobby.admit_in_time(storm)
         {
             self.courier.note_turn(&tickets[0], now);
             match has_room(self.shards.get(&tickets[0].group).copied()) {

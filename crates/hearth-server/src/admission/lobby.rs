@@ -12,6 +12,7 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hearth_core::GroupId;
@@ -22,6 +23,15 @@ use super::ticket::{Class, Sender, Ticket};
 const TURN_EDITS: usize = 2048;
 /// Senders who give way still get one turn in this many.
 const GIVING_WAY_TURNS: u32 = 16;
+/// In a storm, turns are this far apart for each edit that they usually bring. Those edits come only a round trip
+/// later, and meanwhile the gate would let in hundreds more senders, who would all seal and send at once.
+const EDIT_SPACING: Duration = Duration::from_micros(12);
+/// A gate that has let nobody in may make up for this much time.
+const SAVED_SPACING: Duration = Duration::from_millis(20);
+/// The usual edits are a mean over about this many turns.
+const MEAN_TURNS: usize = 256;
+/// What the first turns are expected to bring.
+const FIRST_GUESS_EDITS: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Lobby {
@@ -36,6 +46,8 @@ pub(super) struct Lobby {
     /// Senders whose edits waited for others in their last turn.
     giving_way: VecDeque<u64>,
     turns: u32,
+    /// When the next turn of a storm may begin, and the edits that the last [`MEAN_TURNS`] have brought.
+    spacing: Option<(Instant, usize)>,
 }
 
 impl Lobby {
@@ -53,6 +65,7 @@ impl Lobby {
             Entry::Occupied(earlier) => earlier.into_mut().push(ticket),
             Entry::Vacant(_) if ticket.sender.turn_edits.load(Relaxed) > 0 => {
                 spend_turn(&ticket);
+                (self.spacing.iter_mut()).for_each(|(_, edits)| *edits += ticket.size.edits);
                 return Some(ticket);
             }
             Entry::Vacant(place) if ticket.sender.has_waited.swap(false, Relaxed) => {
@@ -77,6 +90,22 @@ impl Lobby {
         if self.waiting.contains_key(&sender.id) && !sender.attended.swap(true, Relaxed) {
             self.attended.push_back(sender.id);
         }
+    }
+
+    /// Starts the next turn, unless it is too soon after the last. During a `storm`, that is the time.
+    pub(super) fn admit_in_time(&mut self, storm: Option<Instant>) -> Option<Vec<Ticket>> {
+        self.spacing =
+            storm.map(|now| (self.spacing).unwrap_or((now, MEAN_TURNS * FIRST_GUESS_EDITS)));
+        if let Some((now, (due, edits))) = storm.zip(self.spacing.as_mut()) {
+            if now < *due {
+                return None;
+            }
+            let usual_edits = *edits / MEAN_TURNS;
+            *edits -= usual_edits;
+            *due = now - SAVED_SPACING.min(now - *due)
+                + EDIT_SPACING * usual_edits.min(TURN_EDITS) as u32;
+        }
+        self.admit()
     }
 
     /// Starts the next sender's turn, and gives the runs that it had waiting.
@@ -127,7 +156,6 @@ fn spend_turn(ticket: &Ticket) {
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
-    use std::time::Instant;
 
     use super::*;
 
@@ -155,6 +183,32 @@ mod tests {
         let passed = (0..20).filter(|_| passes(&mut lobby, &first, 1, 256));
         assert_eq!(passed.count() * 256, TURN_EDITS - 256);
         assert_eq!(order(&mut lobby), [1, 0]);
+    }
+
+    #[test]
+    fn a_storms_turns_are_as_far_apart_as_the_edits_that_they_bring() {
+        for edits in [100, 1_000] {
+            let (mut lobby, mut now) = (Lobby::default(), Instant::now());
+            assert!(
+                !senders::<2_000>()
+                    .iter()
+                    .any(|it| passes(&mut lobby, it, 1, 17))
+            );
+            let mut times = Vec::new();
+            while !lobby.is_empty() {
+                match lobby.admit_in_time(Some(now)) {
+                    Some(first) if passes(&mut lobby, &first[0].sender, 1, edits) => {
+                        times.push(now)
+                    }
+                    _ => now += Duration::from_millis(1),
+                }
+            }
+            let part = (now - times[1_499]).div_duration_f64(EDIT_SPACING * 500 * edits as u32);
+            assert!(
+                times[1] > times[0] && (0.95..1.05).contains(&part),
+                "{part}"
+            );
+        }
     }
 
     #[test]

@@ -22,6 +22,7 @@ mod delays;
 mod forward;
 mod founding;
 mod gate;
+mod hush;
 mod inbox;
 mod lobby;
 mod pace;
@@ -46,6 +47,7 @@ use debts::Debts;
 use founding::Founders;
 use gate::Gate;
 use hearth_core::wire::Submit;
+use hush::Hush;
 use inbox::Inbox;
 use pace::Pacer;
 use spread::Surplus;
@@ -67,6 +69,7 @@ pub struct Admission {
     debts: Arc<Debts>,
     founders: Founders,
     budget: Arc<Budget>,
+    hush: Hush,
     pacer: Arc<Pacer>,
     surplus: Arc<Surplus>,
     /// One for each gate.
@@ -91,6 +94,7 @@ impl Admission {
             founders: Founders::new(config),
             surplus: Surplus::start(node, budget.clone()),
             budget,
+            hush: Hush::default(),
             pacer: Pacer::start(node, move || feeds.audiences()),
             inboxes: (0..gates).map(|_| Inbox::default()).collect(),
             next_sender: 0.into(),
@@ -137,7 +141,7 @@ impl Admission {
     /// How many backlog edits a new connection may send before its first answer. It is little, since
     /// thousands may be greeted at once, and nothing shows that until they have sent theirs.
     pub fn credit(&self) -> u32 {
-        budget::MIN_CREDIT as u32
+        self.node.spare.strain.credit(budget::MIN_CREDIT as u32)
     }
 
     /// What is waiting, and what was refused.

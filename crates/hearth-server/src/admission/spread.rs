@@ -47,6 +47,7 @@ impl Surplus {
         node.peers().on_request(move |_, CountSenders| {
             let is_fit = this.catalog().duty(this.id()) == Some(Duty::Serving)
                 && !this.is_cut_off()
+                && !this.is_strained()
                 && !this.is_slow.load(Relaxed);
             std::future::ready(is_fit.then(|| counted.load().draining))
         });
@@ -63,7 +64,7 @@ impl Surplus {
         loop {
             sleep(PERIOD).await;
             let (own, mut others) = (budget.load().draining, Vec::new());
-            if own >= CROWD {
+            if own >= CROWD && !node.is_strained() {
                 let counts = join_all(node.peers().linked().into_iter().map(count)).await;
                 others.extend(counts.into_iter().flatten());
             }

@@ -57,8 +57,10 @@ enum Advice {
 
 impl Submitter {
     pub(super) fn new(admission: Arc<Admission>, id: u64) -> Self {
+        let sender = Sender::new(id, admission.budget.clone());
+        admission.hush.add(&sender);
         Self {
-            sender: Sender::new(id, admission.budget.clone()),
+            sender,
             admission,
             backlog: (0, Instant::now()),
             active: Instant::now(),
@@ -252,7 +254,7 @@ impl Part for Submitter {
             return word.map_or(Poll::Pending, |it| Poll::Ready(it.into()));
         };
         self.active = Instant::now();
-        let credit = self.sender.credit();
+        let credit = (self.admission.node.spare.strain).credit(self.sender.credit());
         let answers = ServerMessage::Answers(Answers { runs, credit });
         Poll::Ready(answers.encode().into())
     }
@@ -279,6 +281,7 @@ impl Part for Submitter {
 impl Drop for Submitter {
     fn drop(&mut self) {
         self.sender.gone.store(true, Ordering::Relaxed);
+        self.admission.hush.remove(&self.sender);
     }
 }
 

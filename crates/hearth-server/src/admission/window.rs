@@ -91,6 +91,11 @@ impl Window {
         room
     }
 
+    /// Starts again from the least, since the delay is known to be a queue.
+    pub(super) fn close(&mut self) {
+        (self.edits, self.borne) = (LAST_EDITS, Duration::ZERO);
+    }
+
     /// Some runs wait, because their shard has a window's worth overdue.
     pub(super) fn note_full(&mut self) {
         self.was_full = true;

@@ -14,6 +14,7 @@ use hearth_core::Hash;
 use hearth_core::wire::{Approach, DIRECT_ALPN, PATIENT_ALPN, SESSION_LABEL, early_session};
 use rustls::{HandshakeKind, ProtocolVersion, ServerConfig, ServerConnection};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -24,11 +25,14 @@ use super::Service;
 use super::connection::{Opening, greeting};
 use super::intake::Metered;
 use crate::schedule::{Class, Scheduler};
+use crate::strain::SLOW_HANDSHAKE;
 
 /// How long a client may take over TLS, or over the head of its next request.
 pub(super) const HANDSHAKE_WAIT: Duration = Duration::from_secs(30);
 /// How long a handshake for which nobody waits is put off at most.
 const PATIENT_WAIT: Duration = Duration::from_secs(60);
+/// So many of those are under way at once. Each brings a backlog, so the network's own pace must set theirs.
+const PATIENT_AT_ONCE: usize = 384;
 
 /// What follows a handshake.
 pub(super) enum Sequel {
@@ -43,6 +47,7 @@ pub(super) struct Handshakes {
     direct: Option<(Arc<ServerConfig>, Arc<dyn Service>)>,
     /// For callers who wait, at the listener's own priority, and for the others. Without them, no handshake waits.
     schedulers: Option<[Arc<Scheduler>; 2]>,
+    patient_places: Semaphore,
 }
 
 impl Handshakes {
@@ -59,6 +64,7 @@ impl Handshakes {
             http,
             direct: service.map(|it| (config.into(), it)),
             schedulers: scheduler.map(|it| [Scheduler::new(Handle::current(), None), it]),
+            patient_places: Semaphore::new(PATIENT_AT_ONCE),
         })
     }
 
@@ -103,15 +109,27 @@ impl Handshakes {
             true => (Class::PatientHandshake, PATIENT_WAIT),
             false => (Class::Handshake, HANDSHAKE_WAIT),
         };
+        let place = match is_patient {
+            true => Some(timeout(PATIENT_WAIT, self.patient_places.acquire()).await?),
+            false => None,
+        };
         let scheduler = self
             .schedulers
             .as_ref()
             .map(|it| &it[usize::from(is_patient)]);
-        let (rest, is_greeted) = match scheduler {
+        let (mut rest, is_greeted) = match scheduler {
             Some(it) => (it.run(class, patience, answer).await).map_err(io::Error::other)?,
             None => answer(),
         }?;
-        let stream = timeout(HANDSHAKE_WAIT, rest).await??;
+        let promptly = timeout(SLOW_HANDSHAKE, &mut rest).await;
+        drop(place);
+        if let Some(spare) = (self.schedulers.as_ref()).and_then(|[_, it]| it.spare.as_ref()) {
+            spare.strain.note_handshake(promptly.is_err());
+        }
+        let stream = match promptly {
+            Ok(stream) => stream,
+            Err(_) => timeout(HANDSHAKE_WAIT, rest).await?,
+        }?;
         let (socket, tls) = stream.get_ref();
         socket.place.meter.clear();
         let exported = tls.export_keying_material([0; 32], SESSION_LABEL, None);

@@ -68,6 +68,7 @@ pub(super) struct Driver {
     pub(super) strangers: Arc<Strangers>,
     /// Whether the plan for founding is still in the data folder.
     pub(super) has_plan: bool,
+    pub(super) strain: crate::strain::Estimate,
     pub(super) clock_alarm: clock::Alarm,
     pub(super) waiters: HashMap<Token, Waiter>,
     pub(super) succession: Succession,
@@ -224,7 +225,11 @@ impl Driver {
         self.read_clocks();
         let output = self.consensus.poll(now_ms);
         self.keep_time();
-        (self.node.is_slow).store(self.consensus.is_slower_than_others(), Relaxed);
+        let (queue_ms, strain) = (self.consensus.shortest_queue_ms(), &self.node.spare.strain);
+        self.strain.note(now_ms, queue_ms, strain);
+        // A crowd that is sent away from a jam takes it along.
+        let is_slow = self.consensus.is_slower_than_others() && !strain.is_jammed();
+        self.node.is_slow.store(is_slow, Relaxed);
         (self.node.trip_ms).store(self.consensus.longest_trip_ms(), Relaxed);
         // A send to a thread fails only if that has failed, and so is stopping the node.
         if let Some(job) = output.job {

@@ -42,6 +42,7 @@ pub(crate) mod upgrade;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use driver::Input;
@@ -231,7 +232,16 @@ impl Node {
 
     /// Whether this node knows no leader of any shard, and not just because the network is full.
     pub(crate) fn is_cut_off(&self) -> bool {
-        self.routes.borrow().values().all(|it| it.leader.is_none()) && !self.peers.are_strained()
+        self.routes.borrow().values().all(|it| it.leader.is_none()) && !self.is_strained()
+    }
+
+    /// Whether the network is full, and not cut. No other node would then serve a client better, and
+    /// whatever is handed back is only sent again.
+    pub(crate) fn is_strained(&self) -> bool {
+        let strain = &self.spare.strain;
+        strain.is_jammed()
+            || strain.is_full() && !self.is_slow.load(Relaxed)
+            || self.peers.are_strained()
     }
 
     /// Tells of each change to a route.

@@ -148,9 +148,8 @@ impl Peers {
         }
     }
 
-    /// Whether most other nodes can be heard, but slowly. The network is then full, and not cut: no
-    /// other node would serve a client better, and whatever is handed back is only sent again.
-    pub(crate) fn are_strained(&self) -> bool {
+    /// Whether most other nodes can be heard, but slowly.
+    pub(super) fn are_strained(&self) -> bool {
         let outlets = self.outlets.read();
         let quick = outlets.iter().filter(|((_, lane), _)| *lane == Lane::Quick);
         let quick = quick.filter(|(_, it)| it.nearness.since().is_some());

@@ -198,6 +198,7 @@ impl Opened {
             strangers,
             has_plan: self.has_plan,
             waiters: Default::default(),
+            strain: Default::default(),
             clock_alarm: Default::default(),
             succession: Default::default(),
             next_token: 0,

@@ -99,7 +99,7 @@ impl Stranded {
         let replies = join_all(heard.iter().map(ask)).await;
         let leaders = BTreeMap::from_iter(replies.into_iter().flatten().flatten().flatten());
 
-        let (linked, is_strained) = (peers.linked(), peers.are_strained());
+        let (linked, is_strained) = (peers.linked(), node.is_strained());
         let is_stranded = |shard: &ShardId| match leaders.get(shard) {
             Some(leader) => !is_strained || *leader != node.id() && !linked.contains(leader),
             None => {

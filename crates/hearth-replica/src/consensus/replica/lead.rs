@@ -10,16 +10,18 @@ use super::Replica;
 use super::proposals::Unflushed;
 use super::reads::Rounds;
 use crate::NodeId;
+use crate::consensus::config::BEAT_MS;
 use crate::consensus::host::Host;
 use crate::consensus::members::{ReplicaId, wanted_nodes};
 use crate::consensus::packet::{Ailment, Body, Fitness, Need, Notice, Standing};
-use crate::consensus::trips::{SLOW_MS, Trip, rival_ms};
+use crate::consensus::trips::{SLOW_MS, Trip, delay_ms, rival_ms};
 
 /// A hand-over, during which proposals wait, is called off after this long.
 const HAND_OVER_MS: u64 = 400;
 /// After one fails, the next waits this long.
 const HAND_OVER_PAUSE_MS: u64 = 1_000;
-/// A follower that acknowledges nothing for this many heartbeats is sent its items again.
+/// A follower that acknowledges nothing for this many heartbeats is sent its items again. Over a slow
+/// line it is given two trips more, or the copies would make the line slower still.
 const RESEND_BEATS: u64 = 4;
 /// A leader with no state gives way after this many heartbeats in which it could commit nothing.
 const GIVE_WAY_BEATS: u64 = 50;
@@ -62,6 +64,8 @@ struct Follower {
     matched_at_beat: u64,
     /// For how many heartbeats it has been behind and acknowledged nothing.
     stuck_beats: u64,
+    /// How many of those it had been when it was last asked for an answer.
+    asked_beats: u64,
 }
 
 impl Replica {
@@ -263,6 +267,7 @@ impl Replica {
         } else {
             0
         };
+        follower.asked_beats = follower.asked_beats.min(follower.stuck_beats);
         let (stuck_beats, log) = (follower.stuck_beats, self.raft.store());
         if progress.next_idx <= log.base().index {
             let (index, term) = (log.base().index, log.base().term);
@@ -273,9 +278,15 @@ impl Replica {
                 are_held,
             };
         }
-        if stuck_beats != 1 && !(is_stuck && stuck_beats.is_multiple_of(RESEND_BEATS)) {
+        let trip_ms = host.trip_ms(peer).filter(|ms| *ms >= SLOW_MS);
+        let may_be_on_the_way =
+            (stuck_beats - follower.asked_beats) * BEAT_MS < 2 * delay_ms(trip_ms.unwrap_or(0));
+        if may_be_on_the_way
+            || stuck_beats != 1 && !(is_stuck && stuck_beats.is_multiple_of(RESEND_BEATS))
+        {
             return Need::Nothing;
         }
+        follower.asked_beats = stuck_beats;
         // Raft finds a loss by sending the next items, which it cannot while they are on disk.
         if stuck_beats > 1 && progress.next_idx < log.first_cached() {
             self.probe(peer);
