@@ -36,3 +36,20 @@ A fact in each shard's log would be finer: a wrong "safe" would open only the sh
 - After a disaster that goes back before a thief's removal, his forgeries and the true proofs of that time have the same bytes. The lost edits of that time are checked as new ones.
 - A plain `replace-key`, and then a restore of an older backup, used to need no flag. The command now asks.
 - A node that returns from an absence signs with the old key until a peer has given it the new one. Such a proof is past the note. It matters only if its owner leaves before renewing it, and the disaster goes back to just between the two.
+
+## What a review found
+
+Each of the first three has a test that failed.
+
+| What the operator did | What happened | Now |
+|---|---|---|
+| Called a key safe, learnt of a thief, and restored with `--replaced-keys stolen` | The flag only answered open questions. It was ignored in silence, and his forgery was saved. | It voids every replaced key, as it does with `remove`. That includes keys from before his time. |
+| Removed a running node with `--no-wait`, even with `stolen` | The command succeeded, and no key was ever replaced. | `--no-wait` needs `--keep-secrets`. |
+| Upgraded, skipped `replace-key`, and removed a node in good order | An earlier release's key signs every proof itself, so all became void, and `safe` could not undo that. Such a removal used to keep the key. | That key is spared if the node has erased it and none is away. A disaster still asks. |
+| Removed a node with `--keep-secrets`, which left too few shares | The new deal counted as the answer "safe", which nobody had given. | It asks as any removal does. |
+
+These are left, and were only read:
+
+- A `remove` that is interrupted while the node is emptied replaces no key until it is run again.
+- A recovery compares the note with a log's last index. A deposed leader's uncommitted tail can pass for the edits that it lacks, if that is longer than all that its shard has saved since.
+  Those edits are then checked as new ones.

@@ -57,10 +57,14 @@ impl Succession {
         }
     }
 
+    /// Whether the key is an earlier release's, which has no proof keys and so has signed every proof.
+    pub(crate) fn is_released(&self) -> bool {
+        self.proof_keys.holders().next().is_none()
+    }
+
     /// The keys in use, if an earlier release has had a disaster under them. It gave no order to say so.
     pub(crate) fn needed_since_upgrade(&self) -> Option<Range<u32>> {
-        let is_released = self.proof_keys.holders().next().is_none();
-        (is_released && self.epoch > 1).then_some(self.least_serial..self.serial + 1)
+        (self.is_released() && self.epoch > 1).then_some(self.least_serial..self.serial + 1)
     }
 
     /// Whether lost edits may need a proof key that the operator has yet to call safe or stolen.
@@ -72,6 +76,7 @@ impl Succession {
         };
         let earlier = self.spared.keys.iter().map(|it| it.serial);
         is_needed(self.serial)
+            || exposed == Exposed::Nothing && self.needed_since_upgrade().is_some()
             || exposed != Exposed::AbsentDisks && earlier.filter(is_unasked).any(is_needed)
     }
 

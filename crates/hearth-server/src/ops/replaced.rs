@@ -93,6 +93,11 @@ impl Replacements {
             |keys: &Range<u32>| keys.end > key.warrant.serial || key.spared.has_any(keys);
         let (mut orders, mut open) = (Vec::new(), Vec::new());
         for keys in book.replaced_keys().filter(may_be_spared) {
+            // A theft can come to light after a key was called safe.
+            if answer == Some(Fate::Stolen) {
+                orders.push(Given::on_lost_proofs(keys, false));
+                continue;
+            }
             // Shards only grow, so a later replacement's note can stand in for a lost one.
             let mut since = self.0.range(keys.end..);
             let rules = |it: Given| matches!(it.order, Order::LostProofs { until, .. } if until == keys.end);
@@ -100,9 +105,9 @@ impl Replacements {
                 continue;
             }
             let is_answered = self.0.get(&keys.end).is_some_and(|it| it.is_answered);
-            match is_answered.then_some(Fate::Safe).or(answer) {
-                Some(fate) => orders.push(Given::on_lost_proofs(keys, fate == Fate::Safe)),
-                None => open.push(time_of(keys.end)),
+            match is_answered || answer == Some(Fate::Safe) {
+                true => orders.push(Given::on_lost_proofs(keys, true)),
+                false => open.push(time_of(keys.end)),
             }
         }
         match open.is_empty() {

@@ -9,7 +9,7 @@ use serde_json::Value;
 use crate::disasters::{restoring, start_restored};
 use crate::harness::{Cli, Dev, Fields, NODES, eventually};
 use crate::host_keys::{attested_serial, key_of, replace_key};
-use crate::removing::{join, join_by};
+use crate::removing::{join, join_by, start_empty_fourth};
 
 /// Two saved posts of a member whose server has since been off.
 struct Absent {
@@ -305,6 +305,43 @@ fn nor_after_restores_from_before_his_removal_once_his_key_is_called_stolen() {
     sign_proof_again(&absent.author, &absent.posts[1], &stolen.unwrap());
     restore_twice(&mut dev, STOLEN);
     absent.assert_returns(&mut dev, [true, false]);
+}
+
+#[test]
+fn nor_if_his_key_was_called_safe_before_the_theft_was_known() {
+    let (mut dev, mut stolen) = (Dev::start(), None);
+    let absent = Absent::new(&mut dev, |dev| {
+        dev.members().0.found_with(&[]);
+        stolen = Some(key_in_memory(dev));
+        let authority = format!("--authority={}/authority", dev.dir().display());
+        dev.order("node-1", &["replace-key", "--exposed=nothing", &authority]);
+    });
+    sign_proof_again(&absent.author, &absent.posts[1], &stolen.unwrap());
+    assert_eq!(restore_with(&mut dev, &[]), "");
+    assert_eq!(restore_with(&mut dev, &[STOLEN]), "");
+    absent.assert_returns(&mut dev, [true, false]);
+}
+
+/// An earlier release's key has no proof keys, so it signs every proof itself.
+#[test]
+fn a_removal_in_good_order_voids_no_proof_of_an_upgraded_host() {
+    let mut dev = Dev::start();
+    NODES.iter().for_each(|node| dev.kill(node));
+    let folders = NODES.map(|it| dev.process(it).dir.join("credentials"));
+    for folder in folders.iter().chain([&dev.dir().join("authority")]) {
+        let path = folder.join("signing.key");
+        let mut file: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        file.remove("proof_keys").unwrap();
+        fs::write(path, file.to_string()).unwrap();
+        fs::remove_file(folder.join("signing.share")).ok();
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+    NODES.iter().for_each(|node| dev.until_ready(node));
+    let absent = Absent::new(&mut dev, |_| {});
+    start_empty_fourth(&mut dev);
+    dev.order("node-1", &["remove", "4"]);
+    assert_eq!(restore_with(&mut dev, &[SAFE]), "");
+    absent.assert_returns(&mut dev, [true; 2]);
 }
 
 /// Says which posts return after restores from before them, and before a removal that followed.

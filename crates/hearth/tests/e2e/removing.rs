@@ -81,7 +81,7 @@ fn the_key_and_the_token_of_a_node_that_is_removed_while_away_are_void() {
 }
 
 /// Starts a fourth node that holds no shard, and gives its credentials' folder.
-fn start_empty_fourth(dev: &mut Dev) -> PathBuf {
+pub(crate) fn start_empty_fourth(dev: &mut Dev) -> PathBuf {
     let credentials = join(dev);
     dev.order("node-1", &["drain", "4", "--no-wait"]);
     start_fourth(dev, &credentials);
@@ -111,6 +111,9 @@ fn a_node_that_is_removed_while_it_runs_erases_them_and_its_key_is_replaced_unle
         let token = steal_token(&dev);
         let serial = look(&dev, "node-1", "/status")["serial"].take();
         let credentials = start_empty_fourth(&mut dev);
+        let hasty = ["remove", "4", "--no-wait", "--replaced-keys=stolen"];
+        let hasty = dev.operate("node-1", &[&hasty, flags].concat());
+        assert!(hasty.err.contains("Leave out --no-wait"), "{hasty:?}");
         dev.order("node-1", &[&["remove", "4"], flags].concat());
         eventually("both are erased", || {
             ["signing.key", "signing.share", "admin.token"]

@@ -38,19 +38,20 @@ pub(crate) struct Replacement {
         conflicts_with = "exposed"
     )]
     disks: Vec<u16>,
+    /// For a removal, whether the node's copy of the key is known to be gone.
     #[arg(skip)]
-    is_for_removal: bool,
+    is_erased: Option<bool>,
 }
 
 impl Replacement {
-    fn after_removal(with_token: bool, fate: Option<Fate>) -> Self {
+    fn after_removal(is_erased: bool, fate: Option<Fate>) -> Self {
         Self {
-            with_token,
+            with_token: !is_erased,
             exposed: fate.map(|fate| match fate {
                 Fate::Safe => Exposed::AbsentDisks,
                 Fate::Stolen => Exposed::All,
             }),
-            is_for_removal: true,
+            is_erased: Some(is_erased),
             disks: Vec::new(),
         }
     }
@@ -61,7 +62,7 @@ impl Replacement {
 
     /// What is taken to be exposed. Nothing is assumed where lost edits depend on it.
     fn exposed(&self, succession: &Succession) -> Result<Exposed> {
-        let (usual, safe, stolen) = match self.is_for_removal {
+        let (usual, safe, stolen) = match self.is_erased.is_some() {
             true => (
                 Exposed::AbsentDisks,
                 "--replaced-keys safe",
@@ -69,13 +70,18 @@ impl Replacement {
             ),
             false => (Exposed::OneDisk, "--exposed one-disk", "--exposed all"),
         };
+        let is_none_absent = self.is_erased == Some(true) && succession.away.is_empty();
+        let exposed = match self.exposed.unwrap_or(usual) {
+            Exposed::AbsentDisks if is_none_absent && succession.is_released() => Exposed::Nothing,
+            exposed => exposed,
+        };
         ensure!(
-            self.is_answered() || !succession.is_in_doubt(usual),
+            self.is_answered() || !succession.is_in_doubt(exposed),
             "the old secrets are still valid, so run this again. The host has had a disaster, and \
              some of what it lost may have yet to return. {}",
             replaced::question(safe, stolen)
         );
-        Ok(self.exposed.unwrap_or(usual))
+        Ok(exposed)
     }
 }
 
@@ -105,12 +111,12 @@ pub(crate) fn replace_after_removal(
         record,
         client,
         &authority,
-        &Replacement::after_removal(!has_erased, fate),
+        &Replacement::after_removal(has_erased, fate),
     )
 }
 
 /// Deals new shares, if too few of the nodes that a removal has left hold one.
-pub(crate) fn deal_after_removal(record: &OrderArgs) -> Result<()> {
+pub(crate) fn deal_after_removal(record: &OrderArgs, fate: Option<Fate>) -> Result<()> {
     let client = record.node.client()?;
     if client.get::<Succession>("/signing-key")?.lacks_holders() {
         let authority = record.authority_of(&client)?.context(
@@ -121,7 +127,7 @@ pub(crate) fn deal_after_removal(record: &OrderArgs) -> Result<()> {
             record,
             client,
             &authority,
-            &Replacement::after_removal(false, Some(Fate::Safe)),
+            &Replacement::after_removal(true, fate),
         )?;
     }
     Ok(())

@@ -220,11 +220,12 @@ impl Removal {
         let (node, admin) = (NodeId(self.emptying.node), self.record.node.client()?);
         let listed = admin.get::<Overview>("/cluster")?.nodes;
         let is_listed = listed.iter().any(|it| it.node == node);
-        let is_away = (listed.iter()).any(|it| it.node == node && it.away_s.is_some());
+        let fate = self.fate.replaced_keys;
+        let keeps_secrets = self.keep_secrets && fate != Some(Fate::Stolen);
         ensure!(
-            !(is_away && self.emptying.no_wait) || self.keep_secrets,
-            "node {node} is away, and its secrets can be replaced only once it is removed. Leave out \
-             --no-wait, or add --keep-secrets"
+            keeps_secrets || !self.emptying.no_wait,
+            "the secrets of node {node} can be replaced only once it is removed. Leave out --no-wait, \
+             or add --keep-secrets if no thief can have had it"
         );
         let ending = match is_listed {
             true => self.emptying.run(&self.record.node, Duty::Leaving, out)?,
@@ -239,9 +240,9 @@ impl Removal {
         let cluster = serde_json::from_value(admin.get::<Value>("/status")?["cluster"].take())?;
         let done = format!("Node {node} is removed. Erase its folder.");
         (self.record).give(&admin, Order::RemoveNode(cluster, node), &done)?;
-        let (has_erased, fate) = (ending == Ending::Left, self.fate.replaced_keys);
-        match self.keep_secrets && fate != Some(Fate::Stolen) {
-            true => secrets::deal_after_removal(&self.record),
+        let has_erased = ending == Ending::Left;
+        match keeps_secrets {
+            true => secrets::deal_after_removal(&self.record, fate),
             false => secrets::replace_after_removal(&self.record, node, has_erased, fate),
         }
     }
