@@ -82,7 +82,7 @@ impl Client {
             }
             Asker::Caller(asked) => !matches!(asked.0, Call::KeepTexts(_) | Call::GetOwnPosts(_)),
         };
-        if self.expectant > 0 {
+        if self.expectant > 0 || session.now_ms < self.preparing_until_ms {
             Owed::Progress
         } else if session.calls.values().any(is_awaited) {
             Owed::Life

@@ -48,6 +48,8 @@ pub struct Client {
     debts: owing::Debts,
     /// Until when the caller counts as waiting for a connection.
     awaited_until_ms: u64,
+    /// Until when a write counts as waiting for a group that is stale.
+    preparing_until_ms: u64,
     /// What the server in use has said of the others, until the driver takes it.
     directions: Option<Box<hearth_core::wire::Servers>>,
 }
@@ -72,6 +74,7 @@ impl Client {
             debts: owing::Debts::default(),
             watches: false,
             awaited_until_ms: 0,
+            preparing_until_ms: 0,
             directions: None,
         }
     }

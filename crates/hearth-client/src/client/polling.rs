@@ -10,6 +10,9 @@ use super::Client;
 use crate::Event;
 use crate::follow::{Attention, OVERDUE, POLL_MS};
 
+/// A write counts as waiting for its group for this long after each [`Client::prepare_write`].
+const PREPARING_MS: u64 = 250;
+
 impl Client {
     /// Says that someone is looking at a [rationed](crate::Unattended) group, for the next 15 seconds. One
     /// that was set aside is loaded anew. So it is when something that it lacks is asked for.
@@ -18,10 +21,13 @@ impl Client {
     }
 
     /// Says that a member is about to write to such a group, which is no look at it. One that is set aside stays so,
-    /// and fetches its core if its channels have changed. Repeat this until the group is fresh or
-    /// [is summarised](Self::is_summarised).
+    /// and fetches its core if its channels have changed. Repeat this every 100 ms until the group is fresh or
+    /// [is summarised](Self::is_summarised). Meanwhile a server that does nothing is left as promptly as for an edit.
     pub fn prepare_write(&mut self, group: GroupId) {
-        self.with_follower(group, |it, session| it.prepare_write(session));
+        if self.with_follower(group, |it, session| it.prepare_write(session)) == Some(true) {
+            self.preparing_until_ms = self.session.now_ms + PREPARING_MS;
+            self.note_waiting();
+        }
     }
 
     /// Says whether the caller needs every entry of such a group, though nobody may be looking.

@@ -174,20 +174,23 @@ impl Follower {
         is_whole && summaries.is_some_and(|it| now_ms < it.fresh_until_ms)
     }
 
-    /// Asks for what a write lacks.
-    pub(crate) fn prepare_write(&mut self, session: &mut Session) {
+    /// Asks for what a write lacks, and says whether that includes a confirmed head.
+    pub(crate) fn prepare_write(&mut self, session: &mut Session) -> bool {
         let Some(it) = self.summaries.as_ref().filter(|it| it.is_aside) else {
-            if !self.status(session.now_ms).fresh && !self.freshness.is_requested() {
+            let is_stale = !self.status(session.now_ms).fresh;
+            if is_stale && !self.freshness.is_requested() {
                 self.freshness.probe_after(session.now_ms);
             }
-            return;
+            return is_stale;
         };
-        if session.now_ms >= it.fresh_until_ms {
+        let is_stale = session.now_ms >= it.fresh_until_ms;
+        if is_stale {
             session.poll_soon();
         }
         if self.has_old_channels() && self.loading.is_settled() {
             self.loading.renew_core();
         }
+        is_stale
     }
 
     /// Whether entries have been skipped, of which a signed summary has yet to tell.

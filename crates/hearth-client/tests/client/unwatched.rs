@@ -54,6 +54,23 @@ fn a_frozen_or_cut_off_server_is_left_in_time_to_hear_of_a_retraction() {
     }
 }
 
+/// After three seconds a post goes to whichever channel had its name in the stale view.
+#[test]
+fn such_a_server_is_left_at_once_when_a_post_waits_for_the_channels() {
+    for unattended in [Unattended::Rationed, Unattended::Busy] {
+        for health in [Health::Frozen, Health::CutOff] {
+            let mut world = unwatched(unattended);
+            world.health[0] = health;
+            world.until(|it| !is_current(it));
+            for _ in 0..25 {
+                world.client.prepare_write(world.host.group);
+                world.run(100);
+            }
+            assert!(is_current(&mut world), "{unattended:?}, {health:?}");
+        }
+    }
+}
+
 #[test]
 fn a_host_with_no_majority_is_dialled_ever_less_often_and_a_look_waits_for_no_poll() {
     let mut world = unwatched(Unattended::Rationed);
