@@ -96,6 +96,8 @@ pub(crate) struct Lookout {
     node: Arc<Node>,
     room: Arc<Semaphore>,
     readers: Semaphore,
+    /// Proofs for which no write waits go one at a time. A lost node's guests bring tens of thousands at once.
+    unhurried: Semaphore,
     runtime: tokio::runtime::Handle,
 }
 
@@ -105,6 +107,7 @@ impl Lookout {
             node: node.clone(),
             room: Arc::new(Semaphore::new(ROOM_BYTES.0)),
             readers: Semaphore::new(READERS),
+            unhurried: Semaphore::new(1),
             runtime: tokio::runtime::Handle::current(),
         });
         let this = lookout.clone();
@@ -112,7 +115,7 @@ impl Lookout {
             let this = this.clone();
             async move {
                 match Proof::open(seen) {
-                    Some(proof) => this.judge(&proof, false).await.is_some(),
+                    Some(proof) => this.judge(&proof, false, true).await.is_some(),
                     None => true,
                 }
             }
@@ -148,7 +151,7 @@ impl Lookout {
     }
 
     /// Halts the host if `proof` shows a loss. Gives `None` if that cannot be told yet.
-    async fn judge(&self, proof: &Arc<Proof>, may_pass_on: bool) -> Option<()> {
+    async fn judge(&self, proof: &Arc<Proof>, may_pass_on: bool, is_awaited: bool) -> Option<()> {
         let (node, (group, epoch, last)) = (&self.node, proof.statement.reach());
         if !proof.could_be_news(node) {
             return Some(());
@@ -161,6 +164,10 @@ impl Lookout {
                 let judged = node.peers().ask(leader?, &Judge(proof.seen.clone())).await;
                 return judged.ok()?.then_some(());
             }
+            let _turn = match is_awaited {
+                true => None,
+                false => Some(self.unhurried.acquire().await.ok()?),
+            };
             if compare::is_dear(&proof.statement) && !proof.is_genuine(node)
                 || self.bears_out(shard, proof).await?
             {
@@ -225,7 +232,7 @@ impl Watch {
             (!lookout.has_reached(&proof)).then(|| self.doubts.raise(proof.statement.reach().0));
         self.lookout.runtime.spawn(async move {
             for tries in 0.. {
-                if lookout.judge(&proof, true).await.is_some()
+                if lookout.judge(&proof, true, doubt.is_some()).await.is_some()
                     || own_room.is_closed()
                     || tries == 0 && !proof.is_genuine(&lookout.node)
                 {
