@@ -52,7 +52,10 @@ impl Staffing {
             homes: workers(
                 workload.population.personal_servers as usize,
                 LEAST_HOMES_PER_WORKER,
-                cores.saturating_sub(readers + 1).max(cores * 2 / 3),
+                match workload.population.homes {
+                    Homes::Connected => cores,
+                    Homes::OnDemand => cores.saturating_sub(readers + 1).max(cores * 2 / 3),
+                },
             ),
             readers,
             crowd: workers(crowd, LEAST_CROWD_PER_WORKER, cores * 2 / 3),

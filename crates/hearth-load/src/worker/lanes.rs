@@ -23,7 +23,7 @@ const SPELL: Duration = Duration::from_micros(100);
 pub(super) enum Lane {
     /// It has no connection, which its members' next edit would have to wait for.
     Connecting,
-    /// It has backlog to send or views to check.
+    /// It has backlog to send, or views or frames to check.
     Bulk,
 }
 

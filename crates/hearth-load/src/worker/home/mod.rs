@@ -265,6 +265,10 @@ impl Worker for PersonalServer {
         match self.linked && self.home.is_some() && self.live.is_empty() {
             true if !self.connection.peek().is_connected() => Some(Lane::Connecting),
             true if self.has_work() => Some(Lane::Bulk),
+            // Readers may be waiting for a body that no cache has.
+            true if self.resident.is_some() && !self.held.values().any(|it| *it) => {
+                Some(Lane::Bulk)
+            }
             _ => None,
         }
     }
