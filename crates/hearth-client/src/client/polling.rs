@@ -102,7 +102,12 @@ impl Client {
     }
 
     pub(super) fn take_heads(&mut self, answer: Heads) {
-        self.session.poll_awaited_ms = 0;
+        let session = &mut self.session;
+        let sent_ms = std::mem::take(&mut session.poll_awaited_ms).checked_sub(OVERDUE.first_ms);
+        if sent_ms.is_some_and(|it| it < session.polled_ms) {
+            // The next fell due meanwhile.
+            session.poll_ms = Some(session.now_ms);
+        }
         for head in answer.heads {
             if let Some(it) = self.followers.get_mut(&head.group) {
                 it.listed(head);

@@ -2,6 +2,11 @@
 //!
 //! Each group has a leaky bucket. Its live frames fill that, and it drains by the group's share of one
 //! budget for the connection. A group whose bucket is full is *busy*.
+//!
+//! A burst costs the host its size for every member. So a large group is busy as soon as a *flood* has put it far past the
+//! budget, by several times what its newest posts will cost to fetch again.
+
+use hearth_core::{Seq, limits};
 
 use crate::view::Rationing;
 
@@ -16,6 +21,8 @@ const FULL_BYTES: u64 = 8 << 20;
 const CALM_BYTES: u64 = 1 << 20;
 /// About what an entry of a summarised group would have cost in frames.
 pub const ENTRY_BYTES: u64 = 350;
+/// A flood is this many entries for all of a group's members together, and [`limits::FLOOD_ENTRIES`] at least.
+const FLOOD_COPIES: u64 = 500_000;
 
 /// What a group costs while nobody is looking at it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,6 +47,10 @@ pub(crate) struct Attention {
     pub(super) is_required: bool,
     level_bytes: u64,
     is_busy: bool,
+    /// The last head that was heard of, and when.
+    head: Option<(Seq, u64)>,
+    /// By how many entries the group was then ahead of the whole budget.
+    excess: u64,
 }
 
 impl Attention {
@@ -55,6 +66,8 @@ impl Attention {
             is_required: false,
             level_bytes: if is_busy { FULL_BYTES } else { 0 },
             is_busy,
+            head: None,
+            excess: 0,
         }
     }
 
@@ -104,7 +117,22 @@ impl Attention {
         self.is_busy |= self.level_bytes == FULL_BYTES;
     }
 
+    pub(super) fn note_head(&mut self, now_ms: u64, head: Seq, members: u32) {
+        let (before, then_ms) = self.head.replace((head, now_ms)).unwrap_or((head, now_ms));
+        let allowed = (now_ms - then_ms) * BUDGET_BYTES_S / ENTRY_BYTES / 1000;
+        let excess = self
+            .excess
+            .saturating_add(head.saturating_sub(before))
+            .saturating_sub(allowed);
+        self.excess = if self.is_absent(now_ms) { excess } else { 0 };
+        if self.excess > limits::FLOOD_ENTRIES.max(FLOOD_COPIES / u64::from(members.max(1))) {
+            self.excess = 0;
+            self.note_frame(FULL_BYTES);
+        }
+    }
+
     pub(super) fn note_skipped(&mut self, entries: u64) {
+        self.head = None;
         self.note_frame(entries.saturating_mul(ENTRY_BYTES));
     }
 
@@ -132,6 +160,19 @@ mod tests {
             Attention::drain(all.iter_mut().collect(), 60_000);
         }
         all.map(|it| it.is_busy)
+    }
+
+    #[test]
+    fn a_flood_makes_only_a_large_group_busy_and_a_long_absence_is_none() {
+        let is_busy_after = |members, pause_ms: u64, entries: u64| {
+            let mut it = Attention::new(Unattended::Unwatched, 0);
+            (0..4).for_each(|step| it.note_head(step * pause_ms, 9_000 + step * entries, members));
+            it.is_busy
+        };
+        assert!(is_busy_after(1_000, 7_000, 500));
+        assert!(!is_busy_after(1_000, 7_000, 300));
+        assert!(!is_busy_after(30, 7_000, 5_000));
+        assert!(!is_busy_after(1_000, 3_600_000, 20_000));
     }
 
     #[test]

@@ -193,6 +193,7 @@ impl Follower {
                     let live = self.live_after.is_some_and(|head| entry.seq > head);
                     let is_wanted = body.is_none() && live && self.options.bodies;
                     if is_wanted && !self.view.is_barred(owner, post) {
+                        self.attention.note_frame(content.size.into());
                         let (uri, cid) = (PostUri { owner, post }, content.cid);
                         self.missing
                             .notice(session.now_ms, BodyRef { uri, cid }, content.size);
@@ -274,6 +275,8 @@ impl Follower {
                 self.fence.take_if(|fence| head.token > *fence);
                 self.live_after.get_or_insert(head.seq);
                 self.unavailable = false;
+                let members = self.view.core().map_or(0, |it| it.active);
+                self.attention.note_head(session.now_ms, head.seq, members);
                 if self.view.seq >= head.seq {
                     self.setbacks = 0;
                 } else if !self.replaying && head.seq - self.view.seq > self.options.jump_entries {

@@ -13,13 +13,13 @@ use super::Follower;
 use super::freshness::PROBE_MS;
 use crate::session::Session;
 
-/// The longest time between two polls.
-pub(crate) const POLL_MS: u64 = 5_000;
+/// The longest time between two polls. An answer that takes two seconds still finds the view fresh.
+pub(crate) const POLL_MS: u64 = 7_500;
 /// How long after it was last confirmed a group is overdue. Another server then has time to tell of a
 /// retraction within 30 seconds.
-pub(crate) const OVERDUE: Backoff = Backoff::new(16_000, 64_000);
+pub(crate) const OVERDUE: Backoff = Backoff::new(17_000, 64_000);
 /// Each client waits up to this much longer, so that a crowd does not move together.
-const SPREAD_MS: u64 = 6_000;
+const SPREAD_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub(super) struct Polled {
@@ -151,6 +151,10 @@ impl Follower {
             && self.subscribed
             && self.freshness.polled(token, sent_ms, then)
         {
+            // The server has kept a flood back, in case it is not wanted.
+            if seq.saturating_sub(self.view.seq) > limits::FLOOD_ENTRIES {
+                session.poll_soon();
+            }
             self.take_head(
                 session,
                 Head {

@@ -105,7 +105,7 @@ fn writes_keep_no_busy_group_open_and_learn_of_new_channels_without_opening_it()
     let name = "news".into();
     world.host.write("owner", Action::CreateChannel { name });
     world.sent.clear();
-    world.run(6_000);
+    world.run(8_000);
     assert!(!world.client.is_summarised(group));
     (0..2).for_each(|_| assert_eq!(channels_for_a_write(&mut world), 3));
     (world.sent).retain(|it| matches!(it, ClientMessage::Call(_) | ClientMessage::Follow(_)));

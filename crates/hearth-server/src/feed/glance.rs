@@ -1,15 +1,15 @@
 //! One reader of a group's summaries. It has no task and is never woken: it costs something only when
 //! its connection polls.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use hearth_core::Seq;
 use hearth_core::wire::{GroupHead, Pass, Problem, Summary, Terms};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::digest::Digest;
-use super::{Feed, Feeds, State};
+use super::{Clearance, Feed, Feeds, State};
 use crate::door::Admitted;
 use crate::pass::Passes;
 use crate::read::{Caller, Interest};
@@ -27,28 +27,35 @@ pub(crate) struct Glance {
 }
 
 impl Glance {
+    /// If one of the follows that have just `ended` was of this feed and this device, it goes on from that judgment.
     pub(crate) fn new(
         group: hearth_core::GroupId,
         terms: Terms,
         caller: Arc<Caller>,
         feeds: &Arc<Feeds>,
+        ended: &[(Weak<Feed>, Clearance)],
     ) -> Result<Self, Problem> {
         caller.check_route(&group)?;
         let lot = terms.lot.unwrap_or_else(rand::random);
         let feed = feeds.open_for(group, &caller.reads, |it| &it.glances);
+        let pass = terms.pass.filter(Passes::is_plausible);
+        let device = pass.as_ref().map(|it| (it.author, it.key));
+        let same = ended
+            .iter()
+            .find(|(its, it)| its.as_ptr() == Arc::as_ptr(&feed) && it.device == device);
         let mut glance = Self {
             feed,
             caller,
             interest: Interest::new(&terms.members, terms.share, lot),
-            pass: terms.pass.filter(Passes::is_plausible),
-            checked: None,
+            pass,
+            checked: same.and_then(|(_, it)| *it.checked.borrow()),
             checking: None,
         };
         // So a private group's first summary need not wait for a second poll.
         let digest = glance.feed.digest.read();
-        let is_public = digest.as_ref().is_some_and(|it| it.exclusions.is_public());
+        let is_admitted = digest.as_ref().is_some_and(|it| glance.admit(it).is_some());
         drop(digest);
-        if !is_public {
+        if !is_admitted {
             glance.check();
         }
         Ok(glance)

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, coop::consume_budget};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::Feed;
 use super::pump::Supplier;
@@ -25,6 +25,10 @@ use crate::upstream::Confirmed;
 
 /// How long polls gather.
 const GATHER: Duration = Duration::from_millis(500);
+/// A round is usually over this soon, and its polls are then woken only once.
+const USUAL: Duration = Duration::from_millis(50);
+/// So many answers leave at the same moment, since waking a thread costs more than an answer.
+const TOGETHER: usize = 16;
 /// How long a round waits for a majority. A shard that has none holds up the others' heads no longer.
 const WAIT: Duration = Duration::from_secs(1);
 /// The same for a link upstream, whose node may wait as long first.
@@ -44,6 +48,8 @@ pub(crate) struct Polls {
 
 struct Gathering {
     began: Instant,
+    /// How long after that the newest batch of polls began.
+    place: Duration,
     feeds: HashMap<usize, Arc<Feed>>,
     done: watch::Sender<Option<Arc<Round>>>,
 }
@@ -78,6 +84,7 @@ impl Polls {
             runtime.spawn(self.clone().run());
             Gathering {
                 began: Instant::now(),
+                place: Duration::ZERO,
                 feeds: HashMap::default(),
                 done: watch::Sender::new(None),
             }
@@ -85,12 +92,19 @@ impl Polls {
         for feed in feeds {
             (next.feeds.entry(key_of(feed))).or_insert_with(|| feed.clone());
         }
-        let (mut done, place) = (next.done.subscribe(), next.began.elapsed().min(GATHER));
+        if next.done.receiver_count().is_multiple_of(TOGETHER) {
+            next.place = next.began.elapsed().min(GATHER);
+        }
+        let (mut done, place) = (next.done.subscribe(), next.place);
+        let due = next.began + GATHER + USUAL + place;
+        // Answers leave as evenly as their polls came. Thousands at once would hold up live edits.
         Box::pin(async move {
-            let round = (done.wait_for(Option::is_some).await.ok()).and_then(|it| it.clone());
-            // Answers leave as evenly as their polls came. Thousands at once would hold up live edits.
-            sleep(place).await;
-            round.unwrap_or_default()
+            sleep_until(due).await;
+            if done.borrow().is_none() {
+                done.changed().await.ok();
+                sleep(place).await;
+            }
+            done.borrow().clone().unwrap_or_default()
         })
     }
 

@@ -83,6 +83,8 @@ struct Followed {
     /// Whether the last poll said that it may rest, and no probe has come since.
     may_rest: bool,
     berth: Option<Berth>,
+    /// Whether the last answer kept a flood back.
+    was_spared: bool,
     /// The epoch and head that the answer to a poll last gave.
     listed: Option<(u32, hearth_core::Seq)>,
 }
@@ -145,14 +147,15 @@ impl Session {
             rest,
             may_rest: false,
             berth,
+            was_spared: false,
             listed: None,
         };
         self.followed.insert(group, followed);
     }
 
-    fn unfollow(&mut self, group: &GroupId) {
-        self.followed.remove(group);
+    fn unfollow(&mut self, group: &GroupId) -> Option<Followed> {
         self.streams.remove(group);
+        self.followed.remove(group)
     }
 
     /// A head is told only to a reader of the group, and only if a majority confirms one.
@@ -284,7 +287,11 @@ impl Part for Session {
     fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
         match message {
             ClientMessage::Follow(order) => self.follow(order),
-            ClientMessage::Unfollow(order) => self.unfollow(&order.group),
+            ClientMessage::Unfollow(order) => {
+                if let Some(followed) = self.unfollow(&order.group) {
+                    self.polling.note_parting(followed);
+                }
+            }
             ClientMessage::Probe(probe) => self.probe(probe),
             ClientMessage::Poll(poll) => self.take_poll(poll),
             ClientMessage::Call(request) => self.call(request),

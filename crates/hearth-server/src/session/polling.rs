@@ -3,7 +3,7 @@
 //! A poll waits only for its round. Whatever is not ready by then is left out, so one slow group holds
 //! up no other, and a connection never has more than one poll at work.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::Context;
 
 use bytes::Bytes;
@@ -15,8 +15,8 @@ use hearth_core::wire::{
 };
 use hearth_core::{GroupId, Invalid, Seq, limits};
 
-use super::Session;
-use crate::feed::{Glance, Round};
+use super::{Followed, Session};
+use crate::feed::{Clearance, Feed, Glance, Round};
 use crate::upstream::Confirmed;
 
 /// Groups that one connection may have summarised.
@@ -30,6 +30,8 @@ pub(super) struct Polling {
     /// The unanswered poll's token, and its round.
     open: Option<(u64, BoxFuture<'static, Arc<Round>>)>,
     summarised: HashMap<GroupId, Summarised>,
+    /// The resting groups that the client has unfollowed since its last poll. Their summaries need no new judgment.
+    parted: Vec<(Weak<Feed>, Clearance)>,
 }
 
 struct Summarised {
@@ -39,8 +41,24 @@ struct Summarised {
 }
 
 impl Polling {
+    pub(super) fn note_parting(&mut self, followed: Followed) {
+        if followed.may_rest && self.parted.len() < SUMMARIES {
+            self.parted
+                .push((Arc::downgrade(&followed.feed), followed.clearance));
+        }
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         self.open.is_none() && self.summarised.is_empty()
+    }
+}
+
+impl Followed {
+    /// The head that it should go on resting at for one more poll, since its reader may turn to summaries.
+    fn spared_a_flood(&mut self, head: Option<Seq>) -> Option<Seq> {
+        let (before, head) = (self.listed?.1, head?);
+        self.was_spared = !self.was_spared && head.saturating_sub(before) > limits::FLOOD_ENTRIES;
+        self.was_spared.then_some(before)
     }
 }
 
@@ -70,6 +88,7 @@ impl Session {
                 Err(problem) => self.say(ServerMessage::Ended(Ended { group, problem })),
             }
         }
+        self.polling.parted = Vec::new();
         let followed = self.followed.values().map(|it| &it.feed);
         let summarised = self.polling.summarised.values().map(|it| it.glance.feed());
         let (feeds, runtime) = (followed.chain(summarised), &self.caller.reads.runtime);
@@ -101,9 +120,14 @@ impl Session {
         let groups = self.polling.summarised.len() + 1;
         Invalid::within("the number of groups summarised", groups, SUMMARIES)?;
         let glance = match (terms, before) {
-            (Some(terms), _) => {
-                Glance::new(group, *terms, self.caller.clone(), &self.feeds)?.into()
-            }
+            (Some(terms), _) => Glance::new(
+                group,
+                *terms,
+                self.caller.clone(),
+                &self.feeds,
+                &self.polling.parted,
+            )?
+            .into(),
             (None, Some(before)) => before.glance,
             (None, None) => {
                 return Err(ProblemCode::Unavailable.because("give the summary's terms again"));
@@ -131,6 +155,7 @@ impl Session {
             let is_cleared = followed.clearance.holds_now(&followed.feed);
             let confirmed = round.head_of(&followed.feed).filter(|_| is_cleared);
             let head = confirmed.map(|it| it.seq).or_else(|| followed.feed.head());
+            let head = followed.spared_a_flood(head).or(head);
             // One that is not cleared may have to be told why.
             match head.filter(|_| is_cleared && followed.may_rest) {
                 Some(head) => followed.rest.begin_after(head),

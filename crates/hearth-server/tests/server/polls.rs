@@ -4,7 +4,7 @@ use futures_util::future::join_all;
 use hearth_core::wire::call::GetSummary;
 use hearth_core::wire::{
     ClientMessage, Heads, Poll, Probe, Problem, ProblemCode, ServerMessage, Summarise, Summary,
-    Terms,
+    Terms, Unfollow,
 };
 use hearth_core::{Action, Seq};
 
@@ -26,6 +26,33 @@ impl Client {
                 ServerMessage::Heads(it) if it.token == token => return Ok(it),
                 ServerMessage::Ended(it) => return Err(it.problem),
                 _ => {}
+            }
+        }
+    }
+
+    /// Lets every group rest. Gives whether the poll confirmed them, and whether a frame came before its answer.
+    async fn rest(&mut self) -> (bool, bool) {
+        let (token, summaries, awake, mut was_sent) = (1, Vec::new(), Some(Vec::new()), false);
+        self.send(ClientMessage::Poll(Poll {
+            token,
+            summaries,
+            awake,
+        }))
+        .await;
+        loop {
+            match self.receive().await.expect("still open") {
+                ServerMessage::Heads(it) => return (it.unconfirmed.is_empty(), was_sent),
+                other => was_sent |= matches!(other, ServerMessage::Frame(_)),
+            }
+        }
+    }
+
+    async fn until_frame(&mut self, seq: Seq) {
+        loop {
+            if let ServerMessage::Frame(it) = self.receive().await.expect("still open")
+                && it.header.unverified().unwrap().last == seq
+            {
+                return;
             }
         }
     }
@@ -149,44 +176,15 @@ async fn a_summary_names_what_concerns_its_reader_and_ends_with_their_membership
 async fn a_group_that_rests_gets_its_frames_with_each_poll_until_it_is_probed() {
     let mut paths = Paths::private().await;
     let (group, mut readers) = (paths.group, paths.readers(&paths.owner).await);
-    let rest = |token| {
-        let (summaries, awake) = (Vec::new(), Some(Vec::new()));
-        ClientMessage::Poll(Poll {
-            token,
-            summaries,
-            awake,
-        })
-    };
-    // Gives whether the poll confirmed the group, and whether a frame came before its answer.
-    let poll = async |client: &mut Client| {
-        let mut was_sent = false;
-        client.send(rest(1)).await;
-        loop {
-            match client.receive().await.expect("still open") {
-                ServerMessage::Heads(it) => return (it.unconfirmed.is_empty(), was_sent),
-                other => was_sent |= matches!(other, ServerMessage::Frame(_)),
-            }
-        }
-    };
-    let until = async |client: &mut Client, seq| loop {
-        if let ServerMessage::Frame(it) = client.receive().await.expect("still open")
-            && it.header.unverified().unwrap().last == seq
-        {
-            return;
-        }
-    };
     let begin = readers.iter_mut().map(async |it| {
-        eventually("it rests", async || {
-            poll(&mut it.client).await.0.then_some(())
-        })
-        .await
+        eventually("it rests", async || it.client.rest().await.0.then_some(())).await
     });
     join_all(begin).await;
 
     let (_, seq) = paths.writer.post(&paths.owner, group, b"one").await;
     let stories = readers.iter_mut().map(async |it| {
-        assert!(!poll(&mut it.client).await.1, "a frame woke it");
-        until(&mut it.client, seq).await;
+        assert!(!it.client.rest().await.1, "a frame woke it");
+        it.client.until_frame(seq).await;
         let (group, token, seq) = (group.id, 2, None);
         (it.client
             .send(ClientMessage::Probe(Probe { group, token, seq })))
@@ -195,5 +193,76 @@ async fn a_group_that_rests_gets_its_frames_with_each_poll_until_it_is_probed() 
     join_all(stories).await;
 
     let (_, seq) = paths.writer.post(&paths.owner, group, b"two").await;
-    join_all(readers.iter_mut().map(|it| until(&mut it.client, seq))).await;
+    join_all(readers.iter_mut().map(|it| it.client.until_frame(seq))).await;
+}
+
+#[tokio::test]
+async fn a_flood_waits_for_one_poll_and_a_banned_reader_cannot_turn_to_summaries() {
+    let mut paths = Paths::private().await;
+    let group = paths.group;
+    let member = paths.writer.join(group).await;
+    let (mut stayers, mut leavers) = (
+        paths.readers(&paths.owner).await,
+        paths.readers(&member).await,
+    );
+    let begin = stayers.iter_mut().chain(&mut leavers).map(async |it| {
+        eventually("it rests", async || it.client.rest().await.0.then_some(())).await
+    });
+    join_all(begin).await;
+
+    let seq = paths.writer.fill(&paths.owner, group, 5).await;
+    let stories = stayers.iter_mut().map(async |it| {
+        it.client.rest().await;
+        assert!(!it.client.rest().await.1, "the flood was sent at once");
+        it.client.until_frame(seq).await;
+    });
+    join_all(stories).await;
+
+    for it in &mut leavers {
+        it.client
+            .send(ClientMessage::Unfollow(Unfollow { group: group.id }))
+            .await;
+    }
+    let ban = Action::Ban {
+        member: member.device.author,
+        on: true,
+    };
+    paths.writer.act(&paths.owner, group, ban).await;
+    let summaries = leavers
+        .iter_mut()
+        .map(|it| it.client.summary(group, seq, Some(&member)));
+    for it in join_all(summaries).await {
+        assert_eq!(it.unwrap_err().error, ProblemCode::Forbidden);
+    }
+}
+
+#[tokio::test]
+async fn a_follows_judgment_does_not_pass_to_terms_whose_pass_is_dropped() {
+    let paths = Paths::private().await;
+    let (group, mut readers) = (paths.group, paths.readers(&paths.owner).await);
+    let stories = readers.iter_mut().map(async |it| {
+        let client = &mut it.client;
+        eventually("it rests", async || client.rest().await.0.then_some(())).await;
+        client
+            .send(ClientMessage::Unfollow(Unfollow { group: group.id }))
+            .await;
+        let mut pass = client.pass(&paths.owner.device);
+        pass.challenge = vec![0; 4096].into();
+        let terms = Some(Box::new(Terms {
+            members: Vec::new(),
+            share: 1,
+            lot: None,
+            pass: Some(pass),
+        }));
+        let first = client
+            .poll(vec![Summarise {
+                group: group.id,
+                after: 0,
+                terms,
+            }])
+            .await?;
+        assert!(first.summaries.is_empty());
+        client.summary(group, 0, None).await
+    });
+    assert!(join_all(stories).await.iter().all(Result::is_err));
 }
