@@ -61,6 +61,7 @@ fn hello() -> ServerMessage {
     let (session, urls) = (Some(Hash([1; 32])), vec![ANY_PROXY.into()]);
     let (approach, keys) = (Approach { session, urls }, vec![PublicKey([2; 32])]);
     ServerMessage::Hello(Hello {
+        lag_ms: Some(40),
         v: 1,
         host: SAMPLE.host.public(),
         credit: 9,
