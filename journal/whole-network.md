@@ -9,3 +9,36 @@ These questions need more machines. Each is asked only if the one before it has 
 2. Do three nodes and eight relays hold all 120,000 personal servers, and if not, what is full first?
 3. Do two copies hold on six nodes in three zones, and then ten on 30, while a leader is killed and a zone is cut off?
 4. Does the number of machines itself break anything, at 100 and at 1,000?
+
+Every run had virtual machines of four cores for nodes and relays, whose traffic goes through tunnels on their own cores. The network added the 40 ms round trip. Most machines lost 2 to 14% of their time to their hosts.
+The checker found no broken promise in any run.
+
+## The quarter holds, at `de96d6bd`
+
+With seed 4101 it met 4 of 18 limits, where it had met one. Visible p99 was 177 ms in calm, 1.7 s in the storm and 5.0 s after the kill, and the storm drained in 41 s. The servers sent 1.9 Gbit/s in calm, and not 15.
+
+Each node still spent nearly two cores when the traffic had ended. We took that for a busy loop, and could not get one with 3,000 servers on one machine. A call graph from a second run showed a queue:
+clients show the headers of their views so that a host can notice a loss, and a node read and hashed the log again for each. Two readers serve that queue, hence two cores. Nodes now keep the trees that they compute.
+
+## The whole collapses in the storm, at `8a2e0c26`
+
+This had eight relays, twelve load machines of eight cores, and seed 4102. The relays held about 96,000 connections. In calm the median post was visible in 100 to 390 ms, and p99 was 2.2 s.
+**It collapsed as the storm began, and did not recover.** It met none of its 18 limits, and 672,710 submissions had no verdict at the end.
+
+| Second | Verdicts | Bodies asked for | Relays' calls that went on to another node | Dials for a stalled server | Pings |
+|---|---|---|---|---|---|
+| 18, in calm | 4,725 | 2,632 | under 700 | under 700 | 2,101 |
+| 25 | 15,746 | 72,506 | 10,162 | under 700 | 11,068 |
+| 35 | 10,084 | 43,397 | under 700 | 2,944 | 38,759 |
+| 90 | 13,205 | 166,662 | 3,273 | 2,094 | 29,560 |
+
+Three loops fed on the delay. Members who were not looking asked for each late body, and only 7% of 22 million asks were of use. Relays took a full node for a silent one, and moved 9,400 guests in one second.
+Clients then left relays that were no more stalled than the others. None of the three had shown with a tenth of the network on one machine, which met 13 limits.
+
+Loading took 511 s, mostly because a large group's leader builds every first view by itself.
+
+## Questions for the release's code
+
+1. With those three loops bounded, does the whole network recover from the storm?
+2. What does the quarter reach?
+3. Does a relay that sheds readers bring [the worst day on uneven machines](real-packets.md#with-5000-readers-at-8afa47d4) within 200 ms? That takes the same 35 machines as before.
