@@ -391,3 +391,22 @@ fn a_recovery_from_before_a_replacement_asks_whether_the_old_key_is_safe() {
         absent.assert_returns(&mut dev, [returns, false]);
     }
 }
+
+/// The second post gets the proof that the third node would sign in its first moment back.
+#[test]
+#[should_panic = "known issue"]
+fn a_proof_by_a_node_that_has_yet_to_hear_of_a_replacement_counts() {
+    let mut dev = Dev::start();
+    let old = key_in_memory(&dev);
+    dev.kill("node-3");
+    let authority = format!("--authority={}/authority", dev.dir().display());
+    eventually("the key is replaced", || {
+        dev.operate("node-1", &["replace-key", &authority]).code == 0
+    });
+    let absent = Absent::new(&mut dev, |dev| dev.restart("node-3"));
+    sign_proof_again(&absent.author, &absent.posts[1], &old);
+    assert_eq!(restore_with(&mut dev, &[SAFE]), "");
+    let [renewed, early] = absent.returns(&mut dev);
+    assert!(renewed);
+    assert!(early, "known issue");
+}
