@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from hearthcheck.check import Promise, check
+from hearthcheck.check import Promise, Report, check
 from hearthcheck.check.bodies import forbidden_texts
 from hearthcheck.check.facts import frames_of, header
 from hearthcheck.history import Answer, Call, Feed, History, Outage
@@ -14,6 +14,10 @@ from hearthcheck.model.rules import Edit
 
 Doctor = Callable[[History], None]
 DOCTORS: dict[str, tuple[Promise, Doctor]] = {}
+
+
+class Caught(Exception):
+    """Ends the judging as soon as the expected promise is found broken, which saves time."""
 
 
 def breaks(promise: Promise) -> Callable[[Doctor], Doctor]:
@@ -489,7 +493,15 @@ def test_the_true_history_keeps_every_promise(history: History) -> None:
 def test_a_doctored_history_fails(history: History, name: str) -> None:
     promise, doctor = DOCTORS[name]
     doctor(history)
-    assert promise in check(history).broken
+
+    class Impatient(Report):
+        def expect(self, checked: Promise, holds: object, what: str, *about: object) -> bool:
+            if checked == promise and not holds:
+                raise Caught(what.format(*about))
+            return bool(holds)
+
+    with pytest.raises(Caught):
+        check(history, Impatient())
 
 
 def test_roots_that_the_host_signed_must_be_the_logs(history: History) -> None:

@@ -14,8 +14,8 @@ from .views import Views
 __all__ = ["Promise", "Report", "check", "unerased"]
 
 
-def check(history: History) -> Report:
-    report = Report()
+def check(history: History, report: Report | None = None) -> Report:
+    report = report or Report()
     for observed in history.observations:
         report.expect(Promise(observed.promise), observed.held, "{}", observed.what)
     if not report.expect(Promise.RECOVERY, history.servers, "the run did not reach its end"):

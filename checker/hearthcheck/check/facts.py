@@ -79,9 +79,9 @@ class Facts:
         )
 
     def is_leavers_offer(self, call: Call, output: Map) -> bool:
-        """Whether someone who has gone offers their own bodies, and is told where they went."""
-        warmed = [call.input["post"]] if call.input.get("warm") else []
-        refs, seq = call.input.get("refs", warmed), output["seq"]
+        """Whether someone who has gone names their own bodies, and is told where they went."""
+        posts = [call.input["post"]] if call.method == "getParts" else []
+        refs, seq = call.input.get("refs", posts), output["seq"]
         is_own = refs and all(ref["uri"].startswith(f"at://{call.author}/") for ref in refs)
         if not is_own or output["stale"] or not 0 < seq <= self.at_most(call.received):
             return False

@@ -76,6 +76,7 @@ class Community:
         self.connected = {root.author: root for root in roots[::2]}
         """The members who can be asked for their texts."""
         self.group = NO_GROUP
+        self.file_share = 0.1
         self.profile: Map = {}
         self.changes_access = False
         self.written: list[Sequence[Draft]] = []
@@ -181,7 +182,7 @@ class Community:
     def compose(self, text: str, uncached: bool) -> list[bytes]:
         """A record, and then the part of its attachment if it has one."""
         random, salt = self.random, self.random.randbytes(16)
-        if random.random() < 0.9:
+        if random.random() < 1 - self.file_share:
             return [
                 record(
                     text + "." * (20_000 if random.random() < 0.005 else 40), salt, None, uncached

@@ -203,6 +203,11 @@ class Connection:
         request = (self.server, self.number, group, *caller.identity(), sent)
         return Call(*request, method, given, monotonic(), output, error)
 
+    async def own_groups(self, caller: Caller) -> Map:
+        call = {"call": {"listGroups": {"own": True}}, **self.pass_of(caller)}
+        reply: Map = (await self._ask("call", lambda token: {"token": token, **call}))["reply"]
+        return reply
+
     async def follow(
         self, caller: Caller, group: bytes, after: int, channels: list[int] | None = None
     ) -> Feed:
