@@ -8,6 +8,7 @@ use serde_json::Value;
 use crate::harness::{Cli, Dev, Fields, NODES, REJECTED, Tap, eventually};
 use crate::host_keys::replace_key;
 use crate::keeping::recovered;
+use crate::proofs::restore_with;
 
 const TEXT: &str = "a text to regret";
 
@@ -277,7 +278,7 @@ fn bring_back_a_revoked_devices_retraction(meanwhile: fn(&Dev, &Cli)) {
     dev.kill("phone");
     meanwhile(&dev, &b);
     dev.kill("home-b");
-    dev.lose_all_since_the_backup();
+    assert_eq!(restore_with(&mut dev, &["--replaced-keys=stolen"]), "");
     dev.restart("home-a");
     dev.until_noticed("home-a");
     a.ok(&["device", "revoke", key]);
