@@ -83,6 +83,7 @@ The stored view also has the group's bucket, so a restart no longer forgets that
 | It claims a gap beyond the head. | The group had untold entries until a restart, even once the lies had ended. | A signed summary that reaches its head drops what polls have said of later entries. |
 
 The tests are in the client's `summaries.rs`, in virtual time. Each of the three failed before the fix.
+A second review read the fix, and found no way left to hide a member's own entry. A relay's false count of posts still stands until the group is opened.
 
 ## What it gained
 

@@ -86,3 +86,8 @@ What the script showed, in a queue of several seconds:
 - **Quiet groups still wait for the network to return,** where the limit is 3 s. They stand behind the proposals that were let in before the jam was seen. A closed window should have room for each shard that has none waiting.
 - The first burst decides the 10 s. Half of it is first messages of TLS, and the rest is what clients had credit for.
 - An edit costs the links about 2 KB in a jam, since commands are tiny. Longer ticks would carry more.
+
+## Earlier clients with no credit
+
+A review put a proxy before a relay, which made every credit 0. Personal servers of c46a7bf, of 981eb36 and of this change each saved 60 queued posts, a retraction and nine live posts through it, each kind in its order.
+The earlier ones take 0 for 1, so they work but are not quiet.

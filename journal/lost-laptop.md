@@ -30,3 +30,9 @@ A former member could already fetch their own texts from a private group, but no
 - Texts that a hiding ban, a suspension or a seal holds back. `fetch-records` gets them once that has ended.
 - The signed edits and their proofs. So if the host then loses those posts too, this server cannot send them again. Pairing passes on only edits, so each device fetches for itself, or imports an export.
   After a restore such a text is supplied when a reader asks, but not offered.
+
+## What a review tried
+
+It recovered a member through a relay, with a file on each of nine posts, and found no fault. A purged post and one under a hiding ban did not come, even with the old device back to supply them.
+A recovered text and its file left the disk when they were retracted here while offline, by `retract-all`, or on another device: live, during an absence, or in a private group that the member had left. Fetching again brought none back.
+A revision kept its file, and after a restore a newcomer got a text while the old device was off.

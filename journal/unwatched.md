@@ -9,3 +9,7 @@ that is the signed core, and the group stays aside. The write goes on only once 
 A revision whose lookup is late no longer opens the group either.
 
 Commands that must read the group still count as looking: changes to its settings, and a post to a channel that seems closed or unknown.
+
+**A review found that this rule and patience together gave a wrong answer.** It froze a personal server's relay, gave a channel's name to a new one, and posted by that name ten seconds later.
+The group was not yet overdue, so the post waited its three seconds in vain, and went to the old channel in two runs of three. A write that waits for a stale group is now owed progress, as an edit is.
+The post then took 0.3 s, and was right in three of three. By reading, the review also found that a summary could inherit a follow's access along with a pass that was then dropped as malformed, so no ban would have ended it. That was fixed before it landed.

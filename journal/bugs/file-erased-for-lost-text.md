@@ -14,3 +14,5 @@ One with an earlier label still goes, since only the record could say that a rev
 **Test.** `sifting::a_replica_that_has_lost_a_text_keeps_the_only_copy_of_its_file`, which fails without the fix. The first test is unchanged.
 
 **A wrong guess:** that the copy had missed the file. All 55 had it.
+
+**A review read** that a part gets its label only after it is checked against the current version, so the fix keeps nothing that was withdrawn.

@@ -54,5 +54,6 @@ All three points come from *skipping* the group's runs. They go away if the runs
 - **A trap:** mending takes a peer's blocks up to one that both share, since "histories never join again". Copies that stop or resume a group at different entries write the same blocks in another order, and so can join again.
   Each copy therefore keeps a sum of where it did so, and gives no block of its log to a copy with another sum.
 - **Tests:** `damage::rows_that_go_bad_on_every_node_stop_only_their_group_and_cost_no_saved_edit`, and the one after it for a single node. `machine::stopping` holds the verdicts against the model with a bad block at eight places, and tests the two rules above.
+  A review also stopped and resumed a group at three pairs of checkpoints, with strangers in each command, and got the same verdicts and roots as a sound copy.
 - **Cost:** One atomic load for each run. A copy holds at most 8 MiB of runs, and is stuck beyond that.
 - **Left:** A group whose rows are back stays unreadable until somebody writes to it. If all replicas resume it at different entries, their digests differ from then on, so none can be outvoted.

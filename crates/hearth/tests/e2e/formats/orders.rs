@@ -9,6 +9,9 @@ use super::{Expected, NODE, releases_with};
 use crate::following::{Backup, until_caught_up};
 use crate::harness::{Cli, Dev, Fields, eventually};
 
+/// A backup of this format is not converted, so it has no way back.
+const PRESENT_FORMAT: &str = "format-6";
+
 fn releases() -> impl Iterator<Item = (Dev, Expected)> {
     releases_with(".", "backup")
 }
@@ -72,7 +75,7 @@ fn a_following_backups_folder_is_taken_up_where_it_ended() {
         assert_eq!(verdicts.len(), 1);
 
         // What the release wrote is kept as it was, as the way back, if the format has changed.
-        if dev.way_back() == way_back {
+        if way_back.ends_with(PRESENT_FORMAT) {
             assert!(!fs::exists(way_back).unwrap());
             continue;
         }
@@ -111,7 +114,7 @@ fn the_way_back_is_the_backup_as_it_was_when_the_nodes_were_upgraded() {
         dev.start_node();
         let _follower = Backup::of_nodes(&dev, "", &[NODE]);
         until_caught_up(&dev, NODE);
-        let is_converted = dev.way_back() != way_back;
+        let is_converted = !way_back.ends_with(PRESENT_FORMAT);
         let is_kept = fs::read(format!("{way_back}/index")).unwrap() == old_index;
         let is_moved = fs::exists(format!("{way_back}.older-1/index")).unwrap();
         assert_eq!([is_kept, is_moved], [is_converted; 2]);
