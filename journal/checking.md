@@ -222,7 +222,7 @@ Without a zone, every group saved an edit within 1.1 s, in seven tries.
 
 **Seed 181003.** Three of four nodes were paused, and gave fresh replies and verdicts in the last 0.19 s of that outage. Their logs resume within 2 ms of one another, 0.25 s before the checker woke them.
 The shell that had started the run in the background ended in that second. A stopped child of another such shell got SIGCONT when it ended, too. So the nodes did have a majority.
-Later runs were started with `setsid`. The checker does not notice that someone else has woken a node.
+Later runs were started with `setsid`. The checker did not then notice that someone else has woken a node.
 
 **Seeds 181004, 181005 and 183706.** Each of those summaries was full, and ended early. Its counts were exactly the log's at its head, while the check expects those at its `last`. The protocol says only "by now".
 By the code, a log of over 16,384 entries can give the counts of an entry between the two, which the summary does not name. The client keeps the highest count that it has had, so it shows nothing wrong. The check is unchanged.
@@ -231,7 +231,64 @@ By the code, a log of over 16,384 entries can give the counts of an entry betwee
 A replacement now takes the zone of the node that it replaces.
 
 **Still not checked from outside:** which proofs `--exposed` and `--disks` void, that no disk holds a proof key, the key's replacement by `remove`, `cluster found`, the parting of hot shards,
-compact frames' new row, a relay that lies in a summary, how often a personal server asks for a signed one, that a resting feed gets nothing between polls, and TLS under load or at a relay.
+a relay that lies in a summary, how often a personal server asks for a signed one, that a resting feed gets nothing between polls, and who answers over TLS at a relay.
+
+## The check of release 0.2.0
+
+A tester who wrote none of the product compared the brief, the README and the manual with what the outside checker covered. [Its page](../checker/README.md#what-is-promised-and-what-checks-it) has the result.
+These were the gaps, and each was filled from the protocol's pages.
+
+| The checker lacked | What it does now | What it caught when bent |
+|---|---|---|
+| Guards and unchained edits | It sends both, and guards that a carrier has made up. The model decides guarded texts. | A post that passes its guard, or is saved behind a failed ban or change to private |
+| Signed summaries, witnesses and rests | The patch above | A changed summary, another's summary, a missing witness, a false change of channels, and a feed that rests for ever |
+| Compact frames, which real readers take | Half of its readers rebuild them, and all checks of frames apply. | A changed row |
+| Many clients of one relay | In `storm`, 300 return with backlog. All connections use the same tokens, so an answer for another client is a wrong verdict. | A `#paid` or `#want` that goes to another client |
+| Overload | `flood` goes past a connection's limit while a node or relay fails. A run with it gets 9,000 to 24,000 answers of `busy`, where one without gets almost none. | A lone retraction that is told `busy` |
+| Zones | A whole zone is killed or paused. | A zone with two of three replicas |
+| Real personal servers in a private group | In half of the seeds their group is private, and one more member is removed again and again while their server reads and syncs. | With the group made public, `privacy` failed in 372 of 372 looks. That was one run, and is no standing test. |
+| TLS | `--tls` | Nothing new is checked. |
+| What a former member may fetch | They ask for their groups, versions and files, and for hidden and others' files. | It has no bent case, but also requires the one file that they may have. |
+
+The decoder of compact frames passed the test vectors at its first try, and the signed conditions were accepted at theirs. So those pages are enough to write a client.
+The new bent histories took the checker's tests from 172 to 220 s in CI. Each is now judged only until the expected promise breaks.
+
+### Before the last changes
+
+These runs shared 32 cores with builds. Each had 5 to 70 s of faults, but for the first two that are void.
+The builds are 727d882f, 75367190 and about a3a11ffe, in that order.
+
+| Seeds | Held | Failed |
+|---|---|---|
+| 240002, 240011 to 240018, 240022 | 7 of 10 | 240002, 240011 and 240018 for a full summary's counts, which 0eb62b55 fixed. 240011 also for a busy group. |
+| 240031 to 240039 | 7 of 9 | 240031 and 240032 for a busy group |
+| 240040, 240042 to 240045 | 3 of 5 | 240044 and 240045 for a busy group |
+| `aftermath` 241001 to 241005, 241010, 241015 and 241101 to 241130 | 34 of 37 | 241115, 241117 and 241118 are void. |
+
+**A busy group was not set aside,** as in seed 151205. We first blamed frames that catch up after a broken connection, but a story of that passed. The cause was texts that are fetched, because they reached the host
+after their entries, as they do on a starved machine. Those did not count towards a group's bytes, so [a story](experiments/outside/aside.py) took 29 MB and never set its group aside. It passes since 7ea2810c.
+
+**Void runs.** A measurement that needed the whole machine stopped all other processes, for up to 134 s at a time. That used up the deadlines of the three seeds above, of a purge in 240031, 240032 and 240045, and of 240003 and 240006.
+The last also showed a flaw in the checker, which could leave the owner offline while it waited for their removal of a member. A run now ends, and says why, if something else wakes a node that it has paused.
+
+### The stories of faults
+
+The project is given 245 stories on real processes, each of which once showed a bug. At 727d882f, 239 passed. The other six are here, with two that a later rule changed.
+
+| Story | Why it does not pass | What stands in its place | Is that as strict? |
+|---|---|---|---|
+| `backup-overwritten` | A copied folder no longer resumes by itself. | `it_keeps_its_posts_when_the_cluster_comes_back_from_old_disks_and_overtakes_it` | Yes |
+| `old-disk-after-recover` | Its group is now sealed. | `disks_from_before_a_recovery_are_never_spliced_into_the_new_log` | In what it asserts, but it is simulated. The story passes with `cluster unseal --all` added. |
+| `huge-page-stops-snapshots` | A page of reactions now has a limit. | `a_reactors_page_has_a_bounded_number_of_rows` | **No,** since it sends no snapshot of a full page. The story passes once it accepts the rejections. |
+| `view-token-opens-more` | `/cluster` is open on loopback, as the changelog says. | `the_view_token_opens_only_the_page_the_status_and_the_metrics` | Yes, but for that |
+| `relay-ports` | It was not run, since it changes a kernel setting. | [A count of the relay's links](experiments/outside/relay-links.py), which were 2 for 150 writers | Yes, but it was run by hand. |
+| `log-disk-full` | It can restart a killed node whose threads still hold the folder's lock. With a quicker look, that refused 12 of 20 starts. | The same steps, once all threads have gone: 20 of 20 passed. | Yes, by hand |
+| `old-key-ban-rejected`, `recover-leaves-placements` | `restore` and `remove` now ask whether a thief has a replaced key. | The same stories, with `HEARTH_REPLACED_KEYS=safe` | Yes |
+
+### The promises
+
+Against the promises of 56c5a26, the shorter manual had dropped none about losses, leaks or wrong answers. Seven had become weaker with no word in the changelog: L16, C43, Y2, Y12, O8, O38 and A32. It now names them.
+Fifteen more had lost a figure or a detail, and ce6fea98 put such details back.
 
 ## The aftermath of a disaster
 
