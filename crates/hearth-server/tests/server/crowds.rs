@@ -177,3 +177,30 @@ async fn a_rider_that_reads_slowly_and_calls_meanwhile_gets_each_message_whole()
     };
     tokio::join!(write, read);
 }
+
+#[tokio::test]
+async fn a_relay_whose_readers_are_behind_tells_one_and_an_idle_relay_outdoes_it() {
+    let (cluster, _, owner, group) = founded(1).await;
+    let [slow, idle] = [(); 2].map(|()| cluster.relay(&[cluster.address(1)]));
+    let mut readers = crowd(slow.address(), group, &owner).await;
+    readers.extend(crowd(slow.address(), group, &owner).await);
+    let (group, token, seq) = (group.id, 1, Some(1));
+    let lagging = eventually("a reader is told", async || {
+        for Reader { client, .. } in &mut readers {
+            let probe = hearth_core::wire::Probe { group, token, seq };
+            client.send(ClientMessage::Probe(probe)).await;
+            for message in [client.until_pong().await, client.until_pong().await].concat() {
+                if let ServerMessage::Lagging(lagging) = message {
+                    return Some(lagging);
+                }
+            }
+        }
+        None
+    });
+    let lagging = lagging.await;
+    let is_quicker = async || {
+        let lag_ms = connect(idle.address()).await.hello.lag_ms;
+        lag_ms.filter(|it| lagging.is_outdone_by(*it))
+    };
+    eventually("the other relay states less", is_quicker).await;
+}
