@@ -33,7 +33,7 @@ const REPORT_COUNTS: Duration = Duration::from_millis(120);
 const REPORT_LASTS: Duration = Duration::from_secs(3);
 /// A reader is late if it is this much further behind than it has been, and a little more for each
 /// of the readers whose turns may come before its own.
-const LATE: Duration = Duration::from_millis(25);
+const LATE: Duration = Duration::from_millis(15);
 const TURN: Duration = Duration::from_micros(5);
 /// A late reader counts in proportion to how late it is, and in full from this much on. So jitter, which
 /// less backlog would not cure, counts for little, and a queue that grows soon counts in full.
@@ -93,7 +93,7 @@ pub(super) fn round_for(busy: Duration) -> Duration {
 /// Backlog gives way first. If readers are still late, frames get up to twice as long, which
 /// spares both them and their server half of the sends and signatures.
 pub(super) fn weight_of(readers: u32, room: u8) -> usize {
-    const SHORT_FRAMES_ROOM: f64 = 60.0;
+    const SHORT_FRAMES_ROOM: f64 = 35.0;
     let stretch = (SHORT_FRAMES_ROOM / f64::from(room)).clamp(1.0, 2.0);
     (f64::from(readers) * stretch.powf(1.5)) as usize
 }
@@ -265,7 +265,7 @@ mod tests {
     #[test]
     fn a_crowd_that_stays_late_gets_longer_frames() {
         let frame_ms = |room| frame_for(weight_of(2500, room)).as_millis();
-        assert_eq!([100, 60, 40, LEAST_ROOM].map(frame_ms), [11, 11, 17, 22]);
+        assert_eq!([100, 35, 23, LEAST_ROOM].map(frame_ms), [11, 11, 17, 22]);
     }
 
     /// The room after a second in which `late` probes in a hundred count this much.
@@ -310,12 +310,12 @@ mod tests {
         };
         // A quiet moment says nothing of the round trip.
         assert_eq!([says(0, 5000, 0), says(300, 304, 1)], [Some(0.0); 2]);
-        assert_eq!([says(900, 904, 1), says(320, 324, 2)], [None, Some(0.0)]);
+        assert_eq!([says(900, 904, 1), says(310, 314, 2)], [None, Some(0.0)]);
         let late = [3, 4, 5].map(|at| says(440, 444, at));
         assert_eq!(late, [1.0, 1.0, SLOW_SAY].map(Some));
         // One that is only just late counts for little.
         assert_eq!(says(300, 304, 6), Some(0.0));
-        assert!(says(337, 341, 7).is_some_and(|it| (0.09..0.11).contains(&it)));
+        assert!(says(327, 331, 7).is_some_and(|it| (0.09..0.11).contains(&it)));
     }
 
     #[test]
