@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use hearth_core::wire::Audience;
 
+use super::Cores;
 use super::follower::FEW_READERS;
 
 /// The shortest frames of a crowd. Shorter ones would be mostly signature.
@@ -78,13 +79,16 @@ pub(super) fn interval_for(audience: &Audience, all_readers: usize) -> Duration 
 ///
 /// The walkers rest for a part of it that shrinks as the load grows. A few readers cost a sliver of a
 /// core and wait for nothing, and a process with thousands is there to serve them and can spend its cores.
-pub(super) fn round_for(busy: Duration) -> Duration {
-    /// The round at which they are busy for half of the time.
-    const HALF_BUSY_S: f64 = 0.003;
+pub(super) fn round_for(busy: Duration, cores: Cores) -> Duration {
     /// They leave at least the rest for newcomers, probes and missing bodies, whose threads are their equals.
     const MOST_BUSY: f64 = 0.9;
+    // The round at which they are busy for half of the time. A node's rest more, so that it saves edits sooner.
+    let half_busy_s = match cores {
+        Cores::Own => 0.003,
+        Cores::Shared => 0.010,
+    };
     let busy = busy.as_secs_f64();
-    let round = busy / 2.0 + (busy * busy / 4.0 + HALF_BUSY_S * busy).sqrt();
+    let round = busy / 2.0 + (busy * busy / 4.0 + half_busy_s * busy).sqrt();
     Duration::from_secs_f64(round.max(busy / MOST_BUSY))
 }
 
@@ -258,8 +262,10 @@ mod tests {
 
     #[test]
     fn the_walkers_rest_for_at_least_a_tenth_of_each_round() {
-        let rounds_ms = [0, 1, 5, 31, 301].map(|busy| round_for(busy * MS).as_millis());
+        let rounds_ms = [0, 1, 5, 31, 301].map(|busy| round_for(busy * MS, Cores::Own).as_millis());
         assert_eq!(rounds_ms, [0, 2, 7, 34, 334]);
+        let on_a_node = [0, 2, 301].map(|busy| round_for(busy * MS, Cores::Shared).as_millis());
+        assert_eq!(on_a_node, [0, 5, 334]);
     }
 
     #[test]

@@ -100,7 +100,7 @@ impl<W: Walk> Walkers<W> {
                 if cores == Cores::Own {
                     keep_to_core(number, threads);
                 }
-                shared.go_round();
+                shared.go_round(cores);
             })?;
         }
         Ok(walkers)
@@ -162,7 +162,7 @@ impl<W> Line<W> {
 }
 
 impl<W: Walk> Shared<W> {
-    fn go_round(&self) {
+    fn go_round(&self, cores: Cores) {
         Priority::Sending.take();
         while let Some((
             began,
@@ -183,7 +183,7 @@ impl<W: Walk> Shared<W> {
             let cost = thread_time().saturating_sub(spent);
             let mut line = self.line.lock();
             line.cost = line.cost + cost - before;
-            let due = began + pace::round_for(line.cost / self.threads);
+            let due = began + pace::round_for(line.cost / self.threads, cores);
             line.add(
                 due,
                 Turn {
