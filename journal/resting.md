@@ -66,7 +66,20 @@ Letting a reader state its line's speed would be more exact, but a phone does no
 | Without the rule, on 10 cores | Never; the median was 2 to 33 s | Never |
 | With it, on 12 cores | 131 | 171 |
 
-Eight phones or fewer still get short frames, and would fall behind.
+**The second row was not measured on thin lines.** We later found that the tool dropped the limit of any reader that it timed: a phone kept up with over twice what its line could carry. A test now holds that.
+
+The rule was also a special case. Eight phones or fewer fell behind, and more lengthened every other busy group's frames. Now a relay says whether it has any reader of some channels. While a group has one, its frames are 12 ms apart and its backlog is paced.
+These are single runs of [one phone](experiments/resting/one-phone.toml), with the line limited:
+
+| Visible p99, ms | Before the storm | In it |
+|---|---|---|
+| The old rule | 188 | 5,931 |
+| At most 4,500 entries of backlog a second | 137 | 521 |
+| **At most 3,500** | 143 | 498 |
+| The same, with 100 phones | 148 | 525 |
+
+The limit is 500. With 3,500, p99 is about 150 ms in most seconds. Twice the phone was sent some 70 KB more, and took up to five seconds to work that off. It is probably the check of its pages against a checkpoint, which we did not trace.
+The cost is that one such reader slows a group's backlog: this storm had drained in about 6 s, and now had not after 19.
 
 ## What failed
 

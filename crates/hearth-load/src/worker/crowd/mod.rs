@@ -35,7 +35,7 @@ use self::line::Line;
 pub(super) use self::skimmer::Skimmer;
 use self::turns::Rate;
 
-/// How often the sockets are read, if the worker keeps up. Servers call a reader late from 25 ms on.
+/// How often the sockets are read, if the worker keeps up. Servers call a reader late from 15 ms on.
 const ROUND: Duration = Duration::from_millis(10);
 
 /// The clients have their turn after this many lines.
