@@ -54,6 +54,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [partial-views](partial-views.md): Views that hold a few pages
 - [attention](attention.md): Summaries for groups that nobody is looking at
 - [resting](resting.md): What a connected server costs while nobody looks
+- [unwatched](unwatched.md): Why a network that nobody watches collapsed, and what it costs now
 - [guests](guests.md): A relay's clients as guests on shared links
 - [replay](replay.md): Replaying and auditing a whole log
 
