@@ -53,6 +53,8 @@ fn a_simulated_personal_server_has_the_traffic_of_a_real_one() {
         simulated.post(place, channels[place], bytes).unwrap();
         sleep(Duration::from_millis(60));
     }
+    // Nobody is looking, so the frames of those posts come with each server's next poll.
+    sleep(Duration::from_secs(9));
     compare("writing", &taps);
 
     simulated.leave(0, channels[0], bytes, POSTS).unwrap();
