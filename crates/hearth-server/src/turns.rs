@@ -62,6 +62,8 @@ pub(crate) struct Share {
     /// Its one place in the line. A call upstream may take seconds, so it does not hold that.
     place: Semaphore,
     calls: Semaphore,
+    /// Its places among the quick calls of all a relay's clients.
+    quick_calls: Semaphore,
     /// Only one of its views waits to begin at a time.
     views: tokio::sync::Mutex<Views>,
 }
@@ -91,8 +93,15 @@ impl Default for Share {
         Self {
             place: Semaphore::new(1),
             calls: Semaphore::new(CALLS_UPSTREAM),
+            quick_calls: Semaphore::new(CALLS_UPSTREAM / 2),
             views: Default::default(),
         }
+    }
+}
+
+impl Share {
+    pub(crate) async fn quick_call(&self) -> Result<SemaphorePermit<'_>, Problem> {
+        self.quick_calls.acquire().await.map_err(stopping)
     }
 }
 

@@ -88,7 +88,7 @@ impl Client {
             Owed::Life
         } else if self.watches {
             Owed::Watch
-        } else if !session.calls.is_empty() {
+        } else if self.overdue + session.calls.len() > 0 {
             Owed::Backlog
         } else {
             Owed::Nothing
@@ -314,7 +314,7 @@ impl Client {
             && self
                 .followers
                 .get(group)
-                .is_some_and(|it| it.is_unwatched(&self.session))
+                .is_some_and(|it| it.is_unwatched(&self.session) && it.noted.1 == Owed::Nothing)
             && self.owed() < Owed::Watch
             && self.pending() == 0
         {

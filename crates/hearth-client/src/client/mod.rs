@@ -22,6 +22,7 @@ use hearth_core::{
 use rand::Rng;
 
 use crate::follow::Follower;
+use crate::link::Owed;
 use crate::outbox::AWAITED_MS;
 use crate::session::Session;
 use crate::{Changes, Config, Event, Following, PagePool, Queued, Status, View, Window, Writing};
@@ -37,6 +38,8 @@ pub struct Client {
     due: BTreeSet<(u64, GroupId)>,
     /// How many followers wait for something that a working server gives at once.
     expectant: usize,
+    /// How many are overdue, though nobody waits for them.
+    overdue: usize,
     /// Until when someone is looking at any of them.
     watched_until_ms: u64,
     /// Whether any follower has been light, so that frames are worth skimming.
@@ -68,6 +71,7 @@ impl Client {
             barred: BTreeMap::new(),
             due: BTreeSet::new(),
             expectant: 0,
+            overdue: 0,
             watched_until_ms: 0,
             skims: false,
             owes_offers: false,
@@ -347,7 +351,7 @@ impl Client {
         let mut follower = self.followers.remove(&group)?;
         follower.unsubscribe(&mut self.session);
         self.session.outbox.review(group, None, false);
-        self.note(group, follower.noted, (None, false));
+        self.note(group, follower.noted, (None, Owed::Nothing));
         if !follower.view.barred.is_empty() {
             (self.barred).insert(group, std::mem::take(&mut follower.view.barred));
         }
@@ -559,18 +563,23 @@ impl Client {
         self.watched_until_ms = (self.watched_until_ms).max(follower.attention.awaited_until_ms());
         let new = (
             follower.deadline_ms(&self.session),
-            follower.is_expectant(&self.session),
+            follower.owed(&self.session),
         );
         let old = std::mem::replace(&mut follower.noted, new);
         self.note(group, old, new);
         Some(result)
     }
 
-    fn note(&mut self, group: GroupId, old: (Option<u64>, bool), new: (Option<u64>, bool)) {
+    fn note(&mut self, group: GroupId, old: (Option<u64>, Owed), new: (Option<u64>, Owed)) {
         if old.0 != new.0 {
             old.0.map(|due_ms| self.due.remove(&(due_ms, group)));
             self.due.extend(new.0.map(|due_ms| (due_ms, group)));
         }
-        self.expectant = self.expectant + usize::from(new.1) - usize::from(old.1);
+        for (count, owed) in [
+            (&mut self.expectant, Owed::Progress),
+            (&mut self.overdue, Owed::Backlog),
+        ] {
+            *count = *count + usize::from(new.1 == owed) - usize::from(old.1 == owed);
+        }
     }
 }

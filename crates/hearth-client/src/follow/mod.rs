@@ -38,6 +38,7 @@ pub use self::options::{Following, Start, Status, Window};
 pub(crate) use self::polled::{OVERDUE, POLL_MS};
 pub(crate) use self::skim::Outline;
 pub use self::summary::WITNESSES;
+use crate::link::Owed;
 use crate::session::Session;
 use crate::view::{Bodies, Rationing};
 use crate::{Event, Reload, View};
@@ -82,8 +83,8 @@ pub(crate) struct Follower {
     setbacks: u32,
     /// Whether the last setback was the server's own trouble, which another may not have.
     unavailable: bool,
-    /// What the client last noted of [`Follower::deadline_ms`] and [`Follower::is_expectant`].
-    pub(crate) noted: (Option<u64>, bool),
+    /// What the client last noted of [`Follower::deadline_ms`] and [`Follower::owed`].
+    pub(crate) noted: (Option<u64>, Owed),
 }
 
 impl Follower {
@@ -132,7 +133,7 @@ impl Follower {
             paused_ms: 0,
             setbacks: 0,
             unavailable: false,
-            noted: (None, false),
+            noted: (None, Owed::Nothing),
         }
     }
 
@@ -423,7 +424,9 @@ impl Follower {
             true => self.freshness.current_ms(now_ms),
             false => now_ms,
         };
-        if let Some(noticed_ms) = self.missing.release(current_ms) {
+        if let Some(noticed_ms) = self.missing.release(current_ms)
+            && !self.polled.is_resting
+        {
             self.freshness.probe_after(noticed_ms);
         }
         if self.subscribed && self.freshness.probe_ms <= now_ms {
@@ -435,7 +438,9 @@ impl Follower {
             let seq = Some(seq);
             session.send(ClientMessage::Probe(Probe { group, token, seq }));
         }
-        while self.missing.deadline_ms().is_some_and(|due| due <= now_ms) {
+        let may_ask = self.bodies_due_ms().is_some_and(|due| due <= now_ms);
+        while may_ask && self.missing.deadline_ms().is_some_and(|due| due <= now_ms) {
+            self.note_bodies_asked(session);
             let token = session.token();
             let refs = self.missing.ask(now_ms, token);
             if !refs.is_empty() {
@@ -452,11 +457,17 @@ impl Follower {
         } else {
             let probe_ms = self.subscribed.then_some(self.freshness.probe_ms);
             let pages_ms = Some(self.loading.again_ms).filter(|&at_ms| at_ms > session.now_ms);
-            [probe_ms, pages_ms, self.missing.deadline_ms()]
+            [probe_ms, pages_ms, self.bodies_due_ms()]
         };
         let asks_ms = asks_ms.into_iter().filter(|_| session.hello.is_some());
-        let overdue_ms = self.attention.is_rationed().then(|| self.overdue_ms());
-        let overdue_ms = overdue_ms.filter(|&at_ms| at_ms > session.now_ms);
+        let overdue_ms = self
+            .attention
+            .is_rationed()
+            .then(|| [self.overdue_ms(), self.hopeless_ms()]);
+        let overdue_ms = overdue_ms
+            .into_iter()
+            .flatten()
+            .find(|&at_ms| at_ms > session.now_ms);
         asks_ms.chain([stale_ms, overdue_ms]).flatten().min()
     }
 

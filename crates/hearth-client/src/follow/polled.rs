@@ -1,8 +1,9 @@
 //! A follower's part in its connection's polls.
 //!
 //! Nobody waits for a group that is polled, and a host has a hundred thousand such connections, which all see
-//! the same lateness. So such a group asks for nothing more when it goes stale. It is probed, and another server is
-//! tried, only once it is *overdue*, and that takes twice as long after each move that has not helped.
+//! the same lateness. So such a group asks for nothing more when it goes stale. It is probed only once it is *overdue*,
+//! which takes twice as long after each move that has not helped. Its server is then left if it is silent or says that it
+//! cannot serve. One that is only late is left much later, since a move costs the host more than many polls.
 
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::{GroupHead, Head};
@@ -11,6 +12,7 @@ use rand::Rng;
 
 use super::Follower;
 use super::freshness::PROBE_MS;
+use crate::link::Owed;
 use crate::session::Session;
 
 /// The longest time between two polls. An answer that takes two seconds still finds the view fresh.
@@ -20,6 +22,10 @@ pub(crate) const POLL_MS: u64 = 7_500;
 pub(crate) const OVERDUE: Backoff = Backoff::new(17_000, 64_000);
 /// Each client waits up to this much longer, so that a crowd does not move together.
 const SPREAD_MS: u64 = 5_000;
+/// A server that gives no reason is left this much later, and so many times the spread later still.
+const FORBEARANCE: (u64, u64) = (20_000, 24);
+/// A group that rests asks for missing bodies at most about this often. All its members lack the same ones.
+const BODIES_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub(super) struct Polled {
@@ -34,6 +40,8 @@ pub(super) struct Polled {
     /// How many servers in a row have let it become overdue.
     lapses: u32,
     spread_ms: u64,
+    /// No body is asked for until then, while it rests.
+    bodies_ms: u64,
 }
 
 impl Follower {
@@ -71,13 +79,31 @@ impl Follower {
             && session.hello.as_ref().is_some_and(|it| it.polls)
     }
 
-    /// Whether it waits for something that a working server would have given.
-    pub(crate) fn is_expectant(&self, session: &Session) -> bool {
+    pub(super) fn hopeless_ms(&self) -> u64 {
+        self.overdue_ms() + FORBEARANCE.0 + FORBEARANCE.1 * self.polled.spread_ms
+    }
+
+    /// What it waits for, that a working server would have given.
+    pub(crate) fn owed(&self, session: &Session) -> Owed {
         let is_waiting = self.unavailable || self.subscribed && self.freshness.is_waiting();
         let is_kept = is_waiting || self.subscribed || self.is_aside();
         match self.is_unwatched(session) {
-            true => is_kept && session.now_ms >= self.overdue_ms(),
-            false => is_waiting,
+            true if is_kept && session.now_ms >= self.hopeless_ms() => Owed::Progress,
+            true if is_kept && session.now_ms >= self.overdue_ms() => Owed::Backlog,
+            false if is_waiting => Owed::Progress,
+            _ => Owed::Nothing,
+        }
+    }
+
+    /// When missing bodies are next asked for.
+    pub(super) fn bodies_due_ms(&self) -> Option<u64> {
+        let least_ms = self.polled.bodies_ms * u64::from(self.polled.is_resting);
+        Some(self.missing.deadline_ms()?.max(least_ms))
+    }
+
+    pub(super) fn note_bodies_asked(&mut self, session: &mut Session) {
+        if self.polled.is_resting {
+            self.polled.bodies_ms = session.now_ms + session.jitter(BODIES_MS);
         }
     }
 

@@ -1,7 +1,7 @@
 //! A group that nobody is looking at makes no work of a server's lateness, and still leaves one that is useless.
 
-use hearth_client::{Following, Unattended};
-use hearth_core::wire::ClientMessage;
+use hearth_client::{Event, Following, Unattended};
+use hearth_core::wire::{ClientMessage, ServerMessage};
 
 use crate::world::{Health, World};
 
@@ -80,4 +80,34 @@ fn a_host_with_no_majority_is_dialled_ever_less_often_and_a_look_waits_for_no_po
     world.health = [Health::Up; 3];
     world.client.attend(world.host.group);
     assert!(world.until(is_current) < 100);
+}
+
+#[test]
+fn a_server_that_only_confirms_nothing_is_kept_for_long_but_not_for_ever() {
+    let mut world = unwatched(Unattended::Rationed);
+    world.meddler = Box::new(|it| !matches!(it, ServerMessage::Head(_) | ServerMessage::Heads(_)));
+    world.run(29_000);
+    assert_eq!(world.dials, 1);
+    world.run(140_000);
+    assert!(world.dials > 1);
+}
+
+#[test]
+fn a_resting_group_seldom_asks_for_a_missing_body_until_someone_looks() {
+    let mut world = unwatched(Unattended::Rationed);
+    world.host.post("ann", 0, "late");
+    let bodies = std::mem::take(&mut world.host.bodies);
+    world.run(29_000);
+    world
+        .sent
+        .retain(|it| !matches!(it, ClientMessage::Poll(_)));
+    assert!(
+        matches!(world.sent[..], [ClientMessage::Call(_)]),
+        "{:?}",
+        world.sent
+    );
+    world.host.bodies = bodies;
+    world.client.attend(world.host.group);
+    let has_come = |it: &Event| matches!(it, Event::Bodies { bodies, .. } if !bodies.is_empty());
+    assert!(world.until(|it| it.count(has_come) == 1) < 100);
 }

@@ -11,7 +11,7 @@ use super::fresh::Asked;
 use super::replica::{Replica, Replicas};
 use crate::door::{self, Attachments, Cleared};
 use crate::pass::Asker;
-use crate::turns::{Line, Turns};
+use crate::turns::{Line, Turns, patiently};
 use crate::upstream::{Routes, Upstream};
 
 /// Where this process gets what it serves.
@@ -164,6 +164,21 @@ impl Source {
             }
             _ => call.group().expect("any other call names one"),
         };
+        let is_quick = match &call {
+            Call::GetMembers(_) | Call::GetVerdicts(_) | Call::GetSummary(_) => true,
+            Call::GetLog(get) => get.limit == Some(1),
+            _ => false,
+        };
+        let turn = match (self, line) {
+            (Self::Relay(routes, _), Line::Client(share)) if is_quick => {
+                // A client has only a few places in that line, however much it has asked for.
+                let own = patiently(share.quick_call()).await?;
+                Some((own, routes.turn_for_a_call().await?))
+            }
+            _ => None,
+        };
+        // With that turn in hand, it must not wait for its client's slow calls.
+        let line = if turn.is_some() { Line::Relays } else { line };
         loop {
             let place = self.locate(group).await?;
             let was_here = matches!(place, Place::Here(_));

@@ -37,6 +37,7 @@ fn groups_in(message: &ClientMessage) -> Vec<GroupId> {
         ClientMessage::Follow(follow) => vec![follow.group],
         ClientMessage::Probe(probe) => vec![probe.group],
         ClientMessage::CatchUp(ask) => vec![ask.group],
+        ClientMessage::Poll(poll) => Vec::from_iter(poll.summaries.iter().map(|it| it.group)),
         ClientMessage::Call(request) => vec![request.call.group().unwrap_or(NO_GROUP)],
         ClientMessage::Submit(submit) => {
             Vec::from_iter(submit.runs.iter().filter_map(|it| group_of(&it.run)))
