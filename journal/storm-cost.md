@@ -119,6 +119,6 @@ They remove repeated work and add no mechanism. They were not timed against thei
 ## Next
 
 1. Switch the price off alone, and find what it holds back while live edits are on time.
-2. Find why owners still ask about texts: 36,000 to 114,000 of 1.5 million in the first table's first row, and 116,000 to 224,000 in the second's. By [the earlier figures](paid-texts.md), 200,000 cost about 13 s.
+2. Owners asked about up to 224,000 texts. [That is mended](shared-rounds.md).
 3. Time `jemalloc` without its profiler, and let a connection's read buffer shrink.
 4. Make one command of a tick's proposals for a shard, at its leader. Each gate makes its own today.

@@ -60,6 +60,8 @@ const MOVES_MAX: u32 = 5;
 /// The same, once a server has got something done. The patience that an outage built up must not
 /// outlive it, or the next fault would be waited out too.
 const MOVES_WORKING: u32 = 2;
+/// After so many servers have stalled in turn, the host is probably overloaded, and each further move spends from the budget.
+const FREE_STALLS: u32 = 2;
 
 /// Names one attempt to connect, and the connection that it becomes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -102,6 +104,8 @@ pub(crate) struct Link {
     failures: u32,
     /// Moves in a row that did not help.
     moves: u32,
+    /// Moves in a row from servers that spoke, and gave neither an answer nor a reason.
+    stalls: u32,
     /// Attempts that were slow to reach their servers, since anything was last done.
     slow_dials: u32,
     /// When the last attempt began.
@@ -132,6 +136,7 @@ impl Link {
             patient_ms: 0,
             failures: 0,
             moves: 0,
+            stalls: 0,
             slow_dials: 0,
             dialled_ms: 0,
             budget: RetryBudget::new(CALM_MS),
@@ -332,8 +337,10 @@ impl Link {
             old.count_if_brief(now_ms);
             if !was_advised {
                 self.moves = (self.moves + 1).min(MOVES_MAX);
+                let is_stall = old.owed == Owed::Progress && !old.is_pinged;
+                self.stalls = if is_stall { self.stalls + 1 } else { 0 };
                 // Nothing shows whether a server that was left in silence was only slow.
-                if old.owed != Owed::Majority && old.is_pinged {
+                if self.stalls > FREE_STALLS || old.owed != Owed::Majority && old.is_pinged {
                     self.budget.spend(now_ms);
                 }
             }
@@ -747,6 +754,21 @@ mod tests {
             assert!(now_ms != 1_000 || link.sockets == 3 && link.is_silent());
         }
         assert!((4..=6).contains(&link.sockets), "{}", link.sockets);
+    }
+
+    #[test]
+    fn a_stall_that_every_server_shares_soon_moves_nobody() {
+        let (mut link, mut rng) = in_order(8, 1);
+        link.start();
+        for now_ms in (0..300_000).step_by(50) {
+            link.watch(now_ms, Owed::Progress, true, &mut rng);
+            link.greeted(now_ms, Socket(link.sockets));
+            link.heard(now_ms);
+            if now_ms % 8_000 == 0 {
+                link.progressed(now_ms);
+            }
+        }
+        assert!(link.sockets < 10, "{}", link.sockets);
     }
 
     #[test]
