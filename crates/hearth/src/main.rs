@@ -5,6 +5,7 @@ mod audit;
 mod dev;
 mod logging;
 mod member;
+mod memory;
 mod new_file;
 mod output;
 mod process;
@@ -17,9 +18,6 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::logging::Log;
 use crate::member::Options;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EXIT_CODES: &str = "\
 Exit codes: 0 done or saved, 1 failed, 2 wrong usage, 3 rejected, 4 still pending.
@@ -57,6 +55,9 @@ enum Command {
 
 fn main() -> ExitCode {
     let Cli { command, options } = Cli::parse();
+    // Tests start hundreds of small nodes.
+    let is_large = matches!(command, Command::Server(_) | Command::Relay(_));
+    memory::allow_huge_pages(is_large && !cfg!(debug_assertions));
     let log = match command.is_server() {
         true => Log::queued(),
         false => Log::direct(),
