@@ -13,6 +13,7 @@ Commands that must read the group still count as looking: changes to its setting
 **A review found that this rule and patience together gave a wrong answer.** It froze a personal server's relay, gave a channel's name to a new one, and posted by that name ten seconds later.
 The group was not yet overdue, so the post waited its three seconds in vain, and went to the old channel in two runs of three. A write that waits for a stale group is now owed progress, as an edit is.
 The post then took 0.3 s, and was right in three of three. By reading, the review also found that a summary could inherit a follow's access along with a pass that was then dropped as malformed, so no ban would have ended it. That was fixed before it landed.
+With all of this page's rules, a retracted text left an unwatched server's disk in 15 s when its relay was frozen, and within 5 s when that relay's node was frozen, dead or well. Each is one run.
 
 The load tool had a third way to open the group. It asked for a confirmed view at first, which delayed setting the group aside until warming had begun, and warming then opened it.
 So every server fetched the hot group's whole view while loading. We found that by reading, after a quarter of the network had kept that group's leader full for 150 s.
