@@ -83,3 +83,9 @@ Clients' retries [kept an overload going](one-budget.md). Beside the [retry budg
 - A live edit becomes backlog only after 15 seconds without any server, or 3 seconds in a chain of over 16.
 - Two views are asked for at once, and one more after each that comes within 0.4 s. A view that a caller waits for skips that line.
 - A body that a frame lacks is asked for only once the view has caught up, since a later entry has usually withdrawn or replaced it.
+
+## A stall that every server shares
+
+When the whole network overloaded its host, 2,000 to 4,700 clients a second left one stalled relay for another, until the run ended. Moves doubled a client's patience, but were forgiven once the next server had done anything at all.
+From the third such move in a row, each now spends from the retry budget, which only timely answers refill. Spending from the first made a reader too slow to leave a server that withheld its frames, and a test said so.
+The rule has a unit test, and was not run at that size.

@@ -1,9 +1,9 @@
-# A full network: telling the clients to be quiet
+# A full network: the majority returns, but `squeeze` is still missed
 
 ## The problem
 
 `squeeze` cuts each node to 20 Mbit/s as the storm begins. Quiet groups should still be saved in 3 s. We had read the cause as one long queue on the links between nodes, and made the window small.
-That was wrong. **The nodes had no majority for the whole 30 s,** so a retraction from just before was hidden too late. Nothing changed that until [the node spoke first](#the-node-speaks-first).
+That was wrong. **The nodes had no majority for the whole 30 s,** so a retraction from just before was hidden too late. They now regain it, since [the node speaks first](#the-node-speaks-first). But [the whole file](#the-whole-file-still-fails) still fails.
 
 ## What happens
 
@@ -68,11 +68,22 @@ What the script showed, in a queue of several seconds:
 - **First messages of TLS are another fifth to two fifths.** Each has a post-quantum key share of 1.2 KB. We kept that.
 - Acknowledgments, openings and pings are a sixth.
 
+### The whole file still fails
+
+It ran once, with seed 733720, LTO and all 500 readers, on 18 unpinned cores where it is written for 32. Every edit had its verdict, no text was lost, and the checker found no broken promise. It met 1 of its 8 limits.
+
+- Verdicts came again after about 18 s of the 30, at 570 to 950 a second. Quiet groups waited 24 s at p90.
+- **Retractions from the throttle's first two seconds were hidden from some readers only after 32 s.** Those readers got nothing until the network was back, though most had caught up some seconds before that.
+  In the jam, 180 readers a second left one stalled relay for the other, and each then needs a majority to be let in again. That is the likely cause, but we did not trace it. Relays also gave up about 280 probes, each of which ends a subscription.
+- **Afterwards retractions took up to 88 s,** and 272 readers jumped. The load tool's readers were then up to 6 s behind, and the relays' threads waited for a core ten times as long as they ran. So that part needs a run on enough cores.
+
+There is no expected failure for this, since it takes thousands of clients and over 30 s.
+
 ### Wrong guesses
 
 - We meant to give each client one congestion window for all that it sends. But 12,000 clients with one packet each on the way already make a queue of over two seconds. Only a server that withholds its answers, and says why, brings the demand below that.
 - We expected the links' round trips to show the jam. They show a thin network, but a full one is silent, just like a cut. Only the clients' handshakes tell those two apart.
-- Holding a client's patience at its worst round trip made no difference that we could see, and is out.
+- The first two rows also held a client's patience at its worst round trip. That did not end the jam, and is out. It was not tried by itself.
 
 ### What it costs
 
@@ -83,6 +94,7 @@ What the script showed, in a queue of several seconds:
 
 ## Next
 
+- **A relay ignores a credit of 0.** It should keep its subscriptions while it is told so, and pass the word on to its readers, who would then stay.
 - **Quiet groups still wait for the network to return,** where the limit is 3 s. They stand behind the proposals that were let in before the jam was seen. A closed window should have room for each shard that has none waiting.
 - The first burst decides the 10 s. Half of it is first messages of TLS, and the rest is what clients had credit for.
 - An edit costs the links about 2 KB in a jam, since commands are tiny. Longer ticks would carry more.

@@ -30,8 +30,55 @@ In the storm, a node's cores were between 3 and 30% idle, while its threads wait
 
 The hold fell over those seconds anyway.
 
+## The allocator
+
+[Earlier trials](threads.md#huge-pages) took `jemalloc` and huge pages one at a time. The first saved memory and cost time, and the second did the opposite. Together they save both.
+We used [one program that has either allocator](experiments/cost/either-allocator.patch), on `storm.toml` with a shorter calm and the machine's other cores busy. Each figure is one run.
+
+| Nodes of one run, without LTO | Applying, s | Consensus, s | Peak MiB |
+|---|---|---|---|
+| `mimalloc` | 25.2 | 11.6 | 1,270 |
+| `jemalloc` | 25.8 | 12.6 | 1,150 |
+| `jemalloc` in huge pages | 24.3 | 11.3 | 1,110 |
+
+| Pairs of runs side by side, with LTO | The nodes' CPU, s | Peak MiB | Drain, s | Hot group saved, p99 in ms |
+|---|---|---|---|---|
+| On a disk that others stalled: `mimalloc` | 214 | 1,450 | 51 | 336 |
+| `jemalloc` in huge pages, and a cheaper backlog | 200 | 1,178 | 47 | 347 |
+| In memory, with a third of the history: **`jemalloc` in huge pages** | 187 | 1,114 | 33.2 | 356 |
+| The same, with a price of backlog that doubles at 6 ms of lateness, and not at 1.5 | 186 | 1,116 | 31.3 | 60 |
+
+The 356 ms are from the two seconds in which the servers return. Later seconds had 23 to 85. We did not find whether that was the load tool, which had three cores, or the first touch of huge pages.
+The cheaper backlog gains 2 s in one run, which is too little to risk the worst day's latency for. **None of these was run beside 981eb36,** whose whole file took 32 to 34 s and 1,120 MiB.
+
+Without live edits the storm runs at 107,000 a second, and the cores are still a quarter idle. The one thread that applies then runs or waits for a core 85% of the time, so it is the next limit.
+
+Building now needs `make`. Only release builds of nodes and relays take huge pages. We did not measure what they add to an idle node's memory, nor the personal server under the new allocator.
+
+## The worst day
+
+It was cut to 40 s, with all its readers, the storm at 10 s and the kill at 30 s. Each row is one run on all 32 cores. The later rows also have that day's work on feeds and on the load tool, so the gain is not this page's alone.
+
+| p99, ms | Visible in calm | In the storm | Saved in the storm | Slowest edit | Returning servers' views, s |
+|---|---|---|---|---|---|
+| 727d882f, cut to 70 s | 94 | 175 | 124 | over 551 | about 20 |
+| **With all of the above** | 77 | 143 | 120 | 511 | 12 |
+| Also: views rest from 4 ms of lateness, and backlog's price doubles at 1 ms | 86 | 145 | 112 | 508 | 19 |
+
+**Cheaper views made the views come sooner, and live edits hardly sooner.** Whatever is saved, views and backlog take. Holding them back gained no more than two runs differ by, so that is out.
+In an earlier run without LTO, the median edit took 50 ms beyond its round trip, and a node held it for 20. The rest was in the sockets' threads and in the load tool, whose workers wait for a core longer than they run.
+
+**A killed node's sockets now close before any client suspects it,** probably because huge pages are quick to free. We expected that to halve the slowest edit. It took off a tenth at most. In that second the two survivors make 4,400 handshakes,
+of which 2,500 are patient, and clients take back 75,000 edits to send again. We did not trace where the slowest edit waits.
+
 ## Not built
 
 - **Building a view once for all who ask.** A reply with bodies may be at most 100 ms old. By arithmetic, only the hot group's views are asked for twice in that time.
 - **A cache of each channel's newest bodies** would hit two times in three, and save about a sixth of a view. It would be one more place that holds a retracted text.
 - **A standby connection** would double the connections of every writer, to save 80 ms once.
+
+## Next
+
+1. After a kill, spread the patient clients' dials over several seconds, and trace the slowest edit.
+2. Have a node say how long it held each edit, so that every report can tell its part from the load tool's.
+3. Give a node of two cores a second thread for applying backlog.
