@@ -8,12 +8,8 @@ A write counted as 15 s of looking, so a member who kept writing kept a busy gro
 that is the signed core, and the group stays aside. The write goes on only once the core is as new as that change and a poll is as recent as a fresh view, so a name cannot lead to an older channel than a view would allow.
 A revision whose lookup is late no longer opens the group either.
 
+In [the run that showed the latch](experiments/resting/closed-channel.toml) the host now sends under 0.03 Gbit/s after the change of channels, for 0.09 to 0.13.
 Commands that must read the group still count as looking: changes to its settings, and a post to a channel that seems closed or unknown.
-
-**A review found that this rule and patience together gave a wrong answer.** It froze a personal server's relay, gave a channel's name to a new one, and posted by that name ten seconds later.
-The group was not yet overdue, so the post waited its three seconds in vain, and went to the old channel in two runs of three. A write that waits for a stale group is now owed progress, as an edit is.
-The post then took 0.3 s, and was right in three of three. By reading, the review also found that a summary could inherit a follow's access along with a pass that was then dropped as malformed, so no ban would have ended it. That was fixed before it landed.
-With all of this page's rules, a retracted text left an unwatched server's disk in 15 s when its relay was frozen, and within 5 s when that relay's node was frozen, dead or well. Each is one run.
 
 The load tool had a third way to open the group. It asked for a confirmed view at first, which delayed setting the group aside until warming had begun, and warming then opened it.
 So every server fetched the hot group's whole view while loading. We found that by reading, after a quarter of the network had kept that group's leader full for 150 s.
@@ -44,7 +40,10 @@ These are one run each on eight cores, with all the changes together. The later 
 What was left with no majority came from about 500 writers and holders of uncached bodies, who went from relay to relay.
 
 We first meant a stale group to ping, so that a server could say that it is cut off. The baseline showed why not: with no majority every server says so, and every client would keep moving.
-A review then found that the rule went too far. A post by a channel's name does wait for a stale group, so behind a frozen server it gave up and used the old name.
+
+**A review found that the rule for writes and this patience together gave a wrong answer.** It froze a personal server's relay, gave a channel's name to a new one, and posted by that name ten seconds later.
+The group was not yet overdue, so the post waited its three seconds in vain, and went to the old channel in two runs of three. A write that waits for a stale group is now owed progress, as an edit is.
+The post then took 0.3 s, and was right in three of three.
 
 ## Two cores of every node were checking old views
 
@@ -90,3 +89,26 @@ At `8a2e0c26`, before the rule for floods, the whole network ran on separate mac
 | Relays passed on up to 36,000 calls a second. Those waited in the nodes until they were stale or refused, and were then tried on the next node. | A relay has at most 256 quick calls upstream. The rest wait there for 5 s, and are then told that it is busy. |
 
 So a server that withholds news without saying why can now keep an unwatched view stale for nearly three minutes, where it had seven seconds. The view says that it is stale. The number 256 is by arithmetic, and was not tuned.
+
+## Where it stands
+
+Every run was made once, on a machine that others were using. The whole network has not been run here with the last three rules, and the rule for floods was never timed by itself.
+
+| Run | Figure | Limit |
+|---|---|---|
+| A tenth, on 32 cores, before the fix of `has_root` | 13 of 18 checks; visible p99 70, 229 and 91 ms | 125 |
+| `whole-network-one-machine`, on 22 cores, of which the tool had four and lagged throughout | 9 of 18; 131, 629 and 133 ms; 9.6 kB/s at p90 | 3 kB/s |
+| A quarter with few readers, on 20 cores, before the last three rules. The tool was full from the storm on. | 2 of 18; 23 s in the storm; 8.7 kB/s, with the backlog undrained | |
+| The host's CPU for 6,000 idle servers, divided among them | 44 µs a second | 20 |
+| The same, less what 600 cost | 17 µs a second | |
+| Their peak memory at the relay: divided, and less what 600 take | 51 and 42 KiB; the nodes add 22 | 40 |
+| A real server with 500 groups | 186 MiB; 191 and 200 with the earlier allocator | 200 |
+| [A real server in a group of 4,000 posts a second](experiments/small-home/hot.py), with no retractions to witness | 36 B/s, 0.1% of a core, under 1 kB/s written | 3 kB/s, 1%, 50 kB/s |
+| A tab opening that group, on loopback | 39 ms; 560 in a later run, whose writers reached only 673 posts a second | 100 |
+
+What we would do next, by expected gain:
+
+1. **Fewer calls at the nodes.** In calm most of the 5,000 a second are two lookups for each reaction to a group that is set aside. A stored verdict has the post's place and owner, so one call would do.
+   Each follow costs another, for its access. A relay sends them all to one node, so with two relays the third node took none.
+2. **Longer frames for those who rest.** They get a signed frame for each entry, which is much of the relays' and the tool's time in a storm. Taking backlog at the budget's pace is the only way that we see to the limit of 3 kB/s.
+3. **Writers and holders with no majority anywhere** still made 370 connections a second in `late.toml`, and relays moved their guests 1,300 times a second.
