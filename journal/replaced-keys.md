@@ -28,6 +28,7 @@ A fact in each shard's log would be finer: a wrong "safe" would open only the sh
 - **A recovery keeps the key.** So the key in use may have proved lost edits, and the first replacement afterwards has to ask, however late it comes. Nothing shows that the last absent member is back.
   After a restore, `remove` need not ask, since no node of the new cluster has had the old keys.
 - **The node that runs a recovery may have missed the replacement,** and so has no list of what it spared. The questions come from the united books of orders, and not from that list.
+- **A log's length does not show what it holds.** A review saw that a deposed leader's uncommitted tail could reach past the note. So the note has each shard's term too. Going by the commit index alone would ask needlessly whenever that lags.
 - **A thief need not lie about erasing.** We had thought of a stolen disk, whose node is away. But he can copy the keys from a running node, and let it leave in good order. `remove` then replaced nothing. It now always replaces the key,
   at the price that every client connects again and renews its proofs. The admin token still stays in that case, since a new one stops `follow` and the monitors.
 

@@ -13,6 +13,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
+use hearth_replica::ShardId;
 use hearth_replica::catalog::{Given, Order, OrderBook};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,8 @@ pub(crate) struct FateArg {
 pub(crate) struct Note {
     /// How far the shards had come once the nodes had the new key.
     pub(crate) reach: Reach,
+    /// Each shard's Raft term then.
+    pub(crate) terms: Vec<(ShardId, u64)>,
     /// Whether the operator has already said what was exposed.
     pub(crate) is_answered: bool,
 }
@@ -81,12 +84,12 @@ impl Replacements {
     }
 
     /// The orders about replaced keys for a host that goes on after a disaster, or what to ask first.
-    /// `key` is the newest at hand, and `falls_short` says whether the host lacks some of a reach.
+    /// `key` is the newest at hand, and `falls_short` says whether the host lacks some of what a note names.
     pub(crate) fn rule(
         &self,
         book: &OrderBook,
         key: &KeyFile,
-        falls_short: impl Fn(&Reach) -> bool,
+        falls_short: impl Fn(&Note) -> bool,
         answer: Option<Fate>,
     ) -> Result<Vec<Given>, String> {
         let may_be_spared =
@@ -101,7 +104,7 @@ impl Replacements {
             // Shards only grow, so a later replacement's note can stand in for a lost one.
             let mut since = self.0.range(keys.end..);
             let rules = |it: Given| matches!(it.order, Order::LostProofs { until, .. } if until == keys.end);
-            if since.any(|(_, it)| !falls_short(&it.reach)) || book.iter().any(rules) {
+            if since.any(|(_, it)| !falls_short(it)) || book.iter().any(rules) {
                 continue;
             }
             let is_answered = self.0.get(&keys.end).is_some_and(|it| it.is_answered);

@@ -39,6 +39,12 @@ impl Extent {
         self.holds(other) && self.term_at(other.commit).is_some()
     }
 
+    /// Whether it surely has what was committed up to `index` by `term`. A deposed leader's log can be
+    /// longer than that, and hold other items.
+    pub(super) fn has_committed(&self, term: u64, index: u64) -> bool {
+        self.commit >= index || self.end().0 >= term && self.last >= index
+    }
+
     pub(super) fn empty() -> Self {
         Self::of(&Log::default(), 0)
     }
@@ -81,4 +87,13 @@ impl Extent {
             || self.runs.first().is_some_and(is_compacted)
             || self.term_at(index).is_some() && self.term_at(index) == other.term_at(index)
     }
+}
+
+#[test]
+fn a_deposed_leaders_tail_does_not_pass_for_what_its_successor_committed() {
+    let (runs, commit, last) = (vec![(0, 2)], 5, 20);
+    let log = Extent { runs, commit, last };
+    let asked = [(3, 5), (3, 6), (2, 20), (2, 21)];
+    let held = asked.map(|(term, index)| log.has_committed(term, index));
+    assert_eq!(held, [true, false, true, false]);
 }

@@ -26,8 +26,8 @@ pub struct Recovery {
     pub lost: BTreeSet<ShardId>,
     /// The epoch that it ends.
     ended_epoch: u64,
-    /// The last term and index of each shard's best copy.
-    ends: BTreeMap<ShardId, (u64, u64)>,
+    /// Each shard's best copy.
+    best: BTreeMap<ShardId, Extent>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,10 +118,19 @@ impl Recovery {
 
     /// Whether `shard` would go on from less than a backup that has it up to `index` in `epoch`.
     pub fn falls_short(&self, shard: ShardId, (epoch, index): (u64, u64)) -> bool {
-        let (term, last) = self.ends.get(&shard).copied().unwrap_or_default();
+        let (term, last) = self.best.get(&shard).map(Extent::end).unwrap_or_default();
         // A log of a later epoch than the backup has given that up already.
         let is_behind = epoch > self.ended_epoch || epoch_of(term) <= epoch && last < index;
         is_behind && !self.lost.contains(&shard)
+    }
+
+    /// Whether `shard` surely goes on with all that it had committed up to `index` by `term`.
+    pub fn keeps(&self, shard: ShardId, term: u64, index: u64) -> bool {
+        let best = self
+            .best
+            .get(&shard)
+            .filter(|_| !self.lost.contains(&shard));
+        best.is_some_and(|it| it.has_committed(term, index))
     }
 
     /// The nodes that are known to have been removed.
@@ -200,10 +209,10 @@ impl Stock<'_> {
             }
         }
         resumption.shards = sources.keys().copied().collect();
-        let end = |shard: &ShardId| Some((*shard, self.best(*shard)?.1.extent.end()));
+        let best = |shard: &ShardId| Some((*shard, self.best(*shard)?.1.extent.clone()));
         Ok(Recovery {
             ended_epoch: catalog.epoch(),
-            ends: catalog.placements().keys().filter_map(end).collect(),
+            best: catalog.placements().keys().filter_map(best).collect(),
             founding,
             resumption,
             sources,

@@ -31,7 +31,9 @@ pub(super) async fn backup(State(Admin { node, .. }): State<Admin>) -> Body {
     backup::take(node)
 }
 
-pub(super) async fn reach(State(Admin { node, .. }): State<Admin>) -> Json<backup::Reach> {
+pub(super) async fn reach(
+    State(Admin { node, .. }): State<Admin>,
+) -> Json<(backup::Reach, Vec<(ShardId, u64)>)> {
     Json(backup::Reach::now(&node).await)
 }
 

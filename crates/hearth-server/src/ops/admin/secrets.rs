@@ -207,8 +207,10 @@ fn replace(
         // By then a node that is cut off believes no attestation.
         std::thread::sleep(trust::LEASE);
     }
+    let (reach, shards_terms) = client.get("/reach")?;
     let note = Note {
-        reach: client.get("/reach")?,
+        reach,
+        terms: shards_terms,
         is_answered: terms.is_answered(),
     };
     if let Err(error) = Replacements::add(&record.of_host(&client, replaced::NOTE)?, serial, note) {

@@ -119,13 +119,16 @@ async fn cluster(node: &Node, look: &Look) -> Option<Cluster> {
         epoch: catalog.epoch(),
         shards: data_shards(&catalog).len() as u16,
         heritage: is_news.then(|| catalog.heritage()),
-        heads,
+        heads: heads.into_iter().map(|it| (it.0, it.1)).collect(),
         given_up: given_up(node),
     })
 }
 
 /// Asks each node once about all its shards, and then the next replica of those that had no answer.
-pub(super) async fn heads(node: &Node, sources: &BTreeMap<ShardId, NodeId>) -> Vec<(NodeId, Head)> {
+pub(super) async fn heads(
+    node: &Node,
+    sources: &BTreeMap<ShardId, NodeId>,
+) -> Vec<(NodeId, Head, u64)> {
     let linked = node.peers().linked();
     let candidates = |shard| {
         let mut replicas = node.replicas(shard);
@@ -148,9 +151,9 @@ pub(super) async fn heads(node: &Node, sources: &BTreeMap<ShardId, NodeId>) -> V
         }
         let ask = async |(to, shards)| (to, ask(node, to, &Heads(shards)).await);
         for (from, heads) in join_all(asked.into_iter().map(ask)).await {
-            for head in heads.into_iter().flatten() {
+            for (head, term) in heads.into_iter().flatten() {
                 waiting.remove(&head.shard);
-                found.push((from, head));
+                found.push((from, head, term));
             }
         }
     }

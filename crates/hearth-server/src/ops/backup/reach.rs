@@ -26,17 +26,19 @@ pub(crate) struct Reach {
 }
 
 impl Reach {
-    /// All that has been committed. A shard that no majority confirms may have come any way.
-    pub(crate) async fn now(node: &Node) -> Self {
-        let heads = heads(node, &BTreeMap::new()).await.into_iter();
+    /// All that has been committed, and each shard's term. One that no majority confirms may have come any way.
+    pub(crate) async fn now(node: &Node) -> (Self, Vec<(ShardId, u64)>) {
+        let heads = heads(node, &BTreeMap::new()).await;
         let catalog = node.catalog();
         let unknown = data_shards(&catalog).into_iter().map(|it| (it, u64::MAX));
         let mut indexes = BTreeMap::from_iter(unknown);
-        indexes.extend(heads.map(|(_, it)| (it.shard, it.committed)));
-        Self {
+        indexes.extend(heads.iter().map(|(_, it, _)| (it.shard, it.committed)));
+        let terms = heads.iter().map(|(_, it, term)| (it.shard, *term));
+        let reach = Self {
             epoch: catalog.epoch(),
             indexes: indexes.into_iter().filter(|it| it.1 > 0).collect(),
-        }
+        };
+        (reach, terms.collect())
     }
 
     /// Of two backups, the greater has the later edits.

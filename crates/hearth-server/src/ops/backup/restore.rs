@@ -18,7 +18,6 @@ use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::{Disk, RealDisk};
 use hearth_store::state::{Import, Store};
 
-use super::Reach;
 use super::file::{DAMAGED, Reader, Record};
 use super::purpose::{Purpose, Sites};
 use crate::credentials::shares::nodes_from;
@@ -31,7 +30,7 @@ use crate::node::{Folder, Node, epoch_after};
 use crate::ops::cluster::{Layout, ensure_empty};
 use crate::ops::orders::reached::Reached;
 use crate::ops::orders::trials::EarlierRestores;
-use crate::ops::replaced::{self, Fate, Replacements};
+use crate::ops::replaced::{self, Fate, Note, Replacements};
 use crate::{Config, files};
 
 /// Stops a node of a restored cluster whose data folder is still that of the cluster before it.
@@ -136,7 +135,7 @@ pub(crate) fn restore(
     let notes = Replacements::load(&record.of_host(host, Some(&old_authority), replaced::NOTE));
     // A trial believes every key.
     if !is_trial {
-        let falls_short = |reach: &Reach| {
+        let falls_short = |Note { reach, .. }: &Note| {
             let lacks = |(shard, index): &(_, _)| restored.indexes.get(shard) < Some(index);
             restored.heritage.epoch < reach.epoch || reach.indexes.iter().any(lacks)
         };

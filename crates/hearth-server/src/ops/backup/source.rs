@@ -54,7 +54,8 @@ pub(super) struct Head {
 
 impl Request for Heads {
     const NAME: &str = "heads for a backup";
-    type Reply = Vec<Head>;
+    /// Each comes with the replica's term.
+    type Reply = Vec<(Head, u64)>;
 }
 
 /// Asks for the next chunk of a snapshot.
@@ -120,7 +121,7 @@ pub(crate) fn serve(node: &Arc<Node>) -> Arc<Lag> {
     Lag::start(node)
 }
 
-async fn heads(node: Arc<Node>, shards: Vec<ShardId>) -> Vec<Head> {
+async fn heads(node: Arc<Node>, shards: Vec<ShardId>) -> Vec<(Head, u64)> {
     let confirm = async |shard| {
         let confirmed = timeout(CONFIRM_WAIT, node.confirm(shard)).await;
         confirmed.ok()?.ok().map(|()| shard)
@@ -132,11 +133,12 @@ async fn heads(node: Arc<Node>, shards: Vec<ShardId>) -> Vec<Head> {
     let replicas = answering(&node).await;
     let head = |shard| {
         let replica = replicas.get(&shard)?;
-        Some(Head {
+        let head = Head {
             shard,
             committed: replica.task_index,
             flushed: replica.flushed_index,
-        })
+        };
+        Some((head, replica.term))
     };
     confirmed.into_iter().flatten().filter_map(head).collect()
 }

@@ -24,7 +24,7 @@ use self::parts::{Enter, ListGroups, Resume, Stock, TakeStock, Unreadable};
 use crate::credentials::signing::KeyFile;
 use crate::node::{Node, epoch_after, orders, signing};
 use crate::ops::backup::{self, Reach};
-use crate::ops::replaced::{Fate, Replacements};
+use crate::ops::replaced::{Fate, Note, Replacements};
 
 /// How long the nodes get to say what they hold.
 const STOCK_WAIT: Duration = Duration::from_secs(12);
@@ -138,9 +138,11 @@ pub(crate) async fn run(node: Arc<Node>, terms: Terms) -> Result<Report, Problem
 
 /// The orders about the keys that were replaced after what `plan` goes on from, or what to ask first.
 fn rule_on_keys(node: &Node, plan: &Recovery, notes: &Notes) -> Result<Vec<Given>, String> {
-    let falls_short = |reach: &Reach| {
+    let falls_short = |Note { reach, terms, .. }: &Note| {
         (reach.indexes.iter()).any(|&(shard, index)| {
-            plan.lost.contains(&shard) || plan.falls_short(shard, (reach.epoch, index))
+            let term = terms.iter().find(|it| it.0 == shard);
+            !term.is_some_and(|it| plan.keeps(shard, it.1, index))
+                || plan.falls_short(shard, (reach.epoch, index))
         })
     };
     let own = node.credentials.keyring.file();
