@@ -56,3 +56,5 @@ The script then followed the changelog's steps.
 | The release's backup restores to the same roots, and no upgraded process had logged an error | Passed | Passed | Passed |
 
 It found no fault in the product.
+
+The script passed again at b6116334. From a fresh clone of that commit, the main job ran from `cargo install --git`, and from the program that the package had installed into a new Debian root. The systemd units were not started.
