@@ -151,4 +151,5 @@ Each page records one decision: the problem, the options with their numbers, and
 - [baseline](baseline.md): The first commit that ran the main workloads
 - [before-front](before-front.md): The figures before the work on overload
 - [performance-0.1.0](performance-0.1.0.md): The figures that 0.1.0 was released with
+- [performance-before-0.2.0](performance-before-0.2.0.md): Figures from between 0.1.0 and 0.2.0
 - [past-runs](past-runs.md): Timings of earlier commits

@@ -9,7 +9,7 @@ The smallest cluster that answers it has 24 nodes of two cores, and a load machi
 
 ## The answer: it grows, but not at a low delay
 
-[Performance](../docs/performance.md#more-nodes) has the method and the rates. Every limit is missed. The storm's rate grew 4.2 times at 24 nodes, and the rate within 100 ms did not grow at all.
+[Another page](performance-before-0.2.0.md#more-nodes) has the method and the rates. Every limit is missed. The storm's rate grew 4.2 times at 24 nodes, and the rate within 100 ms did not grow at all.
 
 **An edit costs about the same at every size.** These are from the fourth second of the gentle ramp, in one cluster of each size:
 

@@ -30,7 +30,7 @@ The network added the 40 ms, and the tool none. The two machines that we looked 
 
 ## With 5,000 readers, at `8afa47d4`
 
-[Performance](../docs/performance.md#on-separate-machines-with-relays) has this run. **It misses the limit, and these machines could not have met it:** plain sockets that sent only the calm's bytes had a p99 of 1.3 to 2.1 s
+[Another page](performance-before-0.2.0.md#on-separate-machines-with-relays) has this run. **It misses the limit, and these machines could not have met it:** plain sockets that sent only the calm's bytes had a p99 of 1.3 to 2.1 s
 at every load machine, and a median of 8 to 23 ms. In the run that followed, two of the 16 relays lost half of their time to their hosts. We did not replace them, since real relays are not equal either.
 
 - Readers are dealt evenly and stay, so a weak relay's readers are 6% of all and can set the p99. A relay that sheds readers is the remedy, and is not built.

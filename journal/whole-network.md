@@ -42,3 +42,15 @@ Loading took 511 s, mostly because a large group's leader builds every first vie
 1. With those three loops bounded, does the whole network recover from the storm?
 2. What does the quarter reach?
 3. Does a relay that sheds readers bring [the worst day on uneven machines](real-packets.md#with-5000-readers-at-8afa47d4) within 200 ms? That takes the same 35 machines as before.
+
+[Performance](../docs/performance.md#on-separate-machines) has the three runs, at `0b457b4e`. None had a good answer, so two copies, ten copies and 1,000 machines were not tried.
+
+**The whole network is overloaded, though its work no longer grows.** Asks for bodies and dials fell back after the storm's start, and a node's memory stayed at 1.7 GiB, from 5.2. Every live edit of the hot group got its verdict, and p99 in calm fell to 856 ms.
+But the nodes gave only about 13,000 to 22,000 verdicts a second, 2,622 readers jumped, and 78,030 views had not settled. The servers were nearly as busy in the last second as in the storm, with next to nothing being saved. We did not find out why, and that comes first.
+In calm, one node served next to no reads while the other two each spent 1.5 cores or more on clients.
+
+**The quarter was worse than before,** with 2 of 18 limits. One node lost 47% of its time to its host, so the run cannot say whether the code is worse too. It does show that nothing moves work off a slow node.
+Texts took up to 40 s to be erased, which is past the limit of 30.
+
+**The worst day was worse than before too,** at 1.7 to 1.8 s against 0.6 to 1.0. Machines and code both differed, and we ran no plain sockets this time. Only one reader jumped, and the storm did drain. Relays shed 4,501 readers.
+Up to 220 connections a second seemed silent even in calm, with the relays' threads about a quarter busy, which points at the tunnels or the load machines. Nodes refused 71,515 views as outdated, and 2,490 returning servers never had all of theirs.
