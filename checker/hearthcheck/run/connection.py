@@ -40,18 +40,20 @@ class World:
         return World(self.session, urls=self.urls)
 
     @asynccontextmanager
-    async def connect(self, server: str) -> AsyncIterator["Connection"]:
+    async def connect(
+        self, server: str, patience_s: float = CONNECT_S
+    ) -> AsyncIterator["Connection"]:
         if server not in self.urls:
             raise ConnectionError(f"{server} has left")
         url = f"{self.urls[server]}/xrpc/example.hearth.connect"
-        async with asyncio.timeout(CONNECT_S):
+        async with asyncio.timeout(patience_s):
             socket = await self.session.ws_connect(
                 url, max_msg_size=MESSAGE_BYTES, timeout=aiohttp.ClientWSTimeout(ws_close=0.1)
             )
         connection = Connection(self, server, socket)
         receiving = asyncio.create_task(connection.receive())
         try:
-            async with asyncio.timeout(CONNECT_S):
+            async with asyncio.timeout(patience_s):
                 await connection.greeted.wait()
             yield connection
         finally:

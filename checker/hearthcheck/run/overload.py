@@ -16,6 +16,8 @@ RETURNING = 300
 """A relay lets only 256 of its clients have backlog waiting at a node."""
 QUEUED_POSTS = 11
 """With their revisions, these mostly make a backlog of over 16 edits, which waits for a turn."""
+DIAL_S = 30.0
+"""So many handshakes keep the checker busy. Were they given up sooner, none might ever end."""
 PAID_S = 4.0
 """How long a returning server stays after its last verdict, to be asked and paid."""
 FLOOD_RUNS, RUN_POSTS, REPEATS = 8, 200, 4
@@ -80,7 +82,7 @@ class Overload:
         async def own_line() -> Connection:
             if not lines or lines[-1].closed.is_set():
                 await connections.aclose()
-                dialled = self.world.connect(self.random.choice(servers))
+                dialled = self.world.connect(self.random.choice(servers), DIAL_S)
                 lines.append(await connections.enter_async_context(dialled))
                 await lines[-1].hold([owner])
             return lines[-1]
