@@ -244,7 +244,7 @@ These were the gaps, and each was filled from the protocol's pages.
 | Signed summaries, witnesses and rests | The patch above | A changed summary, another's summary, a missing witness, a false change of channels, and a feed that rests for ever |
 | Compact frames, which real readers take | Half of its readers rebuild them, and all checks of frames apply. | A changed row |
 | Many clients of one relay | In `storm`, 300 return with backlog. All connections use the same tokens, so an answer for another client is a wrong verdict. | A `#paid` or `#want` that goes to another client |
-| Overload | `flood` goes past a connection's limit while a node or relay fails. A run with it gets 9,000 to 24,000 answers of `busy`, where one without gets almost none. | A lone retraction that is told `busy` |
+| Overload | `flood` goes past a connection's limit while a node or relay fails. A run with it gets 8,000 to 57,000 answers of `busy`, where one without gets almost none. | A lone retraction that is told `busy` |
 | Zones | A whole zone is killed or paused. | A zone with two of three replicas |
 | Real personal servers in a private group | In half of the seeds their group is private, and one more member is removed again and again while their server reads and syncs. | With the group made public, `privacy` failed in 372 of 372 looks. That was one run, and is no standing test. |
 | TLS | `--tls` | Nothing new is checked. |
@@ -289,6 +289,31 @@ The project is given 245 stories on real processes, each of which once showed a 
 
 Against the promises of 56c5a26, the shorter manual had dropped none about losses, leaks or wrong answers. Seven had become weaker with no word in the changelog: L16, C43, Y2, Y12, O8, O38 and A32. It now names them.
 Fifteen more had lost a figure or a detail, and ce6fea98 put such details back.
+
+### The final code
+
+These are of a release build of 0b457b4e. They ran side by side, at a load average of about 100 to 280 on 32 cores, and for the first minute on as few as 12 of those. None showed a loss, a leak or a wrong answer.
+
+| What | Result |
+|---|---|
+| `aftermath` 242001 to 242200 | 199 held. 242038 failed. |
+| `long` 243001 to 243014 and 243101 to 243103, with 120 s of faults each | 16 held, of which 8 had a disaster and 9 had TLS. 243006 failed. |
+| `lasting` | It held on its five faults. |
+| 244 stories | 236 passed, two of them with the answer about replaced keys. |
+
+**Seed 242038** is an open bug. A member's old device joined a group three seconds before it was revoked, and the new device never learned of that group. After the recovery, the seal came to await the new device.
+That was online, and had no reason to report, so the seal lasted until the operator ended it.
+
+**Seed 243006** was the checker's fault, as far as its history shows. In a `storm` over TLS, its 300 clients gave up each handshake after 2 s and dialled again, and its one thread never caught up: starting a process took it up to 2.7 s,
+against 0.01 s before. The run ended there, and was not judged. Those clients now wait 30 s, as the host may make them. No check or deadline changed, and seeds 243101 to 243103 have the same flags.
+
+Of the eight stories that did not pass, five are in the table above, for the same reasons. We did not run a failed story again to change its result, only to find its cause.
+
+| Story | What it showed | Cause |
+|---|---|---|
+| `recover-needs-removed-node` | `recover` refused. | `remove` now replaces the key, so this too needs the answer about a thief. It passes with that. |
+| `stranded-freeze` | `status` waited 1.7 s, where about 1.4 s was allowed. | Giving up 15,000 replies holds the server for 0.3 to 0.4 s of processor time, which a busy machine stretches. At 727d882f it was 0.5 s, and the waits were 1.5 and 1.6 s. |
+| `many-groups-slow-sync` | With 400 groups, a paired phone's posts waited 5.3 s, 5.9 s and over 40 s. The limit is 10 s. | **Not proved.** Three more runs of each build took at most 3 s. With both servers running a fifth of the time, the worst was 14.9 s at 727d882f and 10.1 s now. So it is sensitive to load, but nothing repeated the 40 s. |
 
 ## The aftermath of a disaster
 
