@@ -77,10 +77,12 @@ impl Wants {
         {
             self.forget(token);
         }
-        let (mut tokens, mut batches, mut bytes) = (Vec::new(), Vec::<Vec<_>>::new(), 0);
+        let (mut under_way, mut batches, mut bytes) = (BTreeMap::new(), Vec::<Vec<_>>::new(), 0);
         for shown in wanted {
-            if let Some(token) = self.tokens.get(&(group, shown.reference)) {
-                tokens.push(*token);
+            if let Some(token) = self.tokens.get(&(group, shown.reference))
+                && let Some(open) = self.open.get(token)
+            {
+                under_way.insert(*token, open.answer.clone());
                 continue;
             }
             bytes += shown.size as usize;
@@ -94,17 +96,12 @@ impl Wants {
                 }
             }
         }
-        tokens.extend(
-            batches
-                .into_iter()
-                .map_while(|it| self.open(group, it, deadline)),
-        );
-        tokens.sort_unstable();
-        tokens.dedup();
-        Vec::from_iter(tokens.iter().map(|token| self.open[token].answer.clone()))
+        let opened = (batches.into_iter()).map_while(|it| self.open(group, it, deadline));
+        under_way.into_values().chain(opened).collect()
     }
 
-    fn open(&mut self, group: GroupId, wanted: Vec<Shown>, late: Instant) -> Option<u64> {
+    /// To make room, it may forget any `#want` that is answered.
+    fn open(&mut self, group: GroupId, wanted: Vec<Shown>, late: Instant) -> Option<Answer> {
         let answered = || self.open.iter().find(|(_, it)| it.sender.is_none());
         if self.open.len() >= OPEN_WANTS
             && let Some((&oldest, _)) = answered()
@@ -119,18 +116,19 @@ impl Wants {
         let refs: Vec<_> = wanted.iter().map(|shown| shown.reference).collect();
         (self.tokens).extend(refs.iter().map(|body| ((group, *body), token)));
         self.unsent.push_back(Want { token, group, refs });
+        let answer = answer.shared();
         let open = Open {
             group,
             wanted,
             sender: Some(sender),
-            answer: answer.shared(),
+            answer: answer.clone(),
             asked: Instant::now(),
             late,
             kept_bytes: 0,
         };
         self.open.insert(token, open);
         self.waker.take().into_iter().for_each(Waker::wake);
-        Some(token)
+        Some(answer)
     }
 
     /// Hands an answer to those who wait for it.
@@ -175,5 +173,39 @@ impl Wants {
             closed: true,
             ..Self::default()
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{Blob, Content, Did, EditId, PostUri, PublicKey};
+
+    use super::*;
+
+    const GROUP: GroupId = GroupId([1; 20]);
+    const TEXT: &[u8] = b"text";
+
+    fn new_post() -> Shown {
+        let (owner, post) = (Did::of(&PublicKey([0; _])), EditId(rand::random()));
+        Shown::record(PostUri { owner, post }, post, Content::of(TEXT))
+    }
+
+    #[tokio::test]
+    async fn an_asker_gets_a_late_answer_that_its_own_want_pushes_out() {
+        let (wants, past) = (Arc::<Mutex<Wants>>::default(), Instant::now());
+        let posts = Vec::from_iter((0..OPEN_WANTS).map(|_| new_post()));
+        for (token, post) in (1..).zip(&posts) {
+            wants.lock().ask(GROUP, &[*post], past);
+            let bodies = vec![Body {
+                uri: post.reference.uri,
+                bytes: Blob::from(TEXT.to_vec()),
+                uncached: true,
+            }];
+            Wants::supplied(&wants, Supply { token, bodies });
+        }
+        let answers = wants.lock().ask(GROUP, &[posts[0], new_post()], past);
+        assert_eq!(answers.len(), 2);
+        let supplied = answers[0].clone().await.unwrap();
+        assert_eq!(supplied[0].0, posts[0].reference);
     }
 }
