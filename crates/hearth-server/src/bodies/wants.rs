@@ -194,8 +194,10 @@ mod tests {
     async fn an_asker_gets_a_late_answer_that_its_own_want_pushes_out() {
         let (wants, past) = (Arc::<Mutex<Wants>>::default(), Instant::now());
         let posts = Vec::from_iter((0..OPEN_WANTS).map(|_| new_post()));
-        for (token, post) in (1..).zip(&posts) {
+        for post in &posts {
             wants.lock().ask(GROUP, &[*post], past);
+            let sent = wants.lock().poll(&Context::from_waker(Waker::noop()));
+            let token = sent.unwrap().token;
             let bodies = vec![Body {
                 uri: post.reference.uri,
                 bytes: Blob::from(TEXT.to_vec()),
