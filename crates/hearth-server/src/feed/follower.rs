@@ -8,7 +8,7 @@
 //! [`step`](Follower::step), so there is one door for both.
 //!
 //! A follower stands still while its socket is full. So whatever it does that others may be
-//! waiting on, such as reading the log, it does in a task of its own.
+//! waiting on, such as reading the log, it does in an [errand](crate::read::Errand).
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -25,7 +25,7 @@ use super::{Berth, Clearance, Feed, Feeds, Rest, Seat, State, retry};
 use crate::api::{Outgoing, Outlet};
 use crate::door::{Admitted, Doubt, Exclusion};
 use crate::pass::Passes;
-use crate::read::Caller;
+use crate::read::{Caller, Purpose};
 use crate::turns::Line;
 
 /// A feed's readers past this many are its crowd.
@@ -142,6 +142,7 @@ impl Follower {
     /// Waits for the feed to open, and lets the reader in if they may read the group.
     async fn admit(&mut self) -> Result<(), Problem> {
         self.caller.check_route(&self.seat.0.group)?;
+        self.feed().start_for(&self.caller).await;
         let public_at = loop {
             let rung = self.feed().bell.notified();
             match &*self.seat.0.state.read() {
@@ -297,10 +298,7 @@ impl Follower {
         {
             return Ok(open.buffer.head());
         }
-        let (caller, group) = (self.caller.clone(), self.feed().group);
-        let pass = self.pass.as_deref().cloned();
-        let access = async move { caller.access(group, pass).await };
-        self.caller.reads.finish(access).await
+        (self.caller.access(self.feed().group, self.pass.clone())).await
     }
 
     async fn check_again(&mut self, exclusion: Option<Exclusion>) -> Result<(), Problem> {
@@ -346,7 +344,7 @@ impl Follower {
             true => Line::ServerBehind,
             false => Line::Behind,
         };
-        let _room = self.caller.room_for_frame().await;
+        let errand = self.caller.errand(Purpose::Frame).await;
         // A frame that many readers share is charged to the one for whom it was read.
         let charge = Arc::new(OnceLock::new());
         let read = |ask| {
@@ -359,7 +357,8 @@ impl Follower {
                 }
                 Ok(frame)
             };
-            async move { reads.finish(read).await?.ok_or_else(lagging) }
+            let errand = errand.clone();
+            async move { errand.run(&reads.runtime, read).await?.ok_or_else(lagging) }
         };
         let (past, readers) = (&self.feed().past, self.feed().readers.load(Relaxed));
         let frame = past.frame(ask, admitted.until(), readers, read).await?;

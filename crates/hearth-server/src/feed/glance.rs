@@ -4,6 +4,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
 use hearth_core::Seq;
 use hearth_core::wire::{GroupHead, Pass, Problem, Summary, Terms};
 use tokio::sync::oneshot::{self, error::TryRecvError};
@@ -15,10 +17,14 @@ use crate::pass::Passes;
 use crate::read::{Caller, Interest};
 use crate::upstream::Confirmed;
 
+/// The judgments that one connection's glances wait for. The connection drives and counts them, and each ends
+/// with its glance.
+pub(crate) type Checks = FuturesUnordered<BoxFuture<'static, ()>>;
+
 pub(crate) struct Glance {
     feed: Arc<Feed>,
     caller: Arc<Caller>,
-    pass: Option<Pass>,
+    pass: Option<Box<Pass>>,
     interest: Interest,
     /// The reader could read the group as of this entry.
     checked: Option<Seq>,
@@ -34,11 +40,12 @@ impl Glance {
         caller: Arc<Caller>,
         feeds: &Arc<Feeds>,
         ended: &[(Weak<Feed>, Clearance)],
+        checks: &Checks,
     ) -> Result<Self, Problem> {
         caller.check_route(&group)?;
         let lot = terms.lot.unwrap_or_else(rand::random);
         let feed = feeds.open_for(group, &caller.reads, |it| &it.glances);
-        let pass = terms.pass.filter(Passes::is_plausible);
+        let pass = terms.pass.filter(Passes::is_plausible).map(Box::new);
         let device = pass.as_ref().map(|it| (it.author, it.key));
         let same = ended
             .iter()
@@ -56,7 +63,7 @@ impl Glance {
         let is_admitted = digest.as_ref().is_some_and(|it| glance.admit(it).is_some());
         drop(digest);
         if !is_admitted {
-            glance.check();
+            glance.check(checks);
         }
         Ok(glance)
     }
@@ -70,6 +77,7 @@ impl Glance {
         &mut self,
         after: Seq,
         confirmed: Option<Confirmed>,
+        checks: &Checks,
     ) -> Result<Option<Summary>, Problem> {
         let feed = self.feed.clone();
         if let State::Closed(problem) = &*feed.state.read() {
@@ -81,7 +89,7 @@ impl Glance {
             return Ok(None);
         };
         let Some(admitted) = self.admit(digest) else {
-            self.check();
+            self.check(checks);
             return Ok(None);
         };
         self.checked = Some(admitted.until());
@@ -91,7 +99,7 @@ impl Glance {
     }
 
     fn admit(&self, digest: &Digest) -> Option<Admitted> {
-        let pass = self.pass.as_ref();
+        let pass = self.pass.as_deref();
         let checked = match digest.exclusions.is_public() {
             true => digest.head(),
             // A revocation in another group leaves no entry in this one.
@@ -101,12 +109,21 @@ impl Glance {
         (digest.exclusions.admit(checked, pass.map(|it| &it.author))).ok()
     }
 
-    fn check(&mut self) {
+    fn check(&mut self, checks: &Checks) {
         self.checking.get_or_insert_with(|| {
-            let (caller, group) = (self.caller.clone(), self.feed.group);
-            let (pass, (sender, receiver)) = (self.pass.clone(), oneshot::channel());
-            let judge = async move { sender.send(caller.access(group, pass).await).ok() };
-            self.caller.reads.runtime.spawn(judge);
+            let (caller, feed) = (self.caller.clone(), self.feed.clone());
+            let (pass, (mut sender, receiver)) = (self.pass.clone(), oneshot::channel());
+            checks.push(Box::pin(async move {
+                let judge = async {
+                    feed.start_for(&caller).await;
+                    caller.access(feed.group, pass).await
+                };
+                tokio::select! {
+                    biased;
+                    () = sender.closed() => {}
+                    judged = judge => drop(sender.send(judged)),
+                }
+            }));
             receiver
         });
     }
@@ -125,5 +142,6 @@ impl Glance {
 impl Drop for Glance {
     fn drop(&mut self) {
         self.feed.glances.fetch_sub(1, Relaxed);
+        self.feed.note_parting();
     }
 }

@@ -15,6 +15,7 @@ use hearth_core::limits;
 use hearth_core::wire::call::{BodyRef, GetBodies, Method};
 use hearth_core::wire::{Problem, Reply};
 use parking_lot::Mutex;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::follower::FEW_READERS;
@@ -76,10 +77,10 @@ impl Feed {
         count!("body_calls.made");
         let wanted = Arc::new(Mutex::new(HashSet::from_iter(refs.iter().copied())));
         let call = self.clone().call_for(reads.clone(), wanted.clone());
-        let flight = reads
-            .runtime
-            .spawn(call)
-            .map(|it| Arc::new(it.ok().flatten()));
+        // The set ends the task once all who asked have gone.
+        let mut task = JoinSet::new();
+        task.spawn_on(call, &reads.runtime);
+        let flight = async move { Arc::new(task.join_next().await.and_then(|it| it.ok()?)) };
         next.insert((wanted, flight.boxed().shared())).1.clone()
     }
 

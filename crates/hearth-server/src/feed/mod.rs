@@ -29,9 +29,9 @@ mod walkers;
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -51,7 +51,7 @@ pub(crate) use self::clearance::Clearance;
 pub(crate) use self::crowd::Berth;
 use self::crowd::{Crowd, Party};
 pub(crate) use self::follower::Follower;
-pub(crate) use self::glance::Glance;
+pub(crate) use self::glance::{Checks, Glance};
 pub(crate) use self::lag::Advice;
 pub(crate) use self::pace::Progress;
 use self::past::Past;
@@ -63,7 +63,7 @@ pub(crate) use self::walkers::Cores;
 use self::walkers::Walkers;
 use crate::epoch::Lease;
 use crate::node::Observer;
-use crate::read::{Reads, Rounds};
+use crate::read::{Caller, Purpose, Reads, Rounds};
 use crate::upstream::Confirmed;
 
 /// The pause after a feed's own probe has failed.
@@ -138,7 +138,7 @@ impl Feeds {
         Seat(feed, is_server, is_partial)
     }
 
-    /// Starts the feed of `group` if it has none, and adds one to a count that keeps it open.
+    /// Makes the feed of `group` if it has none, and adds one to a count that keeps it open.
     fn open_for(
         self: &Arc<Self>,
         group: GroupId,
@@ -152,9 +152,7 @@ impl Feeds {
         let feed = open.entry(group).or_insert_with(|| {
             let lease = reads.epoch().lease();
             let feed = Arc::new(Feed::new(group, lease, reads.runtime.clone()));
-            reads
-                .runtime
-                .spawn(pump::run(feed.clone(), self.clone(), reads.clone()));
+            *feed.unstarted.lock() = Some(Arc::downgrade(self));
             feed
         });
         count(feed).fetch_add(1, Relaxed);
@@ -163,12 +161,11 @@ impl Feeds {
 
     /// Forgets `feed` if it has no reader, and says whether it did. None can join meanwhile.
     fn remove_if_unread(&self, feed: &Feed) -> bool {
-        let is_read = || feed.readers.load(Relaxed) + feed.glances.load(Relaxed) > 0;
-        if is_read() {
+        if feed.is_read() {
             return false;
         }
         let mut open = self.open.write();
-        let is_unread = !is_read();
+        let is_unread = !feed.is_read();
         if is_unread {
             feed.leave(&mut open);
         }
@@ -181,6 +178,8 @@ pub(crate) struct Feed {
     group: GroupId,
     /// Nothing that it holds may be sent in a later epoch than it began in.
     lease: Lease,
+    /// Where it is listed, until it has a pump.
+    unstarted: Mutex<Option<Weak<Feeds>>>,
     /// Only the pump writes this.
     state: RwLock<State>,
     pushed: pushed::Pushed,
@@ -229,6 +228,7 @@ impl Feed {
         Self {
             group,
             lease,
+            unstarted: Mutex::default(),
             state: RwLock::new(State::Opening),
             pushed: Default::default(),
             past: Past::default(),
@@ -248,6 +248,32 @@ impl Feed {
             checkpoint_due: AtomicBool::new(true),
             supplier: watch::Sender::new(None),
             probes: Rounds::new(runtime),
+        }
+    }
+
+    /// Gives it a pump, unless it has one. Anyone can name a group, so the pump counts as an errand of
+    /// this reader's until it has found that the group exists.
+    async fn start_for(self: &Arc<Self>, caller: &Caller) {
+        if self.unstarted.lock().is_none() {
+            return;
+        }
+        let errand = caller.errand(Purpose::Question).await;
+        let feeds = self.unstarted.lock().take().and_then(|it| it.upgrade());
+        if let Some(feeds) = feeds {
+            let pump = pump::run(self.clone(), feeds, caller.reads.clone(), errand);
+            caller.reads.runtime.spawn(pump);
+        }
+    }
+
+    fn is_read(&self) -> bool {
+        self.readers.load(Relaxed) + self.glances.load(Relaxed) > 0
+    }
+
+    /// A reader has gone. Without a pump, nothing else would notice that it was the last.
+    fn note_parting(&self) {
+        let feeds = self.unstarted.lock().as_ref().and_then(Weak::upgrade);
+        if let Some(feeds) = feeds {
+            feeds.remove_if_unread(self);
         }
     }
 
@@ -397,6 +423,7 @@ impl Drop for Seat {
         self.0.readers.fetch_sub(1, Relaxed);
         self.0.servers.fetch_sub(self.1.into(), Relaxed);
         self.0.partial.fetch_sub(self.2.into(), Relaxed);
+        self.0.note_parting();
     }
 }
 

@@ -51,6 +51,8 @@ struct Gathering {
     /// How long after that the newest batch of polls began.
     place: Duration,
     feeds: HashMap<usize, Arc<Feed>>,
+    /// How many were left when those without a reader were last let go.
+    kept: usize,
     done: watch::Sender<Option<Arc<Round>>>,
 }
 
@@ -86,11 +88,17 @@ impl Polls {
                 began: Instant::now(),
                 place: Duration::ZERO,
                 feeds: HashMap::default(),
+                kept: 0,
                 done: watch::Sender::new(None),
             }
         });
         for feed in feeds {
             (next.feeds.entry(key_of(feed))).or_insert_with(|| feed.clone());
+        }
+        // A poll takes the place of its connection's last, whose feeds must not add up here.
+        if next.feeds.len() > 2 * next.kept {
+            next.feeds.retain(|_, feed| feed.is_read());
+            next.kept = next.feeds.len();
         }
         if next.done.receiver_count().is_multiple_of(TOGETHER) {
             next.place = next.began.elapsed().min(GATHER);

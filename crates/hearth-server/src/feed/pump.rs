@@ -24,7 +24,7 @@ use super::digest::Digest;
 use super::{Contents, Feed, Feeds, State, pace, retry};
 use crate::door::{self, Cleared};
 use crate::pass::Asker;
-use crate::read::{Place, Reads, Replica};
+use crate::read::{Errand, Place, Reads, Replica};
 use crate::turns::Line;
 use crate::upstream::{Confirmed, Lane, Link, Upstream};
 
@@ -63,8 +63,8 @@ impl Supplier {
     }
 }
 
-/// Runs `feed` until it has no reader, or cannot go on.
-pub(super) async fn run(feed: Arc<Feed>, feeds: Arc<Feeds>, reads: Arc<Reads>) {
+/// Runs `feed` until it has no reader, or cannot go on. `opening` is held until it is open.
+pub(super) async fn run(feed: Arc<Feed>, feeds: Arc<Feeds>, reads: Arc<Reads>, opening: Errand) {
     let mut pump = Pump {
         reads: &reads,
         feeds: &feeds,
@@ -89,7 +89,7 @@ pub(super) async fn run(feed: Arc<Feed>, feeds: Arc<Feeds>, reads: Arc<Reads>) {
         never = feed.keep_vouched() => match never {},
         () = barred => Some(bodies_barred()),
         problem = feed.lease.clone().end() => Some(problem),
-        Err(problem) = pump.supply() => Some(problem),
+        Err(problem) = pump.supply(opening) => Some(problem),
     };
     if let Some(problem) = problem {
         feed.leave(&mut feeds.open.write());
@@ -143,7 +143,7 @@ impl<P: Into<Problem>> From<P> for Halt {
 }
 
 impl Pump<'_> {
-    async fn supply(&mut self) -> Result<Infallible, Problem> {
+    async fn supply(&mut self, opening: Errand) -> Result<Infallible, Problem> {
         let group = self.feed.group;
         let (source, call) = (&self.reads.source, || GetGroup { group }.into_call());
         let asked_ms = hearth_client::now_ms();
@@ -161,6 +161,7 @@ impl Pump<'_> {
             checkpoint: None,
         };
         self.set(State::Open(contents.into()));
+        drop(opening);
         let mut failures = 0;
         loop {
             let started = Instant::now();

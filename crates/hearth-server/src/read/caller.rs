@@ -11,8 +11,8 @@ use hearth_core::wire::call::{GetMembers, Method};
 use hearth_core::wire::{Call, CatchUp, Pass, Problem, ProblemCode, Reply};
 use hearth_core::{Frame, GroupId, Hash, PublicKey, Seq, cbor};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::errands::{Errand, Errands, Presence, Purpose};
 use super::fresh::Asked;
 use super::{Reads, limits};
 use crate::api::Account;
@@ -23,9 +23,6 @@ use crate::turns::{Line, Share};
 /// Passes, and admissions to groups, that one connection is remembered for. Forgetting one costs
 /// only another check.
 const REMEMBERED: usize = 16 << 10;
-
-/// The groups in which a client may be waiting for a frame from the log at once.
-const FRAMES_READ_AHEAD: usize = 16;
 
 /// How a connection came.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,8 +45,7 @@ pub(crate) struct Caller {
     share: Share,
     /// What the connection's memory is counted under, once it is known.
     account: OnceLock<Account>,
-    /// One permit for each frame from the log that may be on its way to the connection.
-    frames: Semaphore,
+    errands: Errands,
     /// Whether it has shown the operator's pass.
     vouched: AtomicBool,
     /// The key of the first relay's pass that it showed.
@@ -70,7 +66,7 @@ impl Caller {
             origin,
             share: Share::default(),
             account: OnceLock::new(),
-            frames: Semaphore::new(FRAMES_READ_AHEAD),
+            errands: Errands::new(),
             vouched: AtomicBool::new(false),
             relay: OnceLock::new(),
             verified: Mutex::default(),
@@ -93,11 +89,16 @@ impl Caller {
         account.cloned().unwrap_or_default()
     }
 
-    /// Waits until one more frame may be read from the log for a client.
-    pub(crate) async fn room_for_frame(&self) -> Option<SemaphorePermit<'_>> {
+    /// What its connection holds, so that its errands end with that.
+    pub(crate) fn presence(&self) -> Presence {
+        self.errands.presence()
+    }
+
+    /// Waits until one more task may be started for it.
+    pub(crate) async fn errand(&self, purpose: Purpose) -> Errand {
         match self.is_vouched() {
-            true => None,
-            false => self.frames.acquire().await.ok(),
+            true => self.errands.unlimited(),
+            false => self.errands.begin(purpose).await,
         }
     }
 
@@ -305,8 +306,14 @@ impl Caller {
     }
 
     /// The number as of which the holder of `pass` may read `group`.
-    pub(crate) async fn access(&self, group: GroupId, pass: Option<Pass>) -> Result<Seq, Problem> {
-        let reply = self.call(nothing_of(group), pass).await?;
+    pub(crate) async fn access(
+        self: &Arc<Self>,
+        group: GroupId,
+        pass: Option<Box<Pass>>,
+    ) -> Result<Seq, Problem> {
+        let (errand, this) = (self.errand(Purpose::Question).await, self.clone());
+        let check = Box::pin(async move { this.call(nothing_of(group), pass.map(|it| *it)).await });
+        let reply = errand.run(&self.reads.runtime, check).await?;
         Ok(GetMembers::output(reply.into_inner())?.seq)
     }
 

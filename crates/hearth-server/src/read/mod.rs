@@ -9,6 +9,7 @@ mod answer;
 mod attest;
 mod caller;
 mod digest;
+mod errands;
 mod fresh;
 mod limits;
 mod listing;
@@ -21,18 +22,18 @@ mod summaries;
 use std::sync::Arc;
 
 use hearth_core::FORMAT_VERSION;
-use hearth_core::wire::{Hello, Problem};
+use hearth_core::wire::Hello;
 use tokio::runtime::Handle;
 
 pub(crate) use self::caller::{Caller, Origin};
 pub(crate) use self::digest::{Digest, Interest};
+pub(crate) use self::errands::{Errand, Presence, Purpose};
 pub(crate) use self::replica::{Replica, Replicas};
 pub(crate) use self::rounds::Rounds;
 pub(crate) use self::source::{Place, Source};
 use crate::door::access;
 use crate::epoch::Epoch;
 use crate::pass::Passes;
-use crate::turns::stopping;
 
 /// All that a process needs to serve readers.
 pub(crate) struct Reads {
@@ -81,13 +82,5 @@ impl Reads {
             identity: None,
             revocations: self.passes.signed_revocations(),
         }
-    }
-
-    /// Runs `work` to its end, whether or not its result is being waited for.
-    pub(crate) async fn finish<T: Send + 'static>(
-        &self,
-        work: impl Future<Output = Result<T, Problem>> + Send + 'static,
-    ) -> Result<T, Problem> {
-        self.runtime.spawn(work).await.map_err(stopping)?
     }
 }

@@ -38,7 +38,7 @@ use self::telling::Telling;
 pub(crate) use self::unserved::UnservedWatch;
 use crate::api::{Account, Outgoing, Outlet, Part};
 use crate::feed::{Advice, Berth, Clearance, Feed, Feeds, Follower, Progress, Rest};
-use crate::read::Caller;
+use crate::read::{Caller, Presence};
 use crate::upstream::Confirmed;
 
 /// Groups that one connection may follow, and probes that it may have unanswered. A relay has
@@ -47,12 +47,18 @@ const FOLLOWS: usize = 16 << 10;
 /// A connection is not read while this many short answers wait for its socket.
 const UNSENT_SAID: usize = 64;
 const RELAY_SHARE: usize = 16;
+/// What a follow, a summary or a check of access counts for, and what a probe does.
+const READER_BYTES: usize = 2 << 10;
+const PROBE_BYTES: usize = 512;
+/// So much of that is not counted, since it is what a connection is for: a listener may have a hundred thousand.
+const ORDINARY_BYTES: usize = 256 << 10;
 /// After this, an answer to a probe would buy its reader little, and it has sent another.
 const PROBE_WAIT: Duration = Duration::from_millis(limits::FRESH_MS / 2);
 
 /// One connection's reads.
 pub(crate) struct Session {
     caller: Arc<Caller>,
+    _presence: Presence,
     feeds: Arc<Feeds>,
     followed: HashMap<GroupId, Followed>,
     /// Each follower's messages.
@@ -93,6 +99,7 @@ impl Session {
     pub(crate) fn new(caller: Arc<Caller>, feeds: Arc<Feeds>) -> Self {
         Self {
             calls: Calls::new(caller.clone()),
+            _presence: caller.presence(),
             caller,
             feeds,
             followed: HashMap::default(),
@@ -339,14 +346,18 @@ impl Part for Session {
 
     fn is_full(&self) -> bool {
         self.calls.is_full()
+            || self.polling.is_full()
             || self.said.len() >= self.share * UNSENT_SAID
             || self.streams.len() >= 2 * self.share * FOLLOWS
     }
 
     fn held_bytes(&self) -> usize {
+        let reading_bytes = self.streams.len() * READER_BYTES
+            + self.probes.len() * PROBE_BYTES
+            + self.polling.size_bytes();
         match self.is_relay() {
             true => 0,
-            false => self.calls.size_bytes(),
+            false => self.calls.size_bytes() + reading_bytes.saturating_sub(ORDINARY_BYTES),
         }
     }
 

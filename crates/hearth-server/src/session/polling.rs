@@ -8,15 +8,15 @@ use std::task::Context;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, StreamExt};
 use hearth_core::wire::{
     Ended, GroupHead, Heads, Poll, Problem, ProblemCode, ServerMessage, Summarise,
 };
-use hearth_core::{GroupId, Invalid, Seq, limits};
+use hearth_core::{Did, GroupId, Invalid, Seq, limits};
 
 use super::{Followed, Session};
-use crate::feed::{Clearance, Feed, Glance, Round};
+use crate::feed::{Checks, Clearance, Feed, Glance, Round};
 use crate::upstream::Confirmed;
 
 /// Groups that one connection may have summarised.
@@ -30,6 +30,9 @@ pub(super) struct Polling {
     /// The unanswered poll's token, and its round.
     open: Option<(u64, BoxFuture<'static, Arc<Round>>)>,
     summarised: HashMap<GroupId, Summarised>,
+    /// How many members their terms name together.
+    members: usize,
+    checks: Checks,
     /// The resting groups that the client has unfollowed since its last poll. Their summaries need no new judgment.
     parted: Vec<(Weak<Feed>, Clearance)>,
 }
@@ -46,6 +49,16 @@ impl Polling {
             self.parted
                 .push((Arc::downgrade(&followed.feed), followed.clearance));
         }
+    }
+
+    /// Whether many of its checks are for summaries that it has dropped, and have yet to notice.
+    pub(super) fn is_full(&self) -> bool {
+        self.checks.len() >= 2 * SUMMARIES
+    }
+
+    pub(super) fn size_bytes(&self) -> usize {
+        (self.summarised.len() + self.checks.len()) * super::READER_BYTES
+            + self.members * size_of::<Did>()
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -88,7 +101,7 @@ impl Session {
                 Err(problem) => self.say(ServerMessage::Ended(Ended { group, problem })),
             }
         }
-        self.polling.parted = Vec::new();
+        (self.polling.parted, self.polling.members) = (Vec::new(), members);
         let followed = self.followed.values().map(|it| &it.feed);
         let summarised = self.polling.summarised.values().map(|it| it.glance.feed());
         let (feeds, runtime) = (followed.chain(summarised), &self.caller.reads.runtime);
@@ -126,6 +139,7 @@ impl Session {
                 self.caller.clone(),
                 &self.feeds,
                 &self.polling.parted,
+                &self.polling.checks,
             )?
             .into(),
             (None, Some(before)) => before.glance,
@@ -142,6 +156,8 @@ impl Session {
 
     /// The answer to the poll, once its round has ended.
     pub(super) fn poll_heads(&mut self, cx: &mut Context) -> Option<Bytes> {
+        let checks = &mut self.polling.checks;
+        while !checks.is_empty() && checks.poll_next_unpin(cx).is_ready() {}
         let (token, round) = self.polling.open.as_mut()?;
         let std::task::Poll::Ready(round) = round.poll_unpin(cx) else {
             return None;
@@ -173,7 +189,7 @@ impl Session {
         }
         self.polling.summarised.retain(|&group, it| {
             let confirmed = round.head_of(it.glance.feed());
-            match it.glance.summary(it.after, confirmed) {
+            match it.glance.summary(it.after, confirmed, &self.polling.checks) {
                 Ok(summary) => answer.summaries.extend(summary),
                 Err(problem) => {
                     let ended = ServerMessage::Ended(Ended { group, problem });

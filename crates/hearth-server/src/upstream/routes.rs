@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use hearth_core::GroupId;
 use hearth_core::wire::Problem;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use super::{Lane, Upstream};
 
@@ -22,6 +22,8 @@ const ANSWER_LASTS: Duration = Duration::from_secs(10);
 const FAULT_LASTS: Duration = Duration::from_secs(10);
 /// The most groups that are remembered. Past that all are forgotten, and asked about again.
 const GROUPS: usize = 1 << 17;
+/// The most groups that are being asked about at once. Any other is asked about when it is next used.
+const QUESTIONS: usize = 1024;
 /// How many of all clients' quick calls may be upstream at once. The rest wait here, where that costs a node nothing.
 /// In a node's own queue they would wait until their replies were stale, and then be tried on the next node.
 const QUICK_CALLS: usize = 256;
@@ -32,6 +34,7 @@ const TURN_WAIT: Duration = Duration::from_millis(hearth_core::limits::FRESH_MS 
 pub(crate) struct Routes {
     upstreams: Vec<Arc<Upstream>>,
     groups: Mutex<HashMap<GroupId, Holders>>,
+    questions: Arc<Semaphore>,
     quick_calls: Semaphore,
 }
 
@@ -48,6 +51,7 @@ impl Routes {
         Arc::new(Self {
             upstreams,
             groups: Mutex::default(),
+            questions: Arc::new(Semaphore::new(QUESTIONS)),
             quick_calls: Semaphore::new(QUICK_CALLS),
         })
     }
@@ -122,14 +126,16 @@ impl Routes {
             groups.clear();
         }
         let known = groups.entry(group).or_default();
-        if known.asked.is_none_or(|at| at.elapsed() > ANSWER_LASTS) {
+        if known.asked.is_none_or(|at| at.elapsed() > ANSWER_LASTS)
+            && let Ok(place) = self.questions.clone().try_acquire_owned()
+        {
             known.asked = Some(Instant::now());
-            tokio::spawn(self.clone().ask(group));
+            tokio::spawn(self.clone().ask(group, place));
         }
         known.nodes.clone()
     }
 
-    async fn ask(self: Arc<Self>, group: GroupId) -> Option<()> {
+    async fn ask(self: Arc<Self>, group: GroupId, _place: OwnedSemaphorePermit) -> Option<()> {
         let link = self.to_any()[0].link(Lane::Calls).await.ok()?;
         let located = link.locate(group).await?;
         let mut groups = self.groups.lock();

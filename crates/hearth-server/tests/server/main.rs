@@ -15,6 +15,8 @@ mod damage;
 mod dropping;
 mod evicting;
 mod feeds;
+#[cfg(target_os = "linux")]
+mod floods;
 mod founding;
 mod giving_up;
 mod guests;
