@@ -139,6 +139,7 @@ impl Running {
         let bodies = Bodies::start(&node, config, turns.clone())?;
         let lookout = Lookout::start(&node);
         crate::ops::moved::listen(&node);
+        crate::ops::going_on::listen(&node);
         crate::ops::admin::set_aside::listen(&node);
         crate::node::signing::start(&node);
         crate::node::orders::start(&node);

@@ -172,6 +172,7 @@ impl Consensus {
         self.judge_fitness();
         self.trim_log();
         self.claim_folder();
+        self.tell_of_awaited();
         if self.record.is_copy && self.lacks_nothing() {
             // No shard counts on an identity from before the copy any more.
             self.accept_move();

@@ -144,7 +144,13 @@ impl Driver {
             Input::Status(asker) => {
                 let ready = self.consensus.is_ready() && !self.consensus.is_held_up();
                 let replicas = self.consensus.status();
-                asker.send(Status { ready, replicas }).ok();
+                let awaits = self.consensus.awaited_nodes();
+                let status = Status {
+                    ready,
+                    replicas,
+                    awaits,
+                };
+                asker.send(status).ok();
             }
             Input::HandOver(asker) => {
                 self.consensus.hand_over();

@@ -2,17 +2,27 @@
 //!
 //! That file shows nothing if it goes back with the folder. So where the credentials share the data's
 //! volume, a second one is kept on another, if the node has a folder of its own on one.
+//!
+//! Both go back with an image of the whole machine. The live one is in memory, which that empties.
 
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hearth_store::disk::{Disk, RealDisk};
+use hearth_core::Hash;
+use hearth_store::disk::{self, Disk, RealDisk};
+use rustix::process::geteuid;
 
 use crate::Config;
 use crate::credentials::Credentials;
+
+/// The file system in memory that every user may write to.
+const MEMORY: &str = "/dev/shm";
+const TMPFS_MAGIC: i128 = 0x0102_1994;
+/// The room that is taken for the live one at the start, so that no later write lacks it.
+const LIVE_BYTES: usize = 4096;
 
 pub(super) fn folders(config: &Config, node: &Credentials) -> io::Result<Vec<Arc<dyn Disk>>> {
     // What is in the temporary folder is thrown away, and should leave nothing behind.
@@ -31,17 +41,78 @@ fn apart_from(data: &Path, node: &Credentials) -> Option<PathBuf> {
     let usual = || Some(std::env::home_dir()?.join(".local/state"));
     let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
     let name = format!("hearth/{}-{}", node.cluster(), node.id);
-    let make = |path: &Path| DirBuilder::new().recursive(true).mode(0o700).create(path);
     let folder = (state.filter(|it| it.is_absolute()).or_else(usual)).map(|it| it.join(name));
     let folder = folder.filter(|it| volume(it) != volume(data) && is_own(it) && make(it).is_ok());
     match &folder {
         Some(path) => tracing::info!(folder = %path.display(), "keeping a second last-run"),
         None => tracing::warn!(
-            "the data and last-run share a volume, so only other nodes can tell if it is rolled \
-             back; put the credentials, or XDG_STATE_HOME, on another"
+            "the data and last-run share a volume, so after a reboot only other nodes can tell if \
+             it was rolled back; put the credentials, or XDG_STATE_HOME, on another"
         ),
     }
     folder
+}
+
+/// The live one. A node that cannot have it takes every start for a reboot.
+pub(super) fn live(config: &Config, node: &Credentials) -> Option<Box<dyn disk::File>> {
+    let complain = |error: &io::Error| {
+        tracing::warn!(
+            "cannot keep last-run in {MEMORY} ({error}), so every start counts as a reboot, and \
+             waits while another node is away"
+        );
+    };
+    let prefix = format!("{}-{}-", node.cluster(), node.id);
+    let file = open_live(&config.credentials, &prefix).inspect_err(complain);
+    Some(Box::new(file.ok()?))
+}
+
+/// Each file has a link beside it to its node's credentials, which shows when it is no longer needed.
+fn open_live(credentials: &Path, prefix: &str) -> io::Result<File> {
+    let folder = Path::new(MEMORY).join(format!("hearth-{}", geteuid().as_raw()));
+    make(&folder)?;
+    let found = fs::symlink_metadata(&folder)?;
+    if !found.is_dir() || found.uid() != geteuid().as_raw() || found.mode() & 0o022 != 0 {
+        let shown = folder.display();
+        return Err(io::Error::other(format!(
+            "{shown} is not this user's alone"
+        )));
+    }
+    if i128::from(rustix::fs::statfs(&folder)?.f_type) != TMPFS_MAGIC {
+        return Err(io::Error::other("it is not in memory"));
+    }
+    let credentials = credentials.canonicalize()?;
+    let place = Hash::of(&[credentials.as_os_str().as_encoded_bytes()]);
+    let path = folder.join(format!("{prefix}{place}"));
+    let mut options = File::options();
+    let file = (options.read(true).write(true).create(true).truncate(false)).open(&path)?;
+    file.lock_shared()?;
+    if file.metadata()?.len() == 0 {
+        file.write_all_at(&[0; LIVE_BYTES], 0)?;
+    }
+    symlink(credentials, path.with_extension("of")).ok();
+    for link in fs::read_dir(folder)?.flatten() {
+        let (link, is_own) = (
+            link.path(),
+            link.file_name().to_string_lossy().starts_with(prefix),
+        );
+        // One that this node kept while its credentials were elsewhere would miss the present run.
+        if link.is_symlink() && (is_own || link.try_exists().is_ok_and(|exists| !exists)) {
+            remove_unless_in_use(&link);
+        }
+    }
+    Ok(file)
+}
+
+fn remove_unless_in_use(link: &Path) {
+    let path = link.with_extension("");
+    if !File::open(&path).is_ok_and(|file| file.try_lock().is_err()) {
+        fs::remove_file(path).ok();
+        fs::remove_file(link).ok();
+    }
+}
+
+fn make(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)
 }
 
 /// The volume that `path` is on, or would be made on.
@@ -51,7 +122,7 @@ fn volume(path: &Path) -> Option<u64> {
 
 /// Under `sudo` the home may be another user's, who must not be left with folders of this one.
 fn is_own(path: &Path) -> bool {
-    nearest(path).is_some_and(|it| it.uid() == rustix::process::geteuid().as_raw())
+    nearest(path).is_some_and(|it| it.uid() == geteuid().as_raw())
 }
 
 /// What is at `path`, or else the folder that it would be made in.

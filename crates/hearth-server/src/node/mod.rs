@@ -40,7 +40,7 @@ mod threads;
 pub(crate) mod trust;
 pub(crate) mod upgrade;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -117,6 +117,8 @@ pub struct Status {
     pub ready: bool,
     /// Each replica on this node.
     pub replicas: BTreeMap<ShardId, ReplicaStatus>,
+    /// The absent nodes without which it does not vote, since it has rebooted.
+    pub awaits: BTreeSet<NodeId>,
 }
 
 /// What the rest of the server can ask of the node.

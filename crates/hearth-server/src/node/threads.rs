@@ -68,7 +68,8 @@ impl Opened {
                 Consensus::open(id, budgets, disk, &flushed, rand::random())?;
             consensus.date_state(machine.terms());
             let beside = super::last_run::folders(config, &credentials)?;
-            consensus.consult_trace(&mut wal, beside, credentials.cluster())?;
+            let live = super::last_run::live(config, &credentials);
+            consensus.consult_trace(&mut wal, beside, live, credentials.cluster())?;
             anyhow::Ok((consensus, wal, machine))
         };
         let (mut consensus, wal, machine) =

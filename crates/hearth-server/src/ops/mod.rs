@@ -5,7 +5,13 @@ pub(crate) mod backup;
 pub mod cluster;
 pub mod commands;
 pub(crate) mod founding;
+pub(crate) mod going_on;
 pub(crate) mod moved;
 mod orders;
 pub(crate) mod recovery;
 mod replaced;
+
+/// Nodes or shards, as the operator is told them.
+fn list(items: impl IntoIterator<Item: ToString>) -> String {
+    Vec::from_iter(items.into_iter().map(|it| it.to_string())).join(", ")
+}

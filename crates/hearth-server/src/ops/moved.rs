@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::node::{Node, Request};
 use crate::ops::admin::{Admin, AdminArgs};
+use crate::ops::list;
 
 /// It covers the folder that the node has now. The reply says whether that was a copy in doubt.
 #[derive(Serialize, Deserialize)]
@@ -61,7 +62,6 @@ pub(crate) async fn spread(State(Admin { node, .. }): State<Admin>) -> Json<Hear
 /// The command `hearth cluster moved`.
 pub(crate) fn run(admin: &AdminArgs) -> Result<()> {
     let Heard { moved, unreached } = admin.client()?.post("/moved", &())?;
-    let list = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ");
     match moved.is_empty() {
         true => println!("No node that was reached is waiting on a copy."),
         false => println!("These nodes go on from moved folders: {}.", list(&moved)),

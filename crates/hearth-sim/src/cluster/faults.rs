@@ -36,7 +36,8 @@ impl<M: Machine> Cluster<M> {
         let _span = self.span(id);
         self.node(id).life += 1;
         let (config, disk) = (self.settings.config.clone(), self.disk(id).clone());
-        let disks = (&disk, self.node(id).credentials.clone());
+        let node = self.node(id);
+        let disks = (&disk, node.credentials.clone(), node.memory.clone());
         match Process::start(id, config, disks, &mut self.oracle, self.rng.random()) {
             Ok(process) => self.node(id).process = Some(process),
             Err(error) => return self.on_failure(id, &error),
@@ -78,6 +79,7 @@ impl<M: Machine> Cluster<M> {
         self.halt(id);
         self.disk(id).clone().lose_power(&mut self.rng);
         self.node(id).credentials.clone().lose_power(&mut self.rng);
+        self.node(id).memory = MemoryDisk::default();
     }
 
     fn halt(&mut self, id: NodeId) {
@@ -213,9 +215,24 @@ impl<M: Machine> Cluster<M> {
         self.consensus(id).map(Consensus::accept_move);
     }
 
+    /// Lets the shards that wait after a reboot go on without the nodes that are away, as `hearth cluster go-on` does.
+    pub fn go_on(&mut self) {
+        let running = self.running();
+        let views = running.iter().filter_map(|id| self.view(*id));
+        let awaited = views.flat_map(Consensus::awaited).collect();
+        for id in running {
+            self.consensus(id).expect("it runs").excuse(&awaited);
+        }
+    }
+
     /// The disk with a node's trace, which may be swapped while the node is down.
     pub fn credentials(&mut self, id: NodeId) -> &mut MemoryDisk {
         &mut self.node(id).credentials
+    }
+
+    /// The same for the memory with its live trace.
+    pub fn memory(&mut self, id: NodeId) -> &mut MemoryDisk {
+        &mut self.node(id).memory
     }
 
     /// Kills a node and removes the trace from its credentials. It then shows as little as one

@@ -96,6 +96,8 @@ struct Node<M> {
     disk: MemoryDisk,
     /// Holds its trace.
     credentials: MemoryDisk,
+    /// Holds its live trace, until the power fails.
+    memory: MemoryDisk,
     process: Option<Process<M>>,
     paused_until_ms: u64,
     stalled_until_ms: u64,
@@ -185,6 +187,7 @@ impl<M: Machine> Cluster<M> {
         let node = Node {
             disk: MemoryDisk::default(),
             credentials: MemoryDisk::default(),
+            memory: MemoryDisk::default(),
             process: None,
             paused_until_ms: 0,
             stalled_until_ms: 0,

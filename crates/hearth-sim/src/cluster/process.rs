@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hearth_replica::consensus::{Config, Consensus, Report, Task};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::{Disk, MemoryDisk};
-use hearth_store::wal::{Done, Job, Wal};
+use hearth_store::wal::{Done, Job, TRACE_NAME, Wal};
 use rand::Rng;
 
 use super::oracle::Oracle;
@@ -52,7 +52,7 @@ impl<M: Machine> Process<M> {
     pub(super) fn start(
         node: NodeId,
         config: Config,
-        (disk, credentials): (&MemoryDisk, MemoryDisk),
+        (disk, credentials, memory): (&MemoryDisk, MemoryDisk, MemoryDisk),
         oracle: &mut Oracle,
         seed: u64,
     ) -> anyhow::Result<Self> {
@@ -60,9 +60,11 @@ impl<M: Machine> Process<M> {
         let (mut consensus, mut wal) =
             Consensus::open(node, config, disk.folder("wal")?, &flushed, seed)?;
         consensus.date_state(machine.terms());
+        let live = (memory.open(TRACE_NAME)).or_else(|_| memory.create(TRACE_NAME))?;
         consensus.consult_trace(
             &mut wal,
             vec![Arc::new(credentials)],
+            Some(live),
             hearth_core::Hash::of(&[]),
         )?;
         oracle.start(node, &flushed, disk);

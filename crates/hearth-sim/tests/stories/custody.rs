@@ -109,11 +109,12 @@ fn a_contradicted_log_is_kept_and_halts_its_shard() {
     let index = write_many(&mut cluster, A, 20);
     cluster.wait(500);
     cluster.kill(A);
-    // No peer that is up can tell this from a restart.
+    // No peer that is up can tell this from a reboot, and the operator takes it for one.
     cluster.swap_disk(B, image);
     cluster.lose_trace(B);
     cluster.start(B);
     cluster.start(C);
+    super::reboots::go_on_once_asked(&mut cluster);
     cluster.wait_until("the others have a leader", |cluster| {
         leader(cluster, C, SHARD).is_some()
     });
@@ -330,8 +331,7 @@ fn a_crash_in_a_snapshot_and_a_start_without_the_state_cost_no_vote() {
         cluster.kill(C);
         write_many(&mut cluster, A, 400);
         cluster.start(C);
-        cluster.fail_disk_after(C, changes);
-        cluster.wait(1_000);
+        super::reboots::crash_but_keep_memory(&mut cluster, C, changes);
         cluster.isolate(C);
         cluster.unmount(C, "state");
         cluster.start(C);

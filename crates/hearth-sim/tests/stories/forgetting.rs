@@ -9,7 +9,7 @@ use super::catalog::{join, start_move};
 use super::*;
 
 /// Kills all but a bare majority, which has A and B in it, and gives those that it killed.
-fn leave_bare_majority(cluster: &mut Cluster) -> Vec<NodeId> {
+pub(super) fn leave_bare_majority(cluster: &mut Cluster) -> Vec<NodeId> {
     let is_laggard = |id: &NodeId| *id == C || id.0 == 5;
     let laggards: Vec<_> = cluster.ids().into_iter().filter(is_laggard).collect();
     laggards.iter().for_each(|id| cluster.kill(*id));
@@ -56,6 +56,7 @@ fn a_bare_majority_goes_on_after_a_power_cut_at_any_step_of_a_write() {
             .filter(|id| !laggards.contains(id));
         let holders: Vec<_> = holders.collect();
         holders.iter().for_each(|id| cluster.start(*id));
+        super::reboots::go_on_once_asked(cluster);
         write(cluster, A);
         holders
             .iter()
@@ -71,6 +72,7 @@ fn a_bare_majority_goes_on_after_a_power_cut_at_any_step_of_a_write() {
             cluster.disk(*id).fail_after(None);
             cluster.start(*id);
         }
+        super::reboots::go_on_once_asked(cluster);
         assert!(write(cluster, A) > index);
         converge(cluster);
     }

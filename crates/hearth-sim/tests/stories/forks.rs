@@ -9,21 +9,26 @@ use super::custody::write_past_compaction;
 use super::forgetting::grow;
 use super::*;
 
-/// A saves writes with a bare majority and goes down. The rest of that majority go back in time,
-/// and elect a leader with the others. Gives the last index that A alone now has.
+/// A saves writes with a bare majority and goes down. The rest of that majority go back in time with
+/// their memory, and elect a leader with the others. Gives the last index that A alone now has.
 fn the_others_go_on_without_what_a_has(cluster: &mut Cluster) -> u64 {
     let is_laggard = |id: &NodeId| *id == C || id.0 == 5;
     let (laggards, holders): (Vec<_>, Vec<_>) = cluster.ids().into_iter().partition(is_laggard);
     cluster.wait(500);
     laggards.iter().for_each(|id| cluster.kill(*id));
     cluster.wait(500);
-    let images = Vec::from_iter(holders.iter().map(|id| (*id, cluster.disk(*id).image())));
+    let image = |&id: &NodeId| {
+        let notes = (cluster.credentials(id).image(), cluster.memory(id).image());
+        (id, cluster.disk(id).image(), notes)
+    };
+    let images = Vec::from_iter(holders.iter().map(image));
     let index = write_many(cluster, A, 20);
     cluster.wait(500);
     cluster.kill(A);
-    for (id, image) in images.into_iter().skip(1) {
+    for (id, image, (credentials, memory)) in images.into_iter().skip(1) {
         cluster.swap_disk(id, image);
-        cluster.lose_trace(id);
+        *cluster.credentials(id) = credentials;
+        *cluster.memory(id) = memory;
     }
     (cluster.ids().into_iter().skip(1)).for_each(|id| cluster.start(id));
     cluster.accept_fork();

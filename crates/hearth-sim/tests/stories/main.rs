@@ -9,6 +9,7 @@ mod failover;
 mod forgetting;
 mod forks;
 mod neighbours;
+mod reboots;
 mod recovery;
 mod replication;
 

@@ -216,8 +216,7 @@ fn a_crash_at_any_step_of_taking_a_snapshot_costs_no_vote() {
         cluster.kill(C);
         write_many(&mut cluster, A, 400);
         cluster.start(C);
-        cluster.fail_disk_after(C, changes);
-        cluster.wait(1_000);
+        super::reboots::crash_but_keep_memory(&mut cluster, C, changes);
         cluster.heal();
         assert!(status(&cluster, C).votes);
         converge(&mut cluster);

@@ -32,7 +32,7 @@ pub use job::{
 use mark::Mark;
 use recovery::Files;
 pub use recovery::is_set_aside;
-use trace::Tracer;
+use trace::{LiveTracer, Tracer};
 pub use trace::{TRACE_NAME, Trace};
 
 use crate::disk::{Disk, File};
@@ -54,6 +54,7 @@ pub struct Wal {
     /// Holds the frame being written.
     buffer: Vec<u8>,
     tracers: Vec<Tracer>,
+    live_tracer: Option<LiveTracer>,
 }
 
 struct Segment {
@@ -114,6 +115,7 @@ impl Wal {
             spares: Vec::new(),
             buffer: Vec::new(),
             tracers: Vec::new(),
+            live_tracer: None,
         };
         Ok((wal, recovered))
     }
@@ -122,6 +124,11 @@ impl Wal {
     pub fn keep_trace(&mut self, folders: Vec<Arc<dyn Disk>>) -> Vec<Trace> {
         self.tracers = folders.into_iter().map(Tracer::new).collect();
         self.tracers.iter().filter_map(Tracer::read).collect()
+    }
+
+    /// The same for the live trace in `file`, which must be in memory.
+    pub fn keep_live_trace(&mut self, file: Box<dyn File>) -> Option<Trace> {
+        self.live_tracer.insert(LiveTracer(file)).read()
     }
 
     /// Does a job. When this returns, its changes are durable, unless it is handed back as
@@ -134,6 +141,8 @@ impl Wal {
         }
         if written {
             if let Some(trace) = job.trace {
+                // This goes first, so that it is never behind the others.
+                (self.live_tracer.iter()).try_for_each(|it| it.write(&trace))?;
                 (self.tracers.iter_mut()).try_for_each(|it| it.write(trace.clone()))?;
             }
             for load in job.loads {

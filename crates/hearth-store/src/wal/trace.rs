@@ -9,6 +9,9 @@
 //!
 //! The first slot is synced whenever the bytes change. The second is written for every job, and is
 //! left to the system to sync.
+//!
+//! The *live* trace is one such slot in the machine's memory. It never lags, since it is lost whole
+//! with whatever the system had yet to sync.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -69,10 +72,7 @@ impl Tracer {
     }
 
     pub(super) fn read(&self) -> Option<Trace> {
-        let file = self.folder.open(TRACE_NAME).ok()?;
-        let mut bytes = vec![0; (file.size_bytes().ok()? as usize).min(2 * SLOT_BYTES)];
-        file.read_at(0, &mut bytes).ok()?;
-        bytes.chunks(SLOT_BYTES).rev().find_map(Trace::decode)
+        read_slots(&*self.folder.open(TRACE_NAME).ok()?)
     }
 
     pub(super) fn write(&mut self, trace: Trace) -> io::Result<()> {
@@ -102,4 +102,23 @@ impl Tracer {
         self.synced = Some((file, trace.bytes));
         Ok(())
     }
+}
+
+/// Its file stays open, so the node runs on if somebody removes that.
+pub(super) struct LiveTracer(pub(super) Box<dyn File>);
+
+impl LiveTracer {
+    pub(super) fn read(&self) -> Option<Trace> {
+        read_slots(&*self.0)
+    }
+
+    pub(super) fn write(&self, trace: &Trace) -> io::Result<()> {
+        self.0.write_at(0, &trace.encode())
+    }
+}
+
+fn read_slots(file: &dyn File) -> Option<Trace> {
+    let mut bytes = vec![0; (file.size_bytes().ok()? as usize).min(2 * SLOT_BYTES)];
+    file.read_at(0, &mut bytes).ok()?;
+    bytes.chunks(SLOT_BYTES).rev().find_map(Trace::decode)
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use crate::harness::{Dev, eventually};
+use crate::harness::{Dev, NODES, eventually};
 
 fn until_logged(dev: &Dev, node: &str, words: &str) {
     let log = dev.dir().join(format!("logs/{node}.log"));
@@ -45,8 +45,89 @@ fn a_rollback_of_the_volume_with_the_data_and_the_credentials_is_seen_with_no_pe
     dev.members().0.found_with(&[]);
     ["node-1", "node-3"].iter().for_each(|node| dev.kill(node));
     put_back_in_place(&dev.dir().join("node-3.backup"), &dev.dir().join("node-3"));
+    dev.empty_memory("node-3");
     dev.run("node-3", command);
     until_logged(&dev, "node-3", "older than this node's last run");
+}
+
+fn until_it_waits_for(dev: &Dev, node: &str, absent: u16) {
+    let words = format!("until these nodes are back: {absent}.");
+    until_logged(dev, node, &words);
+    eventually(&words, || {
+        dev.operate(node, &["status"]).out.contains(&words)
+    });
+    let status = dev.look(node, "/status").unwrap();
+    assert!(
+        status.contains(&format!(r#""awaits":[{absent}]"#)),
+        "{status}"
+    );
+}
+
+#[test]
+fn a_machine_that_went_back_whole_gives_no_number_twice() {
+    for has_rebooted in [false, true] {
+        let mut dev = Dev::start();
+        let (ann, bob) = dev.members();
+        let group = &ann.found_with(&[&bob]);
+        dev.go_offline("home-b");
+        ["node-2", "node-3"].iter().for_each(|node| dev.kill(node));
+        dev.back_up("node-2");
+        dev.restart("node-2");
+        let saved = ann.ok(&["post", group, "general", "saved"]);
+        ["home-a", "node-1", "node-2"]
+            .iter()
+            .for_each(|name| dev.kill(name));
+        let (image, folder) = (dev.dir().join("node-2.backup"), dev.dir().join("node-2"));
+        fs::remove_dir_all(folder.join("data/state")).unwrap();
+        put_back_in_place(&image, &folder);
+        if has_rebooted {
+            dev.empty_memory("node-2");
+        }
+        ["node-2", "node-3"]
+            .iter()
+            .for_each(|node| dev.restart(node));
+        let later = bob.queue(&["post", group, "general", "later"]);
+        dev.go_online("home-b");
+        match has_rebooted {
+            true => until_it_waits_for(&dev, "node-2", 1),
+            false => until_logged(&dev, "node-2", "older than this node's last run"),
+        }
+        dev.restart("node-1");
+        let [first, second] = [saved, bob.verdict(&later)].map(|it| it["seq"].as_u64().unwrap());
+        assert!(first < second);
+        assert_eq!(bob.texts(group).len(), 2);
+    }
+}
+
+#[test]
+fn after_a_power_cut_all_nodes_go_on_by_themselves_and_a_majority_on_the_operators_word() {
+    let mut dev = Dev::start();
+    let (member, _) = dev.members();
+    let group = &member.found_with(&[]);
+    let cut_power = |dev: &mut Dev, returning: usize| {
+        NODES.iter().for_each(|node| dev.kill(node));
+        NODES.iter().for_each(|node| dev.empty_memory(node));
+        NODES[..returning].iter().for_each(|node| dev.restart(node));
+    };
+    cut_power(&mut dev, 3);
+    member.post(group, "one");
+    NODES.iter().for_each(|node| dev.until_ready(node));
+
+    cut_power(&mut dev, 2);
+    NODES[..2]
+        .iter()
+        .for_each(|node| until_it_waits_for(&dev, node, 3));
+    let asked = dev.operate("node-1", &["go-on"]);
+    assert!(
+        asked.code != 0 && asked.err.contains("numbers are given again"),
+        "{asked:?}"
+    );
+    until_it_waits_for(&dev, "node-2", 3);
+    dev.order("node-1", &["go-on", "--accept-loss"]);
+    member.post(group, "two");
+    dev.restart("node-3");
+    NODES.iter().for_each(|node| dev.until_ready(node));
+    assert_eq!(member.texts(group), ["one", "two"]);
 }
 
 fn put_back_in_place(image: &Path, folder: &Path) {

@@ -8,6 +8,9 @@
 //! that may have lost data are a minority, so one of that majority still has it, and so does the
 //! most advanced log. There are never two leaders in a term: the voters are on the same nodes as
 //! before, a node has one live identity, and so any two majorities still share a vote.
+//!
+//! The operator may excuse a minority that is away. Those nodes count as having lost data, and keep
+//! their place among the voters.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +41,8 @@ pub(super) struct Survey {
     round: Option<Round>,
     /// Once the operator has been told that writes have stopped, whether that was for copies.
     warned: Option<bool>,
+    /// The nodes that the operator lets it go on without, while they are away.
+    excused: BTreeSet<NodeId>,
 }
 
 struct Round {
@@ -151,6 +156,37 @@ impl Replica {
         voters.map(ReplicaId::node).collect()
     }
 
+    /// Whether no other node has a vote in any of those.
+    pub(in crate::consensus) fn votes_alone(&self, host: &Host) -> bool {
+        self.voting_nodes() == BTreeSet::from([host.node])
+    }
+
+    /// The nodes that must answer a survey. They are a majority in every membership that counts.
+    fn surveyed_nodes(&self, host: &Host) -> BTreeSet<NodeId> {
+        let all = self.voting_nodes();
+        let mut rest = all.clone();
+        rest.retain(|node| host.is_present(*node) || !self.survey.excused.contains(node));
+        let are_enough = rest.len() * 2 > all.len()
+            && (self.possible_members()).all(|it| it.has_majority(|id| rest.contains(&id.node())));
+        if are_enough { rest } else { all }
+    }
+
+    /// The absent nodes that keep this replica from the vote that it gave up with nothing known to be lost.
+    pub(in crate::consensus) fn awaited(&self, host: &Host) -> BTreeSet<NodeId> {
+        let had_vote = |members: &Members| self.former.iter().any(|id| members.votes(*id));
+        let waits = host.vouched
+            && self.vacant_ms(host) >= SURVEY_MS
+            && self.possible_members().any(had_vote);
+        let nodes = waits.then(|| self.voting_nodes()).into_iter().flatten();
+        nodes.filter(|node| !host.is_present(*node)).collect()
+    }
+
+    pub(in crate::consensus) fn excuse(&mut self, nodes: &BTreeSet<NodeId>) {
+        if self.leader().is_none() {
+            self.survey.excused.extend(nodes);
+        }
+    }
+
     /// How long the shard has had no leader.
     fn vacant_ms(&self, host: &Host) -> u64 {
         self.election
@@ -171,7 +207,7 @@ impl Replica {
             }
         }
         if self.vacant_ms(host) >= SURVEY_MS && !self.survey.is_open() && host.vouched {
-            let nodes = self.voting_nodes();
+            let nodes = self.surveyed_nodes(host);
             if nodes.contains(&host.node) && nodes.iter().all(|node| host.is_present(*node)) {
                 self.open_round(host, None);
             }
@@ -250,8 +286,11 @@ impl Replica {
             true => Some((node, self.claim(host))),
             false => Some((node, round.claims.get(&node)?.clone())),
         };
-        let claims: Option<BTreeMap<_, _>> =
-            self.voting_nodes().into_iter().map(claim_of).collect();
+        let claims: Option<BTreeMap<_, _>> = self
+            .surveyed_nodes(host)
+            .into_iter()
+            .map(claim_of)
+            .collect();
         let (Some(claims), term) = (claims, round.term) else {
             return;
         };
@@ -271,7 +310,12 @@ impl Replica {
                     .all(|c| (c.term, c.vote) == (term, self.raft.id)) =>
             {
                 tracing::warn!(shard = %self.shard, "resuming from the most advanced log");
-                let voters = claims.values().map(|claim| claim.id).collect();
+                let newest_on = |node: NodeId| {
+                    let on = |it: &Members| it.all_voters().find(|id| id.node() == node);
+                    let claimed = claims.get(&node).map(|claim| claim.id);
+                    claimed.or_else(|| self.possible_members().filter_map(on).last())
+                };
+                let voters = (self.voting_nodes().into_iter().filter_map(newest_on)).collect();
                 self.survey = Survey::default();
                 let newest = self.possible_members().last();
                 let placement = newest.map(|members| members.placement.clone());
@@ -299,8 +343,8 @@ impl Replica {
         }
         let has_kept = |half: &[ReplicaId], trusts_copies: bool| {
             let has_lost = |id: &&ReplicaId| {
-                let claim = &claims[&id.node()];
-                !(is_live(**id) || claim.former.contains(id) && (trusts_copies || !claim.is_copy))
+                let holds = |it: &Claim| it.former.contains(id) && (trusts_copies || !it.is_copy);
+                !(is_live(**id) || claims.get(&id.node()).is_some_and(holds))
             };
             half.iter().filter(has_lost).count() * 2 <= half.len()
         };

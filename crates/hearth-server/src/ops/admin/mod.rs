@@ -37,8 +37,8 @@ use crate::api::{Listener, Places};
 use crate::bodies::Bodies;
 use crate::feed::Feeds;
 use crate::node::Node;
-use crate::ops::backup;
 use crate::ops::cluster::{self, Steward};
+use crate::ops::{backup, going_on};
 
 /// What the handlers work on.
 #[derive(Clone)]
@@ -83,6 +83,7 @@ impl AdminListener {
             .route("/epoch", get(actions::last_epoch).post(actions::epoch))
             .route("/found", post(crate::ops::founding::found))
             .route("/moved", post(crate::ops::moved::spread))
+            .route("/go-on", get(going_on::waits).post(going_on::spread))
             .route("/give-up", post(giving_up::give_up))
             .route("/set-aside", post(set_aside::survey))
             .route("/blank", get(blank::blank))

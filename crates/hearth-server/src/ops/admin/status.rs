@@ -32,6 +32,7 @@ pub(super) async fn status(
     Json(json!({
         "node": node.id(),
         "ready": status.ready,
+        "awaits": status.awaits,
         "epoch": node.epoch(),
         "halted": Value::from_iter(catalog.halted().union(catalog.stopped()).map(short_id::of)),
         "suspended": Value::from_iter(catalog.orders().suspended.iter().map(short_id::of)),

@@ -1,5 +1,6 @@
 //! The admin port's requests about the whole cluster.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -54,6 +55,9 @@ pub(in crate::ops) struct Member {
     /// Whether it takes no shards, since it runs on another folder than its own.
     #[serde(default)]
     pub(in crate::ops) stands_in: bool,
+    /// The absent nodes without which it does not vote, since it has rebooted.
+    #[serde(default)]
+    pub(in crate::ops) awaits: BTreeSet<NodeId>,
     /// The shards that it has or is getting.
     pub(in crate::ops) shards: usize,
     pub(in crate::ops) leads: usize,
@@ -140,6 +144,7 @@ fn member(census: &Census, node: NodeId) -> Member {
         full: outlook.nodes[&node] == Health::Full,
         erasing: census.erasing.get(&node).cloned().unwrap_or_default(),
         stands_in: catalog.has_only_copies() && outlook.stand_ins.contains(&node),
+        awaits: census.awaits.get(&node).cloned().unwrap_or_default(),
         shards: held.count(),
         leads: census.leaders.values().filter(|it| it.1 == node).count(),
         load: loads.sum(),

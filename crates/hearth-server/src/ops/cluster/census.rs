@@ -32,6 +32,8 @@ impl Request for Question {
 pub(super) struct Answer {
     has_room: bool,
     erasing: Erasing,
+    /// The absent nodes without which it does not vote.
+    awaits: BTreeSet<NodeId>,
     led: Vec<Led>,
     /// The shards whose bodies it is still copying.
     unfilled: BTreeSet<ShardId>,
@@ -65,6 +67,7 @@ pub(super) struct Census {
     pub(super) catalog: Arc<Catalog>,
     pub(super) outlook: Outlook,
     pub(super) erasing: BTreeMap<NodeId, Erasing>,
+    pub(super) awaits: BTreeMap<NodeId, BTreeSet<NodeId>>,
     /// Each shard's term and leader.
     pub(super) leaders: BTreeMap<ShardId, (u64, NodeId)>,
     /// The highest number that a node has had, or that a token is good for.
@@ -92,7 +95,8 @@ impl Laggards {
 impl Steward {
     pub(super) async fn answer(self: Arc<Self>) -> Answer {
         let node = &self.node;
-        let replicas = node.status().await.replicas.into_iter();
+        let status = node.status().await;
+        let replicas = status.replicas.into_iter();
         let led = replicas.filter(|(shard, _)| node.route(*shard).leader == Some(node.id()));
         let led = led.map(|(shard, status)| Led {
             shard,
@@ -108,6 +112,7 @@ impl Steward {
         Answer {
             has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
             erasing: self.bodies.erasing(),
+            awaits: status.awaits,
             led: led.collect(),
             moves: moves_in(&catalog),
             unfilled: self.bodies.unfilled(),
@@ -158,6 +163,7 @@ impl Steward {
         let mut census = Census {
             outlook: Outlook::default(),
             erasing: BTreeMap::new(),
+            awaits: BTreeMap::new(),
             leaders: BTreeMap::new(),
             stranded,
             last_node: catalog.last_node(),
@@ -196,6 +202,7 @@ fn moves_in(catalog: &Catalog) -> u64 {
 impl Census {
     fn add(&mut self, node: NodeId, answer: Answer) -> Health {
         self.erasing.insert(node, answer.erasing);
+        self.awaits.insert(node, answer.awaits);
         for led in answer.led {
             let is_newest = (self.leaders.get(&led.shard)).is_none_or(|it| it.0 < led.term);
             if is_newest && let Some(placement) = self.catalog.placements().get(&led.shard) {

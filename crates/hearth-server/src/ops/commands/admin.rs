@@ -45,6 +45,8 @@ pub(crate) enum Command {
     Found(AdminArgs),
     /// Goes on after most nodes' data folders were moved with all that they held. Never use it after old images.
     Moved(AdminArgs),
+    /// Lets nodes that have rebooted vote, without waiting for those that are away. It first says what may be lost.
+    GoOn(crate::ops::going_on::GoOnArgs),
     /// Lets foundings and backups go on without shards of which no copy is left.
     GiveUp(crate::ops::admin::giving_up::GiveUpArgs),
     /// Lists the damaged or outdated copies that the nodes have set aside, or frees their space.
@@ -139,6 +141,7 @@ impl Command {
             Self::Recover(args) => args.run(),
             Self::Found(node) => crate::ops::founding::run(&node),
             Self::Moved(node) => crate::ops::moved::run(&node),
+            Self::GoOn(args) => args.run(),
             Self::GiveUp(args) => args.run(),
             Self::SetAside(args) => args.run(),
             Self::Seals(args) => args.run(),

@@ -380,6 +380,14 @@ fn show(overview: &Overview, out: &mut impl Write) -> Result<()> {
         troubles(overview),
     )?;
     for member in &overview.nodes {
+        if !member.awaits.is_empty() {
+            let (node, absent) = (member.node, crate::ops::list(&member.awaits));
+            writeln!(
+                out,
+                "Node {node} has rebooted, and does not vote until these nodes are back: {absent}. \
+                 If they cannot be started, see `hearth cluster go-on`."
+            )?;
+        }
         for warning in member.erasing.warnings() {
             writeln!(out, "Node {} {warning}", member.node)?;
         }

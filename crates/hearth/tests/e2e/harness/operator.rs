@@ -32,6 +32,17 @@ impl Dev {
         });
     }
 
+    /// Removes what a stopped node has left in memory, as a reboot of its machine would.
+    pub(crate) fn empty_memory(&self, node: &str) {
+        let credentials = self.process(node).dir.join("credentials").canonicalize();
+        let folder = format!("/dev/shm/hearth-{}", rustix::process::geteuid().as_raw());
+        for link in std::fs::read_dir(folder).into_iter().flatten().flatten() {
+            if link.path().read_link().ok().as_ref() == Some(credentials.as_ref().unwrap()) {
+                std::fs::remove_file(link.path().with_extension("")).ok();
+            }
+        }
+    }
+
     /// What a node's admin port answers, if that is a success.
     pub(crate) fn look(&self, node: &str, path: &str) -> Option<String> {
         let url = format!("http://{}{path}", self.process(node).admin.as_ref()?);

@@ -61,8 +61,11 @@ impl Dev {
         self.copy(name, &format!("{name}.backup"));
     }
 
-    /// Puts that copy back.
+    /// Puts that copy back. For a node it stands for an image of the whole machine.
     pub(crate) fn restore(&self, name: &str) {
+        if NODES.contains(&name) {
+            self.empty_memory(name);
+        }
         fs::remove_dir_all(self.dir().join(name)).unwrap();
         self.copy(&format!("{name}.backup"), name);
     }
