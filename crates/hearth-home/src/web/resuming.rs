@@ -14,7 +14,7 @@ use axum::extract::State;
 use axum::extract::ws::WebSocketUpgrade;
 use axum::http::HeaderMap;
 use axum::response::Response;
-use hearth_core::Hash;
+use hearth_core::{Did, Hash};
 use serde::{Deserialize, Serialize};
 
 use super::sessions::{SESSION_MS, now_ms};
@@ -50,6 +50,7 @@ pub(super) struct Ticket {
     key: Hash,
     secret: Secret,
     address: String,
+    member: Did,
 }
 
 /// What a page gets for its secret.
@@ -105,6 +106,7 @@ pub(super) async fn ticket(
         key: secret.key(),
         secret,
         address: home.site.address.clone(),
+        member: session.member,
     }))
 }
 

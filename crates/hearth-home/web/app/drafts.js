@@ -1,7 +1,7 @@
 // What is written in each box, with its files. Drafts are kept in memory only.
 
-import { all, fixture, on, one } from "./dom.js";
-import { confirmLeavingIf, fillTray } from "./tray.js";
+import { all, on, one } from "./dom.js";
+import { confirmLeavingIf, fillTray, onDiscarding } from "./tray.js";
 
 /**
  * @typedef {object} Draft
@@ -32,6 +32,7 @@ export function handleDrafts() {
     if (box instanceof HTMLTextAreaElement) changeDraft(box, { text: box.value });
   });
   confirmLeavingIf(() => drafts.size > 0);
+  onDiscarding(() => drafts.clear());
 }
 
 /**
@@ -79,7 +80,6 @@ export function showDrafts() {
     one(`#side .channel[href*="${group}"]`) && !one(`#side .channel[href*="${channel}"]`);
   const stranded = [...drafts].filter(
     ([id, { within }]) =>
-      !fixture("signed-out").hidden ||
       vanished.has(id) ||
       within.some((it) => shut.has(it)) ||
       (isUnlisted(within) && !document.getElementById(id)),

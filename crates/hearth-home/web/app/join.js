@@ -41,7 +41,8 @@ async function welcome() {
   onSubmit(fixture("keeping"), async () => {
     const { challenge, device } = await newChallenge();
     const [proof, grant] = await Promise.all([root.prove(challenge), root.grant(device)]);
-    keepToken((await request("/sign-up", { invite, name: name.value.trim(), proof, grant })).token);
+    const begun = await request("/sign-up", { invite, name: name.value.trim(), proof, grant });
+    await keepToken(begun.token);
     location.replace("/");
   });
   show("naming");

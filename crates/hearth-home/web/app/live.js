@@ -1,10 +1,10 @@
 // The socket that keeps the page current. The page asks, and the server answers once the place
 // looks different, or after two seconds. Nothing is sent unasked, so nothing can queue up.
 
-import { keepLineOpen, lineWatch } from "./api.js";
+import { call, keepLineOpen, lineWatch } from "./api.js";
 import { fixture } from "./dom.js";
 import { expectPage, place } from "./place.js";
-import { token } from "./session.js";
+import { leave, onSigningOut, token } from "./session.js";
 import { Watch } from "./silence.js";
 import { connect, connection, hangUp, SIGNED_OUT } from "./socket.js";
 import { keptRevisions } from "./strays.js";
@@ -47,7 +47,7 @@ export function askAfresh() {
 /** @param {boolean} afresh */
 function question(afresh) {
   const socket = connection();
-  if (!socket) return;
+  if (!socket || !token()) return;
   clearTimeout(pause);
   [asks, askedMs] = [asks + 1, Date.now()];
   const where = `${place()}&wide=${wide.matches}&kept=${keptRevisions()}`;
@@ -68,6 +68,7 @@ function question(afresh) {
 export function stayLive(ticket, show, lost, signedOut) {
   /** @param {WebSocket} socket */
   const opened = (socket) => {
+    if (!token()) return hangUp();
     const decoder = new TextDecoder();
     let begun = "";
     pageWatch.heard(false);
@@ -102,16 +103,13 @@ export function stayLive(ticket, show, lost, signedOut) {
   };
   /** @param {unknown} why */
   const closed = (why) => {
-    if (why instanceof CloseEvent && why.code === SIGNED_OUT) {
-      clearInterval(watch);
-      fixture("lost").hidden = true;
-      return signedOut();
-    }
+    if (why instanceof CloseEvent && why.code === SIGNED_OUT) leave();
+    if (!token()) return;
     trustedMs = 0;
     judge();
     setTimeout(dial, RETRY_MS);
   };
-  const dial = () => connect(ticket, closed).then(opened, closed);
+  const dial = () => token() && connect(ticket, closed).then(opened, closed);
   const judge = () => {
     fixture("lost").hidden = Math.abs(Date.now() - trustedMs) < TRUST_MS;
     if (!fixture("lost").hidden) lost();
@@ -120,6 +118,16 @@ export function stayLive(ticket, show, lost, signedOut) {
     if (Watch.findsSilence([pageWatch, lineWatch])) hangUp();
     judge();
   }, LOOK_MS);
+  onSigningOut(() => {
+    clearInterval(watch);
+    open.clear();
+    fixture("lost").hidden = true;
+    call("end-session", { token: token() }).then(
+      () => hangUp(),
+      () => hangUp(),
+    );
+    signedOut();
+  });
   document.addEventListener("visibilitychange", ask);
   wide.addEventListener("change", ask);
   dial();

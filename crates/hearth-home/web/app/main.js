@@ -15,11 +15,12 @@ import { settleAt, watchPlace } from "./place.js";
 import { handlePush, showPush } from "./push.js";
 import { handleScrolling, keepingPlace } from "./scrolling.js";
 import { handleSending } from "./sending.js";
-import { forgetToken, signIn } from "./session.js";
+import { signIn } from "./session.js";
 import { handleSigning } from "./signing.js";
 import { closeGaps, handlePresses } from "./steady.js";
 import { handleStrays, showStrays } from "./strays.js";
 import { handleMidnight, writeTimes } from "./times.js";
+import { discardWriting } from "./tray.js";
 
 /** The address of the page that is shown. */
 let drawnAt = "";
@@ -50,14 +51,27 @@ function show({ title, address, html }, isLatest) {
   showStrays();
 }
 
+function showSignIn() {
+  fixture("signed-out").hidden = false;
+}
+
+/** Takes all that was the member's off the page. */
 function signedOut() {
-  forgetToken();
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   fixture("app").replaceChildren();
   showImages();
-  fixture("signed-out").hidden = false;
-  showDrafts();
-  showStrays();
+  discardWriting();
+  fixture("toast").togglePopover(false);
+  fixture("toast").replaceChildren();
+  history.replaceState(null, "", "/");
   document.title = "Hearth";
+  showSignIn();
+}
+
+/** @param {string} why */
+function showRefusal(why) {
+  const banner = Object.assign(fixture("link-refused"), { textContent: why, hidden: false });
+  addEventListener("click", () => Object.assign(banner, { hidden: true }), { once: true });
 }
 
 // Whichever handles a key first keeps it from the rest.
@@ -77,7 +91,7 @@ handleScrolling();
 handleSigning();
 handleStrays();
 watchPlace(ask, releaseCursor);
-const ticket = await signIn();
+const ticket = await signIn(showRefusal);
 showPush();
 if (ticket) stayLive(ticket, show, holdCursor, signedOut);
-else signedOut();
+else showSignIn();

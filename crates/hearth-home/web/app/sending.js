@@ -10,7 +10,7 @@ import { ask } from "./live.js";
 import { toast } from "./notices.js";
 import { takePlace } from "./order.js";
 import { connection } from "./socket.js";
-import { confirmLeavingIf, fillTray } from "./tray.js";
+import { confirmLeavingIf, fillTray, onDiscarding } from "./tray.js";
 
 /**
  * @typedef {object} Unsent
@@ -32,6 +32,7 @@ let isSending = false;
 
 export function handleSending() {
   confirmLeavingIf(() => queue.length > 0);
+  onDiscarding(() => queue.splice(0));
 }
 
 /**

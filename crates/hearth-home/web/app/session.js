@@ -1,36 +1,31 @@
 // The session's token, which is all that the browser stores. It is no cookie: a cookie would go to
 // every other program that listens on this machine, whatever its port. Without a proxy it ends when the server stops,
 // since whoever takes the port then can read it. See `socket.js` for how an open page goes on.
+//
+// A browser has one session, which all its tabs share. A tab is signed out as soon as the stored token
+// is no longer the one that it began with, so signing out or switching member leaves none behind.
 
 import { agrees } from "./notices.js";
 
-/** @typedef {{ id: string, key: string, secret: string, address: string }} Ticket */
+/** @typedef {{ id: string, key: string, secret: string, address: string, member: string }} Ticket */
 
+/** It holds the empty string once the browser has signed out, so that no sleeping tab brings a token back. */
 const KEY = "session";
 const RETRY_MS = 1000;
 
-/** Storage is read only while the page loads, since a stranger may get to write there later. */
-let current = "";
+/** A token is taken from storage only while the page loads, since a stranger may get to write there later. */
+let [current, loaded] = ["", ""];
+let ended = () => {};
 
 export function token() {
   return current;
 }
 
-/** A tab stays with its member, and a new tab takes the one who signed in last. */
-function storedToken() {
-  return sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY) ?? "";
-}
-
-/** @param {string} token It is stored for this tab alone. */
-export function storeToken(token) {
-  sessionStorage.setItem(KEY, token);
-}
-
 /** @param {{ token: string, origin: string | null }} resumed This run's token, and its origin. */
 export function renewToken({ token, origin }) {
+  if (!current) return;
   current = token;
-  if (origin && origin !== location.origin) storeAt(origin, token);
-  else storeToken(token);
+  if (origin && origin !== location.origin) storeAt(origin);
 }
 
 /** @type {HTMLIFrameElement | undefined} */
@@ -40,62 +35,135 @@ let courier;
  * While the server was stopped, a stranger may have left a tab or a service worker at this page's
  * origin, and those can read all that it stores. So a frame at the server's new origin does that.
  * @param {string} origin
- * @param {string} token
  */
-function storeAt(origin, token) {
+function storeAt(origin) {
   courier?.remove();
-  const frame = document.createElement("iframe");
-  frame.onload = () => frame.contentWindow?.postMessage(token, origin);
-  courier = Object.assign(frame, { hidden: true, src: `${origin}/courier.html` });
+  const [frame, src] = [document.createElement("iframe"), `${origin}/courier.html`];
+  courier = Object.assign(frame, { hidden: true, src, onload: tellCourier });
   document.body.append(courier);
 }
 
-export function forgetToken() {
-  if (localStorage.getItem(KEY) === token()) localStorage.removeItem(KEY);
-  sessionStorage.removeItem(KEY);
+function tellCourier() {
+  courier?.contentWindow?.postMessage(current, new URL(courier.src).origin);
+}
+
+/** @param {() => void} then It is called when the browser signs out, in this tab or another. */
+export function onSigningOut(then) {
+  ended = then;
+  const check = () => localStorage.getItem(KEY) !== loaded && leave();
+  addEventListener("storage", ({ key }) => key === KEY && check());
+  addEventListener("pageshow", check);
+  addEventListener("message", ({ source }) => source === courier?.contentWindow && leave());
+}
+
+/** Ends this tab's part in the session. The server may be down, and then nobody is left who knows the secret. */
+export function leave() {
+  if (!current) return;
+  if (localStorage.getItem(KEY) === loaded) forget();
+  ended();
+  current = "";
+}
+
+/** Signs out every tab of this browser. */
+export function signOut() {
+  leave();
+  tellCourier();
+}
+
+/** Removes all that the browser keeps of a member, and its subscription to their notices. */
+async function forget() {
+  localStorage.clear();
+  localStorage.setItem(KEY, "");
+  const worker = await navigator.serviceWorker?.getRegistration();
+  for (const notice of (await worker?.getNotifications()) ?? []) notice.close();
+  await worker?.unregister();
 }
 
 /**
- * Finds this tab's session, or begins one if the address is a sign-in link.
+ * Finds this browser's session, or begins one if the address is a sign-in link.
+ * @param {(why: string) => void} refused It is told why the link does not work.
  * @returns {Promise<Ticket | undefined>}
  */
-export async function signIn() {
-  await tradeLink();
-  // A tab whose own token has ended takes the one that a link has brought since.
-  for (const found of new Set([storedToken(), localStorage.getItem(KEY)])) {
-    if (!found) continue;
-    let reply = await post("/ticket", found);
-    // A proxy whose server is restarting must not cost a phone its token.
-    while (reply.status >= 500) {
-      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
-      reply = await post("/ticket", found);
-    }
-    if (!reply.ok) continue;
-    renewToken({ token: found, origin: null });
-    return reply.json();
+export async function signIn(refused = () => {}) {
+  await tradeLink(refused);
+  for (;;) {
+    const stored = storedToken();
+    const ticket = await ticketFor(stored);
+    if (stored !== storedToken()) continue;
+    if (ticket) [current, loaded] = [stored, stored];
+    return ticket;
   }
 }
 
-async function tradeLink() {
+function storedToken() {
+  return localStorage.getItem(KEY) ?? "";
+}
+
+/**
+ * @param {string} token
+ * @returns {Promise<Ticket | undefined>}
+ */
+async function ticketFor(token) {
+  while (token) {
+    const reply = await post("/ticket", token);
+    if (reply.status < 500) return reply.ok ? reply.json() : undefined;
+    // A proxy whose server is restarting must not cost a phone its token.
+    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+  }
+}
+
+/** @param {(why: string) => void} refused */
+async function tradeLink(refused) {
   const address = new URLSearchParams(location.hash.slice(1));
   const key = address.get("key");
   if (!key) return;
   address.delete("key");
   history.replaceState(null, "", `#${address}`);
   const reply = await post("/sign-in", storedToken(), key);
-  if (!reply.ok) return;
+  if (!reply.ok) {
+    const refusal = await reply.json().catch(() => ({ message: "the server did not answer" }));
+    return refused(`The link did not sign you in: ${refusal.message}.`);
+  }
   /** @type {{ token: string, stranger: string | null, is_signed_in: boolean }} */
   const { token: granted, stranger, is_signed_in } = await reply.json();
   const [question, yes] = is_signed_in
-    ? [`This link is for another member, “${stranger}”. Act as them from now on?`, "Switch"]
+    ? [
+        `This link is for another member, “${stranger}”. Act as them from now on? ${DISCARDS}`,
+        "Switch",
+      ]
     : [`This link is for “${stranger}”, one of several members here. Act as them?`, "Sign in"];
-  if (stranger && !(await agrees(question, yes))) return;
-  keepToken(granted);
+  await (stranger && !(await agrees(question, yes)) ? endSession(granted) : keepToken(granted));
 }
 
-/** @param {string} token A new session's, which this tab and all new ones take. */
-export function keepToken(token) {
-  for (const storage of [localStorage, sessionStorage]) storage.setItem(KEY, token);
+export const DISCARDS = "Whatever you have typed and not sent is discarded, in every tab.";
+
+/** @param {string} token A new session's. It takes the place of another member's, and not of their own. */
+export async function keepToken(token) {
+  const old = storedToken();
+  if (await areOneMembers(old, token)) return endSession(token);
+  if (old) await Promise.all([endSession(old), forget()]);
+  localStorage.setItem(KEY, token);
+}
+
+/**
+ * Has this origin share the session of a page from an earlier run, unless the browser has signed out or
+ * switched member since.
+ * @param {string} token
+ */
+export async function shareToken(token) {
+  if (localStorage.getItem(KEY) === null) localStorage.setItem(KEY, token);
+  return Boolean(await signIn()) && areOneMembers(current, token);
+}
+
+/** @param {string[]} tokens */
+async function areOneMembers(...tokens) {
+  const [one, other] = await Promise.all(tokens.map(ticketFor));
+  return one !== undefined && one.member === other?.member;
+}
+
+/** @param {string} token */
+async function endSession(token) {
+  await post("/api/end-session", token, JSON.stringify({ token }));
 }
 
 /**

@@ -1,14 +1,13 @@
 // The buttons and forms for signing in and out.
 
 import { report } from "./actions.js";
-import { call } from "./api.js";
 import { fixture, on, one } from "./dom.js";
 import { newChallenge, onSubmit, request } from "./entry.js";
 import { ask } from "./live.js";
 import { agrees, toast } from "./notices.js";
 import { addPasskey, usePasskey } from "./passkeys.js";
 import { rootOf, seedOf } from "./phrase.js";
-import { keepToken, token } from "./session.js";
+import { DISCARDS, keepToken, signOut } from "./session.js";
 
 export function handleSigning() {
   onSubmit(fixture("by-passkey"), () => usePasskey().then(enter));
@@ -20,7 +19,7 @@ export function handleSigning() {
       await root.prove((await newChallenge()).challenge),
     );
     field.value = "";
-    enter(begun);
+    await enter(begun);
   });
   on("click", "#add-passkey", () => {
     const added = addPasskey(
@@ -30,15 +29,13 @@ export function handleSigning() {
     added.then(ask).then(() => toast("The passkey is added", "saved"), report);
   });
   on("click", "#sign-out", async () => {
-    const question =
-      "Sign out of this browser? To come back you need a passkey, a link or your recovery phrase.";
-    if (await agrees(question, "Sign out"))
-      call("end-session", { token: token() }).then(ask, report);
+    const question = `Sign out of this browser? ${DISCARDS} To come back you need a passkey, a link or your recovery phrase.`;
+    if (await agrees(question, "Sign out")) signOut();
   });
 }
 
 /** @param {{ token: string }} session */
-function enter({ token }) {
-  keepToken(token);
+async function enter({ token }) {
+  await keepToken(token);
   location.reload();
 }

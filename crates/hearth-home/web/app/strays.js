@@ -3,7 +3,7 @@
 
 import { all, on, one } from "./dom.js";
 import { carryOver, isField, isUnderWay, isUnsaved } from "./fields.js";
-import { confirmLeavingIf, fillTray } from "./tray.js";
+import { confirmLeavingIf, fillTray, onDiscarding } from "./tray.js";
 
 /** The fields that were typed in, by what they hold. @type {Map<string, import("./fields.js").Field>} */
 const typed = new Map();
@@ -15,6 +15,7 @@ export function handleStrays() {
     (field) => isField(field) && typed.set(`${field.dataset.keep}`, field),
   );
   confirmLeavingIf(() => [...typed.values()].some(isUnsaved));
+  onDiscarding(() => typed.clear());
 }
 
 /** The most revisions that the server is asked about, which keeps a question within its limit. */

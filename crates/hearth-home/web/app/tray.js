@@ -16,12 +16,30 @@ import { saveAs } from "./saving.js";
 
 /** What each list was last drawn from. @type {Map<string, string>} */
 const drawn = new Map();
+/** Whether the member has signed out. The page is loaded anew before anyone signs in. */
+let isDiscarded = false;
+/** @type {(() => void)[]} */
+const discards = [];
+
+/** @param {() => void} discard It forgets some writing, and is called when the member signs out. */
+export function onDiscarding(discard) {
+  discards.push(discard);
+}
+
+export function discardWriting() {
+  isDiscarded = true;
+  for (const discard of discards) discard();
+  for (const list of drawn.keys()) fixture(list).replaceChildren();
+  drawn.clear();
+  fixture("tray").hidden = true;
+}
 
 /**
  * @param {"unsent" | "stranded" | "strays"} list
  * @param {Row[]} rows
  */
 export function fillTray(list, rows) {
+  if (isDiscarded) return;
   const looks = rows.map(({ key, about, text, files, actions }) => [
     [key, about, text, files.map((file) => file.name)],
     Object.keys(actions),

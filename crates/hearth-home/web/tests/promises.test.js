@@ -105,7 +105,7 @@ test("a retraction clears open pages, quotes, dialogs and search, and every file
       ...(await indexedDB.databases()),
       ...(await caches.keys()),
     ]);
-    assert.deepEqual(stored, ["session", "session"]);
+    assert.deepEqual(stored, ["session"]);
   } finally {
     await context.close();
   }

@@ -94,7 +94,7 @@ test("a page that is loaded from an impostor finds no token or link that works",
   await dev.restart("desk");
 
   assert.equal(home.contact().address, address);
-  assert.equal(found.length, 2);
+  assert.equal(found.length, 1);
   const tries = [
     ...found.flatMap((token) => [
       ["/api/export", token, "{}"],

@@ -70,7 +70,7 @@ fn signing_in(passkeys: &[(String, u64)]) -> Markup {
                 .reveal("Open this link on your other device. It works once, within a day, and whoever opens it acts as you.")
                 .button("button", "Link for another device"))
             (Call::of(&SignOut {})
-                .confirm("Sign out in every browser, and remove your passkeys? You will need your recovery phrase, or a link from whoever runs this server.")
+                .confirm("Sign out in every browser, and remove your passkeys? Whatever you have typed and not sent is discarded. You will need your recovery phrase, or a link from whoever runs this server.")
                 .button("button danger", "Sign out everywhere"))
         }
     }
