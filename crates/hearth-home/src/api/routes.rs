@@ -18,7 +18,7 @@ use serde::Serialize;
 use super::apps::APP_METHODS;
 use super::*;
 use crate::Error;
-use crate::home::Home;
+use crate::home::{Home, to_its_end};
 use crate::members::Member;
 use crate::web::Way;
 
@@ -149,8 +149,6 @@ impl Routes {
         )
     }
 
-    /// A method runs as a task of its own, so a caller who hangs up cannot stop it half way, with
-    /// an edit stored and not sent.
     fn add<M: Method, F>(
         self,
         handle: impl FnOnce(Arc<Home>, Option<String>, M) -> F + Copy + Send + Sync + 'static,
@@ -160,12 +158,7 @@ impl Routes {
     {
         let handler = move |State(home), request| async move {
             let (named, input) = parse::<M>(request).await?;
-            let output = tokio::spawn(handle(home, named, input)).await;
-            if output.as_ref().is_err_and(|error| error.is_cancelled()) {
-                // The server is stopping. A refusal would say that nothing was done.
-                std::future::pending::<()>().await;
-            }
-            let output = output.map_err(|error| Error::Unavailable(error.to_string()))??;
+            let output = to_its_end(handle(home, named, input)).await?;
             Ok::<_, Error>(json(StatusCode::OK, &output))
         };
         Self(self.0.route(&path::<M>(), post(handler)))
@@ -176,14 +169,18 @@ async fn follow(State(home): State<Arc<Home>>, request: Request) -> Result<Respo
     let token = request.extensions().get::<AppToken>().copied();
     let (named, input) = parse::<Follow>(request).await?;
     let member = home.member(named.as_deref()).await?;
-    let updates = home.clone().follow(member, input).await?;
-    let until_revoked = updates.take_while(move |_| {
+    let updates = to_its_end(home.clone().follow(member, input)).await?;
+    let until_revoked = updates.take_while(move |lines| {
         let home = home.clone();
+        let is_stale_mark = |it: &Line| matches!(it.update, Update::View { stale: true, .. });
+        let only_warns = lines.iter().all(is_stale_mark);
         async move {
-            match token {
-                Some(AppToken(hash)) => matches!(home.app_member(hash).await, Ok(Some(_))),
-                None => true,
-            }
+            let Some(AppToken(hash)) = token else {
+                return true;
+            };
+            // Behind a hung disk a stream may still be told that it is stale. Otherwise it ends.
+            let judged = tokio::time::timeout(STALE_LAG, home.app_member(hash)).await;
+            judged.map_or(only_warns, |it| matches!(it, Ok(Some(_))))
         }
     });
     let lines = until_revoked.map(|updates| {
@@ -193,7 +190,11 @@ async fn follow(State(home): State<Arc<Home>>, request: Request) -> Result<Respo
         Ok::<String, Infallible>(lines.collect())
     });
     Ok((
-        [(header::CONTENT_TYPE, "application/jsonl")],
+        // Without the second, nginx keeps the lines until its buffer is full.
+        [
+            ("content-type", "application/jsonl"),
+            ("x-accel-buffering", "no"),
+        ],
         Body::from_stream(lines),
     )
         .into_response())

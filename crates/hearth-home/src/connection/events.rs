@@ -23,9 +23,13 @@ use crate::store::retractions::Known;
 /// A clock that differs from the host's by less than this is taken to be right.
 const SKEW_SLACK_MS: u64 = 10_000;
 
+/// The most wants that wait for the disk. The host asks again for those that get no answer.
+const SUPPLIES: usize = 1024;
+
 /// What an event calls for that cannot be done while the link is locked.
 enum Chore {
-    Supply(Want),
+    /// Answers a want that came over the connection with this number.
+    Supply(Want, u64),
     /// Asks about the members who await admission to a group.
     CheckStandings(GroupId),
 }
@@ -42,15 +46,18 @@ impl Home {
     pub(crate) async fn run_link(self: Arc<Self>) {
         loop {
             let chores = poll_fn(|cx| self.poll_link(cx)).await;
-            self.clone().finish(chores).await;
+            self.finish(chores);
             tokio::task::yield_now().await;
         }
     }
 
-    async fn finish(self: Arc<Self>, chores: Vec<Chore>) {
+    /// Each chore is a task of its own, so that no frame waits for the disk.
+    fn finish(self: &Arc<Self>, chores: Vec<Chore>) {
         for chore in chores {
             match chore {
-                Chore::Supply(want) => self.supply(want).await,
+                Chore::Supply(want, connection) => {
+                    tokio::spawn(self.clone().supply(want, connection));
+                }
                 Chore::CheckStandings(group) => {
                     tokio::spawn(self.clone().check_standings(group));
                 }
@@ -69,7 +76,7 @@ impl Home {
             return result;
         };
         let chores = self.handle_all(link, event, Source::Peer);
-        tokio::spawn(self.clone().finish(chores));
+        self.finish(chores);
         result
     }
 
@@ -116,14 +123,16 @@ impl Home {
 
     /// Answers the host's request for members' records, and for bodies that are kept for others.
     async fn supply(
-        &self,
+        self: Arc<Self>,
         Want {
             token,
             group,
             mut refs,
         }: Want,
+        connection: u64,
     ) {
         refs.truncate(limits::CALL_ITEMS);
+        let epoch = self.link.lock().host.epoch;
         // Until the disk has heard of a new epoch, it cannot tell which bodies are withheld.
         refs.retain(|_| !self.link.lock().returns.reopening);
         let wanted = refs.clone();
@@ -132,8 +141,13 @@ impl Home {
             .read(move |db| records::get_wanted(db, group, &wanted));
         let found = found.await.inspect_err(|error| tracing::error!("{error}"));
         let (mut bodies, mut link) = (found.unwrap_or_default(), self.link.lock());
+        link.supplies -= 1;
+        if link.connections != connection {
+            return;
+        }
         bodies.extend(refs.iter().filter_map(|it| link.cargo.body(group, it)));
-        bodies.retain(|body| !link.client().is_barred(group, &body.uri));
+        bodies
+            .retain(|body| link.host.epoch == epoch && !link.client().is_barred(group, &body.uri));
         link.client().supply(token, bodies);
     }
 }
@@ -152,7 +166,11 @@ impl Link {
 
     fn handle(&mut self, event: Event, source: Source) -> Option<Chore> {
         match event {
-            Event::Want(want) => return Some(Chore::Supply(want)),
+            Event::Want(_) if self.supplies == SUPPLIES => {}
+            Event::Want(want) => {
+                self.supplies += 1;
+                return Some(Chore::Supply(want, self.connections));
+            }
             Event::Connected { server } => self.connected(server),
             Event::Relisted => {
                 let learned = self.network().learned().iter();
@@ -246,6 +264,7 @@ impl Link {
         let address = self.network().servers()[server].to_string();
         tracing::info!("connected to {address}");
         self.addresses.reached = Some(address);
+        self.connections += 1;
         if self.has_failed_to_connect() {
             (self.groups.values_mut()).for_each(|it| it.was_awaited = false);
         }

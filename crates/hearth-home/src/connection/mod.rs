@@ -46,6 +46,10 @@ pub(crate) struct Link {
     greeting_offset_ms: Option<u64>,
     /// Since when there has been no connection, and the last reason why.
     pub(crate) offline: Option<(Instant, String)>,
+    /// How many connections there have been.
+    connections: u64,
+    /// The host's wants that are being answered.
+    supplies: usize,
     /// When a request last hurried the connection.
     hurried: Instant,
     /// What signs for each member here.
@@ -100,6 +104,8 @@ impl Link {
             addresses: Default::default(),
             greeting_offset_ms: None,
             offline: Some((Instant::now(), why.into())),
+            connections: 0,
+            supplies: 0,
             hurried: Instant::now(),
             devices: HashMap::new(),
             groups: HashMap::new(),

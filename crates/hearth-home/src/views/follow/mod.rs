@@ -4,13 +4,14 @@
 //! that it has skipped ahead. One that lags is marked stale, and gets no text that has been withdrawn
 //! in the meantime. It is told of an entry only once the view on disk has that, so no crash takes it back.
 
+mod marks;
 mod resuming;
 mod subjects;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{Stream, stream};
 use hearth_client::{Applied, View};
 use hearth_core::log::frame::follows;
 use hearth_core::wire::PostStatus;
@@ -60,15 +61,13 @@ struct Listener {
     checked: Seq,
     /// The ticket that the host has yet to confirm, if it did not confirm the stream's beginning.
     unconfirmed: Option<u64>,
-    /// What the member was last told, and when they last heard anything.
+    /// What the member was last told, and when they were last given a mark.
     told: AsOf,
     heard: Instant,
     /// When it was last given updates to take.
     given: Instant,
     /// The epoch that its number belongs to.
     epoch: Option<u32>,
-    /// Whether it is told again after each quiet [`BEAT`].
-    beats: bool,
     /// Whether it has asked for [`Update::Text`].
     late_texts: bool,
     /// A place that the view on disk is known to have reached.
@@ -121,14 +120,13 @@ impl Home {
             unconfirmed,
             heard: Instant::now(),
             given: Instant::now(),
-            home: self,
+            home: self.clone(),
             member,
             group,
             channel,
             news,
             told,
             epoch,
-            beats: request.beats,
             late_texts: request.late_texts,
         };
         let first = listener.lines(Vec::from_iter(rewound.into_iter().chain([told.into()])));
@@ -145,7 +143,7 @@ impl Home {
                 }
             })
         });
-        Ok(stream::iter([first]).chain(updates))
+        Ok(marks::marked(self, first, updates, request.beats))
     }
 
     /// For a listener whose lines have waited.
@@ -263,13 +261,13 @@ impl Listener {
         waiting.map(|(entry, _)| entry.seq)
     }
 
-    /// The next updates, or a beat if one is due. There may be none.
+    /// The next updates, and a beat if one is due. There may be none.
     async fn next(&mut self) -> Result<Vec<Update>, Error> {
         let mut updates = self.take_news().await?;
-        if self.beats && updates.is_empty() && self.heard.elapsed() >= BEAT {
+        // A beat can end a stale mark that [`marks`] has given, so it passes no news that waits.
+        let is_level = self.held.is_none() && self.news.is_empty();
+        if (self.told.stale || is_level) && self.heard.elapsed() >= BEAT {
             updates.push(self.told.into());
-        }
-        if !updates.is_empty() {
             self.heard = Instant::now();
         }
         Ok(updates)
@@ -289,10 +287,9 @@ impl Listener {
         }
         // No news tells of a body or of a confirmation.
         let looks = !self.owed.is_empty() || self.unconfirmed.is_some();
-        let patience = match (looks, self.beats) {
-            (true, _) => LOOK_PERIOD,
-            (false, true) => BEAT.saturating_sub(self.heard.elapsed()),
-            (false, false) => Duration::MAX,
+        let patience = match looks {
+            true => LOOK_PERIOD,
+            false => BEAT.saturating_sub(self.heard.elapsed()),
         };
         let news = match self.held.take() {
             Some(held) => Ok(Ok(held)),
@@ -386,7 +383,7 @@ impl Listener {
         let view = visit.view(&mut link)?.0;
 
         let mut updates = Vec::new();
-        if is_behind || late.contains(&Late::Asked) {
+        if now.stale || is_behind || late.contains(&Late::Asked) {
             updates.extend(self.turn_stale());
         }
         let text = |(entry, body): &(Entry, Blob)| Update::Text(shown(view, entry, Some(body)));
