@@ -125,6 +125,9 @@ pub struct Devices {
     pub this: PublicKey,
     /// Oldest first.
     pub devices: Vec<KnownDevice>,
+    /// Those that the member has revoked, and that the host is not yet known to keep out.
+    #[serde(default)]
+    pub pending: Vec<PublicKey>,
 }
 
 /// One device.

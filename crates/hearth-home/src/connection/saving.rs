@@ -24,7 +24,6 @@ use rusqlite::Connection;
 
 use super::Link;
 use crate::Error;
-use crate::api::KnownDevice;
 use crate::home::Home;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::groups::{self, Membership};
@@ -143,6 +142,8 @@ enum Sending {
     Hold(Stored),
     /// A lost edit is to be sent again, by a round of its member's return.
     Return(GroupId, Did, EditId),
+    /// The same, after a rest.
+    Later(GroupId, Did),
     /// All that this epoch put in doubt is on disk, and these members have some of it.
     Reopened(Option<u32>, Vec<(GroupId, Did)>),
     /// These are the newest attestations, now that forged ones have gone.
@@ -250,6 +251,7 @@ impl Home {
                     link.returns.hurry((group, author));
                     self.changed.notify_waiters();
                 }
+                Sending::Later(group, author) => link.returns.rest((group, author), &[]),
                 Sending::Hold(stored) => link.send(&stored, None, true)?,
             }
         }
@@ -368,7 +370,7 @@ impl Batch {
                 Note::Retracted(group, uri) => sending.push(retract(db, *group, *uri)?),
                 Note::Swept(group, member, swept) => sweeps::put(db, *group, member, *swept)?,
                 Note::Revoked(member, key) => {
-                    members::note_device(db, member, &KnownDevice::revoked(*key))?;
+                    members::note_enforced(db, member, *key)?;
                     doubted.extend(retractions::revoke(db, member, *key)?);
                 }
                 Note::PeerRevoked(owner, key) => {
@@ -460,6 +462,11 @@ fn settle(
     fate: &Fate,
     doubted: &mut Vec<Post>,
 ) -> Result<Option<Sending>, Error> {
+    if returning::outlasts(db, id, fate)? {
+        tracing::warn!("the host refuses the saved edit {id}, which will be sent again: {fate:?}");
+        returning::add(db, id)?;
+        return Ok(edits::get(db, id)?.map(|it| Sending::Later(it.group, it.author)));
+    }
     edits::settle(db, id, fate)?;
     returning::remove(db, id)?;
     if let Fate::Decided(Verdict::Saved(_)) = fate
@@ -478,7 +485,7 @@ fn settle(
             (Reason::Retracted, Some(uri)) => return retract(db, stored.group, uri).map(Some),
             (Reason::KeyRevoked, uri) => {
                 doubted.extend(uri.map(|uri| (stored.group, uri)));
-                members::note_device(db, &stored.author, &KnownDevice::revoked(stored.key))?;
+                members::note_enforced(db, &stored.author, stored.key)?;
             }
             (_, Some(uri))
                 if uri.post == id && !members::signs_here(db, &stored.author, stored.key)? =>

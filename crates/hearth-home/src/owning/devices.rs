@@ -118,8 +118,15 @@ impl Home {
 
     pub(crate) async fn devices(&self, member: &Member) -> Result<Devices, Error> {
         let (did, this) = (member.did, member.device.key.public());
-        let devices = self.db.read(move |db| members::devices(db, &did)).await?;
-        Ok(Devices { this, devices })
+        let list = move |db: &_| {
+            let (devices, pending) = (members::devices(db, &did)?, members::unenforced(db, &did)?);
+            Ok(Devices {
+                this,
+                devices,
+                pending,
+            })
+        };
+        self.db.read(list).await
     }
 
     /// Learns of the member's other devices, lost ones included, from what they signed.
@@ -138,10 +145,11 @@ impl Home {
             }
         }
         let noted = self.db.write(move |db| {
-            traces.devices.union(&traces.revoked).try_for_each(|&key| {
-                let (name, revoked) = (String::new(), traces.revoked.contains(&key));
-                members::note_device(db, &did, &KnownDevice { key, name, revoked })
-            })
+            for key in traces.devices {
+                let (name, revoked) = (String::new(), false);
+                members::note_device(db, &did, &KnownDevice { key, name, revoked })?;
+            }
+            (traces.revoked.into_iter()).try_for_each(|key| members::note_enforced(db, &did, key))
         });
         noted.await.and(searched)?;
         self.devices(member).await

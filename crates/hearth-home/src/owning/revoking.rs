@@ -4,14 +4,15 @@
 //! and a backup, know only of those in its own log. So each brings the root key's signature along,
 //! with which any of the member's servers repeats it in every group that the member has a place in.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_core::{Action, Device, Did, GroupId, PublicKey, Reason, Signature, Verdict};
+use hearth_core::wire::call::ListGroups;
+use hearth_core::{Action, Device, Did, GroupId, PublicKey, Reason, Signature, Standing, Verdict};
 
 use crate::Error;
-use crate::api::{Outbox, RevokeDevice};
+use crate::api::{FindGroups, Outbox, RevokeDevice};
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{Fate, Stored};
@@ -42,22 +43,57 @@ impl Home {
         let (did, key) = (member.did, request.key);
         let root = Device::root(self.root(member, request.phrase.as_deref())?.key());
         let sig = Device::revocation(&root.key, key);
+        // If the host cannot tell now, the revocation is spread once it can.
+        let found = self.unknown_groups(member).await.unwrap_or_default();
         let _turn = self.turn(member).await;
         let memberships = self.link.lock().memberships(&did);
         let mut made = self.revocations_made(member).await?;
         let done = reached(&made, &memberships);
         made.retain(|it| {
-            (it.fate == Fate::Pending || it.is_stranded()) && revoked_by(it) == Some(key)
+            (it.fate == Fate::Pending || it.is_stranded()) && it.revokes() == Some(key)
         });
         let mut edits = self.states(&made).edits;
         let groups = memberships.iter().map(|membership| membership.group);
-        let prepared = groups
+        let prepared = BTreeSet::from_iter(groups.chain(found))
+            .into_iter()
             .filter(|group| !done.contains(&(*group, key)))
             .map(|group| self.revocation(&root, group, key, sig));
         edits.extend(self.accept(prepared.collect::<Result<_, _>>()?).await?);
         let note = move |db: &_| members::note_revocation(db, &did, key, Some(sig));
         self.db.write(note).await?;
         Ok(Outbox { edits })
+    }
+
+    /// Some of the member's groups, if this server knows none that would save a revocation. It is `None`
+    /// while the host cannot tell.
+    async fn unknown_groups(&self, member: &Member) -> Option<Vec<GroupId>> {
+        let memberships = self.link.lock().memberships(&member.did);
+        if memberships
+            .iter()
+            .any(|it| it.standing == Some(Standing::Active))
+        {
+            return Some(Vec::new());
+        }
+        self.link.lock().trouble().is_none().then_some(())?;
+        let own = ListGroups {
+            own: true,
+            ..ListGroups::default()
+        };
+        let mut found = self
+            .find_groups(member, FindGroups(own.clone()))
+            .await
+            .ok()?;
+        let mut is_partial = found.stale;
+        while found.groups.is_empty() && found.cursor.is_some() {
+            let rest = ListGroups {
+                cursor: found.cursor,
+                ..own.clone()
+            };
+            found = self.find_groups(member, FindGroups(rest)).await.ok()?;
+            is_partial |= found.stale;
+        }
+        let groups = Vec::from_iter(found.groups.iter().map(|it| it.group));
+        (!is_partial || !groups.is_empty()).then_some(groups)
     }
 
     /// What keeps the member's revoked devices out of a group that they now join or found.
@@ -94,7 +130,16 @@ impl Home {
             };
             let revoked = self.db.read(move |db| members::revoked(db, &did)).await?;
             let situation = (revoked, self.link.lock().memberships(&did));
-            if settled.get(&did) != Some(&situation) && self.spread_revocations(&member).await? {
+            if settled.get(&did) == Some(&situation) {
+                continue;
+            }
+            let unenforced = self.db.read(move |db| members::unenforced(db, &did));
+            let found = match unenforced.await?.is_empty() {
+                true => Some(Vec::new()),
+                false => self.unknown_groups(&member).await,
+            };
+            let is_done = self.spread_to(&member, found.as_deref().unwrap_or_default());
+            if is_done.await? && found.is_some() {
                 settled.insert(did, situation);
             }
         }
@@ -103,10 +148,16 @@ impl Home {
 
     /// Repeats revocations in the groups that lack them. Returns whether all have their verdicts.
     pub(crate) async fn spread_revocations(&self, member: &Member) -> Result<bool, Error> {
+        self.spread_to(member, &[]).await
+    }
+
+    /// The same, also in groups that were `found` at the host.
+    async fn spread_to(&self, member: &Member, found: &[GroupId]) -> Result<bool, Error> {
         let _turn = self.turn(member).await;
         let memberships = self.link.lock().memberships(&member.did);
         let joined = memberships.iter().filter(|it| it.standing.is_some());
-        let groups: Vec<_> = joined.map(|it| it.group).collect();
+        let groups = BTreeSet::from_iter(joined.map(|it| it.group).chain(found.iter().copied()));
+        let groups = Vec::from_iter(groups);
         let made = self.revocations_made(member).await?;
         let Owed { edits, .. } = self.owed(member, &groups).await?;
         let is_settled = edits.is_empty() && made.iter().all(|it| it.fate != Fate::Pending);
@@ -163,13 +214,6 @@ impl Home {
     }
 }
 
-fn revoked_by(stored: &Stored) -> Option<PublicKey> {
-    match stored.edit.action {
-        Action::RevokeKey { key, .. } => Some(key),
-        _ => None,
-    }
-}
-
 /// The groups and keys for which nothing more is to be sent.
 ///
 /// A revocation that was rejected for want of membership holds in its group, but is in no log. It
@@ -179,7 +223,7 @@ fn reached(made: &[Stored], memberships: &[Membership]) -> HashSet<(GroupId, Pub
     let placed = HashSet::<_>::from_iter(placed.map(|it| it.group));
     let mut tried = HashSet::new();
     let counts = |stored: &Stored| {
-        let named = (stored.group, revoked_by(stored)?);
+        let named = (stored.group, stored.revokes()?);
         let was_early = placed.contains(&stored.group)
             && matches!(stored.fate, Fate::Decided(Verdict::Rejected(why)) if why.reason == Reason::NotMember);
         (!(was_early && tried.insert(named))).then_some(named)

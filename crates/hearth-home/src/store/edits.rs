@@ -80,6 +80,12 @@ impl Fate {
         matches!(self, Self::Refused(it) if STOPS.contains(&&**it))
     }
 
+    /// Whether it is a refusal in the host's words, and not one of this server's own.
+    pub(crate) fn is_hosts_refusal(&self) -> bool {
+        let own = [LOST, DISOWNED, super::forgotten::NO_SUCH_GROUP];
+        matches!(self, Self::Refused(it) if !own.contains(&&**it)) && !self.is_stop()
+    }
+
     /// What [`Fate::of`] takes.
     pub(crate) fn parts(self) -> (Option<Verdict>, Option<String>) {
         match self {
@@ -161,6 +167,14 @@ impl Stored {
     pub(crate) fn retracts(&self) -> Option<PostUri> {
         let retracts = matches!(self.edit.action, Action::Retract { .. });
         self.uri().filter(|_| retracts && !self.is_disowned())
+    }
+
+    /// The device that this revokes.
+    pub(crate) fn revokes(&self) -> Option<PublicKey> {
+        match self.edit.action {
+            Action::RevokeKey { key, .. } => Some(key),
+            _ => None,
+        }
     }
 
     /// The standing that this gives its author, if it is saved.

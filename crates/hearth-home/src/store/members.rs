@@ -1,8 +1,9 @@
 //! The members who live here, and their devices.
 
-use hearth_core::{Did, PublicKey, Signature};
+use hearth_core::{Did, PublicKey, Reason, Signature, Verdict};
 use rusqlite::Connection;
 
+use super::edits::{self, Fate, Stored};
 use super::{did, execute, rows};
 use crate::Error;
 use crate::api::KnownDevice;
@@ -80,7 +81,7 @@ pub(crate) fn note_device(
     member: &Did,
     device: &KnownDevice,
 ) -> Result<(), Error> {
-    let sql = "INSERT INTO devices VALUES (?1, ?2, ?3, ?4, NULL) ON CONFLICT DO UPDATE
+    let sql = "INSERT INTO devices VALUES (?1, ?2, ?3, ?4, NULL, 0) ON CONFLICT DO UPDATE
                SET name = iif(?3 = '', name, ?3), revoked = revoked OR ?4";
     if device.revoked {
         super::peers::revoke(db, member, device.key)?;
@@ -100,6 +101,39 @@ pub(crate) fn note_revocation(
     let sql =
         "UPDATE devices SET revocation = coalesce(revocation, ?) WHERE member = ? AND key = ?";
     execute(db, sql, (sig.map(|it| it.0), member.as_str(), key.0)).map(drop)
+}
+
+/// Remembers the host's word that a device is revoked.
+pub(crate) fn note_enforced(db: &Connection, member: &Did, key: PublicKey) -> Result<(), Error> {
+    note_device(db, member, &KnownDevice::revoked(key))?;
+    let sql = "UPDATE devices SET enforced = 1 WHERE member = ? AND key = ?";
+    execute(db, sql, (member.as_str(), key.0)).map(drop)
+}
+
+/// The revoked devices that the host is not known to keep out. Its earlier word does not count while a
+/// revocation waits, since it may have lost that.
+pub(crate) fn unenforced(db: &Connection, member: &Did) -> Result<Vec<PublicKey>, Error> {
+    let sql = "SELECT key, enforced FROM devices WHERE member = ? AND revoked ORDER BY rowid";
+    let revoked = rows(db, sql, [member.as_str()], |row| {
+        Ok((PublicKey(row.get(0)?), row.get::<_, bool>(1)?))
+    })?;
+    let made = edits::revocations(db, member)?;
+    let is_enforced = |&(key, was_shown): &(PublicKey, bool)| {
+        let mut its = made.iter().filter(|it| it.revokes() == Some(key));
+        let is_logged = |it: &Stored| match it.fate {
+            Fate::Decided(Verdict::Rejected(why)) => {
+                why.reason == Reason::NoChange && why.cause.is_some()
+            }
+            _ => it.seq().is_some(),
+        };
+        its.clone().any(is_logged)
+            || was_shown && !its.any(|it| it.fate == Fate::Pending || it.is_stranded())
+    };
+    Ok(revoked
+        .into_iter()
+        .filter(|it| !is_enforced(it))
+        .map(|it| it.0)
+        .collect())
 }
 
 /// A member's revoked devices, each with the root key's signature if that is here.

@@ -5,7 +5,7 @@ use hearth_core::{Action, Did, EditId, GroupId, limits};
 use rusqlite::Connection;
 
 use super::edits::{self, Fate, LOST, Stored};
-use super::{did, execute, rows};
+use super::{attestations, did, execute, rows};
 use crate::Error;
 
 /// Whether an edit is still to be sent. One that waits in vain is not, once its member has sent it
@@ -31,6 +31,38 @@ pub(crate) fn reopen_all(db: &Connection) -> Result<(), Error> {
                WHERE standing IS NOT NULL UNION SELECT author, grp FROM returns";
     execute(db, sql, [])?;
     edits::reopen(db)
+}
+
+/// Whether the host has refused a lost edit that it is proved to have saved. That is no reason to give
+/// it up, since the operator can put the cause right. The steps of a seal hold only for their own epoch.
+pub(crate) fn outlasts(db: &Connection, id: EditId, fate: &Fate) -> Result<bool, Error> {
+    if !fate.is_hosts_refusal() || !attestations::says_saved(db, id)? {
+        return Ok(false);
+    }
+    Ok(edits::get(db, id)?.is_some_and(|it| {
+        let is_step = matches!(
+            it.edit.action,
+            Action::Recall { .. } | Action::EndSeal { .. }
+        );
+        !is_step && !matches!(it.fate, Fate::Decided(_))
+    }))
+}
+
+/// Takes up again the edits that an earlier release gave up for such a refusal.
+pub(crate) fn revive(db: &Connection) -> Result<(), Error> {
+    let sql =
+        "WHERE refusal NOT NULL AND NOT dismissed AND id IN (SELECT id FROM attested WHERE saved)";
+    for stored in edits::select(db, sql, [])? {
+        if outlasts(db, stored.id(), &stored.fate)? {
+            execute(
+                db,
+                "UPDATE edits SET refusal = NULL WHERE id = ?",
+                [stored.id().0],
+            )?;
+            add(db, stored.id())?;
+        }
+    }
+    Ok(())
 }
 
 /// A member has reported to a group, or has no need to.

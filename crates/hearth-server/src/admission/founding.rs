@@ -3,17 +3,19 @@
 //! The founding run waits here meanwhile, and so do any that follow it, so that a client can send a
 //! new group's first edits all at once.
 
+use std::cell::LazyCell;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
+use hearth_core::format::trust::Trust;
 use hearth_core::wire::{Outcome, Problem, ProblemCode};
-use hearth_core::{Action, Did, GroupId, Run, Wait};
+use hearth_core::{Action, Did, GroupId, OpenRun, Run, Verdict, Wait};
 use hearth_replica::ShardId;
 use hearth_replica::catalog::{Catalog, Change};
 
 use super::ticket::{Courier, Ticket, retry};
 use crate::Config;
-use crate::node::Node;
+use crate::node::{Node, trust};
 
 /// How long a founding waits for the catalog.
 const CATALOG_WAIT: Duration = Duration::from_secs(5);
@@ -68,7 +70,7 @@ impl<'a> Foundings<'a> {
         catalog: &Catalog,
         courier: &mut Courier,
     ) -> Option<(ShardId, Ticket)> {
-        let group = ticket.group;
+        let (group, trust) = (ticket.group, LazyCell::new(|| trust::current(self.node)));
         if let Some((_, tickets)) = self.waiting.get_mut(&group) {
             tickets.push(ticket);
         } else if let Some(shard) = catalog.shard_of(&group) {
@@ -81,9 +83,11 @@ impl<'a> Foundings<'a> {
                 false => Wait::NoMajority,
             };
             courier.answer(ticket, retry(why, RETRY_DELAY_MS));
-        } else if self.waiting.len() >= FOUNDINGS {
+        } else if self.waiting.len() >= FOUNDINGS
+            || ticket.submission.grounds.is_some() && trust.is_none()
+        {
             courier.answer(ticket, retry(Wait::Busy, RETRY_DELAY_MS));
-        } else if let Err(problem) = self.check(&ticket) {
+        } else if let Err(problem) = self.check(&ticket, LazyCell::force(&trust).clone()) {
             courier.answer(ticket, Outcome::Refused(problem));
         } else {
             // A group never changes shard, and one that has no leader may never have one again.
@@ -121,7 +125,7 @@ impl<'a> Foundings<'a> {
         placed
     }
 
-    fn check(&self, ticket: &Ticket) -> Result<(), Problem> {
+    fn check(&self, ticket: &Ticket, trust: Option<Trust>) -> Result<(), Problem> {
         let open = Run::open(&ticket.submission.run)?;
         let (author, ours) = (open.run.author, self.node.host());
         if !matches!(open.edits[0].1.action, Action::Found { host, .. } if host == ours) {
@@ -133,7 +137,8 @@ impl<'a> Foundings<'a> {
         if ticket.submission.grounds.is_none() && open.edits[0].1.action.is_blank() {
             return Err(ProblemCode::InvalidRequest.because("a name needs a visible character"));
         }
-        if !self.founders.anyone && !self.founders.members.contains(&author) {
+        let may_found = self.founders.anyone || self.founders.members.contains(&author);
+        if !may_found && !was_saved(ticket, &open, trust)? {
             return Err(ProblemCode::Forbidden.because(format!(
                 "{author} may not found groups here; ask the operator to add it to `founders`"
             )));
@@ -146,4 +151,16 @@ impl<'a> Foundings<'a> {
         }
         Ok(())
     }
+}
+
+/// Whether a founding comes with the host's proof that it was saved, by a key that is still believed.
+fn was_saved(ticket: &Ticket, open: &OpenRun, trust: Option<Trust>) -> Result<bool, Problem> {
+    let (Some(grounds), Some(trust)) = (&ticket.submission.grounds, trust) else {
+        return Ok(false);
+    };
+    let Some(admitted) = grounds.apply(&ticket.submission.run, open, trust)? else {
+        return Ok(false);
+    };
+    let precedent = Run::open_admitted(&admitted)?.precedent;
+    Ok(precedent.is_some_and(|it| it.voucher.is_none() && matches!(it.verdict, Verdict::Saved(_))))
 }

@@ -3,6 +3,7 @@
 
 use std::io::{self, BufRead, IsTerminal, Read};
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -10,12 +11,15 @@ use hearth_core::PublicKey;
 use hearth_home::api::{
     AddMember, CheckPhrase, DecideRetractions, Devices, EditState, FindDevices, GetStatus,
     GrantDevice, Identity, ListDevices, ListResidents, ListRetractions, Origin, RemoveRootKey,
-    RequestDevice, RevokeDevice, ServerStatus, ShowPhrase, WhoAmI,
+    RequestDevice, RevokeDevice, ServerStatus, ShowPhrase, Status, WhoAmI,
 };
 use serde::Serialize;
 
+use super::outbox::exit_code;
 use super::{Session, recovery};
 use crate::output;
+
+const LOOK_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
@@ -193,13 +197,43 @@ impl Command {
                 let status = home.call(&GetStatus {})?;
                 let (host, unreached) = (status.host, unreached(&status, &key.to_string()));
                 output::note(&unreached);
-                session.report_all_as(edits, |edits| Revoked {
+                let deadline = Instant::now() + session.wait;
+                let code = session.report_all_as(edits, |edits| Revoked {
                     edits,
                     host,
                     unreached,
+                })?;
+                let is_done = are_enforced(session, deadline, |it| *it == key)?;
+                Ok(if is_done {
+                    code
+                } else {
+                    exit_code(Status::Pending)
                 })
             }
         }
+    }
+}
+
+/// Waits for the host to keep out the revoked devices that are `meant`, and names those that it does not.
+pub(super) fn are_enforced(
+    session: &Session,
+    deadline: Instant,
+    meant: impl Fn(&PublicKey) -> bool,
+) -> Result<bool> {
+    loop {
+        let mut pending = session.home.call(&ListDevices {})?.pending;
+        pending.retain(&meant);
+        if pending.is_empty() || Instant::now() >= deadline {
+            for key in &pending {
+                output::note(format!(
+                    "No group has saved the revocation of {key} yet, so that device can still act as \
+                     you. Keep your personal server running. If you are in no group on this host, the \
+                     revocation takes effect when you join or found one."
+                ));
+            }
+            return Ok(pending.is_empty());
+        }
+        std::thread::sleep(LOOK_PERIOD);
     }
 }
 
@@ -278,6 +312,7 @@ fn show_did(identity: &Identity) -> io::Result<()> {
 fn show_devices(all: &Devices) -> io::Result<()> {
     all.devices.iter().try_for_each(|device| {
         let state = match (device.revoked, device.key == all.this) {
+            (true, _) if all.pending.contains(&device.key) => "pending",
             (true, _) => "revoked",
             (false, true) => "this one",
             (false, false) => "granted",

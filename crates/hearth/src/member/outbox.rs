@@ -105,7 +105,11 @@ impl Session {
     fn flush(&self) -> Result<ExitCode> {
         super::peers::catch_up(self)?;
         let (status, limit, began) = (Some(Status::Pending), None, Instant::now());
-        let code = self.report_all(self.home.call(&ListOutbox { status, limit })?.edits)?;
+        let mut code = self.report_all(self.home.call(&ListOutbox { status, limit })?.edits)?;
+        let enforced = super::identity::are_enforced(self, began + self.wait, |_| true);
+        if !enforced.unwrap_or(false) {
+            code = exit_code(Status::Pending);
+        }
         let left = self.wait.saturating_sub(began.elapsed());
         let wait_ms = left.as_millis().try_into().unwrap_or(u32::MAX);
         match self.home.call(&PayTexts { wait_ms }).map(|it| it.owed) {
@@ -284,7 +288,7 @@ fn count(edits: &[EditState], status: Status) -> usize {
     edits.iter().filter(|edit| edit.status == status).count()
 }
 
-fn exit_code(status: Status) -> ExitCode {
+pub(super) fn exit_code(status: Status) -> ExitCode {
     ExitCode::from(match status {
         Status::Saved => 0,
         Status::Rejected => 3,

@@ -24,6 +24,8 @@ mod folders;
 mod following;
 mod forgetting;
 mod formats;
+mod founders;
+mod fresh_marks;
 mod harness;
 mod home_disks;
 mod host_keys;

@@ -98,6 +98,13 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("11-recovered.sql"),
         ],
     ),
+    (
+        12,
+        &[
+            // Revocations that the host is known to enforce.
+            include_str!("12-enforced.sql"),
+        ],
+    ),
 ];
 const OLDEST: u32 = FORMATS[0].0;
 const NEWEST: u32 = FORMATS[FORMATS.len() - 1].0;
@@ -124,6 +131,9 @@ pub(super) fn upgrade(db: &mut Connection, from: u32) -> Result<(), Error> {
     let change = db.transaction()?;
     for (_, steps) in FORMATS.iter().filter(|(format, _)| *format > from) {
         steps.iter().try_for_each(|sql| change.execute_batch(sql))?;
+    }
+    if from < 12 {
+        super::returning::revive(&change)?;
     }
     change.pragma_update(None, "user_version", NEWEST)?;
     Ok(change.commit()?)
@@ -203,6 +213,20 @@ mod tests {
         let queued = edits::select(&old, "WHERE pending ORDER BY withdraws", []).unwrap();
         let marks = Vec::from_iter(queued.iter().map(|it| it.is_private));
         assert_eq!(marks, [true, true, false]);
+    }
+
+    #[test]
+    fn a_proved_edit_that_was_given_up_before_the_upgrade_returns() {
+        let (_folder, mut old) = copy_of("0.2.0/home");
+        let proved = "WHERE seq = 1 AND id IN (SELECT id FROM attested WHERE saved)";
+        let founding = edits::select(&old, proved, []).unwrap().remove(0);
+        let refuse = "UPDATE edits SET seq = NULL, refusal = 'may not found groups' WHERE id = ?";
+        old.execute(refuse, [founding.id().0]).unwrap();
+        upgrade(&mut old, 11).unwrap();
+        let due = crate::store::returning::due(&old).unwrap();
+        assert!(due.contains(&(founding.group, founding.author)));
+        let refusal = edits::Fate::Refused("refused again".into());
+        assert!(crate::store::returning::outlasts(&old, founding.id(), &refusal).unwrap());
     }
 
     #[test]

@@ -91,7 +91,8 @@ fn devices(known: &Devices, root_key_here: bool) -> Markup {
                 div.line id={ "device-" (device.key) } {
                     span.grow.clip { b { @if device.name.is_empty() { "Unnamed" } @else { bdi { (device.name) } } } small.clip { (device.key) } }
                     @if device.key == known.this { span.tag { "this server" } }
-                    @if device.revoked { span.tag.rejected { "revoked" } } @else if device.key != known.this && root_key_here {
+                    @if known.pending.contains(&device.key) { span.tag.pending { "revocation pending" } }
+                    @else if device.revoked { span.tag.rejected { "revoked" } } @else if device.key != known.this && root_key_here {
                         (Call::of(&RevokeDevice { key: device.key, phrase: None })
                             .confirm(format!("Revoke the device {} {}, for good, in all your groups on this host? Other hosts will not hear of it.", device.name, device.key))
                             .button("button small danger", "Revoke"))

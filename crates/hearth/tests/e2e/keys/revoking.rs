@@ -223,3 +223,37 @@ fn a_node_that_was_frozen_at_a_revocation_takes_no_edit_of_that_device() {
     dev.signal("node-3", Signal::CONT);
     assert_eq!(stolen.verdict(&post)["reason"], "key_revoked");
 }
+
+#[test]
+fn a_revocation_from_a_server_that_knows_no_group_is_pending_until_the_host_enforces_it() {
+    let mut dev = Dev::start();
+    let (stolen, b) = dev.members();
+    let group = &found_private(&b);
+    stolen.ok(&["join", group]);
+    let key = &stolen.ok(&["whoami"]).text("device");
+    let phrase = stolen.ok(&["key", "phrase"]).text("phrase");
+    let borrowed = dev.add_home("borrowed").typing(&phrase);
+    borrowed.ok(&["account", "recover", "--no-fetch"]);
+    dev.go_offline("borrowed");
+
+    borrowed.queue(&["device", "revoke", key]);
+    borrowed.queue(&["flush"]);
+    assert_eq!(borrowed.ok(&["device", "list"])["pending"][0], **key);
+    assert!(borrowed.run(&["device", "list"]).out.contains("pending"));
+
+    dev.go_online("borrowed");
+    borrowed.ok(&["flush"]);
+    assert_eq!(stolen.rejected(&["name", group, "Thief"]), "key_revoked");
+    assert!(!borrowed.run(&["device", "list"]).out.contains("pending"));
+}
+
+#[test]
+fn a_revocation_by_someone_who_is_in_no_group_is_pending_until_they_join_one() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let loner = a.housemate("loner");
+    let key = &add_device(&loner, &dev.add_home("stolen"));
+    loner.queue(&["device", "revoke", key]);
+    loner.found_with(&[]);
+    loner.ok(&["device", "revoke", key]);
+}

@@ -1,0 +1,4 @@
+-- Whether the host has shown that it keeps a device out. A revocation that was made here has the root
+-- key's signature, and its edits say how far it has come.
+ALTER TABLE devices ADD COLUMN enforced INTEGER NOT NULL DEFAULT 0;
+UPDATE devices SET enforced = revoked AND revocation IS NULL;

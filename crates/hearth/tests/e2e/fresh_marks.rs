@@ -1,0 +1,85 @@
+//! `follow` says that it is fresh only while it is.
+
+use std::io::{BufRead, BufReader};
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Cli, Dev, Fields, NODES, agent, eventually};
+
+/// The local API's stream itself, without the marks that the command line adds.
+struct Stream(Receiver<Value>);
+
+impl Stream {
+    fn open(member: &Cli, group: &str, beats: bool) -> Self {
+        let contact = std::fs::read(member.home.join("api.json")).unwrap();
+        let contact: Value = serde_json::from_slice(&contact).unwrap();
+        let request = agent().post(format!("http://{}/api/follow", contact.text("address")));
+        let request = request.header("authorization", format!("Bearer {}", contact.text("token")));
+        let reply = request.send(json!({"group": group, "beats": beats}).to_string());
+        let lines = BufReader::new(reply.unwrap().into_body().into_reader()).lines();
+        let (sender, taken) = channel();
+        std::thread::spawn(move || {
+            let mut lines = lines.map_while(Result::ok);
+            lines.try_for_each(|line| sender.send(serde_json::from_str(&line).unwrap()))
+        });
+        let stream = Self(taken);
+        while stream.next()["stale"] != false {}
+        stream
+    }
+
+    #[track_caller]
+    fn next(&self) -> Value {
+        self.0.recv_timeout(Duration::from_secs(90)).unwrap()
+    }
+}
+
+#[test]
+fn a_server_that_wakes_says_stale_before_anything_else() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let streams = [true, true, false, false].map(|beats| Stream::open(&a, group, beats));
+    dev.signal("home-a", Signal::STOP);
+    b.post(group, "regretted");
+    // Once a view that was confirmed later has run out, so has the frozen one.
+    let witness = Stream::open(&b, group, false);
+    NODES.iter().for_each(|node| dev.signal(node, Signal::STOP));
+    let woken_ms = loop {
+        let line = witness.next();
+        if line["stale"] == true {
+            break line["sent"].as_u64();
+        }
+    };
+    dev.signal("home-a", Signal::CONT);
+    for stream in streams {
+        let mut lines = std::iter::repeat_with(|| stream.next());
+        let first = lines.find(|line| line["sent"].as_u64() >= woken_ms);
+        assert_eq!(first.as_ref().unwrap()["stale"], true, "{first:?}");
+    }
+}
+
+#[test]
+fn a_stream_that_waits_for_a_hung_disk_says_stale_and_goes_on_afterwards() {
+    let mut dev = Dev::start();
+    dev.kill("home-a");
+    dev.preload("home-a", include_str!("hung_disk.c"), "-DMARK=\"hung\"");
+    dev.restart("home-a");
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let post = b.post(group, "regretted");
+    let stream = Stream::open(&a, group, false);
+    std::fs::write(dev.dir().join("hung"), "").unwrap();
+    let retraction = b.ok(&["retract", &post]);
+    assert_eq!(stream.next()["stale"], true);
+
+    std::fs::remove_file(dev.dir().join("hung")).unwrap();
+    eventually("it is fresh again", || {
+        let line = stream.next();
+        let is_fresh = line["stale"] == false;
+        assert!(!is_fresh || line["seq"] == retraction["seq"], "{line}");
+        is_fresh
+    });
+}
