@@ -1,6 +1,6 @@
 """The verdict on an edit, and the effect of one that is saved (docs/protocol/rules.md).
 
-This is version 5 of the rules, for a group that began under it, and for edits with no attestation.
+This is version 6 of the rules, for a group that began under it, and for edits with no attestation.
 Of the limits on a group, only that on the different reactions that a post shows is modelled.
 """
 

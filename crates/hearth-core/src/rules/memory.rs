@@ -16,11 +16,15 @@ pub struct MemoryLedger {
     pub pages: HashMap<PageKey, Page>,
     /// Whether it is given only the edits that were saved, as in an audit.
     pub lacks_rejections: bool,
+    /// Every verdict.
+    pub verdicts: HashMap<EditId, Decided>,
+    /// Every author that anything is known of.
+    pub authors: HashMap<Did, Author>,
+    /// Every tombstone.
+    pub tombstones: HashMap<(Did, Barred), Tombstone>,
+    /// Every memo.
+    pub memos: HashMap<MemoKey, Blob>,
     untouched: Option<Page>,
-    verdicts: HashMap<EditId, Decided>,
-    authors: HashMap<Did, Author>,
-    tombstones: HashMap<(Did, Barred), Tombstone>,
-    memos: HashMap<MemoKey, Blob>,
 }
 
 impl Ledger for MemoryLedger {

@@ -232,7 +232,7 @@ fn admit_edit<L: Ledger>(
         *before_us = edit.created_us.saturating_add(1).max(*before_us);
     }
     if rules >= ORDER_SINCE_RULES {
-        turns::note(ledger, signer, (run, place), decided, bars)?;
+        turns::note(ledger, signer, (run, place), decided, bars, rules)?;
     }
     match overruled {
         Some(_) => ledger.overrule(id, decided),

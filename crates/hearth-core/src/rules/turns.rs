@@ -16,6 +16,9 @@ use crate::{Class, Did, EditId, OpenRun};
 /// The first version of the rules that keeps notes, and heeds conditions and resends.
 pub const ORDER_SINCE_RULES: u16 = 5;
 
+/// The first version of the rules whose short cuts are the same on every replica.
+const SHORT_CUTS_SINCE_RULES: u16 = 6;
+
 /// The most notes that one wait reads. A longer way is shortened, and goes on at the next try.
 const STEPS: usize = 16;
 
@@ -24,8 +27,25 @@ const STEPS: usize = 16;
 struct Ahead(EditId);
 
 impl Memo for Ahead {
+    const KIND: &str = "ahead 6";
+    type Value = EditId;
+}
+
+/// The same under version 5, whose program could lose a short cut. So replicas may differ in how many
+/// of these lie on a way, though not in where it ends.
+#[derive(Serialize)]
+struct OldAhead(EditId);
+
+impl Memo for OldAhead {
     const KIND: &str = "ahead";
     type Value = EditId;
+}
+
+fn leave_note(ledger: &mut impl Ledger, id: EditId, earlier: EditId, rules: u16) {
+    match rules >= SHORT_CUTS_SINCE_RULES {
+        true => Ahead(id).put(ledger, &earlier),
+        false => OldAhead(id).put(ledger, &earlier),
+    }
 }
 
 /// Names an edit that its author has abandoned in order to free the edits behind it, so that it leaves no
@@ -52,17 +72,23 @@ pub(super) fn has_foreign_conditions<L: Ledger>(
 }
 
 /// Whether an edit has a verdict, and so have all those that it was rejected ahead of.
-fn has_had_its_turn<L: Ledger>(ledger: &mut L, id: EditId) -> Result<bool, L::Error> {
-    let mut link = id;
-    for _ in 0..STEPS {
-        match ledger.decided(&link)? {
-            Some(Decided::Rejected(_)) if let Some(ahead) = Ahead(link).get(ledger)? => {
-                link = ahead;
-            }
-            decided => return Ok(decided.is_some()),
+fn has_had_its_turn<L: Ledger>(ledger: &mut L, id: EditId, rules: u16) -> Result<bool, L::Error> {
+    let (mut link, mut steps) = (id, 0);
+    while steps < STEPS {
+        let decided = ledger.decided(&link)?;
+        if !matches!(decided, Some(Decided::Rejected(_))) {
+            return Ok(decided.is_some());
+        }
+        if let Some(ahead) = Ahead(link).get(ledger)? {
+            (link, steps) = (ahead, steps + 1);
+        } else if let Some(ahead) = OldAhead(link).get(ledger)? {
+            link = ahead;
+            steps += usize::from(rules < SHORT_CUTS_SINCE_RULES);
+        } else {
+            return Ok(true);
         }
     }
-    Ahead(id).put(ledger, &link);
+    leave_note(ledger, id, link, rules);
     Ok(false)
 }
 
@@ -73,6 +99,7 @@ pub(super) fn note<L: Ledger>(
     (run, place): (&OpenRun, usize),
     decided: Decided,
     bars: Option<Barred>,
+    rules: u16,
 ) -> Result<(), L::Error> {
     let (id, edit) = &run.edits[place];
     let first = run.first_sending(place);
@@ -99,10 +126,10 @@ pub(super) fn note<L: Ledger>(
             if let Some(after) = edit.after
                 && first.is_none()
                 && edit.action.class() != Class::Withdrawal
-                && !has_had_its_turn(ledger, after)?
+                && !has_had_its_turn(ledger, after, rules)?
                 && Freeing(signer.did, *id).get(ledger)?.is_none()
             {
-                Ahead(*id).put(ledger, &after);
+                leave_note(ledger, *id, after, rules);
                 // An edit that follows the author's last one looks nothing up.
                 signer.known.last = None;
             }
@@ -136,7 +163,7 @@ impl<L: Ledger> Case<'_, L> {
 
     /// Waits for an earlier edit. The retry names that one, since its sender may know of no other.
     pub(super) fn await_turn_of(&mut self, id: EditId) -> Ruling<(), L> {
-        match has_had_its_turn(self.ledger, id).map_err(Halt::Storage)? {
+        match has_had_its_turn(self.ledger, id, self.rules).map_err(Halt::Storage)? {
             true => Ok(()),
             false => Err(Halt::Waiting(Some(id))),
         }

@@ -1,7 +1,9 @@
 //! Invites end with their maker's right to invite.
 
+use hearth_core::rules::{Memo, RULES_VERSION};
 use hearth_core::{Action, EditId, Invitation, Permission, Reason};
 
+use crate::losses::Host;
 use crate::stage::*;
 
 /// The stage under some version of the rules, with a door that takes an invite.
@@ -198,4 +200,48 @@ fn a_length_of_time_runs_from_admission() {
         Reason::InviteInvalid,
         None,
     );
+}
+
+/// A replica that caught up under release 0.2.0 gave the invite a trail, and the others did not.
+#[test]
+fn an_invite_that_returned_under_version_2_counts_the_same_with_a_trail_and_without() {
+    #[derive(serde::Serialize)]
+    enum Trail {
+        Version(EditId),
+    }
+    type Rank = ((u32, u64), (u32, u64), u64);
+    impl Memo for Trail {
+        const KIND: &str = "trail";
+        type Value = (u64, Option<Rank>, bool, u64);
+    }
+
+    let answers = [false, true].map(|has_trail| {
+        let mut host = Host::under(2);
+        let (replaces, profile) = (host.core().profile_version.unwrap().id, profile(false));
+        host.keep("owner", Action::SetProfile { replaces, profile });
+        host.back_up();
+        let mut removal = host.keep("owner", Action::Remove { member: did("ann") });
+        let (key, uses, expires, lasts) = (key("secret").public(), 1, 9000, None);
+        let mut invite = host.keep(
+            "mod",
+            Action::CreateInvite {
+                key,
+                uses,
+                expires,
+                lasts,
+            },
+        );
+        let (id, place, time_ms) = (invite.written.id, (1, host.head()), host.now_ms);
+        host.restore();
+        host.take_back(&mut invite);
+        assert!(!host.ledger.memos.contains_key(&Trail::Version(id).key()));
+        if has_trail {
+            let trail = (host.now_ms, Some((place, place, time_ms)), false, 0);
+            Trail::Version(id).put(&mut host.ledger, &trail);
+        }
+        host.rules = RULES_VERSION;
+        host.take_back(&mut removal);
+        host.attempt("ann", join(&host, id, "ann"))
+    });
+    assert_eq!(answers, [rejected(Reason::InviteInvalid, None); 2]);
 }

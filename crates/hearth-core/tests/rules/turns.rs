@@ -304,3 +304,25 @@ fn conditions_are_bounded_and_name_places_in_their_run() {
     assert!(!fits(vec![at(2)], Vec::new()));
     assert!(!fits(Vec::new(), vec![at(1), at(0)]));
 }
+
+#[test]
+fn a_short_cut_that_only_some_replicas_kept_under_version_5_changes_nothing_afterwards() {
+    let mut kept = Stage::under(5);
+    let mut chain = chain(&mut kept, 20);
+    let (first, last) = (chain.remove(0), chain.pop().unwrap());
+    for link in chain.iter().rev() {
+        kept.save("ann", Action::Abandon { edit: link.id });
+        kept.send(link);
+    }
+    let lost = kept.clone();
+    assert!(waits_for(kept.send(&last)).is_some());
+    assert_ne!(kept.ledger.memos, lost.ledger.memos);
+    for mut s in [kept, lost] {
+        let memos = s.ledger.memos.clone();
+        s.rules = 6;
+        assert!(waits_for(s.send(&last)).is_some());
+        assert_eq!(s.ledger.memos, memos);
+        s.admit(&first);
+        s.admit(&last);
+    }
+}

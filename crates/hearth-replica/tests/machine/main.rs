@@ -1,6 +1,7 @@
 //! The machine, against the rules on a ledger that keeps everything in memory.
 
 mod damage;
+mod differential;
 mod mending;
 mod mirrors;
 mod model;

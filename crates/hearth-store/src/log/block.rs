@@ -58,8 +58,8 @@ pub(crate) struct OpenBlock {
 }
 
 impl OpenBlock {
-    /// Adds a run, and the one or more entries that it made.
-    pub(crate) fn push(&mut self, device: DeviceNo, run: &OpenRun, entries: &[Entry]) {
+    /// Adds a run, and the one or more entries that it made under this version of the `rules`.
+    pub(crate) fn push(&mut self, device: DeviceNo, run: &OpenRun, entries: &[Entry], rules: u16) {
         self.begin_run(device, &run.run.sig.0, entries);
         let out = &mut self.bytes;
         if let Some(precedent) = &run.precedent {
@@ -70,7 +70,9 @@ impl OpenBlock {
         let mut entries = entries.iter().peekable();
         for ((id, edit), bytes) in run.edits.iter().zip(&run.run.edits) {
             match entries.next_if(|entry| entry.id == *id) {
-                Some(entry) => self.context.put(out, *id, edit, bytes, &entry.effect),
+                Some(entry) => self
+                    .context
+                    .put(out, *id, edit, bytes, &entry.effect, rules),
                 None => Context::put_unsaved(out, bytes),
             }
         }

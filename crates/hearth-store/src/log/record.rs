@@ -93,6 +93,7 @@ impl Context {
         edit: &Edit,
         bytes: &[u8],
         effect: &Effect,
+        rules: u16,
     ) {
         let start = out.len();
         edit.encode_into(out);
@@ -101,7 +102,10 @@ impl Context {
 
         out.push(WHOLE);
         put_id(out, self.time_us(), &id);
-        match canonical.then(|| self.pack(out, edit, effect)).flatten() {
+        match canonical
+            .then(|| self.pack(out, edit, effect, rules))
+            .flatten()
+        {
             Some(tag) => out[start] = tag,
             None => {
                 out.put_bytes(bytes);
@@ -122,16 +126,17 @@ impl Context {
 
     /// Writes the fields of a common kind and returns its first byte, or else writes nothing. An id is
     /// written once, so that fails for an edit which knows its channel or post by another name.
-    fn pack(&mut self, out: &mut Vec<u8>, edit: &Edit, effect: &Effect) -> Option<u8> {
+    fn pack(&mut self, out: &mut Vec<u8>, edit: &Edit, effect: &Effect, rules: u16) -> Option<u8> {
         let now_us = edit.created_us;
         let mut tag = match (&edit.action, effect) {
             (
                 // A reply that returns after a loss may have lost its parent, which its edit still names.
+                // Version 2 of the rules dropped that name, and every replica must write the same bytes.
                 Action::Post {
                     channel, parent, ..
                 },
                 Effect::Post(post),
-            ) if parent.is_some() == post.parent.is_some()
+            ) if (rules <= 2 || parent.is_some() == post.parent.is_some())
                 && self
                     .channel(post.at.channel)
                     .is_none_or(|it| it == *channel) =>
@@ -382,7 +387,40 @@ fn take_id(bytes: &mut Take, near_us: u64) -> Result<EditId, Error> {
 
 #[cfg(test)]
 mod tests {
+    use hearth_core::rules::RULES_VERSION;
+
     use super::*;
+
+    #[test]
+    fn a_reply_that_has_lost_its_parent_is_written_as_the_release_of_its_rules_did() {
+        let (id, content) = (EditId([0; 28]), Content::of(b"text"));
+        let effect = Effect::Post(Posted {
+            at: PostAt {
+                channel: 0,
+                index: 0,
+            },
+            cid: content.cid,
+            size: content.size,
+            parent: None,
+        });
+        let written = |parent, rules| {
+            let edit = Edit {
+                created_us: 0,
+                nonce: Nonce([0; 8]),
+                after: None,
+                action: Action::Post {
+                    channel: id,
+                    content,
+                    parent,
+                },
+            };
+            let mut bytes = Vec::new();
+            Context::default().put(&mut bytes, id, &edit, &Blob::of(&edit), &effect, rules);
+            bytes
+        };
+        assert_eq!(written(Some(id), 2), written(None, 2));
+        assert_eq!(written(Some(id), 4)[0], WHOLE);
+    }
 
     #[test]
     fn an_edit_that_knows_its_channel_or_post_by_another_name_is_read_as_it_was_signed() {
@@ -433,7 +471,14 @@ mod tests {
                 after: None,
                 action,
             };
-            context.put(&mut bytes, id, &edit, &Blob::of(&edit), &effect);
+            context.put(
+                &mut bytes,
+                id,
+                &edit,
+                &Blob::of(&edit),
+                &effect,
+                RULES_VERSION,
+            );
             written.push((Blob::of(&edit), Some((id, effect))));
         }
         let (mut context, mut bytes) = (Context::default(), Take(&bytes));

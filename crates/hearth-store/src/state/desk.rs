@@ -36,13 +36,18 @@ pub(super) struct Desk<'a> {
 
 impl Desk<'_> {
     /// Keeps `run` as the evidence for the entries from place `first` on.
-    pub(super) fn keep_evidence(&mut self, run: &OpenRun, first: usize) -> Result<(), Error> {
+    pub(super) fn keep_evidence(
+        &mut self,
+        run: &OpenRun,
+        first: usize,
+        rules: u16,
+    ) -> Result<(), Error> {
         let device = self.device(run.run.author, run.run.key, run.run.grant)?;
         let group = &mut *self.group;
 
         group
             .open
-            .push(device, run, &self.entries.entries()[first..]);
+            .push(device, run, &self.entries.entries()[first..], rules);
 
         if group.open.is_full() {
             group.close_block();

@@ -8,6 +8,7 @@ use hearth_core::page::PAGE_ROWS;
 use hearth_core::proof::state::{self, Leaf};
 use hearth_core::{GroupId, Hash};
 
+use super::digest::{self, GroupDigest};
 use super::group::{Changes, FrozenGroup, is_full_timeline};
 use super::lost_pages::is_blank;
 use super::rows::{GroupRow, Head, Progress};
@@ -19,9 +20,6 @@ use crate::Error;
 use crate::codec::{self, Take};
 use crate::file::Appender;
 use crate::layers::{Key, LayerWriter, Span};
-
-/// The digest is extended each time that this much is gathered.
-const DIGEST_BYTES: usize = 16 << 10;
 
 /// What changed in a shard between two checkpoints. Any thread may run it, while the shard goes on.
 pub struct Flush {
@@ -40,7 +38,7 @@ pub struct Flush {
 pub struct Flushed {
     /// Its place in the shard's replicated log.
     pub index: u64,
-    /// A hash of every verdict and every root so far, which all replicas should share.
+    /// A hash of every change so far, which all replicas should share.
     pub digest: Hash,
     /// The groups that have a new checkpoint.
     pub groups: Vec<GroupId>,
@@ -85,6 +83,7 @@ impl Flush {
             layer: LayerWriter::new(space.draft(span)?, span, rows as u64),
             batch: Batch::default(),
             digest: before.digest,
+            rules: self.progress.rules,
         };
         let mut groups: Vec<_> = self.groups.iter().collect();
         groups.sort_unstable_by_key(|group| group.number);
@@ -184,6 +183,7 @@ struct Writer<'a> {
     layer: LayerWriter,
     batch: Batch,
     digest: Hash,
+    rules: u16,
 }
 
 impl Writer<'_> {
@@ -223,18 +223,18 @@ impl Writer<'_> {
         }
         self.batch.drain_into(&mut self.layer)?;
 
-        let mut digested = [&group.id.0[..], &row.log.root().0, &row.state_root.0].concat();
+        let mut digest = GroupDigest::new(self.digest, group, &row);
+        let mut verdict = Vec::new();
         for (id, decided) in group.verdicts.sorted() {
-            if digested.len() >= DIGEST_BYTES {
-                self.digest = Hash::of(&[&self.digest.0, &digested]);
-                digested.clear();
-            }
-            digested.extend_from_slice(&id.0);
-            let start = digested.len();
-            verdicts::put(&mut digested, decided);
-            self.layer.put(&keys.verdict(id), &digested[start..])?;
+            verdict.clear();
+            verdicts::put(&mut verdict, decided);
+            digest.add_verdict(id, &verdict);
+            self.layer.put(&keys.verdict(id), &verdict)?;
         }
-        self.digest = Hash::of(&[&self.digest.0, &digested]);
+        if self.rules >= digest::ROWS_SINCE_RULES {
+            digest.add_rows(changes);
+        }
+        self.digest = digest.finish();
         Ok(())
     }
 

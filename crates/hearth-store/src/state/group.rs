@@ -108,10 +108,35 @@ pub(super) struct Changes {
     pub(super) author_rows: Vec<u8>,
     pub(super) tombstones: Vec<(Did, Barred, Tombstone)>,
     pub(super) memos: Vec<(MemoKey, Blob)>,
+    /// How many of the first `memos` were written under rules whose digest leaves them out.
+    pub(super) undigested_memos: usize,
     pub(super) devices: Vec<(DeviceNo, Arc<Device>)>,
     pub(super) blocks: Vec<Block>,
     /// Those of `pages` that can never change again.
     pub(super) full_timelines: Vec<PageKey>,
+}
+
+impl Changes {
+    /// It names every field, so that a new kind of row does not compile until it is counted here.
+    fn is_empty(&self) -> bool {
+        let Self {
+            pages,
+            authors,
+            author_rows: _,
+            tombstones,
+            memos,
+            undigested_memos: _,
+            devices,
+            blocks,
+            full_timelines: _,
+        } = self;
+        pages.is_empty()
+            && authors.is_empty()
+            && tombstones.is_empty()
+            && memos.is_empty()
+            && devices.is_empty()
+            && blocks.is_empty()
+    }
 }
 
 /// A group as of a checkpoint that is not stored yet.
@@ -187,10 +212,13 @@ impl Group {
         grown_bytes
     }
 
-    /// Whether anything has changed since the last checkpoint. Every change comes with a verdict,
-    /// but for an entry in the host's name, which changes the core.
+    /// Whether anything has changed since the last checkpoint. This goes by the very lists that a
+    /// flush stores, so no write has to mark the group. An edit that only waits can write too.
     pub(super) fn has_changes(&self) -> bool {
-        self.verdicts.has_new() || !self.dirty_pages.is_empty()
+        self.verdicts.has_new()
+            || !self.dirty_pages.is_empty()
+            || !self.dirty_authors.is_empty()
+            || !self.changes.is_empty()
     }
 
     /// Takes what has changed. Pages are shared, and copied only if they change during the flush.

@@ -13,6 +13,7 @@ mod bad_rows;
 mod cache;
 mod dead_ends;
 mod desk;
+mod digest;
 mod flush;
 mod folder;
 mod group;

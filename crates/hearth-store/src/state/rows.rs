@@ -16,7 +16,7 @@ use crate::{Error, codec};
 pub struct Head {
     /// The checkpoint's place in the shard's replicated log; 0 before the first.
     pub index: u64,
-    /// A hash of every verdict and every root so far.
+    /// A hash of every change so far.
     pub digest: Hash,
     pub(super) progress: Progress,
     /// How much of the file of blocks is real.

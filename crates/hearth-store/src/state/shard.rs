@@ -10,6 +10,7 @@ use hearth_core::{Answer, GroupId, OpenRun};
 use parking_lot::Mutex;
 
 use super::desk::Desk;
+use super::digest;
 use super::flush::Flush;
 use super::group::Group;
 use super::rows::{GroupRow, Head, Progress};
@@ -219,7 +220,7 @@ impl Live {
         let first = desk.entries.entries().len();
         let answers = rules::admit(&mut desk, run, terms)?;
         if desk.entries.entries().len() > first {
-            desk.keep_evidence(run, first)?;
+            desk.keep_evidence(run, first, terms.rules)?;
         }
         let step = seal::after_run(&mut desk, run, epoch, head == 0)?;
         desk.take_step(step, now_ms)?;
@@ -231,6 +232,9 @@ impl Live {
             return Ok(answers);
         }
         progress.groups += u32::from(head == 0);
+        if terms.rules < digest::ROWS_SINCE_RULES {
+            group.changes.undigested_memos = group.changes.memos.len();
+        }
         if group.has_changes() && group.changed_in <= self.freezes {
             group.changed_in = self.freezes + 1;
             self.changed.push(run.group);

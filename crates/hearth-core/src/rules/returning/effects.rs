@@ -10,7 +10,7 @@ use super::wait;
 use crate::log::entry::{Posted, Revised};
 use crate::rules::decide::{Case, Names, Ruling, ensure, unless};
 use crate::rules::posts::as_post;
-use crate::rules::{Ledger, Made};
+use crate::rules::{Ledger, Made, seal};
 use crate::{
     Action, ChannelNo, Content, EditId, Effect, MemberNo, PageKey, PostAt, Profile, Reason, RoleNo,
     RoleSpec, Standing, limits, text,
@@ -179,7 +179,9 @@ impl<L: Ledger> Case<'_, L> {
             } => {
                 ensure(self.spent(self.id)? < uses, Reason::InviteInvalid)?;
                 self.still_invites(actor, |case, it| Ok(case.trail(&it)?.order_of(rank)))?;
-                self.must_prevail(Subject::Version(self.id), rank, Equal)?;
+                if self.rules >= seal::SINCE_RULES {
+                    self.must_prevail(Subject::Version(self.id), rank, Equal)?;
+                }
                 self.create_invite(actor, key, uses, self.end(expires, lasts))
             }
             Action::RevokeInvite { invite } => {

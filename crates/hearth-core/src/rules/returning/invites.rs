@@ -110,7 +110,8 @@ impl<L: Ledger> Case<'_, L> {
     fn may_precede_removal(&mut self, id: EditId, did: Did) -> Ruling<bool, L> {
         if self.rules >= ranking::SINCE_RULES {
             let (ranking, seq) = (self.ranking()?, self.needs(id)?.seq);
-            let invite = (ranking.invite(self.ledger, id, seq)).map_err(Halt::Storage)?;
+            let invite =
+                (ranking.invite(self.ledger, id, seq, self.rules)).map_err(Halt::Storage)?;
             let standings = self.contest(&ranking, Subject::Standing(did))?;
             let removal = standings.winner().map(|it| it.0);
             return Ok(removal.is_some_and(|it| it.was_lost() && !invite.follows(it)));

@@ -90,9 +90,12 @@ impl<L: Ledger> Case<'_, L> {
         first_sending: Option<EditId>,
         precedent: &Precedent,
     ) -> Ruling<Effect, L> {
-        // Nothing can stand in a founding's way, and all else waits for it.
+        // Nothing can stand in a founding's way, and all else waits for it. Version 2 took none back.
         if self.ledger.head() == 0 {
-            return self.effect(edit);
+            return match self.rules >= seal::SINCE_RULES {
+                true => self.effect(edit),
+                false => Err(Halt::Waiting(None)),
+            };
         }
         let seq = match precedent.verdict {
             Verdict::Saved(seq) => seq,

@@ -85,8 +85,12 @@ pub(super) struct Trail {
     /// Whether the one that prevails was decided by the usual rules.
     pub(super) anew: bool,
     /// The number of the last of them, or 0 if version 2 of the rules placed it.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_unplaced")]
     pub(super) placed: Seq,
+}
+
+fn is_unplaced(placed: &Seq) -> bool {
+    *placed == 0
 }
 
 impl Memo for Subject {

@@ -251,13 +251,16 @@ impl Ranking {
         ledger: &mut L,
         id: EditId,
         seq: Seq,
+        rules: u16,
     ) -> Result<Stamp, L::Error> {
         let mut past = self.past(ledger, id)?;
         if past.seq == 0 {
-            let trail = Subject::Version(id).get(ledger)?.unwrap_or_default();
+            // Version 2 gave an invite no trail, but a replica that caught up under a later release has one.
+            let is_everywhere = |it: &Trail| rules < 6 || it.placed > 0;
+            let trail = Subject::Version(id).get(ledger)?.filter(is_everywhere);
             past = Past {
                 seq,
-                ..past_of(trail)
+                ..past_of(trail.unwrap_or_default())
             };
         }
         Ok(self.stamp_with(id, past))
