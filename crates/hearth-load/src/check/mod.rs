@@ -55,9 +55,11 @@ pub struct Conditions {
     pub clock_error_us: i64,
     /// When groups had no majority.
     pub outages: Vec<Outage>,
-    /// Whether the run ended with edits under way. Then an edit needs no verdict, logs may still
-    /// grow, and the rules are replayed only up to the first entry that has no record.
+    /// Whether the run ended with edits under way. Then logs may still grow, and the rules are replayed
+    /// only up to the first entry that has no record.
     pub unsettled: bool,
+    /// Whether it was stopped before its time was up. Only then does an edit need no verdict.
+    pub stopped: bool,
 }
 
 /// A span in which no majority of some groups' replicas could have talked to each other.

@@ -114,7 +114,7 @@ impl Group {
             true => rejections.finish(&model, &self.fates, part, findings)?,
             false => findings.report.rejections -= rejections.unjudged(),
         }
-        self.account(&outages, conditions.unsettled, part, findings)?;
+        self.account(&outages, conditions.stopped, part, findings)?;
         self.readers.finish(head, findings);
         Ok(())
     }
@@ -191,7 +191,7 @@ impl Group {
     fn account(
         &self,
         outages: &[Outage],
-        unsettled: bool,
+        stopped: bool,
         part: &mut Part,
         findings: &mut Findings,
     ) -> anyhow::Result<()> {
@@ -199,7 +199,7 @@ impl Group {
             let in_outage = |outage: &Outage| outage.covers(fate.sent_us, fate.answered_us);
             let (property, problem) = match fate.verdict() {
                 _ if fate.answered_us == NEVER
-                    && (unsettled || fate.dropped || fate.offset().is_none()) =>
+                    && (stopped || fate.dropped || fate.offset().is_none()) =>
                 {
                     continue;
                 }

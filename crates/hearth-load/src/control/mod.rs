@@ -259,6 +259,8 @@ pub(crate) enum Notice {
     AskTime,
     /// Answers [`Command::GetReady`].
     Ready,
+    /// Names a client for which that answer still waits, about once a second.
+    Unready(String),
     /// A submission has its answer.
     Settled(Settled),
     /// An order, a timer or a round of the crowd was seen to.

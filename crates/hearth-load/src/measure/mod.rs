@@ -47,7 +47,7 @@ fn shut_out(who: &str) -> String {
 }
 
 impl ReaderPlan {
-    fn name(&self) -> String {
+    pub(crate) fn name(&self) -> String {
         format!("reader {} of group {}", self.id + 1, self.group + 1)
     }
 }
@@ -165,13 +165,14 @@ impl<'a> Outcome<'a> {
         trace.shut_out && self.world.is_banned(plan.group, plan.member)
     }
 
-    /// The wrong answers that readers and connected personal servers got.
+    /// The wrong answers that readers and connected personal servers got, and the retractions that came late.
     pub(crate) fn violations(&self) -> impl Iterator<Item = String> {
         let readers = self.judged_readers().filter(|(_, trace)| trace.shut_out);
         let servers = self.schedule.homes.wrongly_shut_out(self.world);
         readers
             .map(|(plan, _)| shut_out(&plan.name()))
             .chain(servers)
+            .chain(visible::late_retractions(self))
     }
 
     /// The rules of timing that they saw missed. In `outages` nothing is reachable.

@@ -145,6 +145,16 @@ fn a_reader_that_stops_short_is_infinitely_late_and_has_not_settled() {
 }
 
 #[test]
+fn a_retraction_that_takes_over_30_seconds_or_never_comes_breaks_a_promise() {
+    for (late, steps, broken) in [(29, usize::MAX, 0), (31, usize::MAX, 1), (0, 100, 1)] {
+        let mut story = Story::new();
+        story.trace.steps.truncate(steps);
+        (story.trace.steps.iter_mut()).for_each(|step| step.at += late * SECOND);
+        assert_eq!(story.outcome().violations().count(), broken);
+    }
+}
+
+#[test]
 fn a_jump_fails_the_run_even_for_an_untimed_reader_unless_its_link_is_limited() {
     let mut story = Story::new();
     (story.plans[0].sampled, story.trace.jumped) = (false, Some(SECOND));

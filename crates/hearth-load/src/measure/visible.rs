@@ -5,12 +5,14 @@ use hearth_core::Seq;
 
 use super::{Outcome, Scoreboard};
 use crate::clock::{Micros, NEVER, SECOND};
-use crate::control::{BodyWait, ShownIn};
+use crate::control::{BodyWait, ReaderPlan, ShownIn, Trace};
 use crate::population::Group;
 use crate::workload::{BlockId, Kind, Metric};
 
 /// A reader that leaves is timed only on operations scheduled at least this long before.
 const LEAVING: Micros = 2 * SECOND;
+/// How soon after its acknowledgment a retraction is promised to be hidden.
+const HIDDEN_WITHIN: Micros = 30 * SECOND;
 
 struct Saved {
     seq: Seq,
@@ -20,9 +22,14 @@ struct Saved {
     retracted: Option<Micros>,
 }
 
-pub(super) fn score(outcome: &Outcome, board: &mut Scoreboard) {
-    let readers = || outcome.readers.iter().filter(|(plan, _)| plan.is_timed());
-    let mut logs: HashMap<Group, Vec<Saved>> = readers()
+fn timed<'a>(outcome: &Outcome<'a>) -> impl Iterator<Item = (&'a ReaderPlan, &'a Trace)> {
+    let readers = outcome.readers.iter().copied();
+    readers.filter(|(plan, _)| plan.is_timed())
+}
+
+/// The saved operations of each group that has a timed reader, in order.
+fn logs_of(outcome: &Outcome) -> HashMap<Group, Vec<Saved>> {
+    let mut logs: HashMap<Group, Vec<Saved>> = timed(outcome)
         .map(|(plan, _)| (plan.group, Vec::new()))
         .collect();
     for (timing, flight) in outcome.world.samples().filter(|(_, flight)| flight.seq > 0) {
@@ -38,8 +45,33 @@ pub(super) fn score(outcome: &Outcome, board: &mut Scoreboard) {
     }
     logs.values_mut()
         .for_each(|log| log.sort_unstable_by_key(|saved| saved.seq));
+    logs
+}
 
-    for &(plan, trace) in readers() {
+/// For each timed reader, the first retraction that it had not reached within the promised time.
+pub(super) fn late_retractions(outcome: &Outcome) -> Vec<String> {
+    let logs = logs_of(outcome);
+    let late = timed(outcome).filter_map(|(plan, trace)| {
+        let is_late = |saved: &&Saved| {
+            let step = trace.steps.partition_point(|step| step.last < saved.seq);
+            let reached = trace.steps.get(step).map(|step| step.at);
+            let is_owed = saved.scheduled >= plan.start
+                && (reached.is_some() || !outcome.is_rightly_shut_out(plan, trace));
+            let due = saved.retracted.map(|at| at.saturating_add(HIDDEN_WITHIN));
+            is_owed && due.is_some_and(|due| reached.unwrap_or(trace.ended) > due)
+        };
+        let mut retractions = logs[&plan.group].iter().filter(|it| it.retracted.is_some());
+        let (seq, reader) = (retractions.find(is_late)?.seq, plan.name());
+        Some(format!(
+            "a retraction was not hidden within 30 s: entry {seq}, for {reader}"
+        ))
+    });
+    late.collect()
+}
+
+pub(super) fn score(outcome: &Outcome, board: &mut Scoreboard) {
+    let logs = logs_of(outcome);
+    for (plan, trace) in timed(outcome) {
         let for_entry = |wait: &BodyWait| {
             if let ShownIn::Entry(seq) = wait.shown_in {
                 Some(seq)

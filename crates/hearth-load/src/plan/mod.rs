@@ -84,6 +84,11 @@ impl Schedule {
     /// Puts every personal server in its state of time 0.
     pub(crate) fn prepare(&mut self, world: &mut World) {
         world.attendance.begin();
+        // A storm's first step is to leave. All do that first, or one storm could give a duplicate to another's
+        // server, which would then have to be both connected and away.
+        for outage in &mut self.outages {
+            outage.step(world, -LEAD);
+        }
         for outage in &mut self.outages {
             while outage.step(world, -LEAD) {}
         }

@@ -166,6 +166,22 @@ mod tests {
     }
 
     #[test]
+    fn no_server_that_a_storm_keeps_away_from_the_start_is_told_to_be_connected() {
+        let storm = |name, servers| {
+            format!(
+                "[[storm]]\nname = '{name}'\nservers = {servers}\nleave_s = 0\nreturn_s = [2, 2.5]\n\
+                 queue = [30, 100, 400]\nconflict_share = 0.0\nduplicate_share = 0.5\nmix = {{ post = 1 }}\n"
+            )
+        };
+        let (calm, _) = STORM.split_once("[[storm]]").unwrap();
+        // The first has nobody of its own to carry its duplicates.
+        let run =
+            Rehearsal::of(&[calm, &storm("lone", "[1, 1]"), &storm("rest", "[11, 260]")].concat());
+        let online_until = |home| run.world.attendance.online_until(home, 0);
+        assert_eq!((10..260).map(online_until).max(), Some(0));
+    }
+
+    #[test]
     fn a_post_is_no_target_once_its_retraction_is_acknowledged() {
         let mut retracted = BTreeSet::new();
         let mut sent = Rehearsal::of(&OPERATIONS.replace("[100, 400]", "[200, 200]")).sent;

@@ -70,6 +70,8 @@ pub(super) struct Copy<'a> {
     /// Time 0. While loading it is long ago, so every order is due at once.
     zero: Micros,
     ready_workers: usize,
+    /// The client that a worker last said it was waiting for.
+    unready: Option<String>,
     /// Set when the run is to be given up.
     abandoned: &'a AtomicBool,
 }
@@ -107,6 +109,7 @@ impl<'a> Copy<'a> {
             clock,
             zero: 0,
             ready_workers: 0,
+            unready: None,
             abandoned,
         }
     }
@@ -231,14 +234,15 @@ impl<'a> Copy<'a> {
     }
 
     fn await_ready(&mut self, limit: Micros) -> Result<()> {
-        self.ready_workers = 0;
+        (self.ready_workers, self.unready) = (0, None);
         self.crew.send_all(|| Command::GetReady);
         let deadline = self.clock.now() + limit;
         while self.ready_workers < self.crew.len() {
             ensure!(
                 self.clock.now() < deadline,
-                "not all clients were connected and current within {} s",
-                limit / SECOND
+                "not all clients were connected and current within {} s; it waited for {}",
+                limit / SECOND,
+                self.unready.as_deref().unwrap_or("a silent worker")
             );
             self.listen()?;
         }
@@ -410,6 +414,7 @@ impl<'a> Copy<'a> {
             }
             Notice::TextsOwed(count) => self.texts_owed += count,
             Notice::Ready => self.ready_workers += 1,
+            Notice::Unready(who) => self.unready = Some(who),
             Notice::Trace(trace) => self.traces.push(from_zero(*trace, self.zero)),
             Notice::Violation(what) => self.violations.push(what),
             Notice::Done(usage) => self.usages.push(usage),

@@ -264,6 +264,7 @@ impl Run<'_> {
             clock_error_us: self.clock_error + drift,
             outages: played.faults.outages.clone(),
             unsettled,
+            stopped: copies.iter().any(|it| it.stopped.is_some()),
         };
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)

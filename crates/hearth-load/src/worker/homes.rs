@@ -56,8 +56,8 @@ impl Homes {
         }
     }
 
-    /// Whether every server that should be connected is. Asking lets more of them move in.
-    pub(super) fn are_ready(&mut self) -> bool {
+    /// A server that should be connected and current, and is not. Asking lets more of them move in.
+    pub(super) fn unready(&mut self) -> Option<Home> {
         self.moving_in
             .retain(|home| !home.borrow_mut().has_moved_in());
         let waiting = self
@@ -72,7 +72,9 @@ impl Homes {
             home.borrow_mut().move_in(&residence);
             self.moving_in.push(home);
         }
-        self.moving_in.is_empty() && self.homes.values().all(|home| home.borrow().is_ready())
+        let unconnected = self.homes.values().filter(|it| !it.borrow().is_ready());
+        let mut unready = self.moving_in.iter().chain(unconnected);
+        unready.find_map(|it| it.borrow().home)
     }
 
     /// Meters what the servers receive from `zero` to `end`.

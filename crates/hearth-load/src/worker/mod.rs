@@ -20,7 +20,7 @@ mod system;
 
 use std::io::{BufReader, Write};
 use std::net::TcpStream;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
@@ -40,7 +40,7 @@ use self::shared::Shared;
 pub use self::specimen::Specimen;
 use self::system::Slice;
 pub(crate) use self::system::share_of_memory;
-use crate::clock::{Clock, MILLISECOND, Micros};
+use crate::clock::{Clock, MILLISECOND, Micros, SECOND};
 use crate::cluster::Usage;
 use crate::control::{CLOCK_PROBES, Clients, Command, Notice, ReaderPlan, socket};
 use crate::gauge::Gauge;
@@ -150,8 +150,15 @@ async fn serve(
             }
             Command::Readers { plans, heads, all } => readers.add(&shared, plans, &heads, all)?,
             Command::GetReady => {
-                while !readers.are_ready() || homes.as_mut().is_some_and(|homes| !homes.are_ready())
-                {
+                let mut told = shared.clock.now();
+                while let Some(who) = readers.unready().or_else(|| {
+                    let home = homes.as_mut()?.unready()?;
+                    Some(format!("server {}", home + 1))
+                }) {
+                    if shared.clock.now() >= told + SECOND {
+                        shared.tell(&Notice::Unready(who));
+                        told = shared.clock.now();
+                    }
                     anyhow::ensure!(!commands.is_closed(), "the coordinator has gone");
                     tokio::time::sleep(POLL).await;
                 }
@@ -198,8 +205,8 @@ struct Readers {
     stage: watch::Sender<Stage>,
     /// Whether any is outside the crowd, which tells of its own delay.
     are_timed: bool,
-    /// Each reader holds a share of this until it is prepared.
-    unprepared: Rc<()>,
+    /// The readers' names. Each holds its own until it is prepared.
+    unprepared: Vec<Weak<str>>,
 }
 
 impl Readers {
@@ -216,11 +223,9 @@ impl Readers {
             let (head, stage) = (heads[plan.group as usize], self.stage.subscribe());
             let mut rng = crate::draw::stream(shared.briefing.seed, "arrival", plan.id.into());
             let wait = (READERS_APART * all).mul_f64(rng.random());
-            let (mut reader, turns, unprepared) = (
-                Reader::new(shared, plan)?,
-                Rc::clone(&turns),
-                Rc::clone(&self.unprepared),
-            );
+            let unprepared = Rc::from(plan.name());
+            self.unprepared.push(Rc::downgrade(&unprepared));
+            let (mut reader, turns) = (Reader::new(shared, plan)?, Rc::clone(&turns));
             self.tasks.spawn_local(async move {
                 tokio::time::sleep(wait).await;
                 let turn = turns.acquire().await;
@@ -232,8 +237,9 @@ impl Readers {
         Ok(())
     }
 
-    fn are_ready(&self) -> bool {
-        Rc::strong_count(&self.unprepared) == 1
+    /// The name of one that is not yet prepared.
+    fn unready(&self) -> Option<String> {
+        Some(self.unprepared.iter().find_map(Weak::upgrade)?.to_string())
     }
 
     fn start(&self, shared: &Rc<Shared>, zero: Micros, end: Micros) {

@@ -100,11 +100,13 @@ fn a_cluster_that_never_settles_fails_the_run_and_is_checked_all_the_same() {
         printed.contains("had no verdict after settling"),
         "{printed}"
     );
-    let ending = "every promise held, a rule of timing was missed\n";
-    assert!(printed.ends_with(ending), "{printed}");
+    assert!(printed.contains("A PROMISE WAS BROKEN"), "{printed}");
     let promises = &outcome.report["promises"][0];
     assert!(number(&promises["entries"]) > 60.0, "{printed}");
-    assert_eq!(promises["violations"], Value::Array(Vec::new()));
+    let violations = promises["violations"].as_array().unwrap();
+    let is_unanswered = |it: &Value| it.to_string().contains("got no verdict");
+    assert!(!violations.is_empty(), "{printed}");
+    assert!(violations.iter().all(is_unanswered), "{printed}");
     assert!(number(&outcome.report["work"]["clients"]["probes.first"]) > 0.0);
 }
 

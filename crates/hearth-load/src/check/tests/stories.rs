@@ -487,6 +487,7 @@ fn settled_views_must_be_at_the_end_with_one_root() {
 fn outage(from_us: i64, to_us: i64) -> Conditions {
     Conditions {
         unsettled: false,
+        stopped: false,
         clock_error_us: 0,
         outages: vec![Outage {
             groups: None,
@@ -516,8 +517,21 @@ fn a_view_that_stays_fresh_without_a_majority_is_caught() {
 }
 
 #[test]
-fn an_unsettled_run_needs_no_verdicts_and_is_checked_as_far_as_its_records_go() {
+fn a_run_that_does_not_settle_still_owes_every_verdict() {
     let unsettled = Conditions {
+        unsettled: true,
+        ..Conditions::default()
+    };
+    let mut story = story();
+    story.forget_answer(story.rejected);
+    let report = story.world.check(&story.world.logs(), &unsettled);
+    assert_only(&report, Property::OneVerdict);
+}
+
+#[test]
+fn a_stopped_run_needs_no_verdicts_and_is_checked_as_far_as_its_records_go() {
+    let unsettled = Conditions {
+        stopped: true,
         unsettled: true,
         ..Conditions::default()
     };
@@ -544,7 +558,7 @@ fn an_unsettled_run_needs_no_verdicts_and_is_checked_as_far_as_its_records_go() 
 }
 
 #[test]
-fn an_unsettled_run_may_lack_the_rejection_that_another_depends_on() {
+fn a_stopped_run_may_lack_the_rejection_that_another_depends_on() {
     let (mut story, on) = (story(), true);
     let (post, emoji) = (story.rejected, "👍".into());
     story
@@ -553,6 +567,7 @@ fn an_unsettled_run_may_lack_the_rejection_that_another_depends_on() {
     story.forget_answer(post);
     story.breaks(Property::TrueReasons);
     let unsettled = Conditions {
+        stopped: true,
         unsettled: true,
         ..Conditions::default()
     };

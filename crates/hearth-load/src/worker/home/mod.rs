@@ -48,7 +48,7 @@ pub(super) struct PersonalServer {
     shared: Rc<Shared>,
     people: Rc<People>,
     /// Absent for a porter: one of the tool's own connections, which writes for anyone.
-    home: Option<Home>,
+    pub(super) home: Option<Home>,
     connection: Connection,
     presence: Presence,
     /// Whether the client has been told to be connected.

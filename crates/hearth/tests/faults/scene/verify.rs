@@ -140,6 +140,7 @@ impl Scene {
 
         let conditions = Conditions {
             unsettled: false,
+            stopped: false,
             clock_error_us: 0,
             outages: self.outages.clone(),
         };
