@@ -4,7 +4,7 @@
 //! late gets fewer.
 
 use hearth_core::wire::{ClientMessage, Heads, Poll};
-use hearth_core::{ChannelNo, GroupId};
+use hearth_core::{ChannelNo, GroupId, limits};
 
 use super::Client;
 use crate::Event;
@@ -78,10 +78,12 @@ impl Client {
         if now_ms < session.poll_awaited_ms || !session.hello.as_ref().is_some_and(|it| it.polls) {
             return;
         }
+        // A server ends the connection on too long a message, and the next would bring the same one.
+        let mut room_bytes = limits::CLIENT_MESSAGE_BYTES / 2;
         let summaries = Vec::from_iter(
             self.followers
                 .values_mut()
-                .filter_map(|it| it.wish(session)),
+                .filter_map(|it| it.wish(session, &mut room_bytes)),
         );
         if !summaries.is_empty() || self.followers.values().any(|it| it.is_polled(session)) {
             let token = session.token();

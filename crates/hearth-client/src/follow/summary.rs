@@ -35,6 +35,9 @@ const CALLS: usize = 16;
 const NAMED: usize = 4 << 10;
 /// More entries than one signed summary covers.
 const LONG_GAP: Seq = 1 << 20;
+/// The most that a group's terms take in a poll, with their pass, and what each member adds.
+const TERMS_BYTES: usize = 1 << 10;
+const MEMBER_BYTES: usize = 65;
 
 /// Whether the server in use, if there is one, gives summaries for all the members here.
 fn can_summarise(session: &Session) -> Option<bool> {
@@ -302,12 +305,20 @@ impl Follower {
         (self.loading, self.missing, self.legend) = Default::default();
     }
 
-    /// What to ask of this group in a poll.
-    pub(crate) fn wish(&mut self, session: &mut Session) -> Option<Summarise> {
+    /// What to ask of this group in a poll. If its terms do not fit the `room_bytes` that are left, it waits for the next.
+    pub(crate) fn wish(
+        &mut self,
+        session: &mut Session,
+        room_bytes: &mut usize,
+    ) -> Option<Summarise> {
         let it = self
             .summaries
             .as_mut()
             .filter(|it| it.is_aside && session.now_ms >= self.paused_ms)?;
+        if !it.has_terms {
+            let size_bytes = TERMS_BYTES + session.outbox.held.len() * MEMBER_BYTES;
+            *room_bytes = room_bytes.checked_sub(size_bytes)?;
+        }
         let (share, lot) = it.draw(&self.view, session);
         let (after, has_terms) = (it.after, std::mem::replace(&mut it.has_terms, true));
         let terms = (!has_terms).then(|| Terms {

@@ -3,14 +3,16 @@
 use std::fs;
 
 use hearth_client::replay::{self, Depth, Download, Failure, Request};
-use hearth_client::{Address, Config, Connection, Event, Following, Network, Start, Writing};
+use hearth_client::{
+    Address, Config, Connection, Event, Following, Network, Start, Unattended, Writing,
+};
 use hearth_core::wire::call::GetGroup;
 use hearth_core::wire::{PostStatus, PostView, ProblemCode};
 use hearth_core::{Action, Answer, Device, EditId, GroupId, PageKey, Profile, SecretKey, Seq};
 use hearth_server::Tls;
 use tokio::time::timeout;
 
-use crate::support::{Cluster, DEADLINE, Group};
+use crate::support::{Cluster, DEADLINE, Group, Member};
 
 fn network(cluster: &Cluster) -> Network {
     let configs = cluster.configs.values();
@@ -298,4 +300,37 @@ fn a_host_cannot_talk_a_client_out_of_tls() {
     let named: [Address; 2] = [plain, secure];
     let network = Network::new(vec![given]).with_learned(named.clone());
     assert_eq!(network.learned(), &named[1..]);
+}
+
+#[tokio::test]
+async fn a_server_with_many_members_and_busy_groups_gets_their_summaries_on_one_connection() {
+    let cluster = Cluster::start(1).await;
+    let (mut writer, mut untold) = (cluster.connect(1).await, Vec::new());
+    for _ in 0..20 {
+        untold.push(writer.found(&Member::new()).await.id);
+    }
+    let mut peer = Peer::new(network(&cluster));
+    for &group in &untold {
+        let following = Following {
+            unattended: Unattended::Busy,
+            ..Following::default()
+        };
+        peer.connection.client().follow(group, following);
+        while !matches!(peer.next().await, Event::SetAside { .. }) {}
+    }
+    // A new connection must be given the terms of all of them, and each names every member.
+    let client = peer.connection.client();
+    client.disconnect();
+    (0..1_000).for_each(|_| client.hold(new_device()));
+    client.connect();
+    while !matches!(peer.next().await, Event::Connected { .. }) {}
+    while !untold.is_empty() {
+        match peer.next().await {
+            Event::Summary { group, hints, .. } if !hints.is_signed => {
+                untold.retain(|it| *it != group);
+            }
+            Event::Disconnected { why } => panic!("{why}"),
+            _ => {}
+        }
+    }
 }
