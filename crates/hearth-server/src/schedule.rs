@@ -23,6 +23,8 @@ use crate::spare::Spare;
 /// A kind of work. The first goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
+    /// A check of a reader's access, or the opening of a feed downstream.
+    Check,
     /// A read for a feed, or for the body cache.
     Feed,
     /// A call of a relay or of another node.
@@ -39,11 +41,13 @@ pub(crate) enum Class {
     View,
     /// A read of the log for a reader who has fallen out of a feed.
     Behind,
+    /// A personal server's question about its own posts or texts, which no reader waits for.
+    Chore,
     /// Work for which nobody waits.
     Upkeep,
 }
 
-const CLASSES: usize = 9;
+const CLASSES: usize = 11;
 /// More would only take turns on the cores that live edits leave.
 const CORES_PER_COMMON_THREAD: usize = 4;
 
@@ -68,6 +72,7 @@ const SHARES: [Share; CLASSES] = {
         }
     }
     [
+        share(Class::Check, 2, false, false),
         share(Class::Feed, 3, false, false),
         share(Class::Server, 3, false, false),
         share(Class::Bodies, 3, false, false),
@@ -76,6 +81,7 @@ const SHARES: [Share; CLASSES] = {
         share(Class::PatientHandshake, 1, true, true),
         share(Class::View, 1, true, true),
         share(Class::Behind, 3, false, false),
+        share(Class::Chore, 2, false, false),
         share(Class::Upkeep, 3, false, false),
     ]
 };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::limits;
-use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::wire::{Call, Problem, ProblemCode};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
@@ -31,6 +31,36 @@ const OUTDATED: Duration = Duration::from_millis(limits::FRESH_MS / 2);
 const TURN_KEPT: Duration = Duration::from_secs(2);
 const ASK_AGAIN: Duration = Duration::from_millis(5);
 
+/// What a call is for. Calls of one kind never wait behind those of another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// A reader gets no frame, and so no retraction, until it is answered. It costs little.
+    Check,
+    /// A node answers it at once, from what it holds.
+    Quick,
+    /// A personal server's sweep of its own posts. A storm brings thousands, and nobody waits for them.
+    Chore,
+    View,
+    Bodies,
+    Other,
+}
+
+impl Kind {
+    /// `is_servers_own` says that a relay or a node asks for itself, and not for a client.
+    pub(crate) fn of(call: &Call, is_servers_own: bool) -> Self {
+        match call {
+            Call::GetMembers(get) if get.limit == Some(0) => Self::Check,
+            Call::GetGroup(_) if is_servers_own => Self::Check,
+            Call::GetMembers(_) | Call::GetVerdicts(_) | Call::GetSummary(_) => Self::Quick,
+            Call::GetLog(get) if get.limit == Some(1) => Self::Quick,
+            Call::GetOwnPosts(_) => Self::Chore,
+            Call::GetView(_) => Self::View,
+            Call::GetBodies(_) => Self::Bodies,
+            _ => Self::Other,
+        }
+    }
+}
+
 /// Who a read is for.
 #[derive(Clone, Copy)]
 pub(crate) enum Line<'a> {
@@ -41,6 +71,8 @@ pub(crate) enum Line<'a> {
     Behind,
     /// A relay or another node that has. All its readers wait for it, so it does not give way to edits.
     ServerBehind,
+    /// Anyone's [check](Kind::Check). It does not give way to edits either, or a long storm would keep readers out.
+    Checks,
     /// A relay or another node, which has made its own clients take turns.
     Relays,
     /// Missing bodies that one of those asks for, or that were fetched. A crowd can lack many, and
@@ -51,10 +83,14 @@ pub(crate) enum Line<'a> {
     /// A view that one of those asks for. A storm brings so many that readers' bodies must not wait
     /// behind them.
     Views,
+    /// A [chore](Kind::Chore) of one of those.
+    Chores,
     /// One client, and what it has under way.
     Client(&'a Share),
     /// The same, for a view.
     ClientView(&'a Share),
+    /// The same, for a chore.
+    ClientChore(&'a Share),
 }
 
 /// What one client may have under way.
@@ -64,6 +100,8 @@ pub(crate) struct Share {
     calls: Semaphore,
     /// Its places among the quick calls of all a relay's clients.
     quick_calls: Semaphore,
+    /// Its one place among the chores, on a node or a relay.
+    chore: Semaphore,
     /// Only one of its views waits to begin at a time.
     views: tokio::sync::Mutex<Views>,
 }
@@ -94,6 +132,7 @@ impl Default for Share {
             place: Semaphore::new(1),
             calls: Semaphore::new(CALLS_UPSTREAM),
             quick_calls: Semaphore::new(CALLS_UPSTREAM / 2),
+            chore: Semaphore::new(1),
             views: Default::default(),
         }
     }
@@ -102,6 +141,10 @@ impl Default for Share {
 impl Share {
     pub(crate) async fn quick_call(&self) -> Result<SemaphorePermit<'_>, Problem> {
         self.quick_calls.acquire().await.map_err(stopping)
+    }
+
+    pub(crate) async fn chore(&self) -> Result<SemaphorePermit<'_>, Problem> {
+        self.chore.acquire().await.map_err(stopping)
     }
 }
 
@@ -115,10 +158,13 @@ impl<'a> Line<'a> {
         self,
         part: fn(&Share) -> &Semaphore,
     ) -> Result<Option<SemaphorePermit<'a>>, Problem> {
-        let (Self::Client(share) | Self::ClientView(share)) = self else {
-            return Ok(None);
-        };
-        part(share).acquire().await.map(Some).map_err(stopping)
+        match self {
+            Self::Client(share) | Self::ClientView(share) => {
+                part(share).acquire().await.map(Some).map_err(stopping)
+            }
+            Self::ClientChore(share) => share.chore().await.map(Some),
+            _ => Ok(None),
+        }
     }
 }
 
@@ -210,6 +256,8 @@ impl Turns {
             Line::Client(_) => (&self.scheduler, Class::Call),
             Line::Views | Line::ClientView(_) => (&self.scheduler, Class::View),
             Line::Behind => (&self.scheduler, Class::Behind),
+            Line::Chores | Line::ClientChore(_) => (&self.scheduler, Class::Chore),
+            Line::Checks => (&self.urgent, Class::Check),
             Line::Upkeep => (&self.scheduler, Class::Upkeep),
             Line::ServerBehind => (&self.urgent, Class::Behind),
         };

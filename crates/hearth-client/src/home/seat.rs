@@ -2,7 +2,7 @@
 
 use hearth_core::{Place, Reason, Rejection, Seq, Standing, Verdict};
 
-use super::Swept;
+use super::{Sweep, Swept};
 use crate::View;
 
 /// One member's tie to a group.
@@ -16,6 +16,8 @@ pub struct Seat {
     pub admission: Admission,
     /// What the last sweep of their records covered.
     pub swept: Option<Swept>,
+    /// How far a sweep has come that is not over.
+    pub sweeping: Option<Sweep>,
     /// Whether the host refused this member's pass.
     pub refused: bool,
     /// Whether it is there for good. One that is not lasts only for a read that may yet fail.

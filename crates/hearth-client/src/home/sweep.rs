@@ -41,14 +41,25 @@ pub struct Sweep {
 }
 
 impl Sweep {
-    /// Begins one for a member whose oldest post is the entry `oldest`, unless none is needed.
+    /// Begins one for a member whose oldest post is the entry `oldest`, unless none is needed. One that
+    /// was refused midway goes on from there, unless the view has since skipped entries.
     pub fn begin(seat: &Seat, view: Option<&View>, oldest: Seq) -> Option<Self> {
         let after = oldest.saturating_sub(1);
-        (!seat.is_swept(view, oldest)).then(|| Self {
+        let new = Self {
             after,
             through: view.and_then(View::place),
             cursor: Some(after),
-        })
+        };
+        let is_of_use = |old: &Self| {
+            let is_unbroken = view.is_some_and(|it| it.has_heard_since(old.through));
+            old.after <= after && (is_unbroken || new.through.is_none())
+        };
+        (!seat.is_swept(view, oldest)).then(|| seat.sweeping.filter(is_of_use).unwrap_or(new))
+    }
+
+    /// What its member's [`Seat::sweeping`] is to be.
+    pub fn unfinished(self) -> Option<Self> {
+        self.cursor.map(|_| self)
     }
 
     /// The cursor of the next `getOwnPosts` call, until the sweep is over.
@@ -66,5 +77,27 @@ impl Sweep {
     pub fn swept(&self) -> Option<Swept> {
         let (after, through) = (self.after, self.through?);
         Some(Swept { after, through })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::GroupId;
+
+    use super::*;
+
+    #[test]
+    fn a_sweep_that_was_refused_goes_on_unless_it_would_miss_something() {
+        let (mut seat, mut view) = (Seat::default(), View::new(GroupId([1; 20])));
+        (view.epoch, view.seq) = (Some(1), 900);
+        let mut first = Sweep::begin(&seat, Some(&view), 10).unwrap();
+        first.cursor = Some(500);
+        (seat.sweeping, view.seq) = (first.unfinished(), 1_000);
+        let next = |view: &View, oldest| Sweep::begin(&seat, Some(view), oldest).unwrap();
+        assert_eq!(next(&view, 10).cursor(), Some(500));
+        assert_eq!(next(&view, 10).swept(), first.swept());
+        assert_eq!(next(&view, 5).cursor(), Some(4));
+        view.heard_since = 950;
+        assert_eq!(next(&view, 10).cursor(), Some(9));
     }
 }

@@ -71,7 +71,11 @@ impl Home {
             let is_online = link.trouble().is_none();
             Vec::from_iter(groups.filter(|&it| is_online && link.view_for(it, &owner).is_none()))
         };
-        let sweep = async |group| _ = self.sweep(group, owner).await;
+        let sweep = async |group| {
+            // An earlier one has missed what was retracted since in the part that it covered.
+            self.note_progress(group, &owner, None);
+            _ = self.sweep(group, owner).await;
+        };
         let sweeps = stream::iter(unseen).for_each_concurrent(SWEEPS_AT_ONCE, sweep);
         let told = |link: &mut Link| {
             let groups = link.memberships(&owner);
@@ -109,6 +113,12 @@ impl Home {
         Ok(Some(list))
     }
 
+    fn note_progress(&self, group: GroupId, owner: &Did, unfinished: Option<Sweep>) {
+        if let Some(seat) = self.link.lock().seat(group, owner) {
+            seat.sweeping = unfinished;
+        }
+    }
+
     async fn sweep(&self, group: GroupId, owner: Did) -> Result<(), Error> {
         // A verdict that is not yet on disk may be that of the oldest post.
         self.save(false).await?;
@@ -144,6 +154,7 @@ impl Home {
                 Some(list) => sweep.hear(&list),
                 None => return Ok(()),
             }
+            self.note_progress(group, &owner, sweep.unfinished());
         }
         // What the view skipped may have unhidden or revised a post, so that the caches lack it.
         let owe = move |db: &_| offers::add_all(db, group, &owner);

@@ -298,7 +298,15 @@ impl Follower {
         {
             return Ok(open.buffer.head());
         }
-        (self.caller.access(self.feed().group, self.pass.clone())).await
+        // One who has been let in keeps getting frames, however many others wait to be.
+        let newcomer = self.last_cleared.is_none().then(|| self.rest.clone());
+        let awaited = async move {
+            if let Some(rest) = newcomer {
+                rest.until_watched().await;
+            }
+        };
+        let (group, pass) = (self.feed().group, self.pass.clone());
+        self.caller.access(group, pass, awaited).await
     }
 
     async fn check_again(&mut self, exclusion: Option<Exclusion>) -> Result<(), Problem> {

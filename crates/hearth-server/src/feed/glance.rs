@@ -116,7 +116,9 @@ impl Glance {
             checks.push(Box::pin(async move {
                 let judge = async {
                     feed.start_for(&caller).await;
-                    caller.access(feed.group, pass).await
+                    caller
+                        .access(feed.group, pass, std::future::pending())
+                        .await
                 };
                 tokio::select! {
                     biased;

@@ -17,12 +17,18 @@ pub(crate) struct Rest {
     /// The follower rests once it has sent this entry.
     after: AtomicU64,
     alarm: Notify,
+    watched: Notify,
 }
 
 impl Rest {
     pub(super) fn new(feed: Arc<Feed>) -> Arc<Self> {
-        let (after, alarm) = (AWAKE.into(), Notify::new());
-        Arc::new(Self { feed, after, alarm })
+        let (after, alarm, watched) = (AWAKE.into(), Notify::new(), Notify::new());
+        Arc::new(Self {
+            feed,
+            after,
+            alarm,
+            watched,
+        })
     }
 
     /// Has the follower send the entries up to `head`, and then rest.
@@ -38,6 +44,15 @@ impl Rest {
 
     pub(crate) fn end(&self) {
         self.begin_after(AWAKE);
+    }
+
+    /// The reader has shown that someone is waiting for it.
+    pub(crate) fn note_watcher(&self) {
+        self.watched.notify_one();
+    }
+
+    pub(super) async fn until_watched(&self) {
+        self.watched.notified().await;
     }
 
     pub(super) fn holds_at(&self, cursor: Seq) -> bool {

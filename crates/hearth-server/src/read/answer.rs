@@ -15,11 +15,12 @@ use hearth_core::wire::call::{
 use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply};
 use hearth_core::{
     Blob, ChannelNo, Content, Did, EditId, FORMAT_VERSION, Frame, GroupId, Invalid, Page, PageKey,
-    PostAt, PublicKey, Run, Seq, Signed, SigningKey, limits,
+    PostAt, PublicKey, Run, Seq, Signed, SigningKey,
 };
 use hearth_replica::machine::GroupReader;
 
 use super::access::unreadable;
+use super::authors::Authors;
 use super::limits::{DEFAULT_ROWS, LOG_ENTRIES, PAYLOAD_BYTES, SEARCHED_ENTRIES};
 use super::summaries::Summaries;
 use super::{access, attest};
@@ -37,6 +38,7 @@ pub(super) struct Answerer<'a> {
     /// Whether a member has revoked a key in any group on this host.
     pub(super) is_revoked: &'a dyn Fn(&Did, PublicKey) -> bool,
     pub(super) summaries: &'a Summaries,
+    pub(super) authors: &'a Authors,
     pub(super) epoch: u32,
     pub(super) stale: bool,
 }
@@ -323,12 +325,11 @@ impl Answerer<'_> {
     fn own_posts(&self, get: &GetOwnPosts) -> Result<OwnPosts, Problem> {
         let (author, end) = access::check_author(self.group, self.asker, self.stale)?;
         let after = get.cursor.min(end);
-        let stretch = after + 1..=end.min(after + SEARCHED_ENTRIES);
-        let (mut last, mut found) = self.group.posts_by(&author, stretch).map_err(unreadable)?;
-        if found.len() > limits::CALL_ITEMS {
-            found.truncate(limits::CALL_ITEMS);
-            last = found[limits::CALL_ITEMS - 1].0;
-        }
+        let (log, part) = (
+            (self.id, self.epoch),
+            (after, end.min(after + SEARCHED_ENTRIES)),
+        );
+        let (last, found) = self.authors.posts_by(self.group, log, &author, part)?;
         let mut keys: Vec<_> = found.iter().map(|&(.., at)| PageKey::marks(at)).collect();
         if get.versions {
             keys.extend(found.iter().map(|&(.., at)| PageKey::timeline(at)));

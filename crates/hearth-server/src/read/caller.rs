@@ -18,7 +18,7 @@ use super::{Reads, limits};
 use crate::api::Account;
 use crate::door::Cleared;
 use crate::pass::Asker;
-use crate::turns::{Line, Share};
+use crate::turns::{Kind, Line, Share};
 
 /// Passes, and admissions to groups, that one connection is remembered for. Forgetting one costs
 /// only another check.
@@ -102,13 +102,22 @@ impl Caller {
         }
     }
 
-    fn line(&self, call: &Call) -> Line<'_> {
-        match self.is_vouched() {
-            true if matches!(call, Call::GetView(_)) => Line::Views,
-            true if matches!(call, Call::GetBodies(_)) => Line::Bodies,
-            true => Line::Relays,
-            false if matches!(call, Call::GetView(_)) => Line::ClientView(&self.share),
-            false => Line::Client(&self.share),
+    /// What a call of its is for. Its pass is checked later.
+    pub(crate) fn kind_of(&self, call: &Call, pass: Option<&Pass>) -> Kind {
+        let is_own = pass.is_some_and(|it| self.relay.get() == Some(&it.key));
+        Kind::of(call, self.is_vouched() && is_own)
+    }
+
+    fn line(&self, kind: Kind) -> Line<'_> {
+        match (self.is_vouched(), kind) {
+            (true, Kind::Check) => Line::Checks,
+            (true, Kind::Chore) => Line::Chores,
+            (true, Kind::View) => Line::Views,
+            (true, Kind::Bodies) => Line::Bodies,
+            (true, _) => Line::Relays,
+            (false, Kind::Chore) => Line::ClientChore(&self.share),
+            (false, Kind::View) => Line::ClientView(&self.share),
+            (false, _) => Line::Client(&self.share),
         }
     }
 
@@ -196,9 +205,20 @@ impl Caller {
         call: Call,
         pass: Option<Pass>,
     ) -> Result<Cleared<Reply>, Problem> {
-        let (line, is_view) = (self.line(&call), matches!(call, Call::GetView(_)));
         limits::check(&call)?;
-        let came = Asked::now();
+        let kind = self.kind_of(&call, pass.as_ref());
+        let (line, _turn) = self.reads.source.turn(kind, self.line(kind)).await?;
+        self.call_in(line, call, pass).await
+    }
+
+    /// The same, once it has its turn. The wait for that does not make its reply stale, since all is confirmed after it.
+    async fn call_in(
+        &self,
+        line: Line<'_>,
+        call: Call,
+        pass: Option<Pass>,
+    ) -> Result<Cleared<Reply>, Problem> {
+        let (came, is_view) = (Asked::now(), matches!(call, Call::GetView(_)));
         let _under_way = match self
             .reads
             .source
@@ -254,7 +274,7 @@ impl Caller {
             && needs_access
             && (reply.is_stale() || !is_own)
         {
-            self.admit(group, pass.key, reply.is_stale()).await?;
+            self.admit(group, pass.key, reply.is_stale(), line).await?;
         }
         // What a relay passes on is counted there.
         match &*reply {
@@ -305,21 +325,33 @@ impl Caller {
             .await
     }
 
-    /// The number as of which the holder of `pass` may read `group`.
+    /// The number as of which the holder of `pass` may read `group`. From when it is `awaited`, it goes
+    /// ahead of the checks that nobody waits for.
     pub(crate) async fn access(
         self: &Arc<Self>,
         group: GroupId,
         pass: Option<Box<Pass>>,
+        awaited: impl Future<Output = ()> + Send + 'static,
     ) -> Result<Seq, Problem> {
         let (errand, this) = (self.errand(Purpose::Question).await, self.clone());
-        let check = Box::pin(async move { this.call(nothing_of(group), pass.map(|it| *it)).await });
+        let check = async move {
+            let _turn = this.reads.source.turn_to_check(awaited).await?;
+            count!("checks_of_access");
+            Box::pin(this.call_in(Line::Checks, nothing_of(group), pass.map(|it| *it))).await
+        };
         let reply = errand.run(&self.reads.runtime, check).await?;
         Ok(GetMembers::output(reply.into_inner())?.seq)
     }
 
     /// A stale list of members may name someone who has since been banned. It is good enough only
     /// for a key that this connection already showed against a confirmed list.
-    async fn admit(&self, group: GroupId, key: PublicKey, stale: bool) -> Result<(), Problem> {
+    async fn admit(
+        &self,
+        group: GroupId,
+        key: PublicKey,
+        stale: bool,
+        line: Line<'_>,
+    ) -> Result<(), Problem> {
         if !stale {
             remember(&self.admitted, (group, key));
             return Ok(());
@@ -330,7 +362,7 @@ impl Caller {
         let as_anyone = self
             .reads
             .source
-            .call(nothing_of(group), &Asker::Anyone, Line::Client(&self.share))
+            .call(nothing_of(group), &Asker::Anyone, line)
             .await;
         as_anyone
             .map(drop)

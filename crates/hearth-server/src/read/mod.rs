@@ -7,6 +7,7 @@
 
 mod answer;
 mod attest;
+mod authors;
 mod caller;
 mod digest;
 mod errands;
@@ -17,6 +18,7 @@ mod replica;
 mod rounds;
 mod source;
 mod stranded;
+mod stretches;
 mod summaries;
 
 use std::sync::Arc;

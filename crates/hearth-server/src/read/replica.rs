@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use super::answer::Answerer;
+use super::authors::Authors;
 use super::fresh::{Asked, Confirmations};
 use super::stranded::Stranded;
 use super::summaries::Summaries;
@@ -42,6 +43,7 @@ pub(crate) struct Replicas {
     confirmations: Mutex<HashMap<ShardId, Arc<Confirmations>>>,
     peers: Mutex<HashMap<NodeId, Arc<Upstream>>>,
     summaries: Summaries,
+    authors: Authors,
     pub(super) turns: Turns,
     pub(super) stranded: Arc<Stranded>,
     /// Where confirmations run.
@@ -64,6 +66,7 @@ impl Replicas {
             confirmations: Mutex::default(),
             peers: Mutex::default(),
             summaries: Summaries::default(),
+            authors: Authors::default(),
             turns,
             runtime: Handle::current(),
         })
@@ -348,6 +351,7 @@ impl Replica {
                 prover: &replica.all.node.proof_key(),
                 is_revoked: &|did, key| replica.all.node.revocations.has(did, key),
                 summaries: &replica.all.summaries,
+                authors: &replica.all.authors,
                 epoch: replica.epoch(),
                 stale,
             };
@@ -453,6 +457,7 @@ impl Replica {
         let result = work(self, &group.map_err(unreadable)?);
         if !self.all.node.route(self.shard).answers {
             self.all.summaries.forget(self.group);
+            self.all.authors.forget(self.group);
             return Err(unreadable("it is being rebuilt"));
         }
         result

@@ -1,17 +1,19 @@
 //! Finds who can answer for a group, and asks them.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures_util::future::BoxFuture;
 use hearth_core::wire::call::GetParts;
 use hearth_core::wire::{Call, CatchUp, Problem, ProblemCode, Reply};
 use hearth_core::{Frame, GroupId};
+use tokio::sync::SemaphorePermit;
 
 use super::fresh::Asked;
 use super::replica::{Replica, Replicas};
 use crate::door::{self, Attachments, Cleared};
 use crate::pass::Asker;
-use crate::turns::{Line, Turns, patiently};
+use crate::turns::{Kind, Line, Turns, patiently};
 use crate::upstream::{Routes, Upstream};
 
 /// Where this process gets what it serves.
@@ -43,10 +45,11 @@ impl Place {
             Self::Elsewhere(upstreams) => {
                 let (_under_way, call) = (line.upstream().await?, &call);
                 let ask = |upstream: Arc<Upstream>| async move {
+                    let sent = Instant::now();
                     let reply = door::upstream::call(&upstream, call.clone(), asker).await?;
-                    // It is passed on rather than wait for a better, but the next goes elsewhere.
+                    // It is passed on rather than wait for a better, but the next may go elsewhere.
                     if reply.is_stale() {
-                        upstream.fault();
+                        upstream.note_stale(sent.elapsed());
                     }
                     Ok(reply)
                 };
@@ -125,6 +128,44 @@ impl Source {
         (holders, replicas.leader_of(group).map(|it| it.0))
     }
 
+    /// Waits until a relay may pass on one more of its clients' calls of this kind. Gives the line to go on
+    /// in, since with a turn in hand it must not wait for its client's slow calls.
+    pub(super) async fn turn<'a>(
+        &'a self,
+        kind: Kind,
+        line: Line<'a>,
+    ) -> Result<(Line<'a>, Option<[SemaphorePermit<'a>; 2]>), Problem> {
+        let Self::Relay(routes, _) = self else {
+            return Ok((line, None));
+        };
+        // A client has only a few places in each line, however much it has asked for.
+        Ok(match (kind, line) {
+            (Kind::Quick | Kind::Check, Line::Client(share)) => {
+                let own = patiently(share.quick_call()).await?;
+                (
+                    Line::Relays,
+                    Some([own, routes.calling.quick_call().await?]),
+                )
+            }
+            (_, Line::ClientChore(share)) => {
+                let own = patiently(share.chore()).await?;
+                (Line::Chores, Some([own, routes.calling.chore().await?]))
+            }
+            _ => (line, None),
+        })
+    }
+
+    /// The same for a check of a reader's access.
+    pub(super) async fn turn_to_check(
+        &self,
+        awaited: impl Future<Output = ()>,
+    ) -> Result<Option<SemaphorePermit<'_>>, Problem> {
+        match self {
+            Self::Node(_) => Ok(None),
+            Self::Relay(routes, _) => routes.calling.check(awaited).await.map(Some),
+        }
+    }
+
     /// Answers a call that is within the limits. Access is judged where the state is.
     pub(crate) async fn call(
         &self,
@@ -164,21 +205,6 @@ impl Source {
             }
             _ => call.group().expect("any other call names one"),
         };
-        let is_quick = match &call {
-            Call::GetMembers(_) | Call::GetVerdicts(_) | Call::GetSummary(_) => true,
-            Call::GetLog(get) => get.limit == Some(1),
-            _ => false,
-        };
-        let turn = match (self, line) {
-            (Self::Relay(routes, _), Line::Client(share)) if is_quick => {
-                // A client has only a few places in that line, however much it has asked for.
-                let own = patiently(share.quick_call()).await?;
-                Some((own, routes.turn_for_a_call().await?))
-            }
-            _ => None,
-        };
-        // With that turn in hand, it must not wait for its client's slow calls.
-        let line = if turn.is_some() { Line::Relays } else { line };
         loop {
             let place = self.locate(group).await?;
             let was_here = matches!(place, Place::Here(_));

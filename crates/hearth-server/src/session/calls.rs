@@ -15,6 +15,7 @@ use hearth_core::wire::{
     Call, CatchUp, Problem, ProblemCode, Range, Reply, Request, Response, ServerMessage,
 };
 use hearth_core::{cbor, limits};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
@@ -22,6 +23,7 @@ use crate::api::guarded;
 use crate::door::Cleared;
 use crate::feed::{Clearance, Feed};
 use crate::read::Caller;
+use crate::turns::Kind;
 
 /// Calls that one connection may have unanswered, and their size. It is not read while it has more.
 const CALLS: usize = 1024;
@@ -136,8 +138,8 @@ impl Calls {
                 if was_repeated || self.unbegun.is_empty() {
                     return Poll::Pending;
                 }
-                let threads = &self.caller.reads.send_threads;
                 while let Some(open) = self.unbegun.pop_front() {
+                    let threads = open.0.threads(&self.caller);
                     self.running.spawn_on(self.answer(open), threads);
                 }
                 continue;
@@ -197,6 +199,17 @@ impl Calls {
 }
 
 impl Question {
+    /// Calls give way to edits, but for the checks that another server's readers wait for.
+    fn threads<'a>(&self, caller: &'a Caller) -> &'a Handle {
+        let is_check = |it: &Request| caller.kind_of(&it.call, it.pass.as_ref()) == Kind::Check;
+        match self {
+            Self::Call(request, _) if caller.is_vouched() && is_check(request) => {
+                &caller.reads.runtime
+            }
+            _ => &caller.reads.send_threads,
+        }
+    }
+
     async fn put_to(self, caller: &Caller) -> ServerMessage {
         match self {
             Self::Call(request, seat) => {

@@ -88,6 +88,8 @@ struct Followed {
     rest: Arc<Rest>,
     /// Whether the last poll said that it may rest, and no probe has come since.
     may_rest: bool,
+    /// When the last probe came.
+    probed: Option<Instant>,
     berth: Option<Berth>,
     /// Whether the last answer kept a flood back.
     was_spared: bool,
@@ -153,6 +155,7 @@ impl Session {
             progress: Progress::default(),
             rest,
             may_rest: false,
+            probed: None,
             berth,
             was_spared: false,
             listed: None,
@@ -173,6 +176,11 @@ impl Session {
         };
         followed.may_rest = false;
         followed.rest.end();
+        // A client repeats a probe this soon only while someone is looking.
+        let asked = Instant::now();
+        if (followed.probed.replace(asked)).is_some_and(|last| asked - last < PROBE_WAIT) {
+            followed.rest.note_watcher();
+        }
         let (feed, mut clearance) = (followed.feed.clone(), followed.clearance.clone());
         if let Some(seq) = seq.filter(|_| clearance.was_given())
             && let Some(behind) = feed.note_progress(seq, &mut followed.progress)
@@ -181,7 +189,6 @@ impl Session {
         {
             self.say(ServerMessage::Lagging(Lagging { lag_ms }));
         }
-        let asked = Instant::now();
         self.probes.push(Box::pin(async move {
             clearance.holds(&feed).await?;
             while asked.elapsed() < PROBE_WAIT {

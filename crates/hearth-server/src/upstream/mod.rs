@@ -4,6 +4,7 @@
 //! It is spoken to in the clients' own protocol, on a connection that first shows the operator's
 //! pass. So a relay cannot tell a node from another relay, and relays chain.
 
+mod calling;
 mod carriers;
 mod excuses;
 mod guest;
@@ -30,7 +31,7 @@ pub(crate) use self::link::{Link, Subscription};
 pub(crate) use self::routes::Routes;
 use self::vigil::Vigil;
 use crate::pass::{Asker, Passes};
-use crate::turns::patiently;
+use crate::turns::{Kind, patiently};
 
 /// A group's head, at or past what a majority had when it was asked for.
 #[derive(Clone, Copy, Debug)]
@@ -55,8 +56,8 @@ const VIEWS_AT_ONCE: usize = 16;
 
 /// Frames and calls have a connection each, so that a long reply never delays a live frame. First
 /// views have a third, since they are long and come by the thousand. Readers who are behind have a
-/// fourth, so that nothing else can keep them there, and missing bodies a fifth. A relay has two more,
-/// which [carry](carriers) its clients.
+/// fourth, so that nothing else can keep them there, missing bodies a fifth, and checks of access a sixth.
+/// A relay has two more, which [carry](carriers) its clients.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lane {
     Frames,
@@ -64,6 +65,7 @@ pub(crate) enum Lane {
     Views,
     Behind,
     Bodies,
+    Checks,
     Live,
     Bulk,
 }
@@ -75,7 +77,7 @@ pub(crate) struct Upstream {
     address: Address,
     network: Network,
     passes: Passes,
-    lanes: [tokio::sync::Mutex<Slot>; 7],
+    lanes: [tokio::sync::Mutex<Slot>; 8],
     views: Semaphore,
     vigil: Arc<Vigil>,
     /// If its last greeting came, the node that this named, or none if it is a relay.
@@ -132,6 +134,14 @@ impl Upstream {
     /// Makes this the last to be tried.
     pub(crate) fn fault(&self) {
         *self.vigil.faulted.lock() = Some(Instant::now());
+    }
+
+    /// It gave a stale reply, which `took` so long. One that went stale by waiting shows only that it is busy.
+    /// To move the whole load for that would swamp each upstream in turn.
+    pub(crate) fn note_stale(&self, took: Duration) {
+        if took < Duration::from_millis(hearth_core::limits::FRESH_MS) {
+            self.fault();
+        }
     }
 
     /// Whether it is silent, or says that it is slow.
@@ -256,13 +266,14 @@ impl Upstream {
 
     /// Makes a call for `asker`, whose access the server that answers will judge.
     pub(crate) async fn call(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
-        let (lane, _turn) = match call {
-            Call::GetView(_) => {
+        let (lane, _turn) = match Kind::of(&call, matches!(asker, Asker::Operator)) {
+            Kind::View => {
                 let turn = async { Ok(self.views.acquire().await.ok()) };
                 (Lane::Views, patiently(turn).await?)
             }
-            Call::GetBodies(_) => (Lane::Bodies, None),
-            _ => (Lane::Calls, None),
+            Kind::Bodies => (Lane::Bodies, None),
+            Kind::Check => (Lane::Checks, None),
+            Kind::Quick | Kind::Chore | Kind::Other => (Lane::Calls, None),
         };
         self.link(lane).await?.call(call, asker).await
     }
@@ -274,14 +285,28 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn an_excuse_for_one_group_puts_no_upstream_behind_a_silent_one() {
+    fn named(names: [&str; 2]) -> [Arc<Upstream>; 2] {
         let key = || SecretKey::from_seed(&[1; 32]);
         let passes = Passes::new(key().public(), &Hash([0; 32]), Device::root(key()));
-        let mut all = ["silent", "sound"].map(|name| {
+        names.map(|name| {
             let (address, network) = ("127.0.0.1:1".parse().unwrap(), Network::new(Vec::new()));
             Upstream::new(name.into(), address, network, passes.clone())
-        });
+        })
+    }
+
+    #[tokio::test]
+    async fn a_stale_reply_moves_the_load_unless_it_is_stale_from_waiting() {
+        let mut all = named(["busy", "other"]);
+        for (seconds, first) in [(11, "busy"), (1, "other")] {
+            all[0].note_stale(Duration::from_secs(seconds));
+            Upstream::rank(&mut all);
+            assert_eq!(all[0].name, first);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_excuse_for_one_group_puts_no_upstream_behind_a_silent_one() {
+        let mut all = named(["silent", "sound"]);
         let [silent, sound] = all.clone();
         *sound.greeted.lock() = Some(None);
         silent.fault();

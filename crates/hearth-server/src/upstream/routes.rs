@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hearth_core::GroupId;
-use hearth_core::wire::Problem;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::calling::Calling;
 use super::{Lane, Upstream};
 
 /// How long an answer is used before the question is asked again.
@@ -24,18 +24,13 @@ const FAULT_LASTS: Duration = Duration::from_secs(10);
 const GROUPS: usize = 1 << 17;
 /// The most groups that are being asked about at once. Any other is asked about when it is next used.
 const QUESTIONS: usize = 1024;
-/// How many of all clients' quick calls may be upstream at once. The rest wait here, where that costs a node nothing.
-/// In a node's own queue they would wait until their replies were stale, and then be tried on the next node.
-const QUICK_CALLS: usize = 256;
-/// How long one waits for its turn. Its reply can then still be fresh.
-const TURN_WAIT: Duration = Duration::from_millis(hearth_core::limits::FRESH_MS / 2);
 
 /// A relay's upstreams, of which there is at least one, and what it knows of their groups.
 pub(crate) struct Routes {
     upstreams: Vec<Arc<Upstream>>,
     groups: Mutex<HashMap<GroupId, Holders>>,
     questions: Arc<Semaphore>,
-    quick_calls: Semaphore,
+    pub(crate) calling: Calling,
 }
 
 #[derive(Default)]
@@ -52,19 +47,7 @@ impl Routes {
             upstreams,
             groups: Mutex::default(),
             questions: Arc::new(Semaphore::new(QUESTIONS)),
-            quick_calls: Semaphore::new(QUICK_CALLS),
-        })
-    }
-
-    /// Waits until one more of the calls that a node answers at once may go upstream.
-    pub(crate) async fn turn_for_a_call(&self) -> Result<SemaphorePermit<'_>, Problem> {
-        let turn = tokio::time::timeout(TURN_WAIT, self.quick_calls.acquire()).await;
-        turn.ok().and_then(Result::ok).ok_or_else(|| {
-            hearth_client::count!("reads_waited_too_long");
-            Problem::busy(
-                "the host has too much to read; try again in a while",
-                TURN_WAIT.as_millis() as u32,
-            )
+            calling: Calling::new(),
         })
     }
 

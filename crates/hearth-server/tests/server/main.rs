@@ -23,6 +23,7 @@ mod guests;
 mod handover;
 mod handshakes;
 mod inheriting;
+mod jams;
 mod joining;
 mod keeping;
 mod lagging;

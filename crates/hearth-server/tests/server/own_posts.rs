@@ -84,6 +84,23 @@ async fn each_call_searches_a_bounded_stretch_and_gives_a_bounded_list() {
 }
 
 #[tokio::test]
+async fn the_log_is_searched_once_however_many_authors_ask() {
+    let (_cluster, mut writer, owner, group) = founded(1).await;
+    let mut authors = Vec::new();
+    for _ in 0..8 {
+        let author = writer.join(group).await;
+        authors.push((writer.post(&author, group, b"early").await.0, author));
+    }
+    let head = writer.fill(&owner, group, 8).await;
+    for (post, author) in &authors {
+        let (posts, _) = writer.own_posts(group.id, author).await.unwrap();
+        assert_eq!(Vec::from_iter(posts.iter().map(|it| it.id)), [*post]);
+    }
+    let counts = hearth_client::counts::all();
+    assert_eq!(counts.get("entries_searched"), Some(&head));
+}
+
+#[tokio::test]
 async fn someone_who_was_unbanned_is_not_told_that_there_were_no_closings() {
     let (mut paths, [gone, _]) = (Paths::private().await, two_devices());
     let (group, writer, owner) = (paths.group, &mut paths.writer, &paths.owner);

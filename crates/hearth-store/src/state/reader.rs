@@ -11,8 +11,8 @@ use hearth_core::page::{Mark, Wrapper};
 use hearth_core::proof::LogTree;
 use hearth_core::rules::{Barred, Decided, Made, Memo};
 use hearth_core::{
-    Blob, ChannelNo, Did, EditId, Effect, Entry, GroupId, MemberNo, Page, PageKey, PostAt,
-    PublicKey, Seq, Standing,
+    Blob, ChannelNo, Did, EditId, Entry, GroupId, MemberNo, Page, PageKey, PostAt, PublicKey, Seq,
+    Standing,
 };
 
 use super::group::{Group, Held};
@@ -26,9 +26,6 @@ use crate::log::block::Block;
 
 /// One read of the log ends with the block that takes it past this size.
 const READ_BYTES: usize = 2 << 20;
-
-/// A post's number, id and place.
-type Posted = (Seq, EditId, PostAt);
 
 /// Reads one group. One that was never founded has head 0 and empty pages.
 #[derive(Clone)]
@@ -187,30 +184,6 @@ impl GroupReader {
             Ok(held.unwrap_or(false) || stored.tombstone(did, &barred)?.is_some())
         })?;
         Ok(revoked == Some(true))
-    }
-
-    /// The number up to which `range` was searched, and the posts that `author` made in it until
-    /// then. The search stops after a few megabytes of the log.
-    pub fn posts_by(
-        &self,
-        author: &Did,
-        range: RangeInclusive<Seq>,
-    ) -> Result<(Seq, Vec<Posted>), Error> {
-        let (mut reached, mut posts) = (range.start().saturating_sub(1), Vec::new());
-        self.blocks(&range, |stored, blocks| {
-            for block in blocks {
-                let take = |entry: Entry| match entry.effect {
-                    Effect::Post(post) if entry.author == *author => {
-                        posts.push((entry.seq, entry.id, post.at));
-                    }
-                    _ => {}
-                };
-                block.entries(stored, |seq| range.contains(&seq), take)?;
-                reached = block.last.min(*range.end());
-            }
-            Ok(())
-        })?;
-        Ok((reached, posts))
     }
 
     /// The entries with these numbers, which are sorted. Each block is read once.

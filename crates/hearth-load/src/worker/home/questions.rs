@@ -225,6 +225,7 @@ impl Resident {
         let confirmed = found.as_ref().ok().filter(|found| !found.stale);
         if let Some(list) = confirmed.and_then(|found| found.signed.unverified().ok()) {
             sweep.hear(&list);
+            self.seat(group, did).sweeping = sweep.unfinished();
             if sweep.cursor().is_some() {
                 return self.ask(client, group, did, Asked::Posts(sweep));
             }

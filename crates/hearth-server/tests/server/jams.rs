@@ -1,0 +1,141 @@
+//! A relay whose node is slow to answer one kind of call, while a crowd asks for more of it.
+
+use std::net::SocketAddr;
+
+use futures_util::future::{join_all, select_all};
+use futures_util::{SinkExt, StreamExt};
+use hearth_core::Seq;
+use hearth_core::wire::call::{GetMembers, GetOwnPosts};
+use hearth_core::wire::{Call, ClientMessage, Request};
+use hearth_server::relay::Relay;
+use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio_websockets::{ClientBuilder, ServerBuilder};
+
+use crate::feeds::founded;
+use crate::reader::{Reader, after, connect};
+use crate::support::{Client, Cluster, Group, Member};
+
+/// A relay has so many quick calls upstream at once, and as many checks of access.
+const PLACES: usize = 256;
+
+/// A private group behind a relay, some of whose calls never reach the node.
+struct Jam {
+    relay: Relay,
+    owner: Member,
+    group: Group,
+    head: Seq,
+    /// How many those are.
+    held: watch::Receiver<usize>,
+    _cluster: Cluster,
+}
+
+impl Jam {
+    async fn of(holds: fn(&Request) -> bool) -> Self {
+        let (cluster, mut writer, owner, group) = founded(1).await;
+        let head = writer.close(&owner, group).await;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let relay = cluster.relay(&[listener.local_addr().unwrap()]);
+        let (node, (count, held)) = (cluster.address(1), watch::channel(0));
+        tokio::spawn(async move {
+            while let Ok((near, _)) = listener.accept().await {
+                tokio::spawn(sift(near, node, holds, count.clone()));
+            }
+        });
+        Self {
+            relay,
+            owner,
+            group,
+            head,
+            held,
+            _cluster: cluster,
+        }
+    }
+
+    async fn crowd(&self, count: usize) -> Vec<Client> {
+        join_all((0..count).map(|_| connect(self.relay.address()))).await
+    }
+
+    /// A member who follows the group once all the relay's places are taken.
+    async fn latecomer(&mut self) -> Reader {
+        self.held.wait_for(|held| *held >= PLACES).await.unwrap();
+        Reader::as_member(self.relay.address(), after(self.group, 0), &self.owner).await
+    }
+}
+
+/// Carries one WebSocket, but for the calls that it `holds`.
+async fn sift(
+    mut near: TcpStream,
+    node: SocketAddr,
+    holds: fn(&Request) -> bool,
+    held: watch::Sender<usize>,
+) -> anyhow::Result<()> {
+    let (mut far, mut opening) = (TcpStream::connect(node).await?, Vec::new());
+    while !opening.ends_with(b"\r\n\r\n") {
+        opening.push(near.read_u8().await?);
+    }
+    far.write_all(&opening).await?;
+    let ((from_near, mut to_near), (mut from_far, to_far)) = (near.split(), far.split());
+    let mut from_near = ServerBuilder::new().serve(io::join(from_near, io::sink()));
+    let mut to_far = ClientBuilder::new().take_over(io::join(io::empty(), to_far));
+    let up = async {
+        while let Some(message) = from_near.next().await.transpose()? {
+            match ClientMessage::decode(message.as_payload()) {
+                Ok(Some(ClientMessage::Call(it))) if holds(&it) => held.send_modify(|it| *it += 1),
+                _ => to_far.send(message).await?,
+            }
+        }
+        Ok(())
+    };
+    tokio::select! {
+        ended = up => ended,
+        _ = io::copy(&mut from_far, &mut to_near) => Ok(()),
+    }
+}
+
+#[tokio::test]
+async fn a_reader_is_let_in_while_other_calls_take_all_their_places() {
+    let is_listing =
+        |it: &Request| matches!(&it.call, Call::GetMembers(get) if get.limit.is_none());
+    let mut jam = Jam::of(is_listing).await;
+    let listing = Call::GetMembers(GetMembers {
+        group: jam.group.id,
+        did: None,
+        key: None,
+        from: 0,
+        limit: None,
+    });
+    let mut crowd = jam.crowd(40).await;
+    for client in &mut crowd {
+        client.ask(vec![listing.clone(); 16]).await;
+    }
+    jam.latecomer().await.reach(jam.head).await;
+}
+
+#[tokio::test]
+async fn a_reader_who_is_watching_is_let_in_ahead_of_a_crowd_that_is_not() {
+    let is_strangers = |it: &Request| it.pass.is_none();
+    let mut jam = Jam::of(is_strangers).await;
+    let mut crowd = jam.crowd(PLACES + 10).await;
+    for client in &mut crowd {
+        let follow = ClientMessage::Follow(after(jam.group, 0));
+        client.send(follow).await;
+    }
+    let mut watcher = jam.latecomer().await;
+    watcher.send_probe(1).await;
+    watcher.send_probe(2).await;
+    watcher.reach(jam.head).await;
+    assert_eq!(*jam.held.borrow(), PLACES);
+}
+
+#[tokio::test]
+async fn a_crowds_sweeps_wait_at_the_relay_and_not_at_the_node() {
+    let jam = Jam::of(|it| matches!(it.call, Call::GetOwnPosts(_))).await;
+    let (mut crowd, sweep) = (jam.crowd(100).await, GetOwnPosts::after(jam.group.id, 0));
+    let sweeps = (crowd.iter_mut()).map(|it| Box::pin(it.call(sweep.clone(), Some(&jam.owner))));
+    let (first, ..) = select_all(sweeps).await;
+    assert!(first.is_err());
+    let held = *jam.held.borrow();
+    assert!((1..50).contains(&held), "{held}");
+}
