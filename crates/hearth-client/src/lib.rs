@@ -70,7 +70,7 @@ pub use self::follow::{Following, Start, Status, Unattended, Window};
 pub use self::link::{Output, Socket};
 pub use self::net::{
     Address, Connection, Dial, Network, Stream, Tcp, Vetting, Watched, WebSocket, addresses_of,
-    first_to_answer, now_ms, tls_provider,
+    certificates_in, first_to_answer, now_ms, tls_provider,
 };
 pub use self::outbox::{FAILED_GUARDS, Queued, UNGUARDED, Writing};
 pub use self::view::{Changes, PagePool, View};

@@ -6,6 +6,7 @@ mod ciphers;
 mod connection;
 mod network;
 pub(crate) mod peer;
+mod pem;
 mod race;
 mod vetting;
 
@@ -15,6 +16,7 @@ pub use self::address::Address;
 pub use self::ciphers::tls_provider;
 pub use self::connection::Connection;
 pub use self::network::{Dial, Network, Stream, Tcp, Watched, WebSocket};
+pub use self::pem::certificates_in;
 pub use self::race::{addresses_of, first_to_answer};
 pub use self::vetting::Vetting;
 

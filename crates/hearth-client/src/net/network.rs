@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
+use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore};
 use tokio_websockets::{ClientBuilder, Limits, WebSocketStream};
 
@@ -150,8 +150,7 @@ impl Network {
     /// Trusts only the certificates in this PEM text.
     pub fn with_roots(self, pem: &[u8]) -> io::Result<Self> {
         let mut roots = RootCertStore::empty();
-        for certificate in CertificateDer::pem_slice_iter(pem) {
-            let certificate = certificate.map_err(io::Error::other)?;
+        for certificate in super::certificates_in(pem)? {
             roots.add(certificate).map_err(io::Error::other)?;
         }
         if roots.is_empty() {

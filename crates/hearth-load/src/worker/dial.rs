@@ -9,7 +9,6 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::BoxFuture;
 use hearth_client::{Address, Config, Connection, Dial, Network, Stream, Tcp, tls_provider};
-use rustls::pki_types::{CertificateDer, pem::PemObject};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -102,7 +101,7 @@ impl Servers {
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(match self.network.roots() {
             _ if !self.network.servers().iter().any(|it| it.tls) => return Ok(None),
-            Some(pem) => CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?,
+            Some(pem) => hearth_client::certificates_in(pem)?,
             None => rustls_native_certs::load_native_certs().certs,
         });
         let config = ClientConfig::builder_with_provider(tls_provider().into())

@@ -7,13 +7,13 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use humantime::format_rfc3339_seconds;
 use parking_lot::RwLock;
+use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert, ServerConfig};
 use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use x509_cert::der::Decode;
+use x509_cert::der::{AnyRef, Decode};
 
 use crate::credentials;
 
@@ -72,12 +72,17 @@ async fn keep_renewing(tls: Tls, shown: Weak<Shown>, mut hangups: Signal) {
 pub(crate) fn sound_certificate(tls: &Tls) -> Result<CertifiedKey> {
     let certified = read(tls)?;
     ensure_in_date(tls, &certified)?;
+    ensure!(
+        certified.cert.iter().all(|it| AnyRef::from_der(it).is_ok()),
+        "a link of the chain in {} is not whole",
+        tls.certificate.display()
+    );
     Ok(certified)
 }
 
 fn read(tls: &Tls) -> Result<CertifiedKey> {
-    let chain = CertificateDer::pem_file_iter(&tls.certificate)
-        .and_then(Iterator::collect)
+    let chain = std::fs::read(&tls.certificate)
+        .and_then(|pem| hearth_client::certificates_in(&pem))
         .with_context(|| format!("cannot read the certificate {}", tls.certificate.display()))?;
     let key = PrivateKeyDer::from_pem_file(&tls.key)
         .with_context(|| format!("cannot read the key {}", tls.key.display()))?;
