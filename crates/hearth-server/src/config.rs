@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use hearth_core::Did;
 use ip_network::IpNetwork;
-use serde::{Deserialize, Serialize};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Tls;
 use crate::api::Limits;
@@ -59,7 +60,23 @@ pub struct Config {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<Tls>,
     /// Each node's number, and the `host:port` that it is dialled at.
+    #[serde(deserialize_with = "peers")]
     pub peers: BTreeMap<u16, String>,
+}
+
+/// The file ends with this table, so a setting that is added at its end lands here.
+fn peers<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<u16, String>, D::Error> {
+    let peer = |(key, value): (String, toml::Value)| match (key.parse(), value) {
+        (Ok(node), toml::Value::String(address)) => Ok((node, address)),
+        _ => Err(D::Error::custom(format!(
+            "`{key}` is under [peers], which takes only lines such as `2 = \"host:port\"`; if it is \
+             a setting, move it above the first line in square brackets"
+        ))),
+    };
+    toml::Table::deserialize(from)?
+        .into_iter()
+        .map(peer)
+        .collect()
 }
 
 impl Default for Config {
@@ -203,6 +220,12 @@ mod tests {
     #[test]
     fn an_unknown_key_is_named() {
         assert!(refusal("lisen = 1").contains("unknown field `lisen`"));
+    }
+
+    #[test]
+    fn a_setting_at_the_end_of_the_file_is_said_to_be_under_peers() {
+        let text = toml::to_string_pretty(&Config::default()).unwrap() + "body_cache_mib = 500";
+        assert!(refusal(&text).contains("`body_cache_mib` is under [peers]"));
     }
 
     #[test]
