@@ -77,7 +77,8 @@ impl Download {
         let mut fetcher = Fetcher::new(request.clone(), None)?;
         let (heading, proven, stale) = fetcher.checkpoint()?;
         request.host = Some(heading.host);
-        let last = proven.log.seq();
+        let (last, checkpoint) = (proven.log.seq(), heading.checkpoint.unverified());
+        let epoch = checkpoint.map_err(|why| Failure::at(1, why))?.epoch;
         let count = last.div_ceil(STRETCH_ENTRIES).min(CONNECTIONS);
         let mut first = Some(fetcher);
         let mut fetchers = Vec::new();
@@ -86,7 +87,7 @@ impl Download {
             let fetcher = first.take().map_or_else(other, Ok)?;
             let (sender, receiver) = sync_channel(PARTS_AHEAD);
             let starts = (turn * STRETCH_ENTRIES..last).step_by((count * STRETCH_ENTRIES) as usize);
-            std::thread::Builder::new().spawn(move || fetcher.run(starts, last, &sender))?;
+            std::thread::Builder::new().spawn(move || fetcher.run(epoch, starts, last, &sender))?;
             fetchers.push(receiver);
         }
         Ok(Self {
@@ -184,6 +185,7 @@ impl Fetcher {
 
     fn run(
         mut self,
+        epoch: u32,
         starts: impl Iterator<Item = Seq>,
         last: Seq,
         parts: &SyncSender<Result<(Seq, Part), Failure>>,
@@ -191,7 +193,7 @@ impl Fetcher {
         for mut after in starts {
             let end = (after + STRETCH_ENTRIES).min(last);
             while after < end {
-                let fetched = self.part(after, end);
+                let fetched = self.part(epoch, after, end);
                 let reached = fetched.as_ref().ok().map(|(reached, _)| *reached);
                 match (parts.send(fetched), reached) {
                     (Ok(()), Some(reached)) => after = reached,
@@ -202,7 +204,7 @@ impl Fetcher {
     }
 
     /// Some of the entries after `after`, up to `end`, with the number of the last.
-    fn part(&mut self, after: Seq, end: Seq) -> Result<(Seq, Part), Failure> {
+    fn part(&mut self, epoch: u32, after: Seq, end: Seq) -> Result<(Seq, Part), Failure> {
         let ask = GetLog {
             group: self.request.group,
             after,
@@ -218,6 +220,10 @@ impl Fetcher {
             };
             let wrong = |invalid| Failure::at(after + 1, invalid);
             let header = frame.header.unverified().map_err(wrong)?;
+            if header.epoch != epoch {
+                // Its log may have other entries under the same numbers.
+                return Err(unavailable("the host was restored or recovered meanwhile"));
+            }
             if header.first != after + 1 || !(header.first..=end).contains(&header.last) {
                 return Err(wrong(Invalid::Shape("the server sent another range")));
             }

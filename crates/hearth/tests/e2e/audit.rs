@@ -1,6 +1,10 @@
 //! Auditing and exporting a group's log.
 
 use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
+
+use hearth_client::Network;
+use hearth_client::replay::{Depth, Download, Request, check};
 
 use crate::harness::{Cli, Dev, Fields, REJECTED};
 
@@ -63,5 +67,31 @@ fn anyone_audits_a_public_group_straight_from_a_node() {
         nobody
             .fails(&["audit", &unknown, "--server", node])
             .contains("group")
+    );
+}
+
+#[test]
+fn a_download_that_spans_a_restore_gives_no_verdict() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    a.queue_posts(group, 1000);
+    a.post(group, "the last");
+    dev.back_up_host();
+    let (address, [_, down]) = dev.thin_link();
+    down.bytes_s.store(4000, Relaxed);
+    let mut request = Request::new(Network::new(vec![address.into()]), group.parse().unwrap());
+    (request.evidence, request.newest) = (true, true);
+    let mut download = Download::start(request).unwrap();
+    down.is_broken.store(true, Relaxed);
+    dev.lose_all_since_the_backup();
+    down.bytes_s.store(0, Relaxed);
+    down.is_broken.store(false, Relaxed);
+    let failure = check(&mut download, Depth::Audit, &mut |_, _| {}).unwrap_err();
+    assert!(
+        failure
+            .to_string()
+            .contains("restored or recovered meanwhile"),
+        "{failure}"
     );
 }
