@@ -1,5 +1,8 @@
 //! The operator's tools. An edit passes through none of them.
 
+#[macro_use]
+mod output;
+
 pub mod admin;
 pub(crate) mod backup;
 pub mod cluster;

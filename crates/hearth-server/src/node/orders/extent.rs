@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -36,7 +37,8 @@ impl Extent {
             named("shard", &self.unbound),
         );
         if self.wait_ms > 0 {
-            eprintln!(
+            let _ = writeln!(
+                io::stderr(),
                 "Waiting {} s, after which {} can give out no text without hearing of the order. \
                  The other nodes obey it already.",
                 self.wait_ms.div_ceil(1000),

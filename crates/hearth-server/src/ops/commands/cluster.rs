@@ -1,6 +1,6 @@
 //! The commands that change a running cluster.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
@@ -136,7 +136,7 @@ fn span(seconds: u32) -> humantime::FormattedDuration {
 
 impl Command {
     pub(crate) fn run(self) -> Result<()> {
-        let out = &mut io::stdout();
+        let out = &mut crate::ops::output::Output;
         match self {
             Self::Status { admin } => show(&admin.client()?.get("/cluster")?, out)?,
             Self::Token {

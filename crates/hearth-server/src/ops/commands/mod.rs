@@ -88,7 +88,7 @@ impl ServerArgs {
             config.tls.as_ref().map(sound_certificate).transpose()?;
             runtime.block_on(upgrade::check(&config))?;
             print!("{}", toml::to_string_pretty(&config)?);
-            return Ok(());
+            return super::output::finish();
         }
         runtime.block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;
@@ -167,7 +167,8 @@ impl ClusterArgs {
             ClusterCommand::Change(command) => command.run(),
             ClusterCommand::Init(args) => args.write(|layout, folder| layout.write(folder)),
             ClusterCommand::Care(command) => command.run(),
-        }
+        }?;
+        super::output::finish()
     }
 }
 

@@ -100,7 +100,8 @@ impl RelayArgs {
                 record.give(&record.node.client()?, Order::RevokeRelay(key), &done)
             }
             Command::Run(args) => run(Duration::from_secs(args.drain_s.into()), args.config()?),
-        }
+        }?;
+        crate::ops::output::finish()
     }
 }
 
