@@ -348,6 +348,66 @@ fn whatever_is_done_to_its_files_while_it_runs_is_reported_and_mended() {
 }
 
 #[test]
+fn a_recovery_asks_about_a_backup_that_has_been_restarted_since_the_disaster() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let backup = Backup::start(&dev, "");
+    until_caught_up(&dev, "node-1");
+    dev.kill("node-1");
+    for _ in 0..3 {
+        a.post(group, "only in the backup");
+    }
+    until_caught_up(&dev, "node-2");
+    drop(backup);
+    // So a copy leaves them that has yet to enter the index.
+    for (path, _) in files(&dev) {
+        let mut file = File::options().append(true).open(path).unwrap();
+        file.write_all(&[7; 99]).unwrap();
+    }
+    for node in ["node-2", "node-3"] {
+        dev.kill(node);
+        fs::remove_dir_all(dev.process(node).dir.join("data")).unwrap();
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+    let _backup = Backup::of_nodes(&dev, "", &["node-1"]);
+    eventually("it has reported", || log(&dev).contains("has no majority"));
+    eventually("it asks", || {
+        let refused = dev.operate("node-1", &["recover", "--accept-loss"]);
+        assert_ne!(refused.code, 0);
+        refused.err.contains("a backup has more")
+    });
+}
+
+#[test]
+fn its_index_and_orders_are_mended_at_its_start() {
+    let dev = Dev::start();
+    let group = &dev.members().0.found_with(&[]);
+    dev.order("node-1", &["suspend", group]);
+    let follow = || {
+        let _backup = Backup::start(&dev, "");
+        until_caught_up(&dev, "node-1");
+    };
+    follow();
+    let key = dev.dir().join("authority/host.key");
+    for name in ["index", "orders.json"] {
+        let mut bytes = fs::read(folder(&dev).join(name)).unwrap();
+        bytes[30] ^= 4;
+        fs::write(folder(&dev).join(name), bytes).unwrap();
+        assert_ne!(restore(&dev, &folder(&dev), &key), "");
+        follow();
+        assert_eq!(restore(&dev, &folder(&dev), &key), "");
+        fs::remove_dir_all(dev.dir().join("restored")).unwrap();
+        let orders = fs::read_to_string(folder(&dev).join("orders.json"));
+        assert!(orders.unwrap().contains(group));
+    }
+    let mut kept = fs::read_dir(folder(&dev).join("damaged-1"))
+        .unwrap()
+        .flatten();
+    assert!(kept.any(|it| it.path().join("log-0").exists()));
+}
+
+#[test]
 fn it_becomes_whole_over_a_line_on_which_a_chunk_takes_long() {
     let dev = Dev::start();
     let (a, _) = dev.members();

@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, BufWriter, ErrorKind, Read, Write};
+use std::io::{BufRead, BufReader, BufWriter, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use hearth_core::{Blob, Hash, PublicKey};
+use hearth_core::{Blob, Hash, PublicKey, Warrant};
 use hearth_replica::ShardId;
 use hearth_replica::catalog::{Heritage, OrderBook};
 use serde::{Deserialize, Serialize};
@@ -90,6 +90,14 @@ impl Writer {
     }
 }
 
+/// Reads the first line, and gives the format that it names.
+pub(super) fn title_of(input: impl BufRead) -> std::io::Result<Option<u32>> {
+    let mut line = Vec::new();
+    input.take(32).read_until(b'\n', &mut line)?;
+    let line = str::from_utf8(&line).ok();
+    Ok(line.and_then(|line| line.strip_prefix(TITLE)?.trim().parse().ok()))
+}
+
 pub(super) struct Reader<R> {
     input: R,
     written: Writer,
@@ -98,11 +106,7 @@ pub(super) struct Reader<R> {
 
 impl<R: BufRead> Reader<R> {
     pub(super) fn new(mut input: R) -> Result<Self> {
-        let mut line = Vec::new();
-        input.by_ref().take(32).read_until(b'\n', &mut line)?;
-        let number = str::from_utf8(&line).ok();
-        let number = number.and_then(|line| line.strip_prefix(TITLE)?.trim().parse().ok());
-        let format = number.context("it is not a backup")?;
+        let format = title_of(&mut input)?.context("it is not a backup")?;
         format::check(format)?;
         let written = Writer::default();
         Ok(Self {
@@ -169,7 +173,7 @@ pub(crate) fn save(input: impl BufRead, path: &Path, mut older: Older) -> Result
     let (groups, epoch) = loop {
         let (record, bytes) = reader.next_with_bytes()?;
         match &record {
-            Record::Start { host, .. } => ensure_replaceable(path, *host)?,
+            Record::Start { host, serial, .. } => ensure_replaceable(path, *host, *serial)?,
             Record::Shard(shard, index) => drop(indexes.insert(*shard, *index)),
             Record::GivenUp(shard) => {
                 given_up.push((*shard, false));
@@ -236,7 +240,7 @@ fn carry_over(
 }
 
 /// A slip of the hand must not cost some other file, or the only backup of another cluster.
-fn ensure_replaceable(path: &Path, host: PublicKey) -> Result<()> {
+fn ensure_replaceable(path: &Path, host: PublicKey, serial: u32) -> Result<()> {
     let found = match fs::metadata(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         found => found?,
@@ -246,6 +250,12 @@ fn ensure_replaceable(path: &Path, host: PublicKey) -> Result<()> {
     ensure!(
         found.is_file() && (found.len() == 0 || is_ours()),
         "it exists, and is not a backup of this cluster; name another file"
+    );
+    let is_real =
+        || matches!(first(), Ok(Record::Start { serial, .. }) if serial != Warrant::TRIAL_SERIAL);
+    ensure!(
+        serial != Warrant::TRIAL_SERIAL || !is_real(),
+        "it is the real host's backup, and this cluster is a trial; name another file"
     );
     Ok(())
 }

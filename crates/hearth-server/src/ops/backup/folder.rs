@@ -11,6 +11,7 @@
 //! | `epoch-EPOCH/` | A folder like this one, with the backup of an epoch whose end was lost |
 //! | `before-damage/` | Another, with the backup from before a file came with blocks that no node can read |
 //! | `format-N/` | Another, with the backup as an earlier release left it |
+//! | `damaged-N/` | The files of a backup whose index was damaged or lost |
 //!
 //! What the index names is synced before it, and is removed only after another has replaced it.
 
@@ -19,6 +20,7 @@ use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, BufReader, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -31,7 +33,7 @@ use hearth_store::state::{Mirrored, Reading};
 use serde::{Deserialize, Serialize};
 
 use super::Reach;
-use super::file::{DAMAGED, Reader, Record, Writer};
+use super::file::{DAMAGED, Reader, Record, Writer, title_of};
 use super::purpose::Sites;
 use super::source::CHUNK_BYTES;
 use crate::files;
@@ -40,6 +42,7 @@ use crate::node::orders::book;
 
 const INDEX: &str = "index";
 const CATALOG: &str = "catalog-";
+const SHARD: &str = "shard-";
 const SITES: &str = "sites";
 const GIVEN_UP: &str = "given-up";
 
@@ -118,7 +121,9 @@ impl Folder {
             name != "lost+found" && !name.to_str().is_some_and(is_draft)
         };
         ensure!(
-            self.index()?.is_some() || !fs::read_dir(&self.0)?.any(is_foreign),
+            self.sound_index()?.is_some()
+                || self.has_a_backups_files()
+                || !fs::read_dir(&self.0)?.any(is_foreign),
             "it is not empty, and is not a backup's folder; name another"
         );
         files::close(&self.0)?;
@@ -136,6 +141,64 @@ impl Folder {
             Some(_) => bail!(DAMAGED),
             None => Ok(None),
         }
+    }
+
+    /// The same, but there is none if it is damaged and the folder is plainly a backup's.
+    pub(super) fn sound_index(&self) -> Result<Option<Index>> {
+        self.index().or_else(|error| {
+            let format = File::open(self.index_path()).and_then(|it| title_of(BufReader::new(it)));
+            let is_newer = format.is_ok_and(|it| it > Some(FORMAT));
+            match !is_newer && self.has_a_backups_files() {
+                true => Ok(None),
+                false => Err(error),
+            }
+        })
+    }
+
+    /// The numbers in the names that begin with `prefix`.
+    fn numbered<N: FromStr>(&self, prefix: &str) -> Vec<N> {
+        let items = fs::read_dir(&self.0).into_iter().flatten().flatten();
+        let number = |it: fs::DirEntry| it.file_name().to_str()?.strip_prefix(prefix)?.parse().ok();
+        items.filter_map(number).collect()
+    }
+
+    fn has_a_backups_files(&self) -> bool {
+        let has_shards = !self.numbered::<u16>(SHARD).is_empty();
+        let mut epochs = self.numbered(CATALOG).into_iter();
+        epochs.any(|epoch| has_shards || self.catalog(epoch).is_ok())
+    }
+
+    /// Makes way for a new backup in a folder that has no sound index. Nothing then shows whether the
+    /// cluster has all that the old copies hold, so they are kept.
+    pub(super) fn set_aside_unindexed(&self) -> Result<()> {
+        let shards = self.numbered(SHARD);
+        if shards.is_empty() {
+            return Ok(());
+        }
+        let mut names = (1..).map(|number| self.0.join(format!("damaged-{number}")));
+        let aside = Self(names.find(|it| !it.exists()).expect("it is endless"));
+        let disk = RealDisk::new(&aside.0)?;
+        for epoch in self.numbered(CATALOG) {
+            duplicate(&self.catalog_path(epoch), &aside.catalog_path(epoch))?;
+        }
+        for name in [INDEX, GIVEN_UP, SITES, book::FILE] {
+            duplicate(&self.0.join(name), &aside.0.join(name))?;
+        }
+        for shard in shards.into_iter().map(ShardId) {
+            fs::rename(self.shard_path(shard), aside.shard_path(shard))?;
+        }
+        disk.sync()?;
+        tracing::error!(
+            folder = %aside.0.display(),
+            "the index is damaged or lost, so all is copied again; the old files are kept here, \
+             to be deleted once they are not needed"
+        );
+        Ok(())
+    }
+
+    /// They may name an order that no node has.
+    pub(super) fn keep_damaged_orders(&self) -> io::Result<()> {
+        duplicate(&self.orders(), &self.orders().with_extension("damaged"))
     }
 
     pub(super) fn write_index(&self, index: &Index) -> Result<()> {
@@ -187,7 +250,7 @@ impl Folder {
 
     /// The format of the index, if an earlier release wrote it.
     pub(super) fn older_format(&self) -> Result<Option<u32>> {
-        if self.index()?.is_none() {
+        if self.sound_index()?.is_none() {
             return Ok(None);
         }
         let format = Reader::new(BufReader::new(File::open(self.index_path())?))?.format;
@@ -330,7 +393,7 @@ impl Folder {
     }
 
     fn shard_path(&self, shard: ShardId) -> PathBuf {
-        self.0.join(format!("shard-{shard}"))
+        self.0.join(format!("{SHARD}{shard}"))
     }
 
     fn read(&self, name: &str) -> Result<Option<Record>> {

@@ -16,8 +16,8 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, anyhow};
-use hearth_core::PublicKey;
 use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::{PublicKey, Warrant};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::state::{Mirror, Mirrored};
 use parking_lot::Mutex;
@@ -172,6 +172,7 @@ impl Follower {
         }
         let whole = self.records.whole();
         let mut is_sound = whole.is_some_and(|it| self.records.catalog(it.epoch).is_some());
+        is_sound &= !self.records.lacks_orders();
         for (shard, track) in &mut self.tracks {
             let indexed = whole.and_then(|it| it.copies.get(shard));
             is_sound &= track.inspect(&self.folder, *shard, indexed);
@@ -209,9 +210,7 @@ impl Follower {
                 name: self.name,
                 lag_ms: lag.map(|lag| lag.as_millis() as u64),
                 orders: book::digest(self.records.orders()),
-                reach: (self.records.whole().filter(|_| is_sound))
-                    .map(Whole::reach)
-                    .unwrap_or_default(),
+                reach: (self.records.whole()).map(Whole::reach).unwrap_or_default(),
             },
             catalog: catalog.map(|it| (it.epoch, it.group_count())),
             sources: self.sources(),
@@ -221,9 +220,17 @@ impl Follower {
     /// Otherwise the nodes would count on from the last report, as if only the process had died.
     fn withdraw_if_lost(&mut self, client: &AdminClient) {
         if !self.inspect().unwrap_or(false) {
-            let look = self.question(SystemTime::now(), false);
-            client.ask::<Sight>("/backup/look", &look).ok();
+            self.withdraw(client, self.lock.check().is_err());
         }
+    }
+
+    /// Takes back the lag, and the reach too if the folder `has_nothing` for that cluster.
+    fn withdraw(&self, client: &AdminClient, has_nothing: bool) {
+        let mut look = self.question(SystemTime::now(), false);
+        if has_nothing {
+            look.report.reach = Default::default();
+        }
+        client.ask::<Sight>("/backup/look", &look).ok();
     }
 
     /// Gives the names of the shards that the node could say nothing of.
@@ -239,12 +246,22 @@ impl Follower {
             .ask("/backup/look", &look)
             .and_then(Sight::of_this_format);
         let sight = sight.map_err(Setback::Node)?;
+        // A trial has the host's key, and must share nothing else with it.
+        let is_trial = sight.serial == Warrant::TRIAL_SERIAL;
+        let holds_trial = (self.records.whole()).map(|it| it.serial == Warrant::TRIAL_SERIAL);
+        if holds_trial == Some(!is_trial) {
+            self.withdraw(client, true);
+            let why = "a trial and the real host cannot share a backup; name another folder";
+            return Err(Setback::Folder(anyhow!(why)));
+        }
         self.keep_older_format(sight.host)
             .map_err(Setback::Folder)?;
         // The answer may have been long in coming, and what follows writes.
         self.inspect().map_err(Setback::Folder)?;
         self.records.claim(sight.host).map_err(Setback::Folder)?;
-        if sight.orders != look.report.orders {
+        // Until the folder is whole, nothing in it would say that its orders are a trial's.
+        let may_share = !is_trial || holds_trial.is_some();
+        if may_share && (sight.orders != look.report.orders || self.records.lacks_orders()) {
             let both = orders::exchange(client, sight.host, self.records.orders());
             let both = both.map_err(Setback::Node)?;
             self.records.put_orders(both).map_err(Setback::Folder)?;

@@ -32,7 +32,7 @@ pub(super) struct Report {
     pub(super) lag_ms: Option<u64>,
     /// The digest of the orders that it has stored.
     pub(super) orders: Hash,
-    /// How far it reaches. That is nowhere while the folder cannot be restored.
+    /// How far its index reaches, even while its files are in doubt: a recovery must then ask too.
     #[serde(default)]
     pub(super) reach: Reach,
 }

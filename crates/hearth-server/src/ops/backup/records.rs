@@ -19,33 +19,52 @@ pub(super) struct Records {
     /// That of the index, and any newer, by epoch.
     catalogs: BTreeMap<u64, Heritage>,
     orders: OrderBook,
+    /// Whether their file is damaged. It stays so until they have been fetched, or a restore would find none.
+    lacks_orders: bool,
     /// Where the nodes are, as this process last wrote it.
     sites: Sites,
     stamps: Stamps,
 }
 
 impl Records {
-    /// A catalog that cannot be read comes again with the next look.
+    /// Whatever cannot be read comes again with the next look.
     pub(super) fn open(folder: Folder) -> Result<Self> {
         let mut stamps = Stamps::default();
         stamps.note(folder.index_path());
         stamps.note(folder.orders());
-        let index = folder.index()?;
-        let load = |index: &Index| book::take_over(&folder.orders(), index.host);
-        let orders = index.as_ref().map(load).transpose()?.unwrap_or_default();
+        let index = folder.sound_index()?;
         let whole = index.as_ref().and_then(|it| it.whole.as_ref());
         let catalog = whole.and_then(|whole| {
             stamps.note(folder.catalog_path(whole.epoch));
             Some((whole.epoch, folder.catalog(whole.epoch).ok()?))
         });
-        Ok(Self {
+        let mut records = Self {
             folder,
             index,
             catalogs: catalog.into_iter().collect(),
-            orders,
+            orders: OrderBook::default(),
+            lacks_orders: false,
             sites: Sites::default(),
             stamps,
-        })
+        };
+        if let Some(host) = records.host() {
+            records.read_orders(host);
+        }
+        Ok(records)
+    }
+
+    fn read_orders(&mut self, host: PublicKey) {
+        match book::take_over(&self.folder.orders(), host) {
+            Ok(orders) => self.orders = orders,
+            Err(error) => {
+                tracing::error!("fetching the orders again: {error:#}");
+                self.lacks_orders = true;
+            }
+        }
+    }
+
+    pub(super) fn lacks_orders(&self) -> bool {
+        self.lacks_orders
     }
 
     pub(super) fn host(&self) -> Option<PublicKey> {
@@ -67,6 +86,8 @@ impl Records {
     /// A folder belongs to the first cluster that it is used for.
     pub(super) fn claim(&mut self, host: PublicKey) -> Result<()> {
         let Some(own) = self.host() else {
+            self.folder.set_aside_unindexed()?;
+            self.read_orders(host);
             return self.put_index(Index { host, whole: None });
         };
         ensure!(own == host, "it is the backup of another cluster");
@@ -95,9 +116,12 @@ impl Records {
 
     pub(super) fn put_orders(&mut self, orders: OrderBook) -> Result<()> {
         let host = self.host().context("it has no index")?;
+        if self.lacks_orders {
+            self.folder.keep_damaged_orders()?;
+        }
         book::save(&self.folder.orders(), host, orders.clone())?;
         self.stamps.note(self.folder.orders());
-        self.orders = orders;
+        (self.orders, self.lacks_orders) = (orders, false);
         Ok(())
     }
 
@@ -146,7 +170,7 @@ impl Records {
             let sites = std::mem::take(&mut self.sites);
             self.put_sites(sites)?;
         }
-        if !self.stamps.is_unchanged(&self.folder.orders()) {
+        if !self.lacks_orders && !self.stamps.is_unchanged(&self.folder.orders()) {
             let mut orders = book::load(&self.folder.orders(), host).unwrap_or_default();
             orders.merge(self.orders.iter());
             self.put_orders(orders)?;

@@ -55,7 +55,8 @@ struct Taking<'a> {
 impl Taking<'_> {
     async fn run(&mut self) -> Result<()> {
         let node = self.node;
-        let all = data_shards(&*current_catalog(node).await?);
+        let first = current_catalog(node).await?;
+        let all = data_shards(&first);
         let (host, shards) = (node.host(), all.len() as u16);
         let serial = node.signing_key().warrant().serial;
         self.send(Record::Start {
@@ -82,8 +83,7 @@ impl Taking<'_> {
         }
         // It comes last, so that it knows every group in the snapshots.
         let catalog = current_catalog(node).await?;
-        let is_same = data_shards(&catalog) == all;
-        ensure!(is_same, "the cluster got more shards meanwhile; try again");
+        ensure_one_history(&first, &catalog)?;
         self.send(Record::Orders(node.orders.book())).await?;
         self.send(Record::End(catalog.heritage())).await?;
         tracing::info!(groups = catalog.groups().len(), "a backup was taken");
@@ -127,6 +127,15 @@ impl Taking<'_> {
         let sent = self.output.send(Ok(self.writer.encode(&record))).await;
         sent.ok().context("whoever asked for it has gone")
     }
+}
+
+/// Fails unless the snapshots that were taken between two catalogs all fit the `last`.
+fn ensure_one_history(first: &Catalog, last: &Catalog) -> Result<()> {
+    let is_same = data_shards(first) == data_shards(last);
+    ensure!(is_same, "the cluster got more shards meanwhile; try again");
+    let is_same = first.epoch() == last.epoch();
+    ensure!(is_same, "the cluster was recovered meanwhile; try again");
+    Ok(())
 }
 
 async fn current_catalog(node: &Node) -> Result<Arc<Catalog>> {
@@ -173,4 +182,21 @@ async fn source(node: &Node, shard: ShardId, failed: &[NodeId]) -> Result<(NodeI
     bail!(
         "no replica of shard {shard} gave a current copy; try again once /ready answers 200, or if no copy of it is left, run `hearth cluster give-up {shard}`"
     )
+}
+
+#[test]
+fn a_backup_that_spans_a_recovery_fails() {
+    use hearth_replica::catalog::{Change, NodeInfo, Plan};
+
+    let mut first = Catalog::default();
+    first.apply(Change::Found(Plan {
+        nodes: [(NodeId(1), NodeInfo::default())].into(),
+        replicas: 1,
+        shards: 1,
+    }));
+    let mut last = first.clone();
+    ensure_one_history(&first, &last).unwrap();
+    last.apply(Change::StartEpoch(2));
+    assert_eq!(last.epoch(), 2);
+    assert!(ensure_one_history(&first, &last).is_err());
 }
