@@ -28,12 +28,21 @@ impl Trust {
     pub fn believes<T: Signable>(&self, signed: &Signed<T>) -> bool {
         let (serial, spared) = (signed.serial(), &self.spared);
         let is_it = |it: &SparedKey| signed.by.is_some_and(|by| by.key == it.key);
+        let is_in = |serials: &[Range<u32>]| serials.iter().any(|it| it.contains(&serial));
         let is_listed = || {
-            spared.serials.iter().any(|it| it.contains(&serial)) || spared.keys.iter().any(is_it)
+            is_in(&spared.serials)
+                || spared.keys.iter().any(is_it)
+                || is_in(&spared.unmarked) && signed.by.is_some_and(|by| !is_marked(by.key))
         };
-        let is_needed = self.needed.iter().any(|it| it.contains(&serial));
+        let is_needed = is_in(&self.needed);
         serial >= self.least_serial || is_needed && spared.as_of >= self.least_serial && is_listed()
     }
+}
+
+/// Whether a key begins with ten zero bits. A host draws its signing keys so, and none of its proof keys,
+/// so that it can tell the two apart when it has lost all record of them.
+pub fn is_marked(key: PublicKey) -> bool {
+    u16::from_be_bytes([key.0[0], key.0[1]]).leading_zeros() >= 10
 }
 
 /// Keys that no longer sign, and that no stolen disk gives.
@@ -46,6 +55,9 @@ pub struct Spared {
     pub serials: Vec<Range<u32>>,
     /// Single keys.
     pub keys: Vec<SparedKey>,
+    /// Every key with one of these serials, unless it [is marked](is_marked).
+    #[serde(default)]
+    pub unmarked: Vec<Range<u32>>,
 }
 
 /// A key that takes several nodes' disks to make.
@@ -63,7 +75,8 @@ impl Spared {
     /// Whether it has a key with one of these serials.
     pub fn has_any(&self, serials: &Range<u32>) -> bool {
         let overlaps = |it: &Range<u32>| it.start < serials.end && serials.start < it.end;
-        self.serials.iter().any(overlaps) || self.keys.iter().any(|it| serials.contains(&it.serial))
+        self.serials.iter().chain(&self.unmarked).any(overlaps)
+            || self.keys.iter().any(|it| serials.contains(&it.serial))
     }
 
     /// Takes account of a replacement. If that is news, nobody knows what it spared.
@@ -71,6 +84,7 @@ impl Spared {
         if least_serial > self.as_of {
             self.as_of = least_serial;
             self.serials.clear();
+            self.unmarked.clear();
             self.keys.retain(|it| it.serial >= least_serial);
         }
     }

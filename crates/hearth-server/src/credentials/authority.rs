@@ -20,7 +20,7 @@ use crate::files;
 pub(crate) struct HostKey([u8; 32]);
 
 impl HostKey {
-    pub(super) fn generate() -> Self {
+    pub(crate) fn generate() -> Self {
         Self(rand::random())
     }
 

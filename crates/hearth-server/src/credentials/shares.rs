@@ -91,6 +91,11 @@ impl ProofKeys {
         }
     }
 
+    /// The keys of a serial whose holders are not known.
+    pub(crate) fn of(host: &HostKey, serial: u32) -> Vec<SparedKey> {
+        Vec::from_iter(Self::issue(host, serial, std::iter::empty()).keys())
+    }
+
     pub(crate) fn holders(&self) -> impl Iterator<Item = NodeId> {
         self.holders.iter().map(|it| it.node)
     }

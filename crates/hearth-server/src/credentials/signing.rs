@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use hearth_core::format::trust::Spared;
+use hearth_core::format::trust::{Spared, is_marked};
 use hearth_core::{Hash, Invalid, PublicKey, SecretKey, SigningKey, Warrant, cbor};
 use hearth_replica::NodeId;
 use parking_lot::{Mutex, RwLock};
@@ -61,7 +61,15 @@ fn above(last: u32) -> u32 {
 impl KeyFile {
     /// A new key, with a serial above `last`, whose shares go to the first of `nodes`.
     pub(crate) fn issue(host: &HostKey, last: u32, nodes: impl Iterator<Item = NodeId>) -> Self {
-        let serial = above(last);
+        let mut serial = above(last);
+        while ProofKeys::of(host, serial)
+            .iter()
+            .any(|it| is_marked(it.key))
+        {
+            // The serial must not get ahead of the clock, which a restore may have to go by.
+            std::thread::sleep(Duration::from_secs(1));
+            serial = above(serial);
+        }
         Self {
             proof_keys: ProofKeys::issue(host, serial, nodes),
             shares: Some(Shares::all(host, serial)),
@@ -120,7 +128,9 @@ impl KeyFile {
 
     /// A key with no proof keys.
     pub(crate) fn with_serial(host: &SecretKey, serial: u32) -> Self {
-        let seed = rand::random();
+        let mut seeds = std::iter::repeat_with(rand::random);
+        let seed = seeds.find(|it| is_marked(SecretKey::from_seed(it).public()));
+        let seed = seed.expect("they are endless");
         Self {
             admin_token: None,
             proof_keys: ProofKeys::default(),

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use clap::ValueEnum;
+use hearth_core::Warrant;
 use hearth_core::format::trust::Spared;
 use hearth_replica::NodeId;
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,11 @@ impl Succession {
         self.proof_keys.holders().next().is_none()
     }
 
+    /// Whether the host has one node, which has one share and so signs proofs with the signing key.
+    pub(crate) fn is_lone(&self) -> bool {
+        self.present.len() == 1 && self.away.is_empty()
+    }
+
     /// The keys in use, if an earlier release has had a disaster under them. It gave no order to say so.
     pub(crate) fn needed_since_upgrade(&self) -> Option<Range<u32>> {
         (self.is_released() && self.epoch > 1).then_some(self.least_serial..self.serial + 1)
@@ -107,6 +113,7 @@ impl Succession {
         }
         if disks.len() > 1 {
             (spared.keys).retain(|key| key.disks.iter().any(|it| !disks.contains(it)));
+            spared.unmarked.clear();
         }
         match exposed {
             Exposed::Nothing | Exposed::AbsentDisks => {}
@@ -139,8 +146,26 @@ pub(crate) fn inherit(
     spared.heed(least_serial);
     for &serial in serials {
         if serial >= spared.as_of && !spared.keys.iter().any(|it| it.serial == serial) {
-            (spared.keys).extend(ProofKeys::issue(host, serial, std::iter::empty()).keys());
+            spared.keys.extend(ProofKeys::of(host, serial));
         }
     }
     spared
+}
+
+/// Adds what the last replacement may have spared, if no record of that is left: the proof keys of
+/// the `serials` before it, and the signing key of a `lone` node. Only the operator can say that it did.
+pub(crate) fn presume(
+    spared: &mut Spared,
+    host: &HostKey,
+    serials: impl Iterator<Item = u32>,
+    lone: Option<u32>,
+) {
+    let replaced = Warrant::TRIAL_SERIAL + 1..spared.as_of;
+    for serial in serials.filter(|it| replaced.contains(it)) {
+        if !spared.keys.iter().any(|it| it.serial == serial) {
+            spared.keys.extend(ProofKeys::of(host, serial));
+        }
+    }
+    let lone = lone.filter(|it| replaced.contains(it));
+    spared.serials.extend(lone.map(|it| it..it + 1));
 }

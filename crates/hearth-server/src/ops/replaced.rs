@@ -83,6 +83,11 @@ impl Replacements {
             .collect()
     }
 
+    /// Has the operator asked again, since nothing says what they answered.
+    pub(crate) fn forget_answers(&mut self) {
+        self.0.values_mut().for_each(|it| it.is_answered = false);
+    }
+
     /// The orders about replaced keys for a host that goes on after a disaster, or what to ask first.
     /// `key` is the newest at hand, and `falls_short` says whether the host lacks some of what a note names.
     pub(crate) fn rule(
@@ -134,7 +139,8 @@ fn time_of(serial: u32) -> String {
 pub(crate) fn question(safe: &str, stolen: &str) -> String {
     format!(
         "Lost edits return by the old keys' proofs, which a thief can forge if he has had a node \
-         running in the cluster or read a node's memory. If nobody has, add {safe}. If someone may \
+         running in the cluster or read a node's memory, or has the disks of two nodes, or any disk \
+         of a host that had only one node. If nobody has, add {safe}. If someone may \
          have, add {stolen}, and those edits will be checked as new ones"
     )
 }

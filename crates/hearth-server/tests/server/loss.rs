@@ -112,14 +112,21 @@ pub(crate) fn key_with_serial(cluster: &Cluster, serial: u32) -> SigningKey {
     let host = fs::read_to_string(cluster.folder.path().join("authority/host.key")).unwrap();
     let host = data_encoding::HEXLOWER.decode(host.trim().as_bytes());
     let host = SecretKey::from_seed(&host.unwrap().try_into().unwrap());
-    SigningKey::issue(&host, serial, SecretKey::from_seed(&[1; 32]))
+    SigningKey::issue(&host, serial, SecretKey::from_seed(&marked_seed().0))
+}
+
+/// The seed of a key that a node takes for a signing key.
+fn marked_seed() -> Hash {
+    let mut seeds = (0u32..).map(|it| Hash::of(&[&it.to_le_bytes()]));
+    let key_of = |seed: &Hash| SecretKey::from_seed(&seed.0).public();
+    (seeds.find(|it| hearth_core::format::trust::is_marked(key_of(it)))).unwrap()
 }
 
 /// Gives node 1 the next signing key and no order, as a `replace-key` that is then killed would.
 pub(crate) async fn replace_key(cluster: &Cluster) -> SigningKey {
     let hello = cluster.connect(1).await.hello;
     let key = key_with_serial(cluster, hello.warrant.unwrap().serial + 1);
-    let file = json!({"host": hello.host, "seed": Hash([1; 32]), "warrant": key.warrant()});
+    let file = json!({"host": hello.host, "seed": marked_seed(), "warrant": key.warrant()});
     (cluster.admin_client(1).post::<Value>("/signing-key", &file)).unwrap();
     key
 }

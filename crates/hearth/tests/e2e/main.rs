@@ -52,8 +52,11 @@ mod published;
 mod reads;
 mod recovering;
 mod refilling;
+mod rehearsing;
 mod rejections;
 mod removing;
+#[cfg(target_os = "linux")]
+mod replacing;
 mod resending;
 mod restoring;
 mod retracted;

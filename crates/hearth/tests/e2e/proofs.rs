@@ -144,6 +144,72 @@ fn a_removal_voids_no_key_of_the_cluster_before_a_restore() {
     after_a_restore(&["remove", "4"], [true; 2]);
 }
 
+/// Replaces the key with a copy of the authority, and loses that along with the operator's own record.
+fn replace_key_elsewhere(dev: &Dev, flags: &[&str]) {
+    dev.back_up("authority");
+    let copy = format!("--authority={}/authority.backup", dev.dir().display());
+    dev.order("node-1", &[&["replace-key", &copy], flags].concat());
+    fs::remove_dir_all(dev.dir().join("orders")).unwrap();
+}
+
+#[test]
+fn a_restore_with_only_the_orders_of_a_replacement_takes_the_old_key_for_safe_unless_it_was_stolen()
+{
+    for (flags, returns) in [(&[][..], true), (&["--exposed=all"], false)] {
+        let mut dev = Dev::start();
+        let absent = Absent::new(&mut dev, |_| {});
+        replace_key_elsewhere(&dev, flags);
+        let orders = |folder| dev.dir().join(folder).join("orders.json");
+        fs::copy(orders("node-1/credentials"), orders("authority")).unwrap();
+        if returns {
+            assert!(restore_with(&mut dev, &[]).contains(QUESTION));
+        }
+        assert_eq!(restore_with(&mut dev, &[SAFE]), "");
+        absent.assert_returns(&mut dev, [returns, false]);
+    }
+}
+
+#[test]
+fn a_proof_by_a_key_that_the_restore_never_heard_of_outlasts_the_theft_of_one_disk() {
+    let mut dev = Dev::start();
+    let absent = Absent::new(&mut dev, |dev| replace_key_elsewhere(dev, &[]));
+    // With no note left, the restore goes by its clock.
+    let serial = u64::from(key_of(&dev, "node-1").warrant().serial);
+    eventually("the key's second has passed", || {
+        std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() > serial
+    });
+    dev.lose_all_since_the_backup();
+    let authority = format!("--authority={}/restored/authority", dev.dir().display());
+    let ran = dev.on_first_node(&["replace-key", "--exposed=one-disk", &authority]);
+    assert_eq!(ran.code, 0, "{ran:?}");
+    absent.assert_returns(&mut dev, [true, false]);
+}
+
+#[test]
+fn a_key_that_was_called_stolen_stays_void_in_a_restore_with_the_first_authority() {
+    for is_recovery in [true, false] {
+        let mut dev = Dev::start();
+        let absent = Absent::new(&mut dev, |_| {});
+        let authority = format!("--authority={}/authority", dev.dir().display());
+        dev.order("node-1", &["replace-key", "--exposed=one-disk", &authority]);
+        let mut flags = Vec::new();
+        if is_recovery {
+            recover(&dev, &[STOLEN]);
+        } else {
+            let [backup, key, restored] =
+                ["backup", "authority/host.key", "restored"].map(|it| dev.dir().join(it));
+            let output = restoring(&dev, &backup, &key).arg(STOLEN).output();
+            assert!(output.unwrap().status.success());
+            let epoch = fs::read_to_string(restored.join("authority/first-epoch")).unwrap();
+            flags.push(format!("--was-real={}", epoch.trim()));
+            fs::remove_dir_all(restored).unwrap();
+        }
+        let flags = Vec::from_iter(flags.iter().map(String::as_str));
+        assert_eq!(restore_with(&mut dev, &flags), "");
+        absent.assert_returns(&mut dev, [false; 2]);
+    }
+}
+
 /// The first node must be down.
 fn lose_two_disks(dev: &mut Dev) {
     for node in &NODES[1..] {

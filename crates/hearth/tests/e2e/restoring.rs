@@ -140,14 +140,32 @@ fn assert_unbound(dev: &Dev, real: &Value) {
     assert_eq!(now["suspended"], real["suspended"]);
 }
 
+/// Goes back from a restored cluster to the first, and recovers that on the operator's `word`.
+fn go_back_on_word(dev: &mut Dev, word: &str) {
+    let epoch = status(dev)["firstEpoch"].to_string();
+    NODES.iter().for_each(|node| dev.kill(node));
+    NODES.iter().for_each(|node| dev.restart(node));
+    NODES.iter().for_each(|node| dev.until_ready(node));
+    back_up(dev);
+    let refused = dev.operate("node-1", &["recover", "--accept-loss"]);
+    assert!(refused.err.contains(word), "it did not ask: {refused:?}");
+    dev.order("node-1", &["recover", "--accept-loss", word, &epoch]);
+}
+
+#[test]
+fn the_orders_of_a_real_restore_bind_the_cluster_that_the_operator_goes_back_to() {
+    let mut dev = Dev::start();
+    rehearse(&mut dev);
+    let later = status(&dev);
+    go_back_on_word(&mut dev, "--was-real");
+    assert_bound(&dev, &later);
+}
+
 #[test]
 fn the_orders_of_a_trial_bind_no_cluster_that_has_been_in_use_since() {
     let mut dev = Dev::start();
     let real = rehearse(&mut dev);
-    NODES.iter().for_each(|node| dev.kill(node));
-    NODES.iter().for_each(|node| dev.restart(node));
-    NODES.iter().for_each(|node| dev.until_ready(node));
-    dev.order("node-1", &["recover", "--accept-loss"]);
+    go_back_on_word(&mut dev, "--was-trial");
     assert_unbound(&dev, &real);
     restore_anew(&mut dev);
     start_all_restored(&mut dev);

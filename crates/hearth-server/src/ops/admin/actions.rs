@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Query, State};
+use hearth_core::format::trust::is_marked;
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_replica::catalog::{Catalog, Change, Duty, Given, Order};
 use hearth_replica::{NodeId, ShardId};
@@ -13,6 +14,7 @@ use tokio::time::timeout;
 
 use super::Admin;
 use crate::api::xrpc::{self, Failure};
+use crate::credentials::signing::KeyFile;
 use crate::credentials::succession::Succession;
 use crate::node::orders::Extent;
 use crate::node::orders::book::Addressed;
@@ -147,7 +149,13 @@ pub(super) async fn signing_key(
     State(Admin { node, .. }): State<Admin>,
     body: Body,
 ) -> Result<Json<Spread>, Failure> {
-    let file = xrpc::input(body).await?;
+    let file: KeyFile = xrpc::input(body).await?;
+    file.open(node.host()).map_err(Problem::from)?;
+    if file.warrant.serial > node.signing_key().warrant().serial && !is_marked(file.warrant.key) {
+        let why = "an earlier release drew this key, and a restore could take it for a proof key; \
+                   upgrade the command";
+        return Err(ProblemCode::InvalidRequest.because(why).into());
+    }
     confirm_catalog(&node).await?;
     let spread = signing::spread(&node, &file, node.catalog().nodes().keys().copied()).await;
     let spread = spread.map_err(Problem::from)?;

@@ -6,15 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use hearth_client::Address;
+use hearth_client::{Address, certificates_in};
 use hearth_core::wire::Problem;
 use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::tls::{Certificate, TlsConfig};
 
-use super::access;
+use super::{access, new_tokens};
 use crate::{Config, credentials};
 
 const CONNECT_WAIT: Duration = Duration::from_secs(5);
@@ -69,13 +68,17 @@ impl AdminArgs {
             (None, None) => bail!("give the admin token with --token-file, or with --config"),
         };
         let roots = match &self.admin_ca {
-            Some(path) => CertificateDer::pem_file_iter(path)
-                .and_then(Iterator::collect)
+            Some(path) => std::fs::read(path)
+                .and_then(|pem| certificates_in(&pem))
                 .with_context(|| format!("cannot use the certificates in {}", path.display()))?,
             None if address.tls => rustls_native_certs::load_native_certs().certs,
             None => Vec::new(),
         };
-        Ok(AdminClient::new(&address, &token, &roots))
+        let client = |token: &String| AdminClient::new(&address, token, &roots);
+        let drawn = self.token_file.as_deref().map(new_tokens::noted);
+        let mut drawn = drawn.iter().flatten().map(client);
+        let taken = drawn.find(|it| it.download("/orders/book").is_ok());
+        Ok(taken.unwrap_or_else(|| client(&token)))
     }
 }
 

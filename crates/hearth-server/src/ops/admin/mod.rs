@@ -6,6 +6,7 @@ mod blank;
 mod client;
 pub(super) mod giving_up;
 mod metrics;
+mod new_tokens;
 pub(crate) mod page;
 pub(crate) mod seals;
 pub(crate) mod secrets;

@@ -1,5 +1,7 @@
 //! Replacing the secrets that all nodes share: the signing key, and the admin token.
 
+use std::fs::File;
+use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,15 +11,14 @@ use hearth_replica::NodeId;
 use hearth_replica::catalog::{Given, Order};
 use serde_json::Value;
 
-use super::AdminClient;
+use super::{AdminClient, new_tokens};
 use crate::credentials::signing::KeyFile;
 use crate::credentials::succession::{Exposed, Succession};
 use crate::credentials::{HOST_KEY, HostKey};
-use crate::files;
 use crate::node::signing::Spread;
 use crate::node::trust;
 use crate::ops::cluster::numbers;
-use crate::ops::orders::OrderArgs;
+use crate::ops::orders::{self, OrderArgs};
 use crate::ops::replaced::{self, Fate, Note, Replacements};
 
 /// Why the key is replaced, and what goes with it.
@@ -27,7 +28,7 @@ pub(crate) struct Replacement {
     #[arg(long)]
     with_token: bool,
     /// What may be in other hands. The proofs that a thief of that could forge become void. If a lost
-    /// edit may depend on the answer, the command asks [default: one-disk]
+    /// edit may depend on the answer, the command asks [default: one-disk; with one node, a disaster asks]
     #[arg(long, value_name = "WHAT")]
     exposed: Option<Exposed>,
     /// The nodes whose disks may be in other hands, if they are several.
@@ -68,6 +69,10 @@ impl Replacement {
                 "--replaced-keys safe",
                 "--replaced-keys stolen",
             ),
+            // Its one disk gives every proof. They stay void unless the operator calls them safe.
+            false if succession.is_lone() && self.disks.is_empty() => {
+                (Exposed::Nothing, "--exposed nothing", "--exposed all")
+            }
             false => (Exposed::OneDisk, "--exposed one-disk", "--exposed all"),
         };
         let is_none_absent = self.is_erased == Some(true) && succession.away.is_empty();
@@ -140,21 +145,29 @@ fn spread_with_new_token(
     file: &mut KeyFile,
 ) -> Result<Spread> {
     file.draw_admin_token();
-    let spread = client.post("/signing-key", file)?;
     let token = file.admin_token().expect("it was just drawn");
+    let write = |step: fn(&Path, &str) -> io::Result<()>| {
+        if let Some(path) = &record.node.token_file
+            && let Err(error) = step(path, token)
+        {
+            eprintln!(
+                "warning: cannot write the new token to {} ({error}); take it from a node's \
+                 credentials/admin.token",
+                path.display()
+            );
+        }
+    };
+    write(new_tokens::note);
+    let spread = client.post("/signing-key", file)?;
     client.use_token(token);
     (client.get::<Value>("/orders/book")).context(
         "the node did not take the new admin token; run `hearth cluster replace-key --with-token`",
     )?;
+    write(new_tokens::settle);
     println!(
         "The admin token is new. Give credentials/admin.token to `hearth cluster follow`, and the \
          new view token to Prometheus."
     );
-    if let Some(path) = &record.node.token_file
-        && let Err(error) = files::write_private(path, format!("{token}\n").as_bytes())
-    {
-        eprintln!("warning: cannot write it to {}: {error}", path.display());
-    }
     Ok(spread)
 }
 
@@ -165,6 +178,9 @@ fn replace(
     terms: &Replacement,
 ) -> Result<()> {
     let host = HostKey::load(&authority.join(HOST_KEY))?;
+    // Of two commands at once, the second goes on from the first one's key.
+    let turn = File::open(authority.join(HOST_KEY))?;
+    turn.lock()?;
     let status: Value = client.get("/status")?;
     ensure!(
         status["host"] == host.key().public().to_string(),
@@ -180,7 +196,9 @@ fn replace(
         bail!("node {node} is away, and would keep the old key; start it, or remove it");
     }
     // The node that is asked may have missed the last key, which the authority's folder has.
-    let old = KeyFile::load(authority).ok();
+    // That of another of the host's clusters has a key and a token that were never this one's.
+    let is_own = orders::is_authority_of(&client, authority)?;
+    let old = KeyFile::load(authority).ok().filter(|_| is_own);
     old.iter().for_each(|it| succession.catch_up(it));
     let exposed = terms.exposed(&succession)?;
     if let Some(keys) = succession.needed_since_upgrade() {
@@ -192,15 +210,20 @@ fn replace(
         succession.issue(&host, exposed, &terms.disks),
         KeyFile::with_token_of,
     );
-    let spread = match terms.with_token || exposed == Exposed::All {
+    let Warrant { serial, key, .. } = file.warrant;
+    if exposed == Exposed::All {
+        // A restore may have the orders, and no record of what was spared.
+        client.post::<Value>("/orders", &Given::on_lost_proofs(0..serial, false).order)?;
+    }
+    record.note_spared(&file);
+    let is_begun = (record.node.token_file.iter()).any(|it| !new_tokens::noted(it).is_empty());
+    let spread = match terms.with_token || is_begun || exposed == Exposed::All {
         true => spread_with_new_token(record, &mut client, &mut file)?,
         false => client.post("/signing-key", &file)?,
     };
-    let Warrant { serial, key, .. } = file.warrant;
-    if record.has_authority(&client)? {
-        file.save(authority)?;
+    if is_own && let Err(error) = file.save(authority) {
+        eprintln!("warning: {error:#}; copy signing.key there from a node's credentials");
     }
-    record.note_spared(&file);
     let done = format!("The signing key is now {key}, serial {serial}.");
     record.give(&client, Order::ReplaceKey(serial), &done)?;
     if !spread.away.is_empty() {
@@ -234,4 +257,34 @@ fn report(Spread { away, failed }: Spread, authority: &Path) -> Result<()> {
         authority.display()
     );
     Ok(())
+}
+
+#[test]
+fn a_plain_replacement_on_one_node_leaves_its_proofs_to_the_operators_word() {
+    for (nodes, exposed, is_spared) in [
+        (&[1][..], None, true),
+        (&[1], Some(Exposed::OneDisk), false),
+        (&[1, 2, 3], None, false),
+    ] {
+        let succession = Succession {
+            serial: 7,
+            least_serial: 7,
+            proof_keys: Default::default(),
+            spared: Default::default(),
+            needed: Vec::new(),
+            epoch: 1,
+            present: nodes.iter().copied().map(NodeId).collect(),
+            away: Vec::new(),
+            next_node: NodeId(4),
+        };
+        let terms = Replacement {
+            with_token: false,
+            exposed,
+            disks: Vec::new(),
+            is_erased: None,
+        };
+        let exposed = terms.exposed(&succession).unwrap();
+        let file = succession.issue(&HostKey::generate(), exposed, &[]);
+        assert_eq!(file.spared.has_any(&(7..8)), is_spared);
+    }
 }

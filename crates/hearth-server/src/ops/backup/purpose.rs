@@ -62,6 +62,10 @@ impl Sites {
         }
     }
 
+    pub(super) fn is_lone(&self) -> bool {
+        self.0.len() == 1
+    }
+
     /// A loopback address is another place on each machine, so it comes with this machine's name.
     pub(super) fn of<'a>(nodes: impl IntoIterator<Item = &'a NodeInfo>) -> Self {
         let machine = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();

@@ -23,15 +23,19 @@ use super::purpose::{Purpose, Sites};
 use crate::credentials::shares::nodes_from;
 use crate::credentials::signing::KeyFile;
 use crate::credentials::{FIRST_EPOCH, HostKey, succession, write_all};
+use crate::format::FORMAT;
 use crate::node::clock::own_ms;
 use crate::node::orders::book;
 use crate::node::restored::{NOTE, Restored};
 use crate::node::{Folder, Node, epoch_after};
 use crate::ops::cluster::{Layout, ensure_empty};
 use crate::ops::orders::reached::Reached;
-use crate::ops::orders::trials::EarlierRestores;
+use crate::ops::orders::trials::{EarlierRestores, INHERITED, Origin};
 use crate::ops::replaced::{self, Fate, Note, Replacements};
 use crate::{Config, files};
+
+/// Nodes of this format and later ones take only [marked](hearth_core::format::trust::is_marked) signing keys.
+const MARKS_KEYS: u32 = 7;
 
 /// Stops a node of a restored cluster whose data folder is still that of the cluster before it.
 /// It must be called inside the server's runtime.
@@ -64,13 +68,17 @@ pub(crate) fn restore(
     mut layout: Layout,
     folder: &Path,
 ) -> Result<Vec<PathBuf>> {
-    let (mut next, recency): (Box<dyn FnMut() -> Result<Record>>, _) = if backup.is_dir() {
+    let (mut next, recency, format): (Box<dyn FnMut() -> Result<Record>>, _, _) = if backup.is_dir()
+    {
         crate::files::raise_descriptor_limit();
-        let (next, recency) = super::folder::Folder(backup.into()).records()?;
-        (Box::new(next), Some(recency))
+        let folder = super::folder::Folder(backup.into());
+        let format = folder.older_format()?.unwrap_or(FORMAT);
+        let (next, recency) = folder.records()?;
+        (Box::new(next), Some(recency), format)
     } else {
         let mut reader = Reader::new(BufReader::new(File::open(backup)?))?;
-        (Box::new(move || reader.next()), None)
+        let format = reader.format;
+        (Box::new(move || reader.next()), None, format)
     };
     let Record::Start {
         host,
@@ -100,7 +108,8 @@ pub(crate) fn restore(
     turn.lock()?;
     let old_authority = files::folder_of(host_key)?;
     let record = &earlier.record;
-    let mut orders = record.read(host, 0, Some(&old_authority))?;
+    // A damaged record is found before the backup is read.
+    record.read(host, 0, Some(&old_authority))?;
     ensure_empty(folder)?;
     RealDisk::new(folder)?;
     let draft = tempfile::TempDir::with_prefix_in(files::DRAFT, folder)?;
@@ -118,12 +127,17 @@ pub(crate) fn restore(
 
     let data = Folder::lock(&configs[0].data)?;
     let (store, _) = Store::open(data.disk.folder("state")?)?;
+    let mut orders = OrderBook::default();
     let mut restored = import(next, &store, &mut orders)?;
     if restored.heritage.epoch == 1 {
         // Only a restore makes a key that replaces none, and 0.1.0 gave no order with a new key.
         orders.merge([Given::replacing_keys(backed_up)]);
     }
-    earlier.add_orders(host, &old_authority, restored.heritage.epoch, &mut orders)?;
+    let origin = Origin {
+        epoch: restored.heritage.epoch,
+        serial: backed_up,
+    };
+    earlier.add_orders(host, &old_authority, origin, is_trial, &mut orders)?;
     let serials = [backed_up, noted, reached.serial];
     let serial = serials.into_iter().fold(orders.last_serial(), u32::max);
     let mut signing_key = match is_trial {
@@ -131,15 +145,36 @@ pub(crate) fn restore(
         false => KeyFile::issue(&key, serial, nodes_from(NodeId(1))),
     };
     let spared = record.spared_by(host, orders.last_serial());
+    let is_forgotten = spared.is_none() && noted < orders.last_serial();
     signing_key.spared = succession::inherit(&key, last, spared, orders.last_serial(), &serials);
-    let notes = Replacements::load(&record.of_host(host, Some(&old_authority), replaced::NOTE));
+    let mut notes = Replacements::load(&record.of_host(host, Some(&old_authority), replaced::NOTE));
     // A trial believes every key.
     if !is_trial {
         let falls_short = |Note { reach, .. }: &Note| {
             let lacks = |(shard, index): &(_, _)| restored.indexes.get(shard) < Some(index);
             restored.heritage.epoch < reach.epoch || reach.indexes.iter().any(lacks)
         };
-        let ruled = notes.rule(&orders, &signing_key, falls_short, fate);
+        if format >= MARKS_KEYS && backed_up != Warrant::TRIAL_SERIAL {
+            // There may have been keys since, of which no record is left.
+            let since = backed_up.max(orders.last_serial()).saturating_add(1);
+            signing_key
+                .spared
+                .unmarked
+                .push(since..signing_key.warrant.serial);
+        }
+        let mut if_safe = signing_key.clone();
+        // A file has all that was saved before its key. A folder's copies may lag behind that.
+        let may_fall_short = backed_up < orders.last_serial() || recency.is_some();
+        if is_forgotten && (may_fall_short || fate.is_some()) {
+            let known = orders.replaced_keys().map(|it| it.start).chain(serials);
+            let lone = old_sites.is_lone().then_some(backed_up);
+            succession::presume(&mut if_safe.spared, &key, known, lone);
+            notes.forget_answers();
+        }
+        let ruled = notes.rule(&orders, &if_safe, falls_short, fate);
+        if fate == Some(Fate::Safe) {
+            signing_key = if_safe;
+        }
         orders.merge(ruled.map_err(anyhow::Error::msg)?);
         let in_use = orders.last_serial()..signing_key.warrant.serial;
         orders.merge([Given::on_lost_proofs(in_use, true)]);
@@ -157,6 +192,13 @@ pub(crate) fn restore(
     for holder in holders.chain([authority.clone()]) {
         write_all(&holder, shared.clone())?;
         book::add(&holder.join(book::FILE), host, &orders)?;
+    }
+    if is_trial && ![backed_up, noted].contains(&Warrant::TRIAL_SERIAL) {
+        book::add(&authority.join(INHERITED), host, &orders)?;
+    }
+    if !is_trial && fate == Some(Fate::Stolen) {
+        // The next restore may go on from the old authority again.
+        record.write(host, epoch, Some(&authority), &orders)?;
     }
     let serial = signing_key.warrant.serial;
     // The old authority may be read-only. The new one takes its place, and has just been written.

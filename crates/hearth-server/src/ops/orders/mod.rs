@@ -5,9 +5,9 @@
 //! the authority is often kept offline.
 //!
 //! A restore may be only a trial, whose orders must not bind the real cluster. So the user's folder
-//! has a file for each of a host's clusters, named by the epoch that it began in. A cluster never
-//! takes the orders of a later one, and a command that finds it still in use sets those aside.
-//! A restore or a recovery takes an earlier restore's only on the operator's [word](crate::ops::orders::trials).
+//! has a file for each of a host's clusters, named by the epoch that it began in. A restore or a
+//! recovery takes another restore's orders only on the operator's [word](crate::ops::orders::trials).
+//! A command that finds a cluster still in use sets aside those of later restores with `--trial`.
 //! An authority's folder has the orders of its own cluster, and serves no other.
 
 pub(crate) mod reached;
@@ -21,7 +21,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use hearth_core::format::trust::Spared;
-use hearth_core::{Hash, PublicKey};
+use hearth_core::{Hash, PublicKey, Warrant};
 use hearth_replica::catalog::{Order, OrderBook};
 use serde::Deserialize;
 
@@ -35,6 +35,8 @@ use crate::{credentials, files};
 
 /// The extension of a file of orders that is set aside.
 const TRIAL: &str = "trial";
+/// That of an empty file, which says that its cluster was restored with `--trial`.
+const REHEARSAL: &str = "rehearsal";
 
 /// The user's own record, which has a file for each cluster.
 #[derive(Debug, Args)]
@@ -49,6 +51,9 @@ pub(crate) struct OwnRecord {
 #[serde(rename_all = "camelCase")]
 struct Cluster {
     host: PublicKey,
+    /// That of its signing key.
+    #[serde(default)]
+    serial: u32,
     /// The epoch that a restore began it in, or 0.
     #[serde(default)]
     first_epoch: u64,
@@ -121,11 +126,38 @@ impl OwnRecord {
         Ok(all)
     }
 
-    /// Sets aside the orders of the clusters that were restored after `cluster`, which is in use.
+    /// Adds `book` to the files of a cluster, and names those that took it. It fails if none did.
+    pub(crate) fn write(
+        &self,
+        host: PublicKey,
+        first_epoch: u64,
+        authority: Option<&Path>,
+        book: &OrderBook,
+    ) -> Result<String> {
+        let mut written = Vec::new();
+        for path in self.paths(host, first_epoch, authority) {
+            match make_room(&path).and_then(|()| book::add(&path, host, book)) {
+                Ok(()) => written.push(path.display().to_string()),
+                Err(error) => eprintln!("warning: {error:#}"),
+            }
+        }
+        ensure!(
+            !written.is_empty(),
+            "the cluster has the order, but it could not be written down, so a restore could undo it; \
+             give it again with --authority or --orders"
+        );
+        Ok(written.join(" and "))
+    }
+
+    /// Sets aside the orders of the trials that were restored after `cluster`, which is in use.
     /// Its own count again, if it was taken for a trial itself.
     fn end_trials(&self, cluster: &Cluster) {
         self.upgrade(cluster.host, None);
         for own in self.paths(cluster.host, cluster.first_epoch, None) {
+            if cluster.serial == Warrant::TRIAL_SERIAL && make_room(&own).is_ok() {
+                // Without it, the operator is asked.
+                files::write_private(&own.with_extension(REHEARSAL), &[]).ok();
+            }
             let aside = own.with_extension(TRIAL);
             let take_back = || {
                 book::add(&own, cluster.host, &book::load(&aside, cluster.host)?)?;
@@ -141,10 +173,11 @@ impl OwnRecord {
             .of_restored(cluster.host)
             .split_off(&(cluster.first_epoch + 1))
             .values()
+            .filter(|it| is_rehearsal(it))
         {
             match set_aside(path, cluster.host) {
                 Ok(aside) => eprintln!(
-                    "This cluster is still in use, so a later restore of it was a trial. The orders \
+                    "This cluster is still in use, and a later restore of it was a trial. The orders \
                      given there are set aside in {}.",
                     aside.display()
                 ),
@@ -215,6 +248,11 @@ impl OwnRecord {
     }
 }
 
+/// Whether the orders at `path` are known to be a trial's.
+fn is_rehearsal(path: &Path) -> bool {
+    path.with_extension(REHEARSAL).exists()
+}
+
 /// Moves a trial's orders from `path` to where no other cluster reads them, and gives that place.
 pub(crate) fn set_aside(path: &Path, host: PublicKey) -> Result<PathBuf> {
     let aside = path.with_extension(TRIAL);
@@ -257,18 +295,7 @@ impl OrderArgs {
         let extent: Extent = client.post("/orders", &order)?;
         self.end_trials(client)?;
         let book = exchange(client, host, &OrderBook::default())?;
-        let mut written = Vec::new();
-        for path in self.own.paths(host, first_epoch, authority.as_deref()) {
-            match make_room(&path).and_then(|()| book::add(&path, host, &book)) {
-                Ok(()) => written.push(path.display().to_string()),
-                Err(error) => eprintln!("warning: {error:#}"),
-            }
-        }
-        ensure!(
-            !written.is_empty(),
-            "the cluster has the order, but it could not be written down, so a restore could undo it; \
-             give it again with --authority or --orders"
-        );
+        let written = (self.own).write(host, first_epoch, authority.as_deref(), &book)?;
         extent.until_in_force()?;
         println!("{done}");
         if let Some(exceptions) = extent.exceptions() {
@@ -276,8 +303,18 @@ impl OrderArgs {
                 "Not every node has confirmed that: {exceptions}. The others will pass it on."
             );
         }
-        let written = written.join(" and ");
         println!("For a restore or a recovery, that is written down in {written}.");
+        Ok(())
+    }
+
+    /// Writes down the orders that the cluster has, as when a recovery has made some.
+    pub(crate) fn write_down(&self, client: &AdminClient) -> Result<()> {
+        let Cluster {
+            host, first_epoch, ..
+        } = client.get("/status")?;
+        let book = exchange(client, host, &OrderBook::default())?;
+        let authority = self.authority_of(client)?;
+        (self.own).write(host, first_epoch, authority.as_deref(), &book)?;
         Ok(())
     }
 
@@ -326,9 +363,11 @@ impl OrderArgs {
                 .read(host, first_epoch, authority.as_deref())?
                 .iter(),
         );
-        let restored = self.own.of_restored(host).into_iter();
-        let earlier = restored.filter(|(began, _)| *began < first_epoch);
-        word.add_orders(host, earlier, |_, _| false, &mut orders)?;
+        let mut others = self.own.of_restored(host);
+        others.retain(|&began, path| {
+            began < first_epoch || began > first_epoch && !is_rehearsal(path)
+        });
+        word.add_orders(&self.own, host, others, |_, _| false, &mut orders)?;
         exchange(client, host, &orders)?;
         Ok(key)
     }
@@ -364,12 +403,6 @@ impl OrderArgs {
         Ok((self.own).of_host(host_of(client)?, authority.as_deref(), extension))
     }
 
-    /// Whether the authority that was named is that of the node's own cluster.
-    pub(crate) fn has_authority(&self, client: &AdminClient) -> Result<bool> {
-        let cluster: Cluster = client.get("/status")?;
-        Ok(self.authority.iter().any(|it| cluster.has_authority(it)))
-    }
-
     /// The authority of this very cluster, and its newest signing key.
     fn own_authority(&self, cluster: &Cluster) -> Result<Option<(PathBuf, KeyFile)>> {
         let mut found = self.authority(cluster.host)?;
@@ -401,6 +434,11 @@ impl OrderArgs {
         };
         Ok(beside())
     }
+}
+
+/// Whether the authority in `folder` is that of the node's own cluster.
+pub(crate) fn is_authority_of(client: &AdminClient, folder: &Path) -> Result<bool> {
+    Ok(client.get::<Cluster>("/status")?.has_authority(folder))
 }
 
 fn host_of(client: &AdminClient) -> Result<PublicKey> {

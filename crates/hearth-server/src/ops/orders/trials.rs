@@ -9,13 +9,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
-use hearth_core::PublicKey;
+use hearth_core::{PublicKey, Warrant};
 use hearth_replica::catalog::OrderBook;
 
 use super::{OwnRecord, set_aside};
 use crate::credentials::FIRST_EPOCH;
+use crate::credentials::signing::KeyFile;
 use crate::files;
 use crate::node::orders::book;
+
+/// The file in a trial's authority with the real orders that it began with.
+pub(crate) const INHERITED: &str = "orders.inherited";
 
 /// The operator's record, and their word on the restores in it.
 #[derive(Debug, Args)]
@@ -37,24 +41,63 @@ pub(crate) struct Word {
     was_real: Vec<u64>,
 }
 
+/// The backup or the authority that a restore goes on from.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    /// The epoch of the backup, or the one that the authority's cluster began in.
+    pub(crate) epoch: u64,
+    /// That of its signing key.
+    pub(crate) serial: u32,
+}
+
+impl Origin {
+    pub(crate) fn of_authority(folder: &Path) -> Self {
+        let epoch = files::read_text(&folder.join(FIRST_EPOCH)).unwrap_or_default();
+        Self {
+            epoch: epoch.trim().parse().unwrap_or(0),
+            serial: KeyFile::load(folder).map_or(0, |it| it.warrant.serial),
+        }
+    }
+}
+
 impl EarlierRestores {
-    /// Adds what was ordered on them to `orders`, which are those of the first cluster, of `authority`
-    /// and of a backup from `epoch`.
+    /// Adds all that is written down and in force to `orders`, which are those of a `backup`.
+    /// Only a restore that `is_trial` goes on from a trial unasked.
     pub(crate) fn add_orders(
         &self,
         host: PublicKey,
         authority: &Path,
-        epoch: u64,
+        backup: Origin,
+        is_trial: bool,
         orders: &mut OrderBook,
     ) -> Result<()> {
-        let of_authority = files::read_text(&authority.join(FIRST_EPOCH)).ok();
-        let of_authority = of_authority.and_then(|it| it.trim().parse().ok());
+        let (record, word) = (&self.record, &self.word);
+        let is_of_trial = |Origin { epoch, serial }| {
+            word.was_trial.contains(&epoch)
+                || serial == Warrant::TRIAL_SERIAL && !is_trial && !word.was_real.contains(&epoch)
+        };
+        ensure!(
+            !is_of_trial(backup),
+            "it is the backup of a trial, with that trial's edits and orders; restore one of the \
+             real host, or add --was-real {} to make those real",
+            backup.epoch
+        );
+        let (origin, mut restored) = (
+            Origin::of_authority(authority),
+            Vec::from_iter(record.of_restored(host)),
+        );
+        let own = Some(authority).filter(|_| !is_of_trial(origin));
+        if own.is_none() {
+            orders.merge(book::load(&authority.join(INHERITED), host)?.iter());
+            restored.push((origin.epoch, authority.join(book::FILE)));
+        }
+        orders.merge(record.read(host, 0, own)?.iter());
         let is_source = |first_epoch: u64, book: &OrderBook| {
             // No two clusters have had the same epoch.
-            let is_backed_up = (first_epoch..=book.last_epoch().max(first_epoch)).contains(&epoch);
-            is_backed_up || of_authority == Some(first_epoch)
+            let epochs = first_epoch..=book.last_epoch().max(first_epoch);
+            epochs.contains(&backup.epoch) || own.is_some() && origin.epoch == first_epoch
         };
-        (self.word).add_orders(host, self.record.of_restored(host), is_source, orders)
+        word.add_orders(record, host, restored, is_source, orders)
     }
 }
 
@@ -63,6 +106,7 @@ impl Word {
     /// has an order that is still lacking.
     pub(crate) fn add_orders(
         &self,
+        record: &OwnRecord,
         host: PublicKey,
         restored: impl IntoIterator<Item = (u64, PathBuf)>,
         is_source: impl Fn(u64, &OrderBook) -> bool,
@@ -70,6 +114,10 @@ impl Word {
     ) -> Result<()> {
         let is_both = self.was_trial.iter().any(|it| self.was_real.contains(it));
         ensure!(!is_both, "no restore was both a trial and real");
+        for &first_epoch in &self.was_real {
+            // They may have been set aside.
+            orders.merge(record.read(host, first_epoch, None)?.iter());
+        }
         let (mut trials, mut others) = (Vec::new(), Vec::new());
         for (first_epoch, path) in restored {
             let book = book::load(&path, host)?;
@@ -90,6 +138,8 @@ impl Word {
                 path.display()
             );
         }
+        // An authority keeps its own.
+        trials.retain(|path| !path.ends_with(book::FILE));
         (trials.iter()).try_for_each(|path| set_aside(path, host).map(drop))
     }
 }

@@ -10,7 +10,7 @@ use crate::ops::backup::Reach;
 use crate::ops::cluster::numbers;
 use crate::ops::orders::OrderArgs;
 use crate::ops::orders::trials::Word;
-use crate::ops::replaced::{self, FateArg, Replacements};
+use crate::ops::replaced::{self, Fate, FateArg, Replacements};
 
 #[derive(Debug, Args)]
 pub(crate) struct RecoverArgs {
@@ -78,6 +78,9 @@ impl RecoverArgs {
             unreadable,
         } = client.post(&path, &notes)?;
         println!("Epoch {epoch} has begun.");
+        if notes.fate == Some(Fate::Stolen) {
+            record.write_down(&client)?;
+        }
         record.end_trials(&client)?;
         if has_new_catalog {
             println!(
