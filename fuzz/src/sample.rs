@@ -117,6 +117,7 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
             member,
             until: 9,
             lasts: Some(9),
+            saw: Some(hearth_core::SeenTimeout::Until(0)),
         },
         Action::Ban { member, on: true },
         Action::RenameChannel {

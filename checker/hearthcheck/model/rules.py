@@ -21,6 +21,7 @@ from .seal import (
     subjects,
     tightens,
 )
+from .sight import LastChanges, Levels, entrance, levels
 from .state import (
     HIDDEN,
     MINUTE_MS,
@@ -119,6 +120,7 @@ class Group:
         self.failed: dict[bytes, Edit] = {}
         """The edits whose rejection counts against a text that they guard."""
         self.tightened = Tightened()
+        self.last_changes = LastChanges()
         self.settings: dict[tuple[object, ...], Setting] = {}
         """What has been set since the last loss."""
         self.resumed = 0
@@ -136,6 +138,24 @@ class Group:
             written = min(edit.created // 1000, entry.time)
             for subject, level in Decision(self, edit, entry.time, ()).strictness().items():
                 self.settings[subject] = Setting(level, written)
+            _, old, new = self.change_by(entry.effect, entry.time)
+            self.last_changes.note(old, new, entry.seq, edit.key)
+
+    def change_by(self, effect: Map, time: int) -> tuple[Map, Levels, Levels]:
+        """What an effect's author should have seen, and how strict that is before and after."""
+        whose = None
+        match choice(effect):
+            case ("profile", {"profile": given}) | ("door", given):
+                values = entrance(self.state.core)
+            case "limitChannel", {"channel": whose} as given:
+                channel = self.state.core["channels"][whose]
+                values = {"readOnly": bool(channel["readOnly"]), "slow": channel["slow"]}
+            case "timeout", {"member": whose, "until": end}:
+                until, _ = self.state.member(whose)[TIMEOUT] or (0, None)
+                values, given = {"until": max(until, time)}, {"until": max(end, time)}
+            case _:
+                return {}, {}, {}
+        return values, levels(values, whose), levels(values | given, whose)
 
     def note_tightening(self, entry: Entry, edit: Edit) -> None:
         """Call it before `entry`, which saves `edit`, is applied."""
@@ -191,6 +211,7 @@ class Group:
         """The edit's effect now. Raises `Rejected` or `Waiting` if it has none."""
         decision = Decision(self, edit, time, rejected)
         name, fields = choice(decision.effect())
+        decision.refuse_unless_seen({name: fields})
         for subject in subjects(edit.author, decision.name, decision.fields):
             is_early = edit.created < self.tightened.least(subject, edit.key)
             refuse_if(is_early and not decision.tightens(), "conflict")
@@ -253,8 +274,31 @@ class Decision:
         standing = self.group.member(fields["member"])[STANDING]
         return bool(standing == "active" if name == "remove" else standing != "banned")
 
+    def refuse_unless_seen(self, effect: Map) -> None:
+        values, old, new = self.group.change_by(effect, self.time)
+        if not values or ("seal" in self.core and self.tightens()):
+            return
+        last, key = self.group.last_changes, self.edit.key
+        match self.fields.get("saw"):
+            case None:
+                after = values | self.fields | self.fields.get("profile", {})
+                is_ajar = after.get("open") and not after["approval"]
+                is_unseen = last.loosens_anothers(
+                    old, new, key, self.group.is_owner(self.edit.author)
+                ) or (is_ajar and last.follows_anothers_half(old, new, key))
+            case {"edit": edit}:
+                _, seq = self.group.member(self.fields["member"])[TIMEOUT] or (0, None)
+                is_unseen = edit not in self.group.saved or self.group.saved[edit].seq != seq
+            case {"until": until}:
+                is_unseen = max(until, self.time) != values["until"]
+            case saw:
+                is_unseen = saw != values
+        refuse_if(is_unseen, "conflict", last.newest(old))
+
     def refuse_a_second_sending(self) -> None:
         edit = self.edit
+        if self.name in NEVER_WAIT:
+            return
         if edit.first in self.group.saved:
             raise Rejected("no_change", self.group.saved[edit.first].seq)
         copy = self.group.copies.get((edit.author, edit.first or edit.id))
@@ -460,8 +504,9 @@ class Decision:
         author, fields, door = self.edit.author, self.fields, self.core["door"]
         if self.name == "setDoor":
             old = {"approval": door["approval"], "joinsPerMinute": door["joinsPerMinute"]}
-            refuse_if(old | fields == old, "no_change")
-            return {"door": old | fields}
+            new = {name: fields.get(name, old[name]) for name in old}
+            refuse_if(new == old, "no_change")
+            return {"door": new}
         if self.name == "approve":
             row = self.group.member(fields["member"])
             refuse_if(row[STANDING] != "requested", "no_such_member", row[SINCE])
@@ -496,7 +541,7 @@ class Decision:
                     "readOnly": bool(channel["readOnly"]),
                     "slow": channel["slow"],
                 }
-                new = old | self.fields | {"channel": number}
+                new = {it: self.fields.get(it, old[it]) for it in old} | {"channel": number}
                 refuse_if(new == old, "no_change")
                 return {"limitChannel": new}
             if self.name == "closeChannel":

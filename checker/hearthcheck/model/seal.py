@@ -11,6 +11,8 @@ CLOSING = {"profile", "roles", "invite", "remove", "ban"}
 """Whoever has one of these permissions is waited for."""
 PERMISSIONS = CLOSING | {"channels", "pin", "hide", "announce"}
 TIGHTENING = ("banAndHide", "remove", "leave", "revokeInvite", "clearReaction")
+NOT_SET = ("channel", "saw")
+"""The fields of a change that are no setting."""
 CAN_BE_UNDONE = ("ban", "banAndHide", "hide", "assignRole", "setDoor", "limitChannel")
 """Under a seal, such an edit that tightens is saved void instead of being found needless."""
 MAY_BE_RETURNING = ("not_member", "not_permitted", "no_such_member")
@@ -116,7 +118,7 @@ def subjects(author: str, name: str, fields: Map) -> list[tuple[object, ...]]:
         case "timeout" | "assignRole" | "hide":
             return [(name, *map(fields.get, ("member", "role", "post")))]
         case "setDoor" | "limitChannel":
-            return [(it, fields.get("channel")) for it in fields if it != "channel"]
+            return [(it, fields.get("channel")) for it in fields if it not in NOT_SET]
     return []
 
 
@@ -137,7 +139,7 @@ def strictness(author: str, name: str, fields: Map, end: int) -> dict[tuple[obje
         case "timeout":
             levels = [end]
         case "setDoor" | "limitChannel":
-            given = [(field, value) for field, value in fields.items() if field != "channel"]
+            given = [(field, value) for field, value in fields.items() if field not in NOT_SET]
             levels = [-it % (1 << 16) if field == "joinsPerMinute" else it for field, it in given]
     return dict(zip(subjects(author, name, fields), levels, strict=True))
 

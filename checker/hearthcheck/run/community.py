@@ -398,4 +398,21 @@ class Community:
                 fields = {"member": staff}
             case _:
                 action, fields = "createChannel", {"name": name}
-        return self.write(device, action, **fields)
+        saw = self.guess(action) if random.random() < 0.5 else None
+        return self.write(device, action, **fields, saw=saw)
+
+    def guess(self, action: str) -> Map | None:
+        """What the author of a change may have seen, which is often no longer so."""
+        random = self.random
+        match action:
+            case "setProfile" | "setDoor":
+                access = {name: self.profile[name] for name in ("public", "open")}
+                limit = random.choice([0, 1000])
+                return access | {"approval": random.random() < 0.3, "joinsPerMinute": limit}
+            case "limitChannel":
+                return {"readOnly": random.random() < 0.3, "slow": random.choice([0, 0, 1])}
+            case "timeout" if self.made["timeout"] and random.random() < 0.3:
+                return {"edit": self.recent("timeout").id}
+            case "timeout":
+                return {"until": 0}
+        return None

@@ -82,6 +82,12 @@ class Load:
                 await settled()
             writers.send_again(500)
             await writers.drain("the verdicts on edits that were sent again")
+            # A door that another key has opened would be in the way of these changes.
+            shut = self.communities[2].write(
+                self.communities[2].owner.root, "setDoor", approval=True
+            )
+            writers.send(self.communities[2], [shut])
+            await writers.drain("a door to need approval")
             for public in (True, False):
                 writers.send(self.communities[2], [self.communities[2].set_access(public)])
                 await writers.drain("a group to turn private")

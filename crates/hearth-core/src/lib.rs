@@ -27,6 +27,7 @@ pub use format::invalid::Invalid;
 pub use format::key::{Claim, PublicKey, SecretKey, Signature};
 pub use format::record::{PostUri, Record};
 pub use format::run::{Device, Draft, OpenRun, Run};
+pub use format::seen::{ChannelLimits, Entrance, SeenTimeout};
 pub use format::signed::{Signable, Signed};
 pub use format::warrant::{Signer, SigningKey, Warrant};
 pub use log::attestation::{Attestation, Attested, Earlier, Origin, Precedent};

@@ -71,6 +71,9 @@ pub(super) enum Question {
         /// The newest epoch that it knows of.
         #[serde(default)]
         epoch: Option<u32>,
+        /// The newest rules whose edits it can read.
+        #[serde(default = "unstated_rules")]
+        rules: u16,
     },
     /// For the host's receipts.
     Verdicts { group: GroupId, ids: Vec<EditId> },
@@ -91,6 +94,11 @@ pub(super) enum Question {
     },
     /// The turn is over. `taken` edits are on the taker's disk, and it had no room for `left`.
     Done { taken: u64, left: u64 },
+}
+
+/// The last release that did not state its rules had these.
+fn unstated_rules() -> u16 {
+    5
 }
 
 /// The other side, as its signature shows.

@@ -45,6 +45,7 @@ fn an_edit_waits_for_the_upgrade_and_so_do_only_those_that_already_follow_it() {
             member,
             until: 0,
             lasts,
+            saw: None,
         },
     );
     world.client.connect();

@@ -216,6 +216,7 @@ fn an_audit_lets_time_fall_only_by_a_whole_reset_as_the_rules_give_it() {
             member: device("bob").author,
             until: AHEAD_MS + 60_000,
             lasts: None,
+            saw: None,
         };
         host.write("owner", timeout);
         host.ledger.entries[5].time_ms = AHEAD_MS;

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::page::Waivers;
 use crate::{
-    Cid, Claim, Closes, Closings, Did, EditId, GroupId, Hash, Invalid, Nonce, PublicKey, SecretKey,
-    Signature, Signed, Warrant, limits,
+    ChannelLimits, Cid, Claim, Closes, Closings, Did, EditId, Entrance, GroupId, Hash, Invalid,
+    Nonce, PublicKey, SecretKey, SeenTimeout, Signature, Signed, Warrant, limits,
 };
 
 /// One request. Its group, author and key are stated once, by the [`Run`](crate::Run) around it.
@@ -28,7 +28,8 @@ pub struct Edit {
     pub action: Action,
 }
 
-/// What an edit asks for. In every variant, `replaces` is the edit that last set the object.
+/// What an edit asks for. In every variant, `replaces` is the edit that last set the object,
+/// and `saw` is what the author [saw](super::seen) of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
@@ -36,7 +37,12 @@ pub enum Action {
     /// Founds a group, owned by the author, whose frames `host` will sign.
     Found { host: PublicKey, profile: Profile },
     /// Changes the group's profile.
-    SetProfile { replaces: EditId, profile: Profile },
+    SetProfile {
+        replaces: EditId,
+        profile: Profile,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        saw: Option<Entrance>,
+    },
     /// Makes another current member the owner.
     HandOver { member: Did },
     /// Joins the group. A group that is not open needs an invitation.
@@ -56,6 +62,8 @@ pub enum Action {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         #[serde(rename = "joinsPerMinute")]
         joins_per_minute: Option<u16>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        saw: Option<Entrance>,
     },
     /// Leaves the group, or takes back a request to join it.
     Leave {},
@@ -92,6 +100,8 @@ pub enum Action {
         read_only: Option<bool>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         slow: Option<u16>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        saw: Option<ChannelLimits>,
     },
     /// Defines a role.
     CreateRole { spec: RoleSpec },
@@ -135,6 +145,8 @@ pub enum Action {
         until: u64,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         lasts: Option<u64>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        saw: Option<SeenTimeout>,
     },
     /// Posts a record, as a reply if it has a `parent` (in the same channel).
     Post {
@@ -356,6 +368,10 @@ impl Action {
     /// The first version of the rules that knows this action.
     pub fn least_rules(&self) -> u16 {
         match self {
+            Self::SetProfile { saw: Some(_), .. }
+            | Self::SetDoor { saw: Some(_), .. }
+            | Self::LimitChannel { saw: Some(_), .. }
+            | Self::Timeout { saw: Some(_), .. } => 6,
             Self::ClearReaction { .. }
             | Self::CreateInvite { lasts: Some(_), .. }
             | Self::Timeout { lasts: Some(_), .. } => 2,
@@ -520,6 +536,13 @@ impl Edit {
                 content.size as usize,
                 limits::BODY_BYTES,
             )?;
+        }
+        if let Action::Timeout {
+            saw: Some(SeenTimeout::Until(until_ms)),
+            ..
+        } = self.action
+        {
+            time(until_ms)?;
         }
         match &self.action {
             Action::Found { profile, .. } | Action::SetProfile { profile, .. } => {

@@ -12,6 +12,7 @@ pub mod invalid;
 pub mod key;
 pub mod record;
 pub mod run;
+pub mod seen;
 pub mod signed;
 pub mod trust;
 pub mod warrant;

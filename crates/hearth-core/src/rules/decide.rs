@@ -5,11 +5,14 @@
 //! 3. The author is an active member and not timed out.
 //! 4. The edits that it names were saved, and no [guard](super::guards) of a text has failed.
 //! 5. The action's own rules: permission, then the state of its object.
+//! 6. Its author has [seen](super::sight) what it changes.
 //!
 //! Its run's [conditions](super::turns) and then a [seal](super::seal) come before them all.
 //! Withdrawals skip 2 to 4, and a join or a request to join skips 3.
 
-use super::{Barred, Decided, Ledger, Made, ORDER_SINCE_RULES, Signer, Tombstone};
+use super::{
+    Barred, Decided, Ledger, Made, ORDER_SINCE_RULES, SIGHT_SINCE_RULES, Signer, Tombstone,
+};
 use crate::page::{Core, Member};
 use crate::{
     Action, ChannelNo, Edit, EditId, Effect, MemberNo, PageKey, Permission, Reason, Rejection, Seq,
@@ -88,6 +91,9 @@ impl<L: Ledger> Case<'_, L> {
             0 => self.effect(edit)?,
             _ => self.past_the_seal(&edit.action, |case| case.effect(edit))?,
         };
+        if self.rules >= SIGHT_SINCE_RULES {
+            self.check_sight(&edit.action, &effect)?;
+        }
         self.end_invites(&mut effect)?;
         if self.rules >= 2 {
             self.follow_returned(edit, &effect)?;
@@ -181,21 +187,26 @@ impl<L: Ledger> Case<'_, L> {
             &Action::SetDoor {
                 approval,
                 joins_per_minute,
+                ..
             } => self.set_door(actor, approval, joins_per_minute),
             Action::SetName { name } => self.set_name(name),
             Action::LimitChannel {
                 channel,
                 read_only,
                 slow,
+                ..
             } => self.limit_channel(actor, channel, *read_only, *slow),
             Action::Timeout {
                 member,
                 until,
                 lasts,
+                ..
             } => self.timeout(actor, member, self.end(*until, *lasts)),
             Action::HandOver { member } => self.hand_over(actor, member),
             Action::AssignRole { role, member, on } => self.assign_role(actor, role, member, *on),
-            Action::SetProfile { replaces, profile } => self.set_profile(actor, replaces, profile),
+            Action::SetProfile {
+                replaces, profile, ..
+            } => self.set_profile(actor, replaces, profile),
             &Action::CreateInvite {
                 key,
                 uses,

@@ -21,6 +21,7 @@ mod resends;
 pub mod reset;
 mod returning;
 pub mod seal;
+mod sight;
 mod spans;
 mod strangers;
 mod terms;
@@ -39,6 +40,7 @@ pub use self::memory::MemoryLedger;
 pub use self::returning::ranking::{Past, PastOf, SINCE_RULES as RANKING_SINCE_RULES};
 pub use self::returning::tightened::Needless;
 pub use self::returning::twins::Twin;
+pub use self::sight::SIGHT_SINCE_RULES;
 pub use self::terms::{RULES_VERSION, Terms, Upgrades};
 pub use self::turns::ORDER_SINCE_RULES;
 use crate::{
@@ -173,6 +175,9 @@ fn admit_edit<L: Ledger>(
             if rules >= 2 {
                 closings::note(ledger, &entry, rules)?;
                 seal::note(ledger, &entry)?;
+            }
+            if rules >= SIGHT_SINCE_RULES {
+                sight::note(ledger, &entry, signer.key)?;
             }
             strangers::note(ledger, &entry, rules)?;
             returning::abandoned::note(ledger, &entry, rules);

@@ -158,6 +158,10 @@ impl<L: Ledger> Case<'_, L> {
                 }
             }
         }
+        // Any edit can call itself a copy of any other, and nothing may stop a withdrawal.
+        if self.rules >= 6 && run.edits[place].1.action.class() == Class::Withdrawal {
+            return Ok(());
+        }
         self.not_sent_twice(run.first_sending(place))
     }
 

@@ -263,6 +263,7 @@ impl Disaster {
                     channel,
                     read_only: Some(on),
                     slow,
+                    saw: None,
                 }
             }
             Approval | Joins => {
@@ -270,6 +271,7 @@ impl Disaster {
                 Action::SetDoor {
                     approval: (thing == Approval).then_some(on),
                     joins_per_minute: sets.get(&Joins).map(|it| it * 1000),
+                    saw: None,
                 }
             }
             Hidden => Action::Hide {
@@ -282,6 +284,7 @@ impl Disaster {
                     public: !on,
                     ..profile(true)
                 },
+                saw: None,
             },
         };
         (author, action, sets)

@@ -10,7 +10,14 @@ use crate::stage::*;
 fn closed(rules: u16) -> Stage {
     let mut s = Stage::under(rules);
     let (replaces, profile) = (s.core().profile_version.unwrap().id, profile(false));
-    s.save("owner", Action::SetProfile { replaces, profile });
+    s.save(
+        "owner",
+        Action::SetProfile {
+            replaces,
+            profile,
+            saw: None,
+        },
+    );
     s
 }
 
@@ -184,6 +191,7 @@ fn a_length_of_time_runs_from_admission() {
             member: did("ann"),
             until: 0,
             lasts,
+            saw: None,
         },
     );
     s.now_ms = 70_000;
@@ -218,7 +226,14 @@ fn an_invite_that_returned_under_version_2_counts_the_same_with_a_trail_and_with
     let answers = [false, true].map(|has_trail| {
         let mut host = Host::under(2);
         let (replaces, profile) = (host.core().profile_version.unwrap().id, profile(false));
-        host.keep("owner", Action::SetProfile { replaces, profile });
+        host.keep(
+            "owner",
+            Action::SetProfile {
+                replaces,
+                profile,
+                saw: None,
+            },
+        );
         host.back_up();
         let mut removal = host.keep("owner", Action::Remove { member: did("ann") });
         let (key, uses, expires, lasts) = (key("secret").public(), 1, 9000, None);

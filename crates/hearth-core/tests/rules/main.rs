@@ -15,6 +15,7 @@ mod returning;
 mod returning_late;
 mod revoking;
 mod sealing;
+mod sight;
 mod stage;
 mod turns;
 mod twins;

@@ -22,6 +22,7 @@ fn an_invite_admits_until_it_is_used_up_expired_or_revoked() {
         Action::SetProfile {
             replaces,
             profile: profile(false),
+            saw: None,
         },
     );
     s.reject("eve", JOIN, Reason::InviteRequired, None);
@@ -151,6 +152,7 @@ fn a_timeout_outlasts_rejoining_and_ends_by_the_leaders_clock() {
             member: did("ann"),
             until: 2000,
             lasts: None,
+            saw: None,
         },
     );
     let cause = s.head();
@@ -283,6 +285,7 @@ fn a_new_owner_is_not_silenced_by_their_timeout() {
                 member: did("ann"),
                 until: 9000,
                 lasts: None,
+                saw: None,
             },
         );
         s.save("owner", Action::HandOver { member: did("ann") });

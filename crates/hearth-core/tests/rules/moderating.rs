@@ -13,6 +13,7 @@ fn limit(channel: EditId, read_only: Option<bool>, slow: Option<u16>) -> Action 
         channel,
         read_only,
         slow,
+        saw: None,
     }
 }
 
@@ -20,6 +21,7 @@ fn door(approval: Option<bool>, joins_per_minute: Option<u16>) -> Action {
     Action::SetDoor {
         approval,
         joins_per_minute,
+        saw: None,
     }
 }
 

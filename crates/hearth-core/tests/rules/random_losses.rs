@@ -65,11 +65,13 @@ impl History {
                     public: on,
                     ..profile(true)
                 },
+                saw: None,
             },
             7 => Action::LimitChannel {
                 channel,
                 read_only: Some(on),
                 slow: None,
+                saw: None,
             },
             8 if on => Action::CreateChannel {
                 name: format!("c{}", core.channels.len()),
@@ -77,6 +79,7 @@ impl History {
             8 => Action::SetDoor {
                 approval: Some(rng.random()),
                 joins_per_minute: None,
+                saw: None,
             },
             9 => Action::Approve { member, on },
             10 => Action::Retract { post },

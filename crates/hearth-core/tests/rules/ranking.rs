@@ -12,6 +12,20 @@ impl Host {
             channel: self.general,
             read_only: None,
             slow: Some(seconds),
+            saw: None,
+        }
+    }
+
+    /// The same, by someone who has `seen` another length.
+    fn slow_after(&self, seen: u16, seconds: u16) -> Action {
+        Action::LimitChannel {
+            channel: self.general,
+            read_only: None,
+            slow: Some(seconds),
+            saw: Some(ChannelLimits {
+                read_only: false,
+                slow: seen,
+            }),
         }
     }
 
@@ -32,7 +46,7 @@ fn a_lifting_prevails_over_a_copy_with_no_proof_whichever_is_back_first() {
         host.back_up();
         let (role, member) = (host.moderators, did("mod"));
         let [first, second] = [true, false].map(|on| match kind {
-            0 => host.slow(on.into()),
+            0 => host.slow_after((!on).into(), on.into()),
             1 => Action::Hide { post, on },
             2 => Action::AssignRole {
                 role,
@@ -43,10 +57,16 @@ fn a_lifting_prevails_over_a_copy_with_no_proof_whichever_is_back_first() {
                 member,
                 until: u64::from(on) * 60_000,
                 lasts: None,
+                saw: Some(SeenTimeout::Until(u64::from(!on) * 60_000)),
             },
             4 => Action::SetDoor {
                 approval: on.then_some(true),
                 joins_per_minute: Some(on.into()),
+                saw: Some(Entrance {
+                    approval: !on,
+                    joins_per_minute: (!on).into(),
+                    ..host.core().entrance()
+                }),
             },
             5 => ban("bob", on),
             _ => Action::SetName {
@@ -155,7 +175,14 @@ fn a_missing_closing_is_met_once_a_later_edit_is_back() {
             public,
             ..profile(true)
         };
-        host.keep(name, Action::SetProfile { replaces, profile })
+        host.keep(
+            name,
+            Action::SetProfile {
+                replaces,
+                profile,
+                saw: None,
+            },
+        )
     };
     let mut earlier = set(&mut host, "owner", true);
     let closing = set(&mut host, "mod", false);
@@ -192,7 +219,7 @@ fn a_copy_that_nothing_proves_does_not_loosen_what_was_written_since() {
     let [low] = host.slows([5]);
     host.restore_sealed();
     host.report_moderators();
-    let offline = host.draft("mod", host.slow(10));
+    let offline = host.draft("mod", host.slow_after(600, 10));
     host.keep("owner", host.slow(600));
     assert!(is_rejected(host.replay(&low), Reason::Conflict));
     assert!(matches!(host.replay(&offline), Answer::Saved(_)));

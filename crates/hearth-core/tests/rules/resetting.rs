@@ -29,6 +29,7 @@ fn set_both(s: &mut Stage, end_ms: u64) {
         member: did("ann"),
         until: end_ms,
         lasts: None,
+        saw: None,
     };
     s.save("mod", invite);
     s.save("mod", timeout);

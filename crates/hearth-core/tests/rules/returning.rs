@@ -33,7 +33,11 @@ pub(crate) fn join_by(host: &Host, invite: &Kept, name: &str) -> Action {
 
 fn set_profile(host: &Host, profile: Profile) -> Action {
     let replaces = host.core().profile_version.unwrap().id;
-    Action::SetProfile { replaces, profile }
+    Action::SetProfile {
+        replaces,
+        profile,
+        saw: None,
+    }
 }
 
 /// A group that can be joined only with an invite.
@@ -94,6 +98,7 @@ fn an_invite_and_a_timeout_run_from_their_first_admission() {
         member: did("ann"),
         until: 0,
         lasts: Some(60_000),
+        saw: None,
     };
     let mut timeout = host.keep("mod", timeout);
     let until_ms = host.now_ms + 60_000;

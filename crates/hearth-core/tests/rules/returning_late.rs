@@ -11,6 +11,7 @@ fn silence(name: &str) -> Action {
         member: did(name),
         until: 0,
         lasts: Some(60_000),
+        saw: None,
     }
 }
 

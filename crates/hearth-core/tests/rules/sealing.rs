@@ -113,11 +113,13 @@ fn a_seal_takes_only_what_returns_or_tightens_until_the_moderators_have_reported
         member,
         until: 0,
         lasts: Some(lasts),
+        saw: None,
     };
     let limit = |on| Action::LimitChannel {
         channel,
         read_only: Some(on),
         slow: None,
+        saw: None,
     };
     let mut new = host.draft("ann", post);
     assert!(is_sealed(host.submit(&mut new)));
@@ -381,6 +383,7 @@ fn a_later_time_in_another_log_does_not_make_a_group_public() {
             about: "changed".into(),
             ..profile(true)
         },
+        saw: None,
     };
     host.keep("owner", set(false));
     let newest = host.ledger.clone();
@@ -490,7 +493,14 @@ fn a_seal_that_has_ended_lets_nobody_in_until_it_has_gone() {
         public: false,
         ..profile(false)
     };
-    let mut private = host.keep("owner", Action::SetProfile { replaces, profile });
+    let mut private = host.keep(
+        "owner",
+        Action::SetProfile {
+            replaces,
+            profile,
+            saw: None,
+        },
+    );
     host.restore_sealed();
     host.reopen();
     host.posts("ann");
@@ -590,7 +600,14 @@ fn a_claimed_profile_holds_only_the_joins_that_it_would_stop() {
             public: false,
             ..profile(open)
         };
-        let private = host.keep("owner", Action::SetProfile { replaces, profile });
+        let private = host.keep(
+            "owner",
+            Action::SetProfile {
+                replaces,
+                profile,
+                saw: None,
+            },
+        );
         host.restore_sealed();
         host.claim("owner", &private, Closes::Profile { open });
         host.report_moderators();
@@ -615,7 +632,11 @@ fn a_seal_goes_though_a_claimed_profile_follows_a_newcomers_role() {
         "owner",
         now_us,
         after,
-        Action::SetProfile { replaces, profile },
+        Action::SetProfile {
+            replaces,
+            profile,
+            saw: None,
+        },
     );
     let [join, shut] = [join, shut].map(|written| Kept {
         written,
@@ -645,6 +666,7 @@ fn a_missing_closing_passes_its_seal_with_no_proof_though_it_tightens_nothing() 
             public: false,
             ..profile(true)
         },
+        saw: None,
     };
     let mut first = host.keep("owner", private(replaces));
     let second = host.keep("owner", private(first.written.id));
@@ -693,6 +715,7 @@ fn what_is_tightened_under_a_seal_yields_only_to_later_edits() {
         member,
         until: 0,
         lasts: Some(lasts),
+        saw: None,
     };
     let actions = [
         assign(true),

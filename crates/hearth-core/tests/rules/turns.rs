@@ -46,7 +46,11 @@ fn set_public(s: &Stage, public: bool) -> Action {
         public,
         ..profile(true)
     };
-    Action::SetProfile { replaces, profile }
+    Action::SetProfile {
+        replaces,
+        profile,
+        saw: None,
+    }
 }
 
 /// Sends an edit of Ann's that she has no right to.
@@ -324,5 +328,25 @@ fn a_short_cut_that_only_some_replicas_kept_under_version_5_changes_nothing_afte
         assert_eq!(s.ledger.memos, memos);
         s.admit(&first);
         s.admit(&last);
+    }
+}
+
+#[test]
+fn an_edit_that_calls_itself_a_copy_stops_no_withdrawal() {
+    let mut s = Stage::new();
+    let (post, key) = (s.save("ann", s.post()), device("ann/phone").key.public());
+    let edit = s.write("ann", s.post());
+    for action in [
+        Action::Retract { post },
+        Action::Abandon { edit: edit.id },
+        Action::RevokeKey { key, sig: None },
+    ] {
+        let withdrawal = s.write("ann/root", action);
+        let pretended = Written {
+            id: withdrawal.id,
+            run: edit.run.clone(),
+        };
+        s.admit(&copy(&s, "ann/phone", &pretended));
+        s.admit(&withdrawal);
     }
 }

@@ -59,6 +59,7 @@ fn read_only(channel: EditId, on: bool) -> Action {
         channel,
         read_only,
         slow,
+        saw: None,
     }
 }
 
@@ -157,7 +158,14 @@ fn an_invite_that_returns_beside_its_copy_has_its_uses_once_and_stays_revoked() 
     for (revokes, is_early) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut host = Host::new();
         let (replaces, profile) = (host.core().profile_version.unwrap().id, profile(false));
-        host.keep("owner", Action::SetProfile { replaces, profile });
+        host.keep(
+            "owner",
+            Action::SetProfile {
+                replaces,
+                profile,
+                saw: None,
+            },
+        );
         host.back_up();
         let mut lost = invite(&mut host, 1, 3_600_000);
         let invite = lost.written.id;

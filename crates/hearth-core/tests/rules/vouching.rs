@@ -183,11 +183,13 @@ fn a_moderator_who_is_timed_out_cannot_vouch_anyone_through_the_door() {
     let shut = Action::SetDoor {
         approval: Some(true),
         joins_per_minute: None,
+        saw: None,
     };
     let timeout = Action::Timeout {
         member: did("mod"),
         until: 1_000_000,
         lasts: None,
+        saw: None,
     };
     host.keep("owner", shut);
     host.keep("owner", timeout);

@@ -226,6 +226,9 @@ pub struct Resend {
     pub edit: EditId,
     /// Another channel for a post.
     pub channel: Option<String>,
+    /// Whether to send it even if it would replace someone's change, or gain readers. If not, that is refused.
+    #[serde(default)]
+    pub yes: bool,
 }
 
 /// Retracts all the member's posts.

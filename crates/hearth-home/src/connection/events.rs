@@ -7,6 +7,7 @@ use std::task::{Context, Poll, ready};
 use hearth_client::home::{Duties, standing_after};
 use hearth_client::peer::Cargo;
 use hearth_client::{Applied, Client, Event, View};
+use hearth_core::rules::SIGHT_SINCE_RULES;
 use hearth_core::wire::Want;
 use hearth_core::{
     Answer, Did, EditId, Effect, GroupId, Place, PostUri, Seq, Standing, Verdict, Wait, limits,
@@ -277,6 +278,11 @@ impl Link {
         let vetting = self.network().vetting();
         if vetting != self.host.vetting {
             self.host.vetting = vetting;
+            self.notes.push(Note::Host(self.host.clone()));
+        }
+        let ignores_sight = self.client().host_rules() < Some(SIGHT_SINCE_RULES);
+        if self.client().is_connected() && ignores_sight != self.host.ignores_sight {
+            self.host.ignores_sight = ignores_sight;
             self.notes.push(Note::Host(self.host.clone()));
         }
         let theirs_ms = self.client().greeted_at_ms();

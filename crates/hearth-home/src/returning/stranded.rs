@@ -93,6 +93,7 @@ fn restates_privacy(db: &Connection, stored: &Stored) -> Result<Option<bool>, Er
         Action::SetProfile {
             replaces,
             ref profile,
+            ..
         } if !profile.public => {
             let own = edits::get(db, replaces)?;
             let is_own = own.is_some_and(|it| it.edit.action.closes(it.author).is_some());

@@ -273,6 +273,7 @@ impl Stored {
                 | Action::CloseChannel { .. }
                 | Action::LimitChannel { .. }
                 | Action::SetDoor { .. }
+                | Action::Timeout { .. }
                 | Action::CreateRole { .. }
                 | Action::ChangeRole { .. }
         )

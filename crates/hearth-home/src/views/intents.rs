@@ -26,10 +26,18 @@ pub(crate) fn intent(
     let either = |on: bool, yes: &str, no: &str| String::from(if on { yes } else { no });
     Some(match action {
         Action::Found { profile, .. } => format!("Found {}, {}", profile.name, access(profile)),
-        Action::SetProfile { profile, .. } => match core {
-            Some(core) if core.profile.name == profile.name => "Change the profile".into(),
-            _ => format!("Change the profile, with the name {}", profile.name),
-        },
+        Action::SetProfile { profile, saw, .. } => {
+            let words = match saw
+                .is_some_and(|it| (it.public, it.open) != (profile.public, profile.open))
+            {
+                true => format!("Make the group {}", access(profile)),
+                false => "Change the profile".into(),
+            };
+            match core.is_some_and(|it| it.profile.name == profile.name) {
+                true => words,
+                false => format!("{words}, with the name {}", profile.name),
+            }
+        }
         Action::HandOver { member } => format!("Hand the group over to {}", name(member)),
         Action::Approve { member, on } => {
             format!("{} {}", either(*on, "Let in", "Turn away"), name(member))
@@ -37,6 +45,7 @@ pub(crate) fn intent(
         Action::SetDoor {
             approval,
             joins_per_minute,
+            ..
         } => {
             let approval = approval.map(|on| either(on, "need approval", "need no approval"));
             let limit = joins_per_minute.map(|most| match most {
@@ -58,6 +67,7 @@ pub(crate) fn intent(
             channel: id,
             read_only,
             slow,
+            ..
         } => {
             let state = read_only.map(|on| either(on, "read-only", "open to posts"));
             let slow = slow.map(|seconds| format!("{seconds} s between a member's posts"));
@@ -98,6 +108,7 @@ pub(crate) fn intent(
             member,
             until,
             lasts,
+            ..
         } => {
             let verb = either(
                 *until > 0 || lasts.is_some(),

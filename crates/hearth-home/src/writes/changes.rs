@@ -4,7 +4,6 @@
 
 use hearth_client::peer::Card;
 use hearth_client::{View, Writing};
-use hearth_core::page::Core;
 use hearth_core::{Action, EditId, GroupId, Nonce, PostUri, Profile, Record, RoleSpec, Salt};
 
 use super::invite::InviteCode;
@@ -284,20 +283,24 @@ impl Home {
                 open,
                 replaces,
             } => {
-                let Core {
-                    profile: old,
-                    profile_version,
-                    ..
-                } = core().await?;
+                let core = core().await?;
+                let old = core.profile.clone();
                 let profile = Profile {
                     name: name.unwrap_or(old.name),
                     about: about.unwrap_or(old.about),
                     public: public.unwrap_or(old.public),
                     open: open.unwrap_or(old.open),
                 };
-                let newest = profile_version.expect("an outlook is of a founded group");
+                let newest = core
+                    .profile_version
+                    .expect("an outlook is of a founded group");
                 let replaces = unchanged("profile", replaces, newest.id)?;
-                Action::SetProfile { replaces, profile }
+                let action = Action::SetProfile {
+                    replaces,
+                    profile,
+                    saw: None,
+                };
+                self.with_sight(member, group, Some(&core), action).await?
             }
             Change::RenameChannel {
                 channel,
@@ -354,32 +357,52 @@ impl Home {
             Change::RevokeInvite { invite } => Action::RevokeInvite {
                 invite: self.invite_in(member, group, &invite).await?,
             },
-            Change::Timeout { member, lasts_ms } => Action::Timeout {
-                member,
-                until: 0,
-                lasts: (lasts_ms > 0).then_some(lasts_ms),
-            },
+            Change::Timeout {
+                member: whose,
+                lasts_ms,
+            } => {
+                let action = Action::Timeout {
+                    member: whose,
+                    until: 0,
+                    lasts: (lasts_ms > 0).then_some(lasts_ms),
+                    saw: None,
+                };
+                let core = core().await.ok();
+                self.with_sight(member, group, core.as_ref(), action)
+                    .await?
+            }
             Change::HandOver { member } => Action::HandOver { member },
             Change::RequestJoin {} => Action::RequestJoin {},
             Change::Approve { member, on } => Action::Approve { member, on },
             Change::SetDoor {
                 approval,
                 joins_per_minute,
-            } => Action::SetDoor {
-                approval,
-                joins_per_minute,
-            },
+            } => {
+                let action = Action::SetDoor {
+                    approval,
+                    joins_per_minute,
+                    saw: None,
+                };
+                let core = core().await.ok();
+                self.with_sight(member, group, core.as_ref(), action)
+                    .await?
+            }
             Change::SetName { name } => Action::SetName { name },
             Change::BanAndHide { member } => Action::BanAndHide { member },
             Change::LimitChannel {
                 channel,
                 read_only,
                 slow_seconds,
-            } => Action::LimitChannel {
-                channel: channel_in(&core().await?, &channel)?.id,
-                read_only,
-                slow: slow_seconds,
-            },
+            } => {
+                let core = core().await?;
+                let action = Action::LimitChannel {
+                    channel: channel_in(&core, &channel)?.id,
+                    read_only,
+                    slow: slow_seconds,
+                    saw: None,
+                };
+                self.with_sight(member, group, Some(&core), action).await?
+            }
             Change::Leave {} => Action::Leave {},
             Change::CreateChannel { name } => Action::CreateChannel { name },
             Change::CreateRole { spec } => Action::CreateRole { spec },

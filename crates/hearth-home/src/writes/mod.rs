@@ -3,6 +3,8 @@
 //! An edit is signed, synced to disk with its record, and only then sent or reported. So a crash or
 //! a full disk can lose only an edit that nobody was told of, and that no server has seen.
 
+mod access;
+mod audience;
 mod changes;
 mod files;
 mod guesses;
@@ -12,8 +14,10 @@ mod offering;
 mod once;
 mod outbox;
 mod outlook;
+mod rebasing;
 mod resending;
 mod revising;
+mod sight;
 mod stopped;
 mod superseding;
 mod texts;
@@ -27,6 +31,7 @@ use hearth_client::Writing;
 use hearth_core::{Action, Blob, Class, Device, GroupId};
 use rusqlite::Connection;
 
+pub(crate) use self::access::Access;
 pub(crate) use self::invite::InviteCode;
 use crate::Error;
 use crate::api::EditState;

@@ -104,7 +104,11 @@ fn vacate_name(core: &mut Core, action: &Action) {
 fn expected(core: &Core, id: EditId, action: &Action) -> Option<Effect> {
     Some(match action.clone() {
         Action::Found { host, profile } if core.host.is_none() => Effect::Found { host, profile },
-        Action::SetProfile { replaces, profile } if core.profile_version?.id == replaces => {
+        Action::SetProfile {
+            replaces,
+            profile,
+            saw,
+        } if core.profile_version?.id == replaces && saw.is_none_or(|it| it == core.entrance()) => {
             Effect::Profile { profile }
         }
         Action::CreateChannel { name }
@@ -130,8 +134,11 @@ fn expected(core: &Core, id: EditId, action: &Action) -> Option<Effect> {
             channel,
             read_only,
             slow,
+            saw,
         } => {
-            let (channel, old) = core.channel(&channel)?;
+            let (channel, old) = core
+                .channel(&channel)
+                .filter(|(_, old)| saw.is_none_or(|it| it == old.limits()))?;
             Effect::LimitChannel {
                 channel,
                 read_only: read_only.unwrap_or(old.read_only.is_some()),
@@ -141,7 +148,8 @@ fn expected(core: &Core, id: EditId, action: &Action) -> Option<Effect> {
         Action::SetDoor {
             approval,
             joins_per_minute,
-        } => Effect::Door {
+            saw,
+        } if saw.is_none_or(|it| it == core.entrance()) => Effect::Door {
             approval: approval.unwrap_or(core.door.approval),
             joins_per_minute: joins_per_minute.unwrap_or(core.door.joins_per_minute),
         },

@@ -8,17 +8,17 @@
 use std::time::Duration;
 
 use hearth_client::Writing;
-use hearth_core::page::Core;
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::GetVerdicts;
 use hearth_core::{
-    Action, Content, EditId, Effect, GroupId, Nonce, PostUri, Profile, Reason, RoleSpec, Verdict,
+    Action, Content, EditId, Effect, GroupId, Nonce, PostUri, Reason, SeenTimeout, Verdict,
 };
 use tokio::time::{Instant, sleep};
 
+use super::rebasing::{Base, rebase};
 use super::revising::Fetched;
 use super::texts::{Composed, Matter};
-use super::{Prepared, REFRESH_PATIENCE, writing};
+use super::{Access, Prepared, REFRESH_PATIENCE, audience, writing};
 use crate::Error;
 use crate::api::{Resend, Written};
 use crate::home::Home;
@@ -39,8 +39,8 @@ pub(crate) struct Again {
     composed: Composed,
     /// The old edit, if only this server has given up on it, so that another device may still send it.
     unsent: Option<EditId>,
-    /// The parts of a profile or role in which it replaces a change that was made since.
-    pub(crate) overwrites: Vec<&'static str>,
+    /// What the member must agree to, since it would replace someone's change or gain readers.
+    pub(crate) questions: Vec<String>,
 }
 
 impl Again {
@@ -65,7 +65,14 @@ impl Home {
             self.check_undelivered(member, stored.group, post).await?;
         }
         let _turn = self.turn(member).await;
+        let has_agreed = request.yes;
         let again = self.again_with(member, request, fetched).await?;
+        if !has_agreed && !again.questions.is_empty() {
+            return Err(Error::Invalid(format!(
+                "{} Nothing was sent. If you agree, send it again and say yes, which is --yes on the command line.",
+                again.questions.join(" ")
+            )));
+        }
         if let Action::Found { profile, .. } = again.action() {
             let nonce = again.composed.0.resends.map(Nonce::of_copies);
             return self.found(member, profile.clone(), nonce).await;
@@ -169,7 +176,7 @@ impl Home {
             *id = self.standing_copy(member, *id).await?;
         }
         let needs_approval = matches!(stored.fate, Fate::Decided(Verdict::Rejected(it)) if it.reason == Reason::ApprovalRequired);
-        let mut overwrites = Vec::new();
+        let (mut overwrites, mut gains) = (Vec::new(), None);
         let (again, parts) = match action {
             Action::Post { channel, .. } => self.repost(member, &stored, channel, action).await?,
             Action::Revise { post, .. } => {
@@ -186,25 +193,65 @@ impl Home {
             Action::Join { .. } if needs_approval => (writing(Action::RequestJoin {}), Vec::new()),
             Action::SetProfile { .. }
             | Action::ChangeRole { .. }
+            | Action::SetDoor { .. }
+            | Action::LimitChannel { .. }
             | Action::RenameChannel { .. } => {
                 let base = self.base(member, &stored).await?;
-                let core = self.current_outlook(member, group, REFRESH_PATIENCE);
-                overwrites = rebase(&mut action, base, &core.await?)?;
+                let core = self
+                    .current_outlook(member, group, REFRESH_PATIENCE)
+                    .await?;
+                overwrites = rebase(&mut action, base, &core)?;
+                gains = Access::question_if_moved(&action, &core);
+                let action = self.with_sight(member, group, Some(&core), action).await?;
+                (writing(action), Vec::new())
+            }
+            Action::Timeout { saw: seen, .. } => {
+                let core = self
+                    .current_outlook(member, group, REFRESH_PATIENCE)
+                    .await?;
+                let action = self.with_sight(member, group, Some(&core), action).await?;
+                let now_ms = self.link.lock().host_time_ms();
+                let is_over = |it| matches!(it, SeenTimeout::Until(ms) if ms <= now_ms);
+                if matches!(action, Action::Timeout { saw: Some(now), .. } if Some(now) != seen && !is_over(now))
+                {
+                    overwrites.push("Timeout");
+                }
                 (writing(action), Vec::new())
             }
             action => (writing(action), Vec::new()),
         };
+        let gains = gains.or(self.gains_readers(member, &stored).await?);
         let last = stored.clone();
         let first = self.db.read(move |db| resends::first_id(db, last));
         let resends = Some(first.await?);
         // To abandon a lost ban or change to private would free the texts behind it.
         let may_return = stored.is_stranded() && matches!(again.action, Action::Post { .. });
+        let replacing = |part| {
+            format!("“{part}” was changed elsewhere after you wrote this. Replace that with yours?")
+        };
         Ok(Again {
             group,
             composed: (Writing { resends, ..again }, parts),
             unsent: (may_return || stored.is_stopped()).then(|| stored.id()),
-            overwrites,
+            questions: overwrites.into_iter().map(replacing).chain(gains).collect(),
         })
+    }
+
+    /// The question for a text that would have readers whom it was not written for.
+    async fn gains_readers(
+        &self,
+        member: &Member,
+        stored: &Stored,
+    ) -> Result<Option<String>, Error> {
+        if stored.edit.action.content().is_none() {
+            return Ok(None);
+        }
+        let core = self.outlook(member, stored.group).await?;
+        let (is_public, text) = (core.is_some_and(|it| it.profile.public), stored.clone());
+        let question = self
+            .db
+            .read(move |db| audience::question(db, &text, is_public));
+        Ok(question.await?.map(String::from))
     }
 
     /// Refuses an edit whose copy, from a device that has not synced, is among the group's newest
@@ -359,13 +406,6 @@ impl Home {
     }
 }
 
-/// What an edit that sets a whole object found there. The difference is what its author changed.
-pub(super) enum Base {
-    None,
-    Profile(Profile),
-    Role(RoleSpec),
-}
-
 /// The objects that an action names, but for the versions that it replaces.
 pub(super) fn objects(action: &mut Action) -> Vec<&mut EditId> {
     match action {
@@ -392,70 +432,6 @@ pub(super) fn objects(action: &mut Action) -> Vec<&mut EditId> {
             ..
         } => [a].into_iter().chain(b).collect(),
         _ => Vec::new(),
-    }
-}
-
-/// Builds an action on the present version of its object. Returns the parts where it replaces a
-/// change that came after its `base`.
-fn rebase(action: &mut Action, base: Base, core: &Core) -> Result<Vec<&'static str>, Error> {
-    let gone = || Error::NotFound("the group does not have what this changes".into());
-    let mut merge = Merge::default();
-    match (action, base) {
-        (Action::SetProfile { replaces, profile }, Base::Profile(base)) => {
-            let now = &core.profile;
-            *replaces = core.profile_version.ok_or_else(gone)?.id;
-            merge.part("Name", &mut profile.name, &base.name, &now.name);
-            merge.part("About", &mut profile.about, &base.about, &now.about);
-            merge.part("Public", &mut profile.public, &base.public, &now.public);
-            merge.part("Open", &mut profile.open, &base.open, &now.open);
-        }
-        (
-            Action::ChangeRole {
-                role,
-                replaces,
-                spec,
-            },
-            Base::Role(base),
-        ) => {
-            let (_, now) = core.role(role).ok_or_else(gone)?;
-            *replaces = now.version.id;
-            merge.part("Name", &mut spec.name, &base.name, &now.spec.name);
-            merge.part("Rank", &mut spec.rank, &base.rank, &now.spec.rank);
-            let holds = |it: &_| {
-                let [mine, base, now] =
-                    [&*spec, &base, &now.spec].map(|of| of.permissions.contains(it));
-                if mine == base { now } else { mine }
-            };
-            spec.permissions = hearth_core::Permission::ALL
-                .into_iter()
-                .filter(holds)
-                .collect();
-        }
-        (
-            Action::RenameChannel {
-                channel, replaces, ..
-            },
-            _,
-        ) => {
-            let (_, now) = core.channel(channel).ok_or_else(gone)?;
-            *replaces = now.version.id;
-        }
-        _ => return Err(gone()),
-    }
-    Ok(merge.0)
-}
-
-/// The parts that both sides of a merge have changed.
-#[derive(Default)]
-struct Merge(Vec<&'static str>);
-
-impl Merge {
-    fn part<T: Clone + PartialEq>(&mut self, name: &'static str, mine: &mut T, base: &T, now: &T) {
-        if mine == base {
-            *mine = now.clone();
-        } else if now != base && now != mine {
-            self.0.push(name);
-        }
     }
 }
 

@@ -2,7 +2,8 @@
 
 use hearth_core::{Action, Did, EditId, text};
 
-use super::resending::{Base, objects};
+use super::rebasing::Base;
+use super::resending::objects;
 use crate::Error;
 use crate::home::Home;
 use crate::members::Member;
@@ -118,6 +119,7 @@ impl Home {
                     Action::SetDoor {
                         approval,
                         joins_per_minute,
+                        ..
                     },
                     _,
                 ) => {

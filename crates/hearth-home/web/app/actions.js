@@ -122,9 +122,7 @@ async function act(source) {
   const done = () => busy.get(source) === request && busy.delete(source);
   busy.set(source, request);
   try {
-    for (const question of [...parts.flatMap(questionsOn), ...(await weigh(requests))]) {
-      if (!(await agrees(question, yes ?? ""))) return;
-    }
+    if (!(await agreesToAll(requests, yes ?? ""))) return;
     if (changes !== undefined) done();
     await carryOut(requests, dialog);
   } catch (error) {
@@ -181,6 +179,24 @@ async function carryOut(requests, dialog) {
     }
     showStrays();
   }
+}
+
+/**
+ * Asks each question in turn. The group may change while one is open, so the server is then asked anew.
+ * @param {Request[]} requests
+ * @param {string} yes
+ */
+async function agreesToAll(requests, yes) {
+  const agreed = new Set();
+  let open = [...requests.flatMap(({ part }) => questionsOn(part)), ...(await weigh(requests))];
+  while (open.length > 0) {
+    for (const question of open) {
+      if (!(await agrees(question, yes))) return false;
+      agreed.add(question);
+    }
+    open = (await weigh(requests)).filter((question) => !agreed.has(question));
+  }
+  return true;
 }
 
 /**

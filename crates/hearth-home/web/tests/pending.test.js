@@ -44,6 +44,8 @@ test("with no majority, every edit is marked pending until it is saved", async (
     await marked(ash, "[id^=request-]", "Let in");
     assert.ok(await ash.page.getByRole("button", { name: "Turn away" }).isDisabled());
     await ash.page.locator("button.line", { hasText: "Birch" }).click();
+    // Until the dialog is open, "Ban" is the button of the request to join.
+    await ash.dialog.waitFor();
     await ash.confirm("Ban");
     await marked(ash, "button.line", "Ban Birch");
     await ash.press("Settings");
@@ -51,7 +53,7 @@ test("with no majority, every edit is marked pending until it is saved", async (
     await marked(ash, "[id^=invite-]", "Revoke invite");
     await ash.page.getByLabel("Public").uncheck();
     await ash.press("Save the profile");
-    await marked(ash, ".card", "Change the profile");
+    await marked(ash, ".card", "Make the group private");
     await ash.sees("5 pending");
   } finally {
     for (const pid of nodes) process.kill(pid, "SIGCONT");

@@ -140,7 +140,14 @@ async fn pages_that_do_not_fit_one_reply_are_asked_for_again() {
             about: format!("{number:x<3000}"),
             ..core.profile.clone()
         };
-        let (id, run) = owner.edit(group.id, Action::SetProfile { replaces, profile });
+        let (id, run) = owner.edit(
+            group.id,
+            Action::SetProfile {
+                replaces,
+                profile,
+                saw: None,
+            },
+        );
         replaces = id;
         run
     };

@@ -103,6 +103,7 @@ impl Client {
                 public,
                 ..core.profile
             },
+            saw: None,
         };
         self.act(owner, group, action).await.1
     }

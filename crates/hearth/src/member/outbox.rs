@@ -40,6 +40,9 @@ pub(crate) enum Command {
         /// Send a post to this channel instead
         #[arg(long)]
         channel: Option<String>,
+        /// Send it even if it would replace someone's change, or gain readers
+        #[arg(long)]
+        yes: bool,
     },
     /// Give up on a pending edit that waits for a lost one
     Abandon {
@@ -57,7 +60,7 @@ impl Command {
                 session.show(&outbox, |outbox| show_edits(&outbox.edits))
             }
             Self::Flush => session.flush(),
-            Self::Resend { edit, channel } => session.resend(Resend { edit, channel }),
+            Self::Resend { edit, channel, yes } => session.resend(Resend { edit, channel, yes }),
             Self::Abandon { edit } => session.write(None, Change::Abandon { edit }),
         }
     }
@@ -137,8 +140,8 @@ impl Session {
         if edits[0].reason.as_deref() != Some(Reason::ApprovalRequired.code()) {
             return self.show_outcome(edits.into());
         }
-        let (edit, channel) = (edits[0].id, None);
-        self.resend(Resend { edit, channel })
+        let (edit, channel, yes) = (edits[0].id, None, false);
+        self.resend(Resend { edit, channel, yes })
     }
 
     fn resend(&self, request: Resend) -> Result<ExitCode> {

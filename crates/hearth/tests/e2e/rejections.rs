@@ -163,8 +163,10 @@ fn a_change_that_lost_a_conflict_is_shown_and_sent_on_top_of_the_winner() {
     dev.go_online("home-b");
     for edit in &edits {
         assert_eq!(b.verdict(edit)["reason"], "conflict");
-        resend(&b, edit);
     }
+    edits[..2].iter().for_each(|edit| drop(resend(&b, edit)));
+    refuses(&b, &edits[2], "“Name” was changed elsewhere");
+    b.ok(&["resend", &edits[2].text("id"), "--yes"]);
     assert!(b.run(&["outbox"]).out.contains("Wood and clay"));
 
     let shown = a.fresh(&["group", "show", group]);
@@ -257,4 +259,29 @@ fn only_the_retractions_that_were_shown_are_signed_again() {
     a.api().call(&DecideRetractions { sign, only }).unwrap();
     a.ok(&["flush"]);
     assert_eq!(a.texts(group), ["(retracted)", "unseen"]);
+}
+
+#[test]
+fn a_moderators_offline_changes_build_on_each_other() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let (group, noisy) = (&a.found_with(&[&b]), &b.did());
+    a.ok(&["timeout", group, noisy, "2h"]);
+    dev.go_offline("home-a");
+    for command in [
+        &["timeout", group, noisy, "1h"][..],
+        &["timeout", group, noisy, "0"],
+        &["group", "door", group, "--approval", "true"],
+        &["group", "set", group, "--public", "false"],
+        &["group", "door", group, "--approval", "false"],
+        &["channel", "limit", group, "general", "--slow", "1h"],
+        &["channel", "limit", group, "general", "--slow", "0"],
+    ] {
+        a.queue(command);
+    }
+    dev.go_online("home-a");
+    a.ok(&["flush"]);
+    let rejected = a.ok(&["outbox", "--status", "rejected"]);
+    assert!(rejected.column("edits", "id").is_empty(), "{rejected}");
+    b.post(group, "free again");
 }

@@ -52,7 +52,11 @@ fn another_devices_change_to_private_is_freed_from_its_slow_post() {
         ..Profile::default()
     };
     let replaces = world.host.ledger.entries[0].id;
-    let private = Action::SetProfile { replaces, profile };
+    let private = Action::SetProfile {
+        replaces,
+        profile,
+        saw: None,
+    };
     let actions = [apart.writing("slow").action, private];
     let stored = actions.map(|it| store(&mut apart, &laptop(), Writing::new(it, 1)));
     stored.iter().for_each(|it| bring(&mut world, it));

@@ -13,7 +13,11 @@ fn private(world: &World) -> Action {
         ..Profile::default()
     };
     let replaces = world.host.ledger.entries[0].id;
-    Action::SetProfile { replaces, profile }
+    Action::SetProfile {
+        replaces,
+        profile,
+        saw: None,
+    }
 }
 
 /// Ann, who has no right to, makes the group private and posts.

@@ -26,6 +26,7 @@ fn slow_down(channel: EditId, seconds: u16) -> Action {
         channel,
         read_only: None,
         slow: Some(seconds),
+        saw: None,
     }
 }
 
@@ -110,7 +111,14 @@ fn no_post_overtakes_a_change_to_private_after_a_restart() {
         ..Profile::default()
     };
     let replaces = world.host.ledger.entries[0].id;
-    let private = Writing::new(Action::SetProfile { replaces, profile }, 1);
+    let private = Writing::new(
+        Action::SetProfile {
+            replaces,
+            profile,
+            saw: None,
+        },
+        1,
+    );
     let private = store(&mut world, &device("owner"), private);
     let mut world = restart(world, "owner", std::slice::from_ref(&private));
     let post = world.post("owner", "secret");
@@ -158,6 +166,7 @@ fn moderation_does_not_overtake_an_approval_nor_leaving_moderation() {
     let door = Action::SetDoor {
         approval,
         joins_per_minute,
+        saw: None,
     };
     world.host.write("owner", door);
     world.host.write("cat", Action::RequestJoin {});

@@ -33,16 +33,17 @@ pub(super) fn stage() -> (Host, EditId) {
     host.write("owner", Action::AssignRole { role, member, on });
     host.write("owner", slow_down(host.channels[SLOW], 2));
     host.write("cat", JOIN);
-    host.write("owner", door(true));
+    host.write("owner", door(true, None));
     host.write("dan", Action::RequestJoin {});
     host.write("eve", Action::RequestJoin {});
     (host, low)
 }
 
-fn door(approval: bool) -> Action {
+fn door(approval: bool, saw: Option<Entrance>) -> Action {
     Action::SetDoor {
         approval: Some(approval),
         joins_per_minute: None,
+        saw,
     }
 }
 
@@ -52,6 +53,7 @@ pub(super) struct Script {
     pub(super) edits: Vec<(EditId, Action)>,
     role: EditId,
     founding: EditId,
+    first_entrance: Entrance,
     channels: Vec<EditId>,
     others_post: EditId,
     has_rarer: bool,
@@ -65,6 +67,7 @@ impl Script {
             edits: Vec::new(),
             role,
             founding: host.ledger.entries[0].id,
+            first_entrance: host.ledger.pages[&PageKey::Core].core().unwrap().entrance(),
             channels: host.channels.clone(),
             others_post: host.post("owner", 0, "welcome"),
             has_rarer: seed >= FIRST_WITH_RARER,
@@ -75,6 +78,29 @@ impl Script {
     fn pick(&mut self, is_wanted: fn(&Action) -> bool) -> Option<EditId> {
         let wanted = self.edits.iter().rev().filter(|it| is_wanted(&it.1));
         wanted.take(3).choose(&mut self.rng).map(|it| it.0)
+    }
+
+    fn last_entrance(&self) -> Entrance {
+        let set = self.edits.iter().rev().find_map(|it| match it.1 {
+            Action::SetProfile {
+                profile: Profile { public, open, .. },
+                ..
+            } => Some(Entrance {
+                public,
+                open,
+                ..self.first_entrance
+            }),
+            _ => None,
+        });
+        set.unwrap_or(self.first_entrance)
+    }
+
+    fn last_timeout(&self, whose: Did) -> SeenTimeout {
+        let last = self
+            .edits
+            .iter()
+            .rfind(|it| matches!(it.1, Action::Timeout { member, .. } if member == whose));
+        last.map_or(SeenTimeout::Until(0), |it| SeenTimeout::Edit(it.0))
     }
 
     pub(super) fn next(&mut self) -> Action {
@@ -112,6 +138,7 @@ impl Script {
                 member,
                 until: 0,
                 lasts: on.then_some(1 << 30),
+                saw: Some(self.last_timeout(member)),
             },
             (27..29, ..) => Action::Hide { post, on },
             (29..32, ..) => Action::Approve { member, on },
@@ -129,14 +156,25 @@ impl Script {
                     public: !on,
                     ..Profile::default()
                 },
+                saw: None,
             },
-            (39, ..) => door(on),
+            (39, ..) => door(
+                on,
+                Some(Entrance {
+                    approval: !on,
+                    ..self.last_entrance()
+                }),
+            ),
             (40, ..) => Action::CreateChannel { name },
             (41, _, Some(channel)) => Action::CloseChannel { channel },
             (42, ..) => Action::LimitChannel {
                 channel,
                 read_only: Some(!on),
                 slow: None,
+                saw: Some(ChannelLimits {
+                    read_only: on,
+                    slow: 0,
+                }),
             },
             (43, ..) => Action::CreateInvite {
                 key: key(&name).public(),

@@ -52,7 +52,11 @@ fn private(replaces: EditId) -> Action {
         name: "Makers".into(),
         ..Profile::default()
     };
-    Action::SetProfile { replaces, profile }
+    Action::SetProfile {
+        replaces,
+        profile,
+        saw: None,
+    }
 }
 
 #[test]

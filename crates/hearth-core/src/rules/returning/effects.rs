@@ -130,6 +130,7 @@ impl<L: Ledger> Case<'_, L> {
                 member: did,
                 until,
                 lasts,
+                ..
             } => {
                 // It outlasts leaving and joining again. Only becoming the owner lifts it.
                 let Some(member) = self.number_of(&did)? else {
@@ -165,6 +166,7 @@ impl<L: Ledger> Case<'_, L> {
             Action::SetDoor {
                 approval,
                 joins_per_minute,
+                ..
             } => {
                 let old = self.core()?.door.approval;
                 let approval = self.field(Subject::Approval, rank, approval, |on| on.cmp(&old))?;
@@ -215,6 +217,7 @@ impl<L: Ledger> Case<'_, L> {
                 channel: id,
                 read_only,
                 slow,
+                ..
             } => {
                 let channel = usize::from(self.needs_channel(id)?);
                 let old = &self.core()?.channels[channel];

@@ -156,6 +156,7 @@ impl Subject {
             Action::SetDoor {
                 approval,
                 joins_per_minute,
+                ..
             } => {
                 let joins = joins_per_minute.map(|_| Self::JoinLimit);
                 return [approval.map(|_| Self::Approval), joins];
@@ -164,6 +165,7 @@ impl Subject {
                 channel,
                 read_only,
                 slow,
+                ..
             } => {
                 let slow = slow.map(|_| Self::Slow(channel));
                 return [read_only.map(|_| Self::ReadOnly(channel)), slow];

@@ -189,6 +189,7 @@ impl<L: Ledger> Case<'_, L> {
                 ref member,
                 until,
                 lasts,
+                ..
             } => {
                 let number = self.number_of(member)?;
                 let old = number.map(|it| self.member(it).map(|row| row.timeout));
@@ -203,6 +204,7 @@ impl<L: Ledger> Case<'_, L> {
             Action::SetDoor {
                 approval,
                 joins_per_minute,
+                ..
             } => {
                 let old = self.core()?.door.joins_per_minute;
                 let is_lower = |new| new > 0 && (old == 0 || new <= old);
@@ -212,6 +214,7 @@ impl<L: Ledger> Case<'_, L> {
                 ref channel,
                 read_only,
                 slow,
+                ..
             } => {
                 let old = self.core()?.channel(channel).map_or(0, |(_, it)| it.slow);
                 read_only != Some(false) && slow.is_none_or(|slow| slow > 0 && slow >= old)

@@ -39,6 +39,8 @@ pub(in crate::web) struct OwnEdit {
     pub(in crate::web) is_replaced: bool,
     /// Whether it is a post to a channel that is closed.
     pub(in crate::web) is_shut_out: bool,
+    /// Whether it is a text that, sent again, could have readers whom it was not written for.
+    pub(in crate::web) may_gain_readers: bool,
     /// Where else a rejected post can go, if its own channel takes none.
     pub(in crate::web) elsewhere: Vec<(EditId, String)>,
 }
@@ -58,6 +60,7 @@ impl OwnEdit {
             files: FileInfo::all_of(Some(bytes)),
             intent: Some("Post".into()),
             is_dismissed: false,
+            may_gain_readers: false,
             is_copy: false,
             is_replaced: false,
             is_shut_out: false,
@@ -277,7 +280,9 @@ impl Look<'_> {
             let name = |did: &Did| Group::with_tag(self.name_in(group, did), did);
             let (intent, elsewhere) = (intent(action, core, name), elsewhere(action, core));
             let is_closed = |id| Some(core?.channel(id)?.1.closed.is_some());
+            let was_for_members = stored.is_private && core.is_some_and(|it| it.profile.public);
             OwnEdit {
+                may_gain_readers: was_for_members || stored.is_stopped() || !stored.guards.is_empty(),
                 is_shut_out: matches!(action, Action::Post { channel, .. } if is_closed(channel) == Some(true)),
                 state: self.home.link.lock().state_of(&stored),
                 files: FileInfo::all_of(record.as_ref().map(|record| &record.bytes[..])),

@@ -224,18 +224,16 @@ fn fate(edit: &OwnEdit) -> Markup {
 }
 
 fn again(edit: &OwnEdit) -> Markup {
+    // A text is weighed only if there is something to ask, so one press after another keeps their order.
+    let is_weighed = edit.text.is_none() || edit.may_gain_readers;
     let call = || {
-        Call::of(&Resend {
+        let call = Call::of(&Resend {
             edit: edit.state.id,
             channel: None,
+            yes: is_weighed,
         })
-        .quiet()
-    };
-    // Nothing is asked about a text, so one press after another keeps their order.
-    let same = if edit.text.is_some() {
-        call()
-    } else {
-        call().weigh()
+        .quiet();
+        if is_weighed { call.weigh() } else { call }
     };
     let fields = html! {
         select name="channel" aria-label="Channel" {
@@ -244,7 +242,7 @@ fn again(edit: &OwnEdit) -> Markup {
         button.button.small { "Send there" }
     };
     html! {
-        @if !edit.is_shut_out { (same.button("button small", "Send again")) }
+        @if !edit.is_shut_out { (call().button("button small", "Send again")) }
         @if !edit.elsewhere.is_empty() { (call().form("", fields)) }
     }
 }

@@ -1,14 +1,14 @@
 //! What guards a group against a crowd: the door, channel limits and hiding bans. Display names too.
 
 use foldhash::HashMap;
-use hearth_core::{Action, EditId, Effect, Entry, Permission, Reason, Seq};
+use hearth_core::{Action, ChannelLimits, EditId, Effect, Entry, Permission, Reason, Seq};
 
 use super::{Judgment, Model, Print, Request};
 
 #[derive(Default)]
 pub(super) struct Guards {
     pub(super) approval: bool,
-    joins_per_minute: u16,
+    pub(super) joins_per_minute: u16,
     /// When each came in or asked to, since there last was no limit.
     arrivals_ms: Vec<u64>,
     /// Each limited channel: the entry that keeps it read-only, and its seconds of slow mode.
@@ -21,6 +21,12 @@ pub(super) struct Guards {
 }
 
 impl Guards {
+    pub(super) fn limits_of(&self, channel: &EditId) -> ChannelLimits {
+        let (read_only, slow) = self.channels.get(channel).copied().unwrap_or_default();
+        let read_only = read_only.is_some();
+        ChannelLimits { read_only, slow }
+    }
+
     /// Forgets what is dated after `now_ms`, and restates the door.
     pub(super) fn reset(&mut self, now_ms: u64) -> Effect {
         self.arrivals_ms.retain(|then_ms| *then_ms <= now_ms);
@@ -62,6 +68,7 @@ impl Model {
             Action::SetDoor {
                 approval,
                 joins_per_minute,
+                ..
             } => {
                 self.require(author, Permission::Profile, judgment);
                 let same = approval.is_none_or(|it| it == guards.approval)
@@ -72,6 +79,7 @@ impl Model {
                 channel,
                 read_only,
                 slow,
+                ..
             } => {
                 self.require(author, Permission::Channels, judgment);
                 self.judge_open(channel, judgment);
@@ -110,6 +118,7 @@ impl Model {
             Action::SetDoor {
                 approval,
                 joins_per_minute,
+                ..
             } => {
                 let approval = approval.unwrap_or(guards.approval);
                 let joins_per_minute = joins_per_minute.unwrap_or(guards.joins_per_minute);
@@ -124,6 +133,7 @@ impl Model {
                 channel,
                 read_only,
                 slow,
+                ..
             } => {
                 let limits = guards.channels.entry(channel).or_default();
                 let (read_only, slow) = (

@@ -11,6 +11,7 @@ mod people;
 mod posts;
 mod resets;
 mod settings;
+mod sight;
 
 use std::ops::RangeInclusive;
 
@@ -90,9 +91,11 @@ impl Request {
 }
 
 /// When something ends that was asked for `until` a time, or for a length that `lasts`.
-fn end_ms(entry: &Entry, until: u64, lasts: Option<u64>) -> u64 {
+fn end_ms(now_ms: u64, until: u64, lasts: Option<u64>) -> u64 {
     lasts.map_or(until, |lasts| {
-        (entry.time_ms + lasts).min(hearth_core::limits::TIME_MAX)
+        now_ms
+            .saturating_add(lasts)
+            .min(hearth_core::limits::TIME_MAX)
     })
 }
 
@@ -123,6 +126,7 @@ pub(super) struct Model {
     settings: Settings,
     posts: Posts,
     guards: Guards,
+    last_changes: sight::LastChanges,
     /// The last entry of the latest reset, and the time from which that fell.
     reset: Option<(Seq, u64)>,
 
@@ -205,6 +209,7 @@ impl Model {
             judgment.object_if(request.edit.action.is_blank(), Reason::NotPermitted);
             self.judge_people(request, &times_ms, &mut judgment);
             self.judge_settings(request, *times_ms.end(), &mut judgment);
+            self.judge_sight(request, fates, &times_ms, &mut judgment);
             self.judge_posts(request, &mut judgment);
             self.judge_guards(request, *times_ms.end(), &mut judgment);
         }
@@ -277,6 +282,7 @@ impl Model {
         if let Some(own) = Own::taken_back_by(&request.edit.action) {
             self.withdrawn.insert((request.author, own), entry.seq);
         }
+        self.note_changes(request, entry);
         match request.edit.action {
             Action::Abandon { edit } => Some(Effect::Abandon { edit, seal: None }),
             Action::RevokeKey { key, .. } => Some(Effect::RevokeKey { key }),

@@ -14,7 +14,7 @@ use super::{Judgment, Model, Print, Request, end_ms};
 pub(super) struct People {
     /// Everyone who ever joined or was banned.
     all: HashMap<Print, Person>,
-    owner: Option<Print>,
+    pub(super) owner: Option<Print>,
 }
 
 struct Person {
@@ -39,6 +39,14 @@ impl People {
         let until = moved(person.timeout?.0);
         person.timeout = Some((until, seq));
         Some(Effect::Timeout { member, until })
+    }
+
+    /// When someone's latest timeout ends and the entry that set it, or zeros.
+    pub(super) fn timeout(&self, who: Print) -> (u64, Seq) {
+        self.all
+            .get(&who)
+            .and_then(|it| it.timeout)
+            .unwrap_or_default()
     }
 
     pub(super) fn knows(&self, who: Print) -> bool {
@@ -278,8 +286,9 @@ impl Model {
                 member,
                 until,
                 lasts,
+                ..
             } => {
-                let until = end_ms(entry, until, lasts);
+                let until = end_ms(entry.time_ms, until, lasts);
                 let person = people.all.get_mut(&Print::of(&member))?;
                 person.timeout = Some((until, seq));
                 let member = person.number;

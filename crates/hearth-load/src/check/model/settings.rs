@@ -15,7 +15,7 @@ pub(super) struct Settings {
     /// The founding edit, which is the profile's first version.
     founding: Option<EditId>,
     pub(super) public: bool,
-    open: bool,
+    pub(super) open: bool,
     invites: HashMap<EditId, Invite>,
     pub(super) channels: HashMap<EditId, Channel>,
     pub(super) roles: HashMap<EditId, Role>,
@@ -256,7 +256,7 @@ impl Model {
                 expires,
                 lasts,
             } => {
-                let expires = end_ms(entry, expires, lasts);
+                let expires = end_ms(entry.time_ms, expires, lasts);
                 let invite = Invite {
                     key,
                     uses,

@@ -4,7 +4,9 @@
 use std::collections::BTreeSet;
 use std::mem::discriminant;
 
-use hearth_core::{Content, Effect, Invitation, Permission, Reason, RoleSpec};
+use hearth_core::{
+    ChannelLimits, Content, Effect, Entrance, Invitation, Permission, Reason, RoleSpec, SeenTimeout,
+};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -116,12 +118,23 @@ impl Crowd {
         let below = Some(self.object(Kind::Post, None)).filter(|_| maybe);
         let (name, list) = (self.word(8), self.word(2));
         let founding = self.world.founding;
+        let says = device.is_multiple_of(2);
+        let entrance = says.then_some(Entrance {
+            public: true,
+            open: true,
+            approval: !on,
+            joins_per_minute: 0,
+        });
         let other = |action| (action, Kind::Other, None);
         match self.rng.random_range(0..117) {
             0..2 => {
                 let (replaces, profile) = (self.version(founding), profile(on));
                 (
-                    Action::SetProfile { replaces, profile },
+                    Action::SetProfile {
+                        replaces,
+                        profile,
+                        saw: entrance,
+                    },
                     Kind::Profile,
                     Some(founding),
                 )
@@ -183,6 +196,7 @@ impl Crowd {
                 member,
                 until: soon_ms.saturating_sub(10),
                 lasts: maybe.then_some(30),
+                saw: says.then_some(SeenTimeout::Until(0)),
             }),
             62..76 => (
                 Action::Post {
@@ -218,6 +232,7 @@ impl Crowd {
             100..102 => other(Action::SetDoor {
                 approval: Some(on),
                 joins_per_minute: maybe.then(|| self.rng.random_range(0..3)),
+                saw: entrance,
             }),
             102..107 => other(Action::RequestJoin {}),
             107..110 => other(Action::Approve { member, on }),
@@ -225,6 +240,10 @@ impl Crowd {
                 channel,
                 read_only: Some(maybe),
                 slow: on.then(|| self.rng.random_range(0..2)),
+                saw: says.then_some(ChannelLimits {
+                    read_only: !maybe,
+                    slow: 0,
+                }),
             }),
             112 => other(Action::BanAndHide { member }),
             114..117 => other(Action::ClearReaction { post, emoji: list }),

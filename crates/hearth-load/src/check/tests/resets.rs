@@ -21,6 +21,7 @@ fn world() -> World {
         member: bob.author,
         until: 0,
         lasts,
+        saw: None,
     };
     let invite = Action::CreateInvite {
         key: key(3).public(),

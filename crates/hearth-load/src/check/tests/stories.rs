@@ -604,7 +604,14 @@ fn a_text_may_be_rejected_only_for_a_guard_of_its_own_that_leaves_a_reader_in() 
                     ..profile(true)
                 },
             );
-            world.write(&alice, Action::SetProfile { replaces, profile });
+            world.write(
+                &alice,
+                Action::SetProfile {
+                    replaces,
+                    profile,
+                    saw: None,
+                },
+            );
         }
         if !is_in {
             world.write(&alice, ban);

@@ -314,6 +314,7 @@ impl Writers {
                     member,
                     until,
                     lasts,
+                    saw: self.saw(|_| SeenTimeout::Until(0)),
                 }
             }
         }
@@ -352,6 +353,10 @@ impl Writers {
                 channel,
                 read_only: Some(!on),
                 slow: self.maybe(9),
+                saw: self.saw(|rng| ChannelLimits {
+                    read_only: rng.random(),
+                    slow: 0,
+                }),
             },
             12 => Action::CreateRole { spec: self.spec() },
             13 => Action::ChangeRole {
@@ -428,14 +433,24 @@ impl Writers {
             open: self.rng.random_ratio(3, 5),
         };
         let replaces = self.id(Kind::Profile);
-        Action::SetProfile { replaces, profile }
+        Action::SetProfile {
+            replaces,
+            profile,
+            saw: self.saw(some_entrance),
+        }
     }
 
     fn set_door(&mut self, approval: bool) -> Action {
         Action::SetDoor {
             approval: Some(approval),
             joins_per_minute: self.maybe(3),
+            saw: self.saw(some_entrance),
         }
+    }
+
+    /// Half of the changes say what their authors saw, if the rules know of that.
+    fn saw<T>(&mut self, guess: impl FnOnce(&mut SmallRng) -> T) -> Option<T> {
+        (self.rules >= 6 && self.rng.random()).then(|| guess(&mut self.rng))
     }
 
     fn maybe(&mut self, below: u16) -> Option<u16> {
@@ -449,5 +464,14 @@ impl Writers {
             true => (0, Some(9000)),
             false => (self.now_us / 1000 + self.rng.random_range(0..20_000), None),
         }
+    }
+}
+
+fn some_entrance(rng: &mut SmallRng) -> Entrance {
+    Entrance {
+        public: rng.random(),
+        open: true,
+        approval: rng.random(),
+        joins_per_minute: 0,
     }
 }

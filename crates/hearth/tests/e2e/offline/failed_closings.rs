@@ -113,7 +113,9 @@ fn a_post_behind_a_rejected_ban_or_removal_is_not_sent_and_can_be_sent_again() {
         stopped.push(post);
     }
     mo.post(group, "written knowing that");
-    mo.ok(&["resend", &stopped[0].text("id")]);
+    let id = &stopped[0].text("id");
+    assert!(mo.fails(&["resend", id]).contains("that person may read"));
+    mo.ok(&["resend", id, "--yes"]);
     eventually("he reads only those", || {
         bob.texts(group) == ["written knowing that", "ban"]
     });

@@ -159,7 +159,9 @@ fn nor_is_one_that_a_device_is_handed_after_it_has_heard_of_that_rejection() {
     assert_eq!(phone.verdict(&secret)["reason"], "dependency_rejected");
     assert!(phone.texts(group).is_empty());
 
-    phone.ok(&["resend", &secret.text("id")]);
+    let id = &secret.text("id");
+    assert!(phone.fails(&["resend", id]).contains("the group is public"));
+    phone.ok(&["resend", id, "--yes"]);
     assert_eq!(phone.texts(group), ["secret"]);
 }
 

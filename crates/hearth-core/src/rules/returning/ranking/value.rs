@@ -49,6 +49,7 @@ impl Value {
             Action::SetDoor {
                 approval,
                 joins_per_minute,
+                ..
             } => {
                 return [
                     approval.map(Self::Forbids),
