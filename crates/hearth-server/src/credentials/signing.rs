@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hearth_core::format::trust::{Spared, is_marked};
 use hearth_core::{Hash, Invalid, PublicKey, SecretKey, SigningKey, Warrant, cbor};
 use hearth_replica::NodeId;
@@ -18,6 +18,9 @@ use crate::files;
 
 /// The key's file among a node's credentials.
 pub(crate) const FILE: &str = "signing.key";
+/// What the second of two replacements at once is told.
+pub(crate) const OVERTAKEN: &str =
+    "another command has replaced the key meanwhile; run this one again";
 
 /// A signing key as it is stored and sent.
 #[derive(Clone, Serialize, Deserialize)]
@@ -305,6 +308,7 @@ impl Keyring {
         let serial = offered.open(self.host)?.warrant().serial;
         let (mut saved, mut current) = (self.saved.lock(), self.current.write());
         let own = current.file.clone();
+        let is_rival = serial == own.warrant.serial && offered.warrant.key != own.warrant.key;
         let found = own.shares().iter().chain(offered.shares().iter());
         let file = if serial > own.warrant.serial {
             tracing::info!(serial, "signing with a new key");
@@ -323,6 +327,7 @@ impl Keyring {
             (self.store(&file, saved)).inspect_err(|error| tracing::error!("{error:#}"))?;
             *saved = due;
         }
+        ensure!(!is_rival, OVERTAKEN);
         Ok(())
     }
 
@@ -343,4 +348,14 @@ impl Keyring {
         }
         Ok(())
     }
+}
+
+#[test]
+fn a_node_does_not_confirm_another_key_with_the_serial_of_its_own() {
+    let (host, folder) = (HostKey::generate().key(), tempfile::tempdir().unwrap());
+    let [own, rival] = [(); 2].map(|()| KeyFile::with_serial(&host, 7));
+    own.save(folder.path()).unwrap();
+    let keyring = Keyring::load(folder.path(), NodeId(1)).unwrap();
+    keyring.take(own).unwrap();
+    assert_eq!(keyring.take(rival).unwrap_err().to_string(), OVERTAKEN);
 }

@@ -1,7 +1,8 @@
 //! A replacement of the secrets leaves the operator with the right ones, however it ends.
 
 use std::fs;
-use std::process::Command;
+use std::io::Write;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use crate::harness::{Cli, Dev, eventually, slow_link};
@@ -58,6 +59,36 @@ fn one_that_is_killed_once_the_nodes_have_the_token_can_be_run_again() {
     assert!(again.status.success(), "{again:?}");
     assert_has_the_nodes(&dev, ".", "admin.token");
     assert_has_the_nodes(&dev, "authority", "signing.key");
+}
+
+#[test]
+fn one_that_another_has_overtaken_fails() {
+    let dev = start();
+    dev.back_up("authority");
+    let mut command = replace_key(&dev, Duration::ZERO);
+    // It stops here, once it has asked for the present key and before it has made the next.
+    let gate = dev.dir().join("authority/last-node");
+    fs::remove_file(&gate).ok();
+    assert!(
+        Command::new("mkfifo")
+            .arg(&gate)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let first = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut gate = fs::File::options().write(true).open(gate).unwrap();
+    let copy = format!("--authority={}/authority.backup", dev.dir().display());
+    dev.order("node-1", &["replace-key", &copy]);
+    gate.write_all(b"3\n").unwrap();
+    drop(gate);
+    let ran = first.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&ran.stderr);
+    assert!(
+        !ran.status.success() && said.contains("run this one again"),
+        "{ran:?}"
+    );
+    assert_has_the_nodes(&dev, "authority.backup", "signing.key");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::Admin;
 use crate::api::xrpc::{self, Failure};
-use crate::credentials::signing::KeyFile;
+use crate::credentials::signing::{KeyFile, OVERTAKEN};
 use crate::credentials::succession::Succession;
 use crate::node::orders::Extent;
 use crate::node::orders::book::Addressed;
@@ -145,8 +145,16 @@ pub(super) async fn succession(
     }))
 }
 
+/// What a new key was made to follow.
+#[derive(Deserialize)]
+pub(super) struct Predecessor {
+    /// The serial of the newest key that the command knew.
+    after: Option<u32>,
+}
+
 pub(super) async fn signing_key(
     State(Admin { node, .. }): State<Admin>,
+    Query(Predecessor { after }): Query<Predecessor>,
     body: Body,
 ) -> Result<Json<Spread>, Failure> {
     let file: KeyFile = xrpc::input(body).await?;
@@ -157,6 +165,9 @@ pub(super) async fn signing_key(
         return Err(ProblemCode::InvalidRequest.because(why).into());
     }
     confirm_catalog(&node).await?;
+    if after.is_some_and(|it| it < node.signing_key().warrant().serial) {
+        return Err(ProblemCode::InvalidRequest.because(OVERTAKEN).into());
+    }
     let spread = signing::spread(&node, &file, node.catalog().nodes().keys().copied()).await;
     let spread = spread.map_err(Problem::from)?;
     let replicated = timeout(CATALOG_WAIT, orders::until_replicated(&node)).await;

@@ -142,6 +142,7 @@ pub(crate) fn deal_after_removal(record: &OrderArgs, fate: Option<Fate>) -> Resu
 fn spread_with_new_token(
     record: &OrderArgs,
     client: &mut AdminClient,
+    path: &str,
     file: &mut KeyFile,
 ) -> Result<Spread> {
     file.draw_admin_token();
@@ -158,7 +159,7 @@ fn spread_with_new_token(
         }
     };
     write(new_tokens::note);
-    let spread = client.post("/signing-key", file)?;
+    let spread = client.post(path, file)?;
     client.use_token(token);
     (client.get::<Value>("/orders/book")).context(
         "the node did not take the new admin token; run `hearth cluster replace-key --with-token`",
@@ -206,6 +207,7 @@ fn replace(
     }
     let unused = NodeId(numbers::last(authority)?.0.saturating_add(1));
     succession.next_node = succession.next_node.max(unused);
+    let path = format!("/signing-key?after={}", succession.serial);
     let mut file = (old.iter()).fold(
         succession.issue(&host, exposed, &terms.disks),
         KeyFile::with_token_of,
@@ -218,8 +220,8 @@ fn replace(
     record.note_spared(&file);
     let is_begun = (record.node.token_file.iter()).any(|it| !new_tokens::noted(it).is_empty());
     let spread = match terms.with_token || is_begun || exposed == Exposed::All {
-        true => spread_with_new_token(record, &mut client, &mut file)?,
-        false => client.post("/signing-key", &file)?,
+        true => spread_with_new_token(record, &mut client, &path, &mut file)?,
+        false => client.post(&path, &file)?,
     };
     if is_own && let Err(error) = file.save(authority) {
         eprintln!("warning: {error:#}; copy signing.key there from a node's credentials");
