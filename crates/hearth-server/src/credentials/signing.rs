@@ -18,6 +18,9 @@ use crate::files;
 
 /// The key's file among a node's credentials.
 pub(crate) const FILE: &str = "signing.key";
+/// What the operator of an upgraded host is asked, since only the host key can make proof keys.
+pub(crate) const UNFINISHED_UPGRADE: &str = "The upgrade is not finished: this host has no proof key, so the \
+    thief of one disk could forge lost edits after a disaster. Run `hearth cluster replace-key`.";
 /// What the second of two replacements at once is told.
 pub(crate) const OVERTAKEN: &str =
     "another command has replaced the key meanwhile; run this one again";
@@ -78,6 +81,11 @@ impl KeyFile {
             shares: Some(Shares::all(host, serial)),
             ..Self::with_serial(&host.key(), serial)
         }
+    }
+
+    /// Whether an earlier release made it. A trial's key needs none.
+    pub(crate) fn lacks_proof_keys(&self) -> bool {
+        self.proof_keys.holders().next().is_none() && self.warrant.serial != Warrant::TRIAL_SERIAL
     }
 
     fn shares(&self) -> Shares {

@@ -19,7 +19,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use super::{Node, Request, trust};
-use crate::credentials::signing::{KeyDigest, KeyFile};
+use crate::credentials::signing::{KeyDigest, KeyFile, UNFINISHED_UPGRADE};
 
 /// How often a node looks for others that it has not offered its key to.
 const OFFER_PERIOD: Duration = Duration::from_millis(200);
@@ -48,6 +48,9 @@ impl Request for WhichKeys {
 
 /// Has the node take newer keys from its peers, and offer them its own.
 pub(crate) fn start(node: &Arc<Node>) {
+    if node.credentials.keyring.file().lacks_proof_keys() {
+        tracing::warn!("{UNFINISHED_UPGRADE}");
+    }
     let taker = node.clone();
     node.peers().on_request(move |_, file: KeyFile| {
         let taken = take(taker.clone(), file);

@@ -140,7 +140,7 @@ pub(crate) fn question(safe: &str, stolen: &str) -> String {
     format!(
         "Lost edits return by the old keys' proofs, which a thief can forge if he has had a node \
          running in the cluster or read a node's memory, or has the disks of two nodes, or any disk \
-         of a host that had only one node. If nobody has, add {safe}. If someone may \
+         of a host that had only one node or no proof key. If nobody has, add {safe}. If someone may \
          have, add {stolen}, and those edits will be checked as new ones"
     )
 }

@@ -28,7 +28,7 @@ pub(crate) struct Replacement {
     #[arg(long)]
     with_token: bool,
     /// What may be in other hands. The proofs that a thief of that could forge become void. If a lost
-    /// edit may depend on the answer, the command asks [default: one-disk; with one node, a disaster asks]
+    /// edit may depend on the answer, the command asks [default: one-disk; if that would void every proof, a disaster asks]
     #[arg(long, value_name = "WHAT")]
     exposed: Option<Exposed>,
     /// The nodes whose disks may be in other hands, if they are several.
@@ -69,8 +69,10 @@ impl Replacement {
                 "--replaced-keys safe",
                 "--replaced-keys stolen",
             ),
-            // Its one disk gives every proof. They stay void unless the operator calls them safe.
-            false if succession.is_lone() && self.disks.is_empty() => {
+            // One disk gives every proof. They stay void unless the operator calls them safe.
+            false
+                if (succession.is_lone() || succession.is_released()) && self.disks.is_empty() =>
+            {
                 (Exposed::Nothing, "--exposed nothing", "--exposed all")
             }
             false => (Exposed::OneDisk, "--exposed one-disk", "--exposed all"),
@@ -263,15 +265,20 @@ fn report(Spread { away, failed }: Spread, authority: &Path) -> Result<()> {
 
 #[test]
 fn a_plain_replacement_on_one_node_leaves_its_proofs_to_the_operators_word() {
-    for (nodes, exposed, is_spared) in [
-        (&[1][..], None, true),
-        (&[1], Some(Exposed::OneDisk), false),
-        (&[1, 2, 3], None, false),
+    use crate::credentials::shares::{ProofKeys, nodes_from};
+
+    let host = HostKey::generate();
+    let dealt = &ProofKeys::issue(&host, 7, nodes_from(NodeId(1)));
+    for (nodes, proof_keys, exposed, is_spared) in [
+        (&[1][..], dealt, None, true),
+        (&[1], dealt, Some(Exposed::OneDisk), false),
+        (&[1, 2, 3], dealt, None, false),
+        (&[1, 2, 3], &ProofKeys::default(), None, true),
     ] {
         let succession = Succession {
             serial: 7,
             least_serial: 7,
-            proof_keys: Default::default(),
+            proof_keys: proof_keys.clone(),
             spared: Default::default(),
             needed: Vec::new(),
             epoch: 1,
@@ -286,7 +293,7 @@ fn a_plain_replacement_on_one_node_leaves_its_proofs_to_the_operators_word() {
             is_erased: None,
         };
         let exposed = terms.exposed(&succession).unwrap();
-        let file = succession.issue(&HostKey::generate(), exposed, &[]);
-        assert_eq!(file.spared.has_any(&(7..8)), is_spared);
+        let file = succession.issue(&host, exposed, &[]);
+        assert_eq!(file.spared.serials.contains(&(7..8)), is_spared);
     }
 }

@@ -39,6 +39,9 @@ pub(crate) struct Overview {
     pub(in crate::ops) short: usize,
     /// Whether no shard or lead moves, or is due to.
     pub(in crate::ops) at_rest: bool,
+    /// Whether the signing key is an earlier release's, and so signs proofs itself.
+    #[serde(default)]
+    pub(in crate::ops) lacks_proof_key: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,6 +119,7 @@ pub(crate) async fn overview(State(Admin { node, steward, .. }): State<Admin>) -
         given_up: shards - census.living(),
         moving: census.leaders.len() - census.settled(),
         short: voters_up.filter(|up| *up < policy.replicas).count(),
+        lacks_proof_key: node.credentials.keyring.file().lacks_proof_keys(),
         at_rest: is_at_rest(catalog, outlook, |shard| {
             Some(census.leaders.get(&shard)?.1)
         }),

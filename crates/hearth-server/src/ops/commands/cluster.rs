@@ -12,6 +12,7 @@ use hearth_replica::catalog::{Duty, Order};
 use serde_json::Value;
 
 use crate::Config;
+use crate::credentials::signing::UNFINISHED_UPGRADE;
 use crate::ops::admin::{AdminArgs, secrets};
 use crate::ops::cluster::admin::{Member, NodeChange, Overview, PolicyChange};
 use crate::ops::cluster::{Addresses, Token};
@@ -379,6 +380,9 @@ fn show(overview: &Overview, out: &mut impl Write) -> Result<()> {
         span(overview.policy.replace_after_s),
         troubles(overview),
     )?;
+    if overview.lacks_proof_key {
+        writeln!(out, "{UNFINISHED_UPGRADE}")?;
+    }
     for member in &overview.nodes {
         if !member.awaits.is_empty() {
             let (node, absent) = (member.node, crate::ops::list(&member.awaits));

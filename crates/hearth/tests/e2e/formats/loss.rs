@@ -96,7 +96,11 @@ fn a_proof_by_a_releases_signing_key_outlasts_its_replacement_after_the_upgrade(
         author.ok(&["flush"]);
         dev.kill("writer");
         let authority = format!("--authority={}", dev.file("authority"));
+        let key = fs::read_to_string(dev.file("authority/signing.key")).unwrap();
+        let asks = || dev.operate(NODE, &["status"]).out.contains("replace-key");
+        assert_eq!(asks(), !key.contains("holders"));
         dev.order(NODE, &["replace-key", "--exposed=nothing", &authority]);
+        assert!(!asks());
 
         lose_all_since_the_backup(&mut dev);
         dev.until_noticed("founder");
