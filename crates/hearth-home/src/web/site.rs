@@ -65,6 +65,22 @@ pub(crate) enum Way {
     Proxy,
 }
 
+impl Way {
+    /// A request's `Host`, as an origin would spell it: in lower case, and without the scheme's own port.
+    fn host(self, headers: &HeaderMap) -> Option<String> {
+        let host = headers.get(header::HOST)?.to_str().ok()?;
+        let usual = match self {
+            Self::Port => ":80",
+            Self::Proxy => ":443",
+        };
+        Some(
+            host.strip_suffix(usual)
+                .unwrap_or(host)
+                .to_ascii_lowercase(),
+        )
+    }
+}
+
 /// This run of the server, as browsers know it.
 pub(crate) struct Site {
     /// The proxy's origin, if there is one.
@@ -135,7 +151,8 @@ impl Site {
 
     fn admits(&self, way: Way, headers: &HeaderMap) -> bool {
         let text = |name| headers.get(name).map(|it| it.to_str().unwrap_or_default());
-        let host = text(header::HOST).map(|host| host.trim_end_matches(":80"));
+        let host = way.host(headers);
+        let host = host.as_deref();
         let origins = match way {
             Way::Port => &self.origins[..],
             Way::Proxy => self.proxy.as_slice(),
@@ -158,11 +175,11 @@ impl Site {
 
     /// Where a browser is sent that asks for a page at any other origin than this run's. It keeps
     /// what follows the `#` only from an origin that nobody could foresee, so no link works at another.
-    fn elsewhere(&self, request: &Request) -> Option<String> {
+    fn elsewhere(&self, way: Way, request: &Request) -> Option<String> {
         let text = |name| request.headers().get(name)?.to_str().ok();
         let (path, host, own) = (
             request.uri().path(),
-            text(header::HOST)?,
+            &*way.host(request.headers())?,
             self.page_origin(),
         );
         let is_at = |origin: &str| origin.split("://").nth(1) == Some(host);
@@ -194,7 +211,7 @@ pub(super) async fn guard(
         let why = "this request is for another site, or from one; behind a proxy, start the \
                    personal server with --web-origin, and have the proxy forward to its --proxy-socket";
         Error::Forbidden(why.into()).into_response()
-    } else if let Some(own) = home.site.elsewhere(&request) {
+    } else if let Some(own) = home.site.elsewhere(way, &request) {
         Redirect::temporary(&own).into_response()
     } else {
         request.extensions_mut().insert(way);
@@ -206,4 +223,27 @@ pub(super) async fn guard(
         headers.insert(name, HeaderValue::from_static(value));
     }
     response
+}
+
+#[test]
+fn a_proxy_may_spell_the_host_with_its_port() {
+    let origin = "https://me.example.org".parse().ok();
+    let site = Site::new(([127, 0, 0, 1], 7).into(), 7, None, origin);
+    for (host, is_ours) in [
+        ("me.example.org", true),
+        ("me.example.org:443", true),
+        ("Me.Example.org", true),
+        ("me.example.org:8443", false),
+        ("you.example.org:443", false),
+    ] {
+        let request = Request::get("/").header(header::HOST, host);
+        let request = request.header(header::ACCEPT, "text/html");
+        let request = request.body(axum::body::Body::empty()).unwrap();
+        assert_eq!(
+            site.admits(Way::Proxy, request.headers()),
+            is_ours,
+            "{host}"
+        );
+        assert_eq!(site.elsewhere(Way::Proxy, &request).is_none(), is_ours);
+    }
 }
