@@ -43,10 +43,10 @@ impl Home {
         member: &Member,
         request: WriteOnce,
     ) -> Result<Written, Error> {
-        if let (Change::Join {}, Some(link)) = (&request.change, &request.group)
-            && InviteCode::parse(link).is_some()
+        if let (Change::Join {}, Some(text)) = (&request.change, &request.group)
+            && let Some((link, _)) = InviteCode::find(text)
         {
-            self.heed_link(link).await?;
+            self.heed_link(&link).await?;
         }
         let mut written = self.write_in_turn(member, request).await?;
         if let Some(code) = &written.code {
@@ -84,6 +84,9 @@ impl Home {
             (Change::Join {}, Some(text)) if let Some(code) = InviteCode::parse(&text) => {
                 invitation = Some(code.invitation(&member.did));
                 code.group
+            }
+            (Change::Join {}, Some(text)) if InviteCode::is_meant_by(&text) => {
+                return Err(InviteCode::damaged());
             }
             (_, Some(text)) => {
                 let group = self.group_to_change(member, &text).await?;

@@ -12,6 +12,10 @@ use crate::keys::Seed;
 use crate::members::Member;
 use crate::store::edits;
 
+/// The lengths of a code's first and last parts, by which it is told from the words around it.
+const GROUP_CHARS: usize = 32;
+const SECRET_CHARS: usize = 52;
+
 /// `GROUP-INVITE-SECRET`. The secret never reaches the host, which knows only its public key.
 pub(crate) struct InviteCode {
     pub(crate) group: GroupId,
@@ -21,16 +25,41 @@ pub(crate) struct InviteCode {
 }
 
 impl InviteCode {
-    /// Reads a code, or a link that ends in one, with any spaces or punctuation that were copied with it.
+    /// Finds a code in what was pasted: alone or in a link, broken over lines, and among other words.
     pub(crate) fn parse(text: &str) -> Option<Self> {
-        let text = text.rsplit(['/', '#']).next()?;
-        let text = text.trim_matches(|it: char| !it.is_alphanumeric());
-        let mut parts = text.splitn(3, '-');
-        Some(Self {
-            group: parts.next()?.parse().ok()?,
-            invite: parts.next()?.parse().ok()?,
-            secret: Seed::from_text(parts.next()?)?,
+        Self::find(text).map(|(_, code)| code)
+    }
+
+    /// The same, with all that stands before it, as one line.
+    pub(super) fn find(text: &str) -> Option<(String, Self)> {
+        let text = unwrapped(text);
+        text.match_indices('-').find_map(|(dash, _)| {
+            let (before, rest) = text.split_at_checked(dash.checked_sub(GROUP_CHARS)?)?;
+            let mut parts = rest.splitn(3, '-');
+            let code = Self {
+                group: parts.next()?.parse().ok()?,
+                invite: parts.next()?.parse().ok()?,
+                secret: Seed::from_text(parts.next()?.get(..SECRET_CHARS)?)?,
+            };
+            Some((before.into(), code))
         })
+    }
+
+    /// Whether a text has the beginning of a link or of a code.
+    pub(super) fn is_meant_by(text: &str) -> bool {
+        let text = unwrapped(text);
+        let is_id = |word: &str| word.parse::<GroupId>().is_ok() || word.parse::<EditId>().is_ok();
+        ["web+hearth:", "/join?", "/join#"]
+            .iter()
+            .any(|it| text.contains(it))
+            || text.contains('-') && text.split(|it: char| !it.is_alphanumeric()).any(is_id)
+    }
+
+    /// What someone is told whose invite cannot be read.
+    pub(crate) fn damaged() -> Error {
+        Error::Invalid(
+            "This link is cut short or damaged. Copy all of it, or ask for a new invite.".into(),
+        )
     }
 
     /// The reply to the write that made the invite.
@@ -51,6 +80,14 @@ impl InviteCode {
             member,
         ))
     }
+}
+
+/// A text without what mail adds where it breaks or quotes a line.
+fn unwrapped(text: &str) -> String {
+    text.replace(
+        |it: char| it.is_whitespace() || ['>', '\u{ad}', '\u{200b}'].contains(&it),
+        "",
+    )
 }
 
 impl Home {
@@ -94,4 +131,29 @@ impl fmt::Display for InviteCode {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}-{}-{}", self.group, self.invite, self.secret.text())
     }
+}
+
+#[test]
+fn a_code_is_found_however_it_was_pasted_and_a_part_of_one_is_known_as_such() {
+    let code = InviteCode {
+        group: GroupId([1; 20]),
+        invite: EditId([2; 28]),
+        secret: Seed::from_text(&hearth_core::Hash([3; 32]).to_string()).unwrap(),
+    };
+    let (code, base) = (
+        code.to_string(),
+        "web+hearth://join/?host=a-b.example&key=k#",
+    );
+    let link = format!("{base}{code}");
+    for at in 1..link.len() {
+        let (head, tail) = link.split_at(at);
+        let pasted = format!("Coming? Voilà - <{head}\r\n> {tail}> see you/all");
+        let (before, found) = InviteCode::find(&pasted).unwrap();
+        assert!(before.ends_with(base) && found.to_string() == code);
+        assert!(InviteCode::parse(head).is_none());
+        assert_eq!(InviteCode::is_meant_by(head), head.contains(':'));
+    }
+    assert!(InviteCode::parse(&format!("use {code} today")).is_some());
+    assert!(InviteCode::is_meant_by(&code[..40]) && InviteCode::is_meant_by(&code[9..]));
+    assert!(!InviteCode::is_meant_by("Stay-at-home parents"));
 }

@@ -73,7 +73,7 @@ impl Home {
 
 fn host_in(link: &str) -> Result<Option<(Vec<Address>, PublicKey)>, Error> {
     let query = link
-        .split_once('?')
+        .rsplit_once('?')
         .and_then(|(_, rest)| rest.split('#').next());
     let pairs = serde_urlencoded::from_str::<Vec<(String, String)>>(query.unwrap_or_default());
     let (mut servers, mut key) = (Vec::new(), None);

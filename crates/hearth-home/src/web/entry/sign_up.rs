@@ -71,9 +71,7 @@ pub(super) async fn sign_up(
 }
 
 fn read_code(text: &str) -> Result<InviteCode, Error> {
-    let cut =
-        || Error::Invalid("This link is cut short. Copy all of it, or ask for a new one.".into());
-    InviteCode::parse(text).ok_or_else(cut)
+    InviteCode::parse(text).ok_or_else(InviteCode::damaged)
 }
 
 /// What this server calls a newcomer: as much of their display name as such a name can hold, and their tag.
