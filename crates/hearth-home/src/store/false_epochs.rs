@@ -15,6 +15,7 @@ pub(crate) fn forget(db: &Connection, real: u32) -> Result<(), Error> {
         "DELETE FROM attested WHERE first_epoch > ?1",
         "UPDATE attested SET last = first, last_epoch = first_epoch WHERE last_epoch > ?1",
         "DELETE FROM notified WHERE epoch > ?1",
+        "DELETE FROM pushed WHERE epoch > ?1",
         "DELETE FROM read_replies WHERE epoch > ?1",
         "DELETE FROM settings WHERE name = 'offered' AND CAST(value AS INTEGER) > ?1",
     ] {

@@ -101,6 +101,8 @@ async fn converse(home: Arc<Home>, mut socket: Socket) -> Option<()> {
             rested: Instant::now(),
             took: Duration::ZERO,
         });
+        let session = home.site.tokens.session(question.token.as_bytes());
+        screen.tab.session = session.map(|it| it.id());
         if question.afresh {
             (screen.drawn, screen.place) = (Drawn::default(), None);
         }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hearth_core::{Did, EditId, GroupId};
+use hearth_core::{Did, EditId, GroupId, Hash};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -21,6 +21,8 @@ const FETCHES: usize = 32;
 
 pub(super) struct Tab {
     pub(super) did: Did,
+    /// Its browser's session.
+    pub(super) session: Option<Hash>,
     pub(super) reading: Reading,
     pub(super) mentions: Mutex<HashMap<GroupId, Found>>,
     pub(super) sweep: Mutex<Sweep>,
@@ -65,6 +67,7 @@ impl Tab {
     pub(super) fn new(home: Arc<Home>, did: Did) -> Self {
         Self {
             did,
+            session: None,
             reading: Reading::new(home, did),
             mentions: Mutex::default(),
             sweep: Mutex::default(),

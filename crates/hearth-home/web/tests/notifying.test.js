@@ -75,9 +75,9 @@ test("a notice that a service fails to take is sent again, until that says the b
   await send(wren, "@Olive hello");
   const notice = await failing.next();
 
-  // A restart only spares the test the minute until the next try.
-  failing.status = 410;
-  await dev.goOnline("mill");
+  await dev.kill("mill");
+  Object.assign(failing, { status: 410, requests: [] });
+  await dev.restart("mill");
   assert.equal(await failing.next(), notice);
   const laptop = await signIn(home);
   await sound.subscribe(laptop);
@@ -85,6 +85,26 @@ test("a notice that a service fails to take is sent again, until that says the b
   await send(wren, "@Olive again");
   assert.match(await sound.next(), /at=1/);
   assert.deepEqual(failing.requests, []);
+});
+
+test("each browser's service is retried, left alone or given up by its own answers", async () => {
+  const { home, invite } = await openHouse("forge", [], LOOPBACK);
+  const { tab: wren } = await signUp(await invite(), "Wren");
+  const subscribed = async (/** @type {number} */ status) => {
+    const [service, tab] = [await PushService.start(), await signIn(home)];
+    await service.subscribe(tab);
+    await tab.sees("Stop notifying me here");
+    return Object.assign(service, { tab, status, headers: { "retry-after": "5" } });
+  };
+  const [sound, busy, shut] = [await subscribed(201), await subscribed(429), await subscribed(403)];
+  await send(wren, "@Olive hello");
+  const notice = await busy.next();
+  busy.status = 201;
+  assert.deepEqual([await sound.next(), await busy.next()], [notice, notice]);
+  assert.ok(busy.times[1] - busy.times[0] >= 5000);
+  await shut.tab.sees("Notifications are off");
+  await shut.tab.sees("Notify me here");
+  assert.deepEqual([sound.times.length, shut.times.length], [1, 1]);
 });
 
 test("a push address in a private network is refused", async () => {

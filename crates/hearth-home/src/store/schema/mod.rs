@@ -101,6 +101,8 @@ const FORMATS: &[(u32, &[&str])] = &[
     (
         12,
         &[
+            // What each browser has been notified of.
+            include_str!("12-pushed.sql"),
             // Revocations that the host is known to enforce.
             include_str!("12-enforced.sql"),
         ],

@@ -5,32 +5,42 @@ use maud::{Markup, html};
 
 use crate::Error;
 use crate::api::{Block, MakeWebLink, RemovePasskey, SignOut};
-use crate::store::{passkeys, rooms};
+use crate::store::{passkeys, pushes, rooms};
 use crate::web::gather::{Group, Look};
 use crate::web::html::{Call, card, time};
 use crate::web::push::Sender;
+use crate::web::sessions::now_ms;
 
 pub(super) async fn cards(look: &Look<'_>) -> Result<Markup, Error> {
     let did = look.me.did;
     let read = move |db: &_| Ok((passkeys::of(db, &did)?, rooms::of(db, &did)?));
     let (passkeys, room) = look.home.db.read(read).await?;
+    let browsers = look
+        .home
+        .db
+        .read(move |db| pushes::of(db, &did, now_ms()))
+        .await?;
+    let is_notified = browsers
+        .iter()
+        .any(|it| Some(it.session) == look.tab.session);
     let blocked = look.tab.reading.blocked();
     Ok(html! {
-        (card("Notifications", notifications(look)))
+        (card("Notifications", notifications(look, is_notified)))
         (card("Signing in", signing_in(&passkeys)))
         @if !blocked.is_empty() { (card("Blocked", html! { div { @for did in blocked { (blocked_row(look, did)) } } })) }
         @if let Some(room) = room { (card("This server", lodging(look, &room))) }
     })
 }
 
-/// The browser knows whether it is subscribed, so the script shows one of the two buttons.
-fn notifications(look: &Look) -> Markup {
+/// Only the browser knows whether it still allows them, so the script chooses between the two buttons.
+fn notifications(look: &Look, is_notified: bool) -> Markup {
     html! {
         p.muted { "This browser can tell you of mentions and replies while the app is closed. A notification names the group and the channel, and has nothing of the post." }
         @if look.home.site.has_proxy() {
             div.row {
                 button.button #push-on type="button" data-sender=(Sender::of(look.me).public_key()) { "Notify me here" }
-                button.button #push-off type="button" { "Stop notifying me here" }
+                @if is_notified { button.button #push-off type="button" { "Stop notifying me here" } }
+                @else { small { "Notifications are off in this browser." } }
             }
         } @else { small { "That takes an https address, which this server does not have." } }
     }

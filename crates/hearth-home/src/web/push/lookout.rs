@@ -12,11 +12,12 @@ use serde::Serialize;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
+use super::retry::{self, Delivery};
 use super::sealing::Sender;
-use super::service::{self, Delivery};
+use super::service;
 use crate::Error;
 use crate::home::Home;
-use crate::store::pushes::{self, Notified};
+use crate::store::pushes::{self, Browser, Notified};
 use crate::web::gather::Look;
 use crate::web::place::Place;
 use crate::web::sessions::now_ms;
@@ -45,16 +46,14 @@ struct Lookout {
     changed: HashMap<GroupId, (Seq, Instant)>,
     /// Since when each channel has had a post to tell of.
     waiting: HashMap<(GroupId, ChannelNo), Instant>,
-    notified: Notified,
 }
 
-/// It ends when the disk or a push service fails. The next one finds again what was not told.
+/// It ends when the disk fails. The next one finds again what was not told.
 pub(super) async fn keep(home: Arc<Home>, did: Did) -> Result<(), Error> {
     let mut lookout = Lookout {
         tab: Tab::new(home.clone(), did),
         changed: HashMap::new(),
         waiting: HashMap::new(),
-        notified: home.db.read(move |db| pushes::notified(db, &did)).await?,
     };
     loop {
         let (member, groups) = (
@@ -70,7 +69,12 @@ pub(super) async fn keep(home: Arc<Home>, did: Did) -> Result<(), Error> {
             );
             let mut due = block_in_place(|| newest_mentions(&look, &groups));
             rest = rest.max(began.elapsed() * REST.1);
-            due.retain(|channel, post| lookout.notified.get(channel) < Some(post));
+            if !due.is_empty() {
+                let all = browsers(&look).await?;
+                due.retain(|channel, post| {
+                    all.iter().any(|it| it.notified.get(channel) < Some(post))
+                });
+            }
             lookout
                 .waiting
                 .retain(|channel, _| due.contains_key(channel));
@@ -78,14 +82,9 @@ pub(super) async fn keep(home: Arc<Home>, did: Did) -> Result<(), Error> {
                 lookout.waiting.entry(*channel).or_insert(began).elapsed() > GRACE
             });
             for (channel, post) in due {
-                if let Some(notice) = Notice::of(&look, channel, post.1) {
-                    tell(&look, &notice).await?;
+                if tell(&look, channel, post).await? {
+                    lookout.waiting.remove(&channel);
                 }
-                lookout.notified.insert(channel, post);
-                lookout.waiting.remove(&channel);
-                home.db
-                    .write(move |db| pushes::put_notified(db, &did, &[(channel, post)].into()))
-                    .await?;
             }
         }
         sleep(rest).await;
@@ -141,25 +140,43 @@ impl Notice {
     }
 }
 
-/// It fails if no browser's service took the notice, and one may yet.
-async fn tell(look: &Look<'_>, notice: &Notice) -> Result<(), Error> {
-    let (home, did, sender) = (look.home, look.me.did, Sender::of(look.me));
-    let browsers = home
-        .db
+async fn browsers(look: &Look<'_>) -> Result<Vec<Browser>, Error> {
+    let did = look.me.did;
+    (look.home.db)
         .read(move |db| pushes::of(db, &did, now_ms()))
-        .await?;
-    let text = serde_json::to_vec(notice).expect("plain data");
+        .await
+}
+
+/// Tells each browser that has yet to hear of a post, unless its service wants a rest. Says whether none is left.
+async fn tell(
+    look: &Look<'_>,
+    channel: (GroupId, ChannelNo),
+    post: (u32, u32),
+) -> Result<bool, Error> {
+    let Some(notice) = Notice::of(look, channel, post.1) else {
+        return Ok(false);
+    };
+    let (home, sender) = (look.home, Sender::of(look.me));
+    let all = browsers(look).await?.into_iter();
+    let owed = all.filter(|it| it.notified.get(&channel) < Some(&post));
+    let (resting, ready): (Vec<_>, Vec<_>) =
+        owed.partition(|it| retry::is_resting(it.rests_until_ms, now_ms()));
+    let text = serde_json::to_vec(&notice).expect("plain data");
     let deliver = |to| service::deliver(home, &sender, to, &text);
-    let outcomes = join_all(browsers.iter().map(deliver)).await;
-    for (browser, outcome) in browsers.into_iter().zip(&outcomes) {
-        if *outcome == Delivery::Gone {
-            home.db
-                .write(move |db| pushes::forget(db, &browser.endpoint))
-                .await?;
-        }
+    let outcomes = join_all(ready.iter().map(|it| &it.subscription).map(deliver)).await;
+    let mut is_done = resting.is_empty();
+    for (browser, outcome) in ready.into_iter().zip(outcomes) {
+        is_done &= !matches!(outcome, Delivery::PutOff(_));
+        let (session, failures) = (browser.session, browser.failures);
+        let endpoint = browser.subscription.endpoint;
+        let noted = home.db.write(move |db| match outcome {
+            Delivery::Taken => pushes::put_notified(db, session, channel, post),
+            Delivery::Refused => pushes::forget(db, &endpoint),
+            Delivery::PutOff(asked) => {
+                pushes::put_off(db, &endpoint, now_ms() + retry::rest_ms(asked, failures))
+            }
+        });
+        noted.await?;
     }
-    match outcomes.contains(&Delivery::Failed) && !outcomes.contains(&Delivery::Taken) {
-        true => Err(Error::Unavailable("no push service took the notice".into())),
-        false => Ok(()),
-    }
+    Ok(is_done)
 }

@@ -2,9 +2,10 @@
 //!
 //! A `lookout` finds them as an open tab would. A notice names only a group and a channel, so a retraction
 //! leaves nothing to erase. It is encrypted for the browser (`sealing`), and handed to that browser's push
-//! `service`.
+//! `service`, whose answer says whether to `retry`.
 
 mod lookout;
+mod retry;
 mod sealing;
 mod service;
 

@@ -3,7 +3,7 @@
 
 use std::io::ErrorKind;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::http::Uri;
 use hearth_client::{Address, Dial};
@@ -15,6 +15,7 @@ use ureq::tls::{Certificate, TlsConfig};
 use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
 use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 
+use super::retry::Delivery;
 use super::sealing::{Sender, seal};
 use crate::Error;
 use crate::api::Subscription;
@@ -41,14 +42,6 @@ static TLS: LazyLock<TlsConfig> = LazyLock::new(|| {
         .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
         .build()
 });
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Delivery {
-    Taken,
-    /// The subscription has ended.
-    Gone,
-    Failed,
-}
 
 /// Refuses an address that would never be dialled.
 pub(super) async fn check(endpoint: &str, fence: &Fence) -> Result<(), Error> {
@@ -83,7 +76,7 @@ pub(super) async fn deliver(
     text: &[u8],
 ) -> Delivery {
     let (Some(origin), Some(body)) = (origin_of(&to.endpoint), seal(to, text)) else {
-        return Delivery::Gone;
+        return Delivery::Refused;
     };
     let authorization = sender.authorization(&origin, home.site.origin(), now_ms());
     let (endpoint, fence) = (to.endpoint.clone(), home.peers.fence());
@@ -104,18 +97,20 @@ pub(super) async fn deliver(
             .header("ttl", KEPT_SECONDS)
             .send(&body);
         drop(turn);
-        match reply.map(|it| it.status().as_u16()) {
-            Ok(200..300) => Delivery::Taken,
-            Ok(404 | 410) => Delivery::Gone,
-            failure => {
-                tracing::warn!("the push service {origin} did not take a notice: {failure:?}");
-                Delivery::Failed
-            }
+        let delivery = reply.as_ref().map_or(Delivery::UNANSWERED, |reply| {
+            let retry_after = reply.headers().get("retry-after");
+            let retry_after = retry_after.and_then(|it| it.to_str().ok());
+            Delivery::of(reply.status().as_u16(), retry_after, SystemTime::now())
+        });
+        if delivery != Delivery::Taken {
+            let failure = reply.map(|it| it.status());
+            tracing::warn!("the push service {origin} did not take a notice: {failure:?}");
         }
+        delivery
     };
     tokio::task::spawn_blocking(send)
         .await
-        .unwrap_or(Delivery::Failed)
+        .unwrap_or(Delivery::UNANSWERED)
 }
 
 impl Resolver for Fence {

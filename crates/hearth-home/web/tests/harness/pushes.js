@@ -26,6 +26,10 @@ export class PushService {
   origin = "";
   /** What it answers a well-formed request with. */
   status = 201;
+  /** The headers of its answers. @type {Record<string, string>} */
+  headers = {};
+  /** When each request came. @type {number[]} */
+  times = [];
 
   static async start() {
     const service = new PushService();
@@ -33,7 +37,8 @@ export class PushService {
       const { authorization, ttl, "content-encoding": encoding } = request.headers;
       const [body, isGood] = [await buffer(request), ttl && encoding === "aes128gcm"];
       if (isGood) service.requests.push({ authorization, body });
-      reply.writeHead(isGood ? service.status : 400).end();
+      service.times.push(Date.now());
+      reply.writeHead(isGood ? service.status : 400, service.headers).end();
     });
     await once(server.listen(0, "127.0.0.1").unref(), "listening");
     const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
