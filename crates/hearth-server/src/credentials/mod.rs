@@ -25,6 +25,7 @@ pub(crate) mod succession;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
@@ -33,8 +34,9 @@ use hearth_replica::NodeId;
 use rustls::client::WantsClientCert;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -106,7 +108,7 @@ impl Credentials {
         let roots = roots_of(&authority).context(AUTHORITY)?;
 
         let peers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
-        let server = ServerConfig::builder_with_provider(provider())
+        let server = ServerConfig::builder_with_details(provider(), Arc::new(AnyClock))
             .with_protocol_versions(&[&rustls::version::TLS13])?;
         let door = (server.clone().with_no_client_auth())
             .with_single_cert(vec![own.clone()], key.clone_key())?;
@@ -167,12 +169,29 @@ fn roots_of(authority: &str) -> Result<Arc<RootCertStore>> {
     Ok(Arc::new(roots))
 }
 
+/// The nodes' certificates are meant never to expire, and are dated 1975 to 4096. This keeps a wrong
+/// clock within those years, since a node learns the right time only over its links.
+#[derive(Debug)]
+struct AnyClock;
+
+impl TimeProvider for AnyClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        const YEAR: Duration = Duration::from_secs(365 * 86_400);
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Some(UnixTime::since_unix_epoch(
+            now.clamp(10 * YEAR, 2_000 * YEAR),
+        ))
+    }
+}
+
 fn client_trusting(
     roots: Arc<RootCertStore>,
 ) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
-    Ok(ClientConfig::builder_with_provider(provider())
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_root_certificates(roots))
+    Ok(
+        ClientConfig::builder_with_details(provider(), Arc::new(AnyClock))
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots),
+    )
 }
 
 /// Trusts only `authority`, and shows no certificate.

@@ -344,3 +344,16 @@ fn a_post_from_a_fast_clock_does_not_linger_below_the_newest() {
     });
     assert!(!page.contains("from tomorrow"));
 }
+
+#[test]
+fn a_node_whose_clock_says_1970_takes_part_and_names_its_clock() {
+    let mut dev = Dev::start();
+    let now = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    dev.shift_clock("node-2", 60 - now.as_secs() as i64);
+    dev.until_ready("node-2");
+    eventually("it warns", || {
+        !(dev.files_holding("logs/node-2.log", "clock is wrong")).is_empty()
+    });
+    dev.kill("node-3");
+    dev.members().0.found_with(&[]);
+}

@@ -35,7 +35,7 @@ impl Dev {
         (process.unwrap().command).retain(|it| !it.starts_with(option));
     }
 
-    /// Sets a personal server's clock off by so many seconds, and restarts it.
+    /// Sets a process's clock off by so many seconds, and restarts it.
     pub(crate) fn shift_clock(&mut self, name: &str, seconds: i64) {
         self.preload(name, include_str!("clock.c"), &format!("-DSHIFT={seconds}"));
         self.go_online(name);
