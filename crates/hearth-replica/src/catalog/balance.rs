@@ -11,7 +11,7 @@
 //! copied its cached bodies. One that may have the only cache stays even while it is away.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_store::ShardId;
 
@@ -21,8 +21,8 @@ use super::{Catalog, Change, Duty, NEIGHBOURS, NodeId, Placement};
 const ARRIVALS: usize = 4;
 /// The most leaders that change in one round.
 const LEADS: usize = 8;
-/// A move is called off once its target has been away for this long.
-const CALL_OFF_S: u32 = 10;
+/// A move is called off once its target has been away, or out of the shard's reach, for this long.
+pub const CALL_OFF_S: u32 = 10;
 /// What an idle shard weighs. All the load together weighs at most as much as all the shards.
 const IDLE_WEIGHT: u64 = 1_000;
 /// Fewer edits a second than this, in the whole cluster, weigh less than that.
@@ -39,6 +39,8 @@ pub enum Health {
     Up,
     /// It is up, but short of disk space.
     Full,
+    /// It is up, but its disk makes no progress.
+    Stalled,
     /// It has not been heard from for this many seconds.
     Away(u32),
 }
@@ -74,6 +76,8 @@ pub struct Outlook {
     pub is_moving: bool,
     /// The nodes that run on another folder than [their own](Catalog::folder). They get no only copy.
     pub stand_ins: Vec<NodeId>,
+    /// The first of each pair has had no link to the second for [`CALL_OFF_S`], though both are up.
+    pub cuts: BTreeSet<(NodeId, NodeId)>,
 }
 
 /// The moves to make now. Call it again once they are in the catalog.
@@ -107,6 +111,12 @@ pub fn balance(catalog: &Catalog, outlook: &Outlook) -> Vec<Change> {
 }
 
 impl Outlook {
+    /// Whether `node` cannot reach some of `others`.
+    pub fn is_cut_off(&self, node: NodeId, others: &[NodeId]) -> bool {
+        (others.iter())
+            .any(|it| self.cuts.contains(&(node, *it)) || self.cuts.contains(&(*it, node)))
+    }
+
     /// The shards that count: all but those that are given up, and have no leader.
     pub fn living<'a>(
         &self,
@@ -326,11 +336,18 @@ impl<'a> Board<'a> {
         matches!(nodes, [node] if self.outlook.stand_ins.contains(node))
     }
 
+    /// Whether a newcomer cannot reach one of the nodes that may have to feed it.
+    fn is_out_of_reach(&self, node: NodeId, nodes: &[NodeId], voters: &[NodeId]) -> bool {
+        let is_cut_off = |others| self.outlook.is_cut_off(node, others);
+        !voters.contains(&node) && (is_cut_off(nodes) || is_cut_off(voters))
+    }
+
     /// The best node to add to `nodes`. One that votes already has nothing to copy.
     fn recruit(&self, nodes: &[NodeId], voters: &[NodeId]) -> Option<NodeId> {
         let free = self.takers.iter().filter(|node| !nodes.contains(node));
         free.copied().min_by_key(|node| {
             (
+                self.is_out_of_reach(*node, nodes, voters),
                 self.outlook.stand_ins.contains(node),
                 self.zone_mates(*node, nodes),
                 !voters.contains(node),
@@ -367,14 +384,18 @@ impl<'a> Board<'a> {
         }
         for node in nodes.clone() {
             let cannot_arrive = !voters.contains(&node)
-                && (self.is_away_for(node, CALL_OFF_S) || self.health(node) == Health::Full);
+                && (self.is_away_for(node, CALL_OFF_S)
+                    || matches!(self.health(node), Health::Full | Health::Stalled));
             // Working replicas leave one at a time, so that each newcomer has caches to copy from.
             let may_leave = !voters.contains(&node)
                 || self.is_away_for(node, 0)
                 || self.is_settled(shard) && nodes == self.placed(shard);
             let others = without(&nodes, node);
-            if (self.must_leave(node) && may_leave || cannot_arrive)
+            let must_go = self.must_leave(node) && may_leave || cannot_arrive;
+            let is_out_of_reach = |node| self.is_out_of_reach(node, &others, voters);
+            if (must_go || is_out_of_reach(node))
                 && let Some(recruit) = self.recruit(&others, voters)
+                && (must_go || !is_out_of_reach(recruit))
             {
                 nodes = [others, vec![recruit]].concat();
             }
@@ -391,7 +412,9 @@ impl<'a> Board<'a> {
             let crowded = nodes.iter().copied().max_by_key(crowding)?;
             let others = without(&nodes, crowded);
             let recruit = self.recruit(&others, voters)?;
-            if self.zone_mates(recruit, &others) < self.zone_mates(crowded, &others) {
+            if self.zone_mates(recruit, &others) < self.zone_mates(crowded, &others)
+                && !self.outlook.is_cut_off(recruit, &nodes)
+            {
                 nodes = [others, vec![recruit]].concat();
             }
         }
@@ -451,6 +474,7 @@ impl<'a> Board<'a> {
                 4 * (self.share(*to).heat + heat) <= 3 * self.share(from).heat
                     && self.share(*to).arrivals < ARRIVALS
                     && !nodes.contains(to)
+                    && !self.outlook.is_cut_off(*to, nodes)
                     && !self.outlook.stand_ins.contains(to)
                     && self.zone_mates(*to, &others) <= self.zone_mates(from, &others)
             });
@@ -482,7 +506,9 @@ impl<'a> Board<'a> {
         takers.retain(|node| !self.outlook.stand_ins.contains(node));
         takers.sort_by_key(|node| self.share(*node).held);
         let best_for = |to: NodeId| {
-            let movable = self.movable().filter(|(.., nodes)| !nodes.contains(&to));
+            let movable = self
+                .movable()
+                .filter(|(.., nodes)| !nodes.contains(&to) && !self.outlook.is_cut_off(to, nodes));
             let all = movable.flat_map(|it| it.2.iter().map(move |from| (it, *from)));
             let worthwhile = all.filter_map(|((shard, weight, nodes), from)| {
                 let gain = gain(self.share(from).held, self.share(to).held, weight, margin)?;
@@ -506,7 +532,11 @@ impl<'a> Board<'a> {
         let all = all.flat_map(|it| it.2.iter().map(move |to| (it, *to)));
         let worthwhile = all.filter_map(|((shard, weight, nodes), to)| {
             let gain = gain(self.share(nodes[0]).led, self.share(to).led, weight, margin)?;
-            (self.health(to) == Health::Up).then_some((gain, Reverse(shard), to))
+            (self.health(to) == Health::Up && !self.outlook.is_cut_off(to, nodes)).then_some((
+                gain,
+                Reverse(shard),
+                to,
+            ))
         });
         let (_, Reverse(shard), to) = worthwhile.max()?;
         self.place(shard, [vec![to], without(self.placed(shard), to)].concat());

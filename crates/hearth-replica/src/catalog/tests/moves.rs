@@ -487,3 +487,46 @@ fn the_smaller_of_two_hot_shards_leaves_at_once_but_an_even_heat_moves_nothing()
         assert!(world.is_in_three_zones());
     }
 }
+
+#[test]
+fn a_drain_goes_around_a_node_that_is_stalled_or_out_of_a_shards_reach() {
+    let [cut, drained, target] = [2, 4, 5].map(NodeId);
+    for is_stalled in [false, true] {
+        let mut world = World::new(&[""; 6], 3);
+        amend(
+            &mut world.catalog,
+            Amendment::Assign(drained, Duty::Draining),
+        )
+        .unwrap();
+        let cannot_arrive = |world: &World| {
+            world.catalog.placements().iter().any(|(shard, placement)| {
+                let voters = &world.outlook.shards[shard].voters;
+                placement.nodes.contains(&target)
+                    && !voters.contains(&target)
+                    && (is_stalled || voters.contains(&cut))
+            })
+        };
+        while !cannot_arrive(&world) {
+            world.finish_moves();
+            world.start_moves().unwrap();
+        }
+        match is_stalled {
+            true => drop(world.outlook.nodes.insert(target, Health::Stalled)),
+            false => drop(world.outlook.cuts.insert((cut, target))),
+        }
+        for _ in 0..100 {
+            let before = world.outlook.shards.clone();
+            world.finish_moves();
+            for (shard, old) in before {
+                let is_blocked = is_stalled || old.voters.contains(&cut);
+                let new = world.outlook.shards.get_mut(&shard).unwrap();
+                if is_blocked && new.voters.contains(&target) && !old.voters.contains(&target) {
+                    *new = old;
+                }
+            }
+            world.start_moves();
+        }
+        assert!(!cannot_arrive(&world) && world.is_still());
+        assert_eq!(world.held(drained), 0);
+    }
+}

@@ -53,6 +53,9 @@ pub(in crate::ops) struct Member {
     pub(in crate::ops) duty: Duty,
     pub(in crate::ops) away_s: Option<u32>,
     pub(in crate::ops) full: bool,
+    /// Whether its disk makes no progress.
+    #[serde(default)]
+    pub(in crate::ops) stalled: bool,
     #[serde(default)]
     pub(in crate::ops) erasing: crate::bodies::Erasing,
     /// Whether it takes no shards, since it runs on another folder than its own.
@@ -143,9 +146,10 @@ fn member(census: &Census, node: NodeId) -> Member {
         duty: catalog.duty(node).unwrap_or_default(),
         away_s: match outlook.nodes[&node] {
             Health::Away(away_s) => Some(away_s),
-            Health::Up | Health::Full => None,
+            Health::Up | Health::Full | Health::Stalled => None,
         },
         full: outlook.nodes[&node] == Health::Full,
+        stalled: outlook.nodes[&node] == Health::Stalled,
         erasing: census.erasing.get(&node).cloned().unwrap_or_default(),
         stands_in: catalog.has_only_copies() && outlook.stand_ins.contains(&node),
         awaits: census.awaits.get(&node).cloned().unwrap_or_default(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use hearth_replica::catalog::{Catalog, FolderName, Health, Outlook, Progress};
+use hearth_replica::catalog::{CALL_OFF_S, Catalog, FolderName, Health, Outlook, Progress};
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -31,6 +31,10 @@ impl Request for Question {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Answer {
     has_room: bool,
+    /// Whether its disk has stopped taking what it is given.
+    is_held_up: bool,
+    /// The nodes that it has long had no link to.
+    unlinked: Vec<NodeId>,
     erasing: Erasing,
     /// The absent nodes without which it does not vote.
     awaits: BTreeSet<NodeId>,
@@ -109,7 +113,13 @@ impl Steward {
         let mut stranded = Vec::from_iter(catalog.placements().keys().copied());
         stranded.retain(|it| node.route(*it).leader.is_none() && self.bodies.has_any(*it));
         let folder = node.with_consensus(|it| it.folder()).await;
+        let is_held_up = node.with_consensus(|it| it.is_held_up()).await;
+        let nodes = catalog.nodes().keys().copied();
+        let is_unlinked =
+            |it: &NodeId| self.away_s(*it) >= CALL_OFF_S && !node.peers().linked().contains(it);
         Answer {
+            is_held_up: is_held_up == Some(true),
+            unlinked: nodes.filter(is_unlinked).collect(),
             has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
             erasing: self.bodies.erasing(),
             awaits: status.awaits,
@@ -144,8 +154,7 @@ impl Steward {
                 stuck.push(*node);
             }
         }
-        let answered = answers.iter().filter_map(|(_, answer)| answer.as_ref());
-        let mut unfilled: Vec<_> = answered.flat_map(|it| it.unfilled.clone()).collect();
+        let (mut unfilled, mut lacks) = (Vec::new(), Vec::new());
         // A node that has yet to hear of a move does not know what it is to copy.
         let is_behind = |(node, answer): &(NodeId, Option<Answer>)| {
             (answer.as_ref()?.moves < moves).then_some(*node)
@@ -176,12 +185,21 @@ impl Steward {
                     self.note_back(node);
                     inheritances.append(&mut answer.inheritances);
                     filled.extend(answer.filled.iter().map(|shard| (*shard, node)));
+                    lacks.extend(answer.unfilled.iter().map(|shard| (*shard, node)));
                     census.add(node, answer)
                 }
                 None => Health::Away(self.away_s(node)),
             };
             census.outlook.nodes.insert(node, health);
         }
+        // Both must say so, or a node that has just come back would seem cut off.
+        let said = census.outlook.cuts.clone();
+        (census.outlook.cuts).retain(|(one, other)| said.contains(&(*other, *one)));
+        // A replica that cannot reach its leader fills nothing, and counts as one that is away.
+        let can_fill = |(shard, node): &(ShardId, NodeId)| {
+            (census.leaders.get(shard)).is_none_or(|it| !census.outlook.is_cut_off(*node, &[it.1]))
+        };
+        unfilled.extend(lacks.into_iter().filter(can_fill).map(|(shard, _)| shard));
         for inheritance in inheritances {
             census.credit(&inheritance);
         }
@@ -231,7 +249,9 @@ impl Census {
         }
         self.outlook.surge |= answer.surge;
         self.last_node = self.last_node.max(answer.last_invited);
+        (self.outlook.cuts).extend(answer.unlinked.iter().map(|other| (node, *other)));
         match answer.has_room {
+            true if answer.is_held_up => Health::Stalled,
             true => Health::Up,
             false => Health::Full,
         }

@@ -330,6 +330,7 @@ fn state(member: &Member) -> String {
     let health = match member.away_s {
         Some(away_s) => format!("away {}", span(away_s)),
         None if member.full => "low on disk".into(),
+        None if member.stalled => "disk stalled".into(),
         None if member.stands_in => "awaits its own disk".into(),
         None => "up".into(),
     };
