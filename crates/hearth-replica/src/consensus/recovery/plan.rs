@@ -28,6 +28,8 @@ pub struct Recovery {
     ended_epoch: u64,
     /// Each shard's best copy.
     best: BTreeMap<ShardId, Extent>,
+    /// The epoch in which each was last recovered. A copy from before has another history.
+    recovered_in: BTreeMap<ShardId, u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,11 +118,21 @@ impl Recovery {
         sources.map(|(shard, it)| (*shard, it.node)).collect()
     }
 
-    /// Whether `shard` would go on from less than a backup that has it up to `index` in `epoch`.
-    pub fn falls_short(&self, shard: ShardId, (epoch, index): (u64, u64)) -> bool {
-        let (term, last) = self.best.get(&shard).map(Extent::end).unwrap_or_default();
+    /// Whether `shard` may go on from less than a backup that has it up to `index` in `epoch`. Items that
+    /// are not known to be committed count only if the backup's `term` shows them to be the same.
+    pub fn falls_short(
+        &self,
+        shard: ShardId,
+        (epoch, index): (u64, u64),
+        term: Option<u64>,
+    ) -> bool {
+        let best = self.best.get(&shard).cloned().unwrap_or_else(Extent::empty);
+        let own_epoch = epoch_of(best.end().0);
+        let is_outdated =
+            (self.recovered_in.get(&shard)).is_some_and(|it| (own_epoch + 1..=epoch).contains(it));
+        let has_all = best.has_committed(term.unwrap_or(u64::MAX), index) && !is_outdated;
         // A log of a later epoch than the backup has given that up already.
-        let is_behind = epoch > self.ended_epoch || epoch_of(term) <= epoch && last < index;
+        let is_behind = epoch > self.ended_epoch || own_epoch <= epoch && !has_all;
         is_behind && !self.lost.contains(&shard)
     }
 
@@ -213,6 +225,9 @@ impl Stock<'_> {
         Ok(Recovery {
             ended_epoch: catalog.epoch(),
             best: catalog.placements().keys().filter_map(best).collect(),
+            recovered_in: (catalog.placements().keys())
+                .map(|shard| (*shard, catalog.recovered_in(*shard)))
+                .collect(),
             founding,
             resumption,
             sources,

@@ -142,7 +142,7 @@ fn rule_on_keys(node: &Node, plan: &Recovery, notes: &Notes) -> Result<Vec<Given
         (reach.indexes.iter()).any(|&(shard, index)| {
             let term = terms.iter().find(|it| it.0 == shard);
             !term.is_some_and(|it| plan.keeps(shard, it.1, index))
-                || plan.falls_short(shard, (reach.epoch, index))
+                || plan.falls_short(shard, (reach.epoch, index), term.map(|it| it.1))
         })
     };
     let own = node.credentials.keyring.file();
@@ -225,7 +225,8 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
 /// The shards of which some backup has more than `plan` goes on from.
 fn short_of(backups: &[Reach], plan: &Recovery) -> BTreeSet<ShardId> {
     let all = (backups.iter()).flat_map(|it| it.indexes.iter().map(|place| (it.epoch, *place)));
-    let short = all.filter(|&(epoch, (shard, index))| plan.falls_short(shard, (epoch, index)));
+    let short =
+        all.filter(|&(epoch, (shard, index))| plan.falls_short(shard, (epoch, index), None));
     short.map(|(_, (shard, _))| shard).collect()
 }
 
