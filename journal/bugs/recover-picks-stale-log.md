@@ -13,5 +13,5 @@
   drain, join and are removed under load, and then lose disks. The simulator also interrupts recoveries with power cuts.
 - **Cost.** `recover` now waits for every node, or for the flag. A recovered shard takes writes once all its running and fit replicas have caught up, where a majority used to do.
 - **Not chosen.** Widening the survey. Every replica would have had to agree on who "every node" is, which is just what the survivors do not know.
-- **Left.** State with no log wins over a log that reaches further but does not know that it committed as much. That log is set aside. Of two logs in one epoch, the one with the higher
+- **Left.** State with no log wins over a log that reaches further but does not know that it committed as much. That log is set aside, which was [mended later](checkpoint-beats-longer-log.md). Of two logs in one epoch, the one with the higher
   committed index wins.

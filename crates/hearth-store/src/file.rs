@@ -305,8 +305,13 @@ fn checksum(start: u64, block: &[u8]) -> [u8; 4] {
 
 /// Whether a read failed for a bad sector (`EIO`), or for a checksum or a structure of the file
 /// system's own (`EBADMSG`, `EUCLEAN`).
-pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+pub fn is_unreadable(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(5 | 74 | 117))
+}
+
+/// The same, or for a file that is too short.
+pub(crate) fn is_lost(error: &io::Error) -> bool {
+    is_unreadable(error) || error.kind() == ErrorKind::UnexpectedEof
 }
 
 fn damage_if_lost(error: io::Error) -> Error {

@@ -12,4 +12,5 @@ pub mod state;
 pub mod wal;
 
 pub use error::Error;
+pub use file::is_unreadable;
 pub use shard::ShardId;

@@ -115,6 +115,10 @@ impl Keeper {
         }
     }
 
+    pub(super) fn flushed_bytes(&self) -> usize {
+        self.flushed.len()
+    }
+
     fn write(&self, host: &mut Host) {
         host.writer
             .push(wal::Change::Put(key::CATALOG, self.flushed.clone()));

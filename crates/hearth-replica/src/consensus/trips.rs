@@ -15,8 +15,10 @@ pub(super) const SLOW_MS: u64 = 400;
 /// A node gives way only to nodes whose lines are this many times quicker. So an overload, which slows
 /// all lines, is no cause.
 const RIVAL_SPEEDUP: u64 = 5;
-/// Their trips must also be shorter than this, or an election would take too long.
-const RIVAL_TRIP_MS: u64 = 1_000;
+/// A node whose trips take this long has no word from its peers that is recent enough to take an edit on.
+const HOPELESS_MS: u64 = 3_000;
+/// So it gives way to any whose trips are no longer than this.
+const RIVAL_TRIP_MS: u64 = HOPELESS_MS / 2;
 /// A line that has been slow for this long is remembered so for the next.
 const SPELL_MS: u64 = 1_000;
 const MEMORY_MS: u64 = 10_000;
@@ -33,7 +35,10 @@ pub(super) fn delay_ms(trip_ms: u64) -> u64 {
 
 /// The longest trip between others for which a node with this trip gives way to them.
 pub(super) fn rival_ms(trip_ms: u64) -> u64 {
-    (BEAT_MS + delay_ms(trip_ms) / RIVAL_SPEEDUP).min(RIVAL_TRIP_MS - 1)
+    match trip_ms < HOPELESS_MS {
+        true => BEAT_MS + delay_ms(trip_ms) / RIVAL_SPEEDUP,
+        false => RIVAL_TRIP_MS,
+    }
 }
 
 /// A packet's part in measuring.
@@ -106,6 +111,11 @@ impl Trip {
             held_ms: now_ms - self.heard_ms,
             trips: if self.is_slow() { trips } else { &[] }.to_vec(),
         }
+    }
+
+    /// Whether the peer has had a packet that was sent after `sent_ms`, and so all that it will get from before.
+    pub(super) fn has_passed(&self, sent_ms: u64) -> bool {
+        self.heard_ms.saturating_sub(self.took_ms) > sent_ms
     }
 
     pub(super) fn is_slow(&self) -> bool {

@@ -57,6 +57,11 @@ impl Consensus {
         self.upkeep.polled_ms.unwrap_or(0) + next_ms.saturating_sub(self.host.now_ms)
     }
 
+    /// The write-ahead log's [scrub](hearth_store::wal::Wal::scrub) has found damage.
+    pub fn mend_log(&mut self) {
+        self.host.writer.look = true;
+    }
+
     /// Passes on every shard that this node leads, and takes no more, before a graceful stop.
     pub fn hand_over(&mut self) {
         self.upkeep.leaving = true;
@@ -81,6 +86,7 @@ impl Consensus {
             self.upkeep.frozen_ms[CRAWL.0 - 1] = Some(now_ms);
             self.upkeep.weary_ms = self.host.now_ms;
         }
+        self.host.frozen_ms += now_ms.saturating_sub(last_ms) - step_ms;
         // The time in which this node did not listen is not held against its peers.
         for peer in self.host.peers.all.values_mut() {
             peer.suspect_ms = peer.suspect_ms.map(|at_ms| at_ms + late_ms.min(step_ms));
@@ -127,6 +133,16 @@ impl Consensus {
                 || replica.ailment() == Some(Ailment::Stalled)
         };
         host.is_disk_full() || is_hung(host) || self.replicas.values().any(is_stuck)
+    }
+
+    /// Whether a replica that belongs here has much left to fetch or apply, so that writes would wait
+    /// if a majority needed it.
+    pub fn is_behind(&self) -> bool {
+        (self.catalog().placements().iter()).any(|(shard, placement)| {
+            placement.nodes.contains(&self.host.node)
+                && self.route(*shard).leader.is_some()
+                && !(self.replicas.get(shard)).is_some_and(|it| it.keeps_up(&self.host))
+        })
     }
 
     /// Lets the replicas take part, once every peer that may know better has spoken or is away.
@@ -214,7 +230,8 @@ impl Consensus {
             tracing::warn!("{cause}; passing on this node's shards");
         }
         let is_alone = !host.peers.all.keys().any(|peer| host.is_present(*peer));
-        if is_unfit || is_alone || replicas.any(|replica| replica.is_replaying(host.now_ms)) {
+        let is_unready = |it: &Replica| it.is_replaying(host.now_ms) || it.would_stall(host);
+        if is_unfit || is_alone || replicas.any(is_unready) {
             upkeep.weary_ms = host.now_ms;
         }
         host.fitness = match is_unfit {
@@ -224,7 +241,7 @@ impl Consensus {
         };
     }
 
-    /// If the write-ahead log is over its budget, compacts what its oldest segment holds.
+    /// If the write-ahead log is over its budget or damaged, compacts what its oldest segment holds.
     fn trim_log(&mut self) {
         let is_away = |node: &NodeId| self.is_neighbour(*node) && !self.host.is_present(*node);
         let is_any_away = self.host.catalog.nodes().keys().any(is_away);
@@ -240,7 +257,7 @@ impl Consensus {
                 .get(shard)
                 .is_some_and(|r| r.is_needed_by_follower(host, *index))
         };
-        let budget_bytes = if host.is_disk_full() {
+        let budget_bytes = if host.is_disk_full() || space.is_damaged {
             0
         } else if is_any_away || oldest.iter().any(is_needed) {
             host.config.lagging_log_bytes
@@ -261,10 +278,12 @@ impl Consensus {
     /// alone, on a heartbeat, if there is only news of peers. Such news does not count as
     /// progress, or idle nodes would keep each other writing.
     pub(super) fn start_job(&mut self) {
-        let (writer, witness) = (&mut self.host.writer, &mut self.record.witness);
-        if !writer.can_start() {
+        if !self.host.writer.can_start() {
             return;
         }
+        let anchor = self.anchor();
+        let (writer, witness) = (&mut self.host.writer, &mut self.record.witness);
+        writer.look |= anchor.is_some();
         let is_beat = self.upkeep.next_beat_ms == self.host.now_ms + BEAT_MS;
         let is_progress = writer.has_changes();
         if is_progress {
@@ -279,6 +298,7 @@ impl Consensus {
         let job = writer.start(self.host.now_ms);
         self.host.output.job = job.map(|job| Job {
             trace: is_progress.then(|| self.trace()).flatten(),
+            anchor,
             ..job
         });
     }

@@ -68,6 +68,7 @@ struct Running {
 pub(super) struct Space {
     pub(super) log_bytes: u64,
     pub(super) free_bytes: u64,
+    pub(super) is_damaged: bool,
     /// Each shard's last index in the oldest segment, if there is a newer segment.
     pub(super) oldest: Option<Vec<(ShardId, u64)>>,
 }
@@ -144,7 +145,7 @@ impl Writer {
             changes: std::mem::take(&mut self.changes),
             loads,
             reclaim: std::mem::take(&mut self.reclaim),
-            trace: None,
+            ..Job::default()
         })
     }
 
@@ -164,6 +165,7 @@ impl Writer {
         self.space = Some(Space {
             log_bytes: done.size_bytes,
             free_bytes: done.free_bytes,
+            is_damaged: done.is_damaged,
             oldest: done.oldest,
         });
         done.loaded

@@ -142,7 +142,9 @@ impl Driver {
             Input::With(work) => work(&mut self.consensus),
             Input::Synced(done) => self.consensus.job_done(done),
             Input::Status(asker) => {
-                let ready = self.consensus.is_ready() && !self.consensus.is_held_up();
+                let ready = self.consensus.is_ready()
+                    && !self.consensus.is_held_up()
+                    && !self.consensus.is_behind();
                 let replicas = self.consensus.status();
                 let awaits = self.consensus.awaited_nodes();
                 let status = Status {

@@ -26,6 +26,7 @@ mod folder;
 mod herald;
 mod last_run;
 mod link;
+mod logging;
 mod mend;
 mod mesh;
 pub(crate) mod orders;

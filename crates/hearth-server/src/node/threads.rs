@@ -137,7 +137,7 @@ impl Opened {
     ) -> Result<Threads> {
         let Self {
             node,
-            mut wal,
+            wal,
             herald,
             inputs,
             ..
@@ -154,12 +154,7 @@ impl Opened {
 
         let (jobs, waiting_jobs) = mpsc::channel();
         threads.spawn("wal", Priority::Relaying, move |node| {
-            for job in waiting_jobs {
-                let started = std::time::Instant::now();
-                node.tell(Input::Synced(wal.run(job)?));
-                crate::metrics::LOG_WRITE.observe(started.elapsed().as_secs_f64());
-            }
-            Ok(())
+            super::logging::run(node, wal, waiting_jobs)
         })?;
 
         let (background, wakes) = mpsc::sync_channel(1);

@@ -226,6 +226,7 @@ async fn a_catalog_that_differs_from_the_majoritys_is_fetched_again() {
     catalog[at + 1] += 1;
     let job = Job {
         trace: None,
+        anchor: None,
         changes: vec![Change::Put(CATALOG_KEY, catalog.into())],
         loads: Vec::new(),
         reclaim: false,

@@ -165,6 +165,13 @@ impl<M: Machine> Cluster<M> {
         self.network.lags_ms.insert((from, to), lag_ms);
     }
 
+    /// Lets only so much pass from one node to another. Gives how much has since the first such call.
+    pub fn narrow(&mut self, from: NodeId, to: NodeId, bytes_per_ms: u64) -> u64 {
+        let way = self.network.narrows.entry((from, to)).or_default();
+        way.bytes_per_ms = bytes_per_ms;
+        way.carried_bytes
+    }
+
     /// Mends every cut.
     pub fn mend_cuts(&mut self) {
         self.network.cuts.clear();
@@ -179,6 +186,7 @@ impl<M: Machine> Cluster<M> {
     pub fn heal(&mut self) {
         self.mend_cuts();
         self.network.lags_ms.clear();
+        self.network.narrows.clear();
         self.set_weather(Weather::FAIR);
         for id in self.ids() {
             self.set_free_bytes(id, None);

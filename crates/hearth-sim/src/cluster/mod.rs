@@ -235,6 +235,9 @@ impl<M: Machine> Cluster<M> {
         let has_disk = now_ms >= node.stalled_until_ms;
         if has_disk {
             process.step_log(id, now_ms, &mut self.oracle)?;
+            if now_ms.is_multiple_of(250) {
+                process.scrub_log()?;
+            }
         }
         process.step_machine(
             id,

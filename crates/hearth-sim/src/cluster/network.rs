@@ -37,12 +37,23 @@ pub(super) enum Arrival {
     LinkDown,
 }
 
+/// A way on which packets queue.
+#[derive(Default)]
+pub(super) struct Narrows {
+    pub(super) bytes_per_ms: u64,
+    pub(super) carried_bytes: u64,
+    /// When all that is queued will have passed.
+    free_ms: u64,
+}
+
 pub(super) struct Network {
     pub(super) weather: Weather,
     /// Nothing passes from the first of each pair to the second.
     pub(super) cuts: BTreeSet<(NodeId, NodeId)>,
     /// What passes from the first of each pair to the second takes this much longer.
     pub(super) lags_ms: BTreeMap<(NodeId, NodeId), u64>,
+    /// The ways that are thin.
+    pub(super) narrows: BTreeMap<(NodeId, NodeId), Narrows>,
     /// A packet on a way that has been idle for [`IDLE_MS`] is up to this late, and so is all behind it.
     pub(super) waking_ms: u64,
     /// When each way was last used, or will have woken.
@@ -58,6 +69,7 @@ impl Network {
             weather: Weather::FAIR,
             cuts: BTreeSet::new(),
             lags_ms: BTreeMap::new(),
+            narrows: BTreeMap::new(),
             waking_ms: 0,
             awake_ms: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -78,6 +90,11 @@ impl Network {
             return;
         }
         let mut lag_ms = self.lags_ms.get(&(from, to)).copied().unwrap_or(0);
+        if let Some(way) = self.narrows.get_mut(&(from, to)) {
+            way.carried_bytes += bytes.len() as u64;
+            way.free_ms = way.free_ms.max(now_ms) + bytes.len() as u64 / way.bytes_per_ms;
+            lag_ms += way.free_ms - now_ms;
+        }
         if self.waking_ms > 0 {
             let awake_ms = self.awake_ms.entry((from, to)).or_insert(now_ms);
             *awake_ms = match now_ms >= *awake_ms + IDLE_MS {

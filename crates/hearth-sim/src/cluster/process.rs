@@ -83,6 +83,15 @@ impl<M: Machine> Process<M> {
         self.job = Some((due_ms, Stage::Waiting(job)));
     }
 
+    /// Checks some more of the write-ahead log.
+    pub(super) fn scrub_log(&mut self) -> anyhow::Result<()> {
+        if self.wal.scrub(4 << 10)? {
+            self.consensus.mend_log();
+            self.has_input = true;
+        }
+        Ok(())
+    }
+
     pub(super) fn step_log(
         &mut self,
         node: NodeId,

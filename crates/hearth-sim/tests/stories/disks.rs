@@ -77,7 +77,7 @@ fn a_rollback_is_caught_however_often_the_node_restarts_unseen() {
 
 #[test]
 fn a_damaged_log_cannot_outvote_an_acknowledged_write() {
-    for damage in [Damage::Flip, Damage::Cut, Damage::Remove] {
+    for damage in [Damage::FlipLastFrame, Damage::Cut, Damage::Remove] {
         b_forgets(|cluster, _| cluster.damage(B, "wal/0", damage));
     }
 }

@@ -254,7 +254,7 @@ fn a_slow_leader_stays_if_no_other_would_do_better() {
 }
 
 #[test]
-fn a_leader_gives_way_to_no_rival_that_is_slow_itself() {
+fn a_leader_that_is_too_far_to_save_anything_gives_way_once_to_a_rival_that_is_only_slow() {
     with_3_and_5(|cluster| {
         cluster.wait(3_000);
         let term = status(cluster, A).term;
@@ -262,7 +262,9 @@ fn a_leader_gives_way_to_no_rival_that_is_slow_itself() {
         let far_ms = |from, to| 4_000 * u64::from(from == A || to == A);
         slow_down_from(cluster, 600, far_ms, |_| {});
         cluster.wait(60_000);
-        assert_eq!(status(cluster, B).term, term);
+        assert!(leader(cluster, B, SHARD).is_some_and(|id| id != A));
+        assert!(is_led_for_a_minute(cluster));
+        assert_eq!(status(cluster, B).term, term + 1);
     });
 }
 
@@ -477,4 +479,32 @@ fn a_line_that_is_slow_for_whoever_leads_causes_few_elections() {
         let elections = status(cluster, B).term - term;
         assert!((1..=4).contains(&elections), "{elections} in two minutes");
     });
+}
+
+#[test]
+fn a_leader_whose_majority_needs_a_hung_or_full_disk_gives_way_for_good() {
+    for is_full in [false, true] {
+        let cluster = &mut cluster(5);
+        cluster.wait(3_000);
+        match is_full {
+            true => cluster.set_free_bytes(B, Some(20_000)),
+            false => cluster.stall_disk(B, 600_000),
+        }
+        write(cluster, A);
+        for (near, far) in [A, B].into_iter().flat_map(|it| [(it, C), (it, NodeId(4))]) {
+            cluster.cut(near, far);
+            cluster.cut(far, near);
+        }
+        cluster.propose(A, SHARD, "never committed here".into());
+        cluster.wait(8_000);
+        let term = status(cluster, C).term;
+        for _ in 0..8 {
+            let since_ms = cluster.now_ms();
+            write(cluster, C);
+            assert!(cluster.now_ms() - since_ms <= 100);
+            cluster.wait(5_000);
+        }
+        assert_eq!(status(cluster, C).term, term);
+        converge(cluster);
+    }
 }

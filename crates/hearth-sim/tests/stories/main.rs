@@ -8,6 +8,7 @@ mod disks;
 mod failover;
 mod forgetting;
 mod forks;
+mod log_damage;
 mod neighbours;
 mod reboots;
 mod recovery;

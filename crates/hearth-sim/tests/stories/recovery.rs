@@ -395,3 +395,51 @@ fn random_disaster(seed: u64) {
         }
     }
 }
+
+#[test]
+fn a_deposed_leaders_tail_does_not_pass_for_what_a_backup_has() {
+    let cluster = &mut cluster(3);
+    let committed = write(cluster, A);
+    cluster.isolate(A);
+    for _ in 0..30 {
+        cluster.propose(A, SHARD, vec![1; 10].into());
+        cluster.wait(3);
+    }
+    let backed_up = write(cluster, B);
+    assert!(status(cluster, A).last_index > backed_up);
+    lose_disks(cluster, [B, C]);
+    cluster.mend_cuts();
+    let (plan, _) = cluster.plan_recovery(A, &BTreeSet::new()).unwrap();
+    let falls_short = [committed, backed_up].map(|at| plan.falls_short(SHARD, (1, at), None));
+    assert_eq!(falls_short, [false, true]);
+}
+
+#[test]
+fn a_log_that_goes_past_a_checkpoint_prevails_though_it_knows_less_to_be_committed() {
+    let cluster = &mut cluster(3);
+    write(cluster, A);
+    cluster.wait(1_000);
+    // C gets a command, a checkpoint and another command, and never hears that any is committed.
+    let checkpoint = status(cluster, A).last_index + 2;
+    [B, C].into_iter().for_each(|id| cluster.cut(id, A));
+    cluster.propose(A, SHARD, "in the checkpoint".into());
+    cluster.wait_until("it is logged", |it| status(it, A).last_index == checkpoint);
+    let token = cluster.propose(A, SHARD, "only in logs".into()).unwrap();
+    cluster.wait(20);
+    cluster.mend_cuts();
+    cluster.isolate(C);
+    let saved = checkpoint + 1;
+    assert_eq!(outcome(cluster, token), Outcome::At(saved));
+    cluster.wait_until("B has stored it", |it| {
+        status(it, B).flushed_index == checkpoint
+    });
+    assert!(status(cluster, C).commit_index < status(cluster, B).flushed_index);
+    cluster.unmount(B, "wal");
+    lose_disks(cluster, [A]);
+    cluster.heal();
+    let (plan, _) = cluster.plan_recovery(A, &BTreeSet::new()).unwrap();
+    assert_eq!(plan.sources()[&SHARD], C);
+    cluster.start_epoch(A);
+    assert!(write(cluster, A) > saved);
+    converge(cluster);
+}

@@ -222,3 +222,51 @@ fn a_crash_at_any_step_of_taking_a_snapshot_costs_no_vote() {
         converge(&mut cluster);
     }
 }
+
+#[test]
+fn a_node_that_was_down_or_frozen_is_behind_until_it_has_what_it_missed() {
+    for is_frozen in [false, true] {
+        let cluster = &mut cluster(3);
+        let is_behind = |cluster: &Cluster, id| cluster.view(id).unwrap().is_behind();
+        cluster.wait(1_000);
+        cluster.isolate(C);
+        match is_frozen {
+            true => cluster.pause(C, 5_000),
+            false => cluster.kill(C),
+        }
+        let index = write_many(cluster, A, 80);
+        cluster.wait(4_000);
+        cluster.mend_cuts();
+        cluster.set_lag_ms(A, C, 100);
+        cluster.start(C);
+        cluster.wait_until("it says that it has caught up", |it| {
+            it.is_awake(C) && {
+                it.step();
+                assert!(!is_behind(it, A) && !is_behind(it, B));
+                it.view(C).unwrap().is_ready() && !is_behind(it, C)
+            }
+        });
+        assert!(cluster.applied(C, SHARD) >= index);
+    }
+}
+
+#[test]
+fn a_follower_on_a_thin_line_is_sent_what_it_missed_about_once() {
+    for bytes_per_ms in [5, 10, 20] {
+        let cluster = &mut cluster(3);
+        cluster.wait(3_000);
+        cluster.kill(C);
+        let index = write_many(cluster, A, 100);
+        cluster.narrow(A, C, bytes_per_ms);
+        cluster.start(C);
+        let took_ms = cluster.wait_until("it has all", |it| it.applied(C, SHARD) >= index);
+        let carried_bytes = cluster.narrow(A, C, bytes_per_ms);
+        cluster.wait(took_ms);
+        let idle_bytes = cluster.narrow(A, C, bytes_per_ms) - carried_bytes;
+        assert_eq!(cluster.summary().snapshots, 0);
+        assert!(
+            carried_bytes < idle_bytes + 100 * 500 * 5 / 4,
+            "{carried_bytes} at {bytes_per_ms}"
+        );
+    }
+}

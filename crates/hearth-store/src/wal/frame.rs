@@ -58,6 +58,11 @@ impl<'a> Frame<'a> {
         (crc32fast::hash(body) == body_crc).then_some(Self { number, body })
     }
 
+    /// The size of the frame whose header `bytes` start with.
+    pub(super) fn claimed_bytes(bytes: &[u8], salt: u32) -> Option<usize> {
+        Some(HEADER_BYTES + header(bytes, salt)?.1)
+    }
+
     /// Whether `bytes` start with the header of a frame that follows `number` in its segment,
     /// whatever state its body is in.
     pub(super) fn starts_after(bytes: &[u8], salt: u32, number: u64) -> bool {

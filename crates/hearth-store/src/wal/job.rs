@@ -85,6 +85,9 @@ pub struct Job {
     pub reclaim: bool,
     /// Left once the changes are durable.
     pub trace: Option<Trace>,
+    /// Has all values written again after the changes, with these bytes. Damage before that is then
+    /// only a [`Gap`]. It is left out if the disk is full.
+    pub anchor: Option<Bytes>,
 }
 
 /// The result of a [`Job`].
@@ -96,6 +99,8 @@ pub struct Done {
     pub loaded: Vec<Items>,
     /// The damaged items that loads or a reclaim met. Those loads have no answer.
     pub unreadable: Vec<Unreadable>,
+    /// Whether the oldest segment is to be given up at once, since it or a later one is damaged.
+    pub is_damaged: bool,
     /// The size of all segments.
     pub size_bytes: u64,
     /// The space left on the disk.
@@ -130,11 +135,23 @@ pub enum Condition {
     Damaged(String),
 }
 
+/// Damage that lies before an anchor. The values are whole, but every item from before the damage is
+/// missing. Unless checkpoints stand for those, the log must be [set aside](super::Wal::set_aside).
+#[derive(Clone, Debug)]
+pub struct Gap {
+    /// Where it lies, for the operator.
+    pub what: String,
+    /// The last [`Job::anchor`].
+    pub anchor: Bytes,
+}
+
 /// What the write-ahead log held at start-up.
 #[derive(Clone, Debug)]
 pub struct Recovered {
     /// How far the rest can be trusted.
     pub condition: Condition,
+    /// What it lacks even so.
+    pub gap: Option<Gap>,
     /// The newest value of each key.
     pub values: BTreeMap<u32, Bytes>,
     /// Each shard's first index, and its items from there on.

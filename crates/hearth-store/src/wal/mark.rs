@@ -39,7 +39,10 @@ impl Mark {
             if size_bytes < offset + SLOT_BYTES as u64 {
                 return Ok(None);
             }
-            file.read_at(offset, &mut slot)?;
+            match file.read_at(offset, &mut slot) {
+                Err(error) if crate::is_unreadable(&error) => continue,
+                read => read?,
+            }
             let mut rest = &slot[..];
             if rest.get_u32_le() != crc32fast::hash(rest) {
                 continue;

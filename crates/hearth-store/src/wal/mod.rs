@@ -17,6 +17,7 @@ mod frame;
 mod job;
 mod mark;
 mod recovery;
+mod scrub;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -24,10 +25,11 @@ mod trace;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use contents::Place;
 use frame::Frame;
 pub use job::{
-    Change, Condition, Done, Error, Item, Items, Job, Load, Recovered, Stub, Unreadable,
+    Change, Condition, Done, Error, Gap, Item, Items, Job, Load, Recovered, Stub, Unreadable,
 };
 use mark::Mark;
 use recovery::Files;
@@ -41,6 +43,8 @@ use crate::disk::{Disk, File};
 pub const SEGMENT_BYTES: u64 = 32 << 20;
 /// How many files wait to be used again. Checkpoints free several segments at once.
 const SPARES: usize = 4;
+/// The key of the last anchor, which follows the number of its own frame.
+const ANCHOR: u32 = u32::MAX;
 
 /// The open write-ahead log. Its calls block on the disk.
 pub struct Wal {
@@ -55,6 +59,8 @@ pub struct Wal {
     buffer: Vec<u8>,
     tracers: Vec<Tracer>,
     live_tracer: Option<LiveTracer>,
+    /// The segment and offset that the scrub has reached.
+    scrubbed: (u64, u64),
 }
 
 struct Segment {
@@ -82,7 +88,7 @@ impl Wal {
         segment_bytes: u64,
         salt: u32,
     ) -> Result<(Self, Recovered), Error> {
-        let (files, mut condition) = match recovery::recover(&*disk) {
+        let (files, condition) = match recovery::recover(&*disk) {
             Ok(Some(files)) => (files, Condition::Intact),
             Ok(None) => (Files::new(salt), Condition::Empty),
             Err(Error::Damaged(what)) => {
@@ -91,6 +97,22 @@ impl Wal {
             }
             Err(error) => return Err(error),
         };
+        Self::with(disk, segment_bytes, files, condition)
+    }
+
+    /// Gives up a log that has just been opened, as [`Condition::Damaged`], and starts one with `salt`.
+    pub fn set_aside(self, what: String, salt: u32) -> Result<(Self, Recovered), Error> {
+        recovery::set_aside(&*self.disk)?;
+        let condition = Condition::Damaged(what);
+        Self::with(self.disk, self.segment_bytes, Files::new(salt), condition)
+    }
+
+    fn with(
+        disk: Arc<dyn Disk>,
+        segment_bytes: u64,
+        mut files: Files,
+        mut condition: Condition,
+    ) -> Result<(Self, Recovered), Error> {
         let fingerprint = match &files.mark_file {
             Some(file) => file.fingerprint()?,
             None => files.mark.fingerprint,
@@ -104,6 +126,7 @@ impl Wal {
         });
         let recovered = Recovered {
             condition,
+            gap: files.gap.take(),
             values: files.contents.values.clone(),
             logs: logs.collect(),
         };
@@ -116,6 +139,7 @@ impl Wal {
             buffer: Vec::new(),
             tracers: Vec::new(),
             live_tracer: None,
+            scrubbed: (0, 0),
         };
         Ok((wal, recovered))
     }
@@ -136,6 +160,12 @@ impl Wal {
     pub fn run(&mut self, job: Job) -> Result<Done, Error> {
         let mut done = Done::default();
         let written = job.changes.is_empty() || self.write(&job.changes)?;
+        if let Some(anchor) = job.anchor.as_ref().filter(|_| written) {
+            self.anchor(anchor)?;
+        }
+        if self.files.damaged.is_some() && self.files.damaged == self.last_segment() {
+            self.start_segment()?;
+        }
         if job.reclaim {
             self.reclaim(&mut done.unreadable)?;
         }
@@ -153,12 +183,31 @@ impl Wal {
             done.refused = Some(job);
         }
         let segments = &self.files.segments;
+        done.is_damaged = self.files.damaged >= Some(self.files.mark.first_segment);
         done.size_bytes = self.size_bytes();
         done.free_bytes = self.disk.free_bytes()?;
         if segments.len() > 1 {
             done.oldest = Some(self.files.contents.last_indexes_in(segments[0].number));
         }
         Ok(done)
+    }
+
+    fn last_segment(&self) -> Option<u64> {
+        Some(self.files.segments.back()?.number)
+    }
+
+    fn all_values(&self) -> Vec<Change> {
+        let values = self.files.contents.values.iter();
+        Vec::from_iter(values.map(|(key, value)| Change::Put(*key, value.clone())))
+    }
+
+    fn anchor(&mut self, anchor: &[u8]) -> Result<(), Error> {
+        // A new segment's first frame may come between, so this number is never too high.
+        let frame = (self.files.mark.frame + 1).to_le_bytes();
+        let mut changes = self.all_values();
+        changes.pop_if(|it| matches!(it, Change::Put(ANCHOR, _)));
+        changes.push(Change::Put(ANCHOR, Bytes::from([&frame, anchor].concat())));
+        self.write(&changes).map(drop)
     }
 
     /// Reads items back.
@@ -212,7 +261,7 @@ impl Wal {
             &self.files.segments[(place.segment - self.files.mark.first_segment) as usize];
         let mut data = vec![0; place.stub.size_bytes as usize];
         let is_read = match segment.file.read_at(place.offset.into(), &mut data) {
-            Err(error) if crate::file::is_unreadable(&error) => false,
+            Err(error) if crate::file::is_lost(&error) => false,
             read => read.map(|()| true)?,
         };
         if !is_read || crc32fast::hash(&data) != place.crc {
@@ -287,9 +336,7 @@ impl Wal {
             file,
             size_bytes: 0,
         });
-        let values = self.files.contents.values.iter();
-        let values = values.map(|(key, value)| Change::Put(*key, value.clone()));
-        let started = self.append(&values.collect::<Vec<_>>())?;
+        let started = self.append(&self.all_values())?;
         if !started {
             self.files.segments.pop_back();
             self.disk.remove(&name)?;
@@ -368,7 +415,7 @@ impl Wal {
             return Ok(());
         }
         self.files.segments.pop_front();
-        match self.spares.len() < SPARES {
+        match self.spares.len() < SPARES && Some(oldest) > self.files.damaged {
             true => self.spares.push(oldest),
             false => self.disk.remove(&Segment::name(oldest))?,
         }

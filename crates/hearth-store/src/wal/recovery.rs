@@ -8,18 +8,24 @@
 //!
 //! The last segment's file may have been an older segment's. What is left of that has lower frame
 //! numbers, and counts as a torn tail.
+//!
+//! After damage, reading starts afresh at the next sound frame. That is of use only if an anchor
+//! follows, since only then are the values whole.
 
 use std::collections::VecDeque;
 use std::io;
 
+use bytes::Buf;
+
 use super::contents::Contents;
 use super::frame::Frame;
 use super::mark::{self, Mark};
-use super::{Error, Segment, fitted};
+use super::{ANCHOR, Error, Gap, Segment, fitted};
 use crate::disk::{Disk, File};
 use crate::file::is_unreadable;
 
 const SET_ASIDE_PREFIX: &str = "damaged-";
+const SECTOR_BYTES: usize = 4096;
 
 /// Whether a file of the log's folder belongs to a log that was set aside.
 pub fn is_set_aside(name: &str) -> bool {
@@ -37,6 +43,9 @@ pub(super) struct Files {
     /// Oldest first, and numbered without gaps from the mark's first.
     pub(super) segments: VecDeque<Segment>,
     pub(super) contents: Contents,
+    /// The last segment that was found damaged.
+    pub(super) damaged: Option<u64>,
+    pub(super) gap: Option<Gap>,
 }
 
 impl Files {
@@ -53,25 +62,56 @@ impl Files {
             mark_file: None,
             segments: VecDeque::new(),
             contents: Contents::default(),
+            damaged: None,
+            gap: None,
         }
     }
 
-    /// Makes the mark's file, which must come before any segment.
+    /// Makes the mark's file, which must come before any segment, or puts a new one in its place.
+    /// That of a copy goes on showing that it is one.
     pub(super) fn create(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        let draft = format!("{}.new", mark::NAME);
+        let (draft, mut mark) = (format!("{}.new", mark::NAME), self.mark);
+        let old = (self.mark_file.as_ref()).map(|it| it.fingerprint());
         let file = disk.create(&draft)?;
-        self.mark.fingerprint = file.fingerprint()?;
-        self.mark.write_durably(&*file)?;
+        if old.transpose()?.is_none_or(|it| it == mark.fingerprint) {
+            mark.fingerprint = file.fingerprint()?;
+        }
+        mark.write_durably(&*file)?;
         disk.rename(&draft, mark::NAME)?;
-        disk.sync()?;
-        self.mark_file = Some(file);
-        Ok(())
+        (self.mark, self.mark_file) = (mark, Some(file));
+        // The name must not be in doubt once the file is in use, so no failure here passes for a full disk.
+        disk.sync().map_err(io::Error::other)
+    }
+
+    /// Forgets all that was read before some damage in `segment`.
+    fn start_afresh(&mut self, segment: u64, what: String, damage: &mut Option<Damage>) {
+        (self.contents, self.damaged) = (Contents::default(), Some(segment));
+        let next_frame = None;
+        *damage = Some(Damage { what, next_frame });
     }
 
     /// The mark and its file, in a log that has segments.
     pub(super) fn mark(&mut self) -> (&mut Mark, &dyn File) {
         let file = self.mark_file.as_deref();
         (&mut self.mark, file.expect("it is made before any segment"))
+    }
+}
+
+/// The last damage that reading has met.
+struct Damage {
+    what: String,
+    /// The first sound frame after it.
+    next_frame: Option<u64>,
+}
+
+impl Damage {
+    fn into_gap(self, contents: &Contents) -> Result<Gap, Error> {
+        let Self { what, next_frame } = self;
+        let mut anchor = contents.values.get(&ANCHOR).cloned().unwrap_or_default();
+        match next_frame.zip(anchor.try_get_u64_le().ok()) {
+            Some((next, anchored)) if next <= anchored => Ok(Gap { what, anchor }),
+            _ => Err(Error::Damaged(what)),
+        }
     }
 }
 
@@ -95,7 +135,7 @@ pub(super) fn recover(disk: &dyn Disk) -> Result<Option<Files>, Error> {
         ..Files::new(mark.salt)
     };
     let (reclaimed, live) = numbers.split_at(numbers.partition_point(|n| *n < mark.first_segment));
-    let mut last_frame = None;
+    let (mut last_frame, mut damage) = (None, None);
     for (&number, expected) in live.iter().zip(mark.first_segment..) {
         if number != expected {
             return damaged(format!("the file {} is missing", Segment::name(expected)));
@@ -106,7 +146,7 @@ pub(super) fn recover(disk: &dyn Disk) -> Result<Option<Files>, Error> {
             (true, true) => Tail::MayBeTorn,
             (true, false) => Tail::MayBeOld,
         };
-        replay(disk, &mut files, number, tail, &mut last_frame)?;
+        replay(disk, &mut files, number, tail, &mut last_frame, &mut damage)?;
     }
     let last_frame = last_frame.unwrap_or(0);
     if last_frame < mark.frame {
@@ -114,16 +154,22 @@ pub(super) fn recover(disk: &dyn Disk) -> Result<Option<Files>, Error> {
         return damaged(format!("it ends at frame {last_frame} of {synced} synced"));
     }
     files.mark.frame = last_frame;
-    fitted(files.mark.write(&*mark_file))?;
+    files.gap = damage.map(|it| it.into_gap(&files.contents)).transpose()?;
+    files.mark_file = Some(mark_file);
+    if !is_mark_whole {
+        // Its sector may take no more writes.
+        fitted(files.create(disk))?;
+    }
+    let (mark, mark_file) = files.mark();
+    fitted(mark.write(mark_file))?;
     for number in reclaimed {
         // The mark that gave this segment up may not have been synced. With no room for that, the
         // file is left for a later start.
-        if fitted(files.mark.write_durably(&*mark_file))?.is_some() {
+        if fitted(mark.write_durably(mark_file))?.is_some() {
             disk.remove(&Segment::name(*number))?;
         }
     }
     disk.sync()?;
-    files.mark_file = Some(mark_file);
     Ok(Some(files))
 }
 
@@ -146,38 +192,43 @@ fn replay(
     number: u64,
     tail: Tail,
     last_frame: &mut Option<u64>,
+    damage: &mut Option<Damage>,
 ) -> Result<(), Error> {
     let (name, mark) = (Segment::name(number), files.mark);
     let file = disk.open(&name)?;
-    let mut bytes = vec![0; file.size_bytes()? as usize];
-    file.read_at(0, &mut bytes)
-        .map_err(|error| match is_unreadable(&error) {
-            true => Error::Damaged(format!("the file {name} cannot be read: {error}")),
-            false => error.into(),
-        })?;
-    let damaged_at = |offset| Error::Damaged(format!("the file {name} is wrong at byte {offset}"));
+    let (bytes, unread_end) = read_around_bad_sectors(&*file)?;
+    let wrong_at = |offset| format!("the file {name} is wrong at byte {offset}");
 
     let (mut last_start, mut end) = (0, 0);
-    while let Some(frame) = Frame::decode(&bytes[end..], mark.salt)
-        && Some(frame.number) > *last_frame
-    {
-        let follows = last_frame.is_none_or(|last| frame.number - 1 == last);
-        if !follows || files.contents.apply(frame, number, end as u64).is_none() {
-            return Err(damaged_at(end));
+    loop {
+        let last = last_frame.unwrap_or(0);
+        let frame_at = |at| Frame::decode(&bytes[at..], mark.salt).filter(|it| it.number > last);
+        let is_later = |at: &usize| Frame::starts_after(&bytes[*at..], mark.salt, last);
+        let mut starts = [end].into_iter().chain((end..bytes.len()).filter(is_later));
+        let Some((start, frame)) = starts.find_map(|at| Some((at, frame_at(at)?))) else {
+            break;
+        };
+        if start > end || last_frame.is_some_and(|last| frame.number - 1 != last) {
+            files.start_afresh(number, wrong_at(end), damage);
+        }
+        if (files.contents.apply(frame, number, start as u64)).is_none() {
+            return Err(Error::Damaged(wrong_at(start)));
+        }
+        if let Some(damage) = damage {
+            damage.next_frame.get_or_insert(frame.number);
         }
         *last_frame = Some(frame.number);
-        (last_start, end) = (end, end + frame.size_bytes());
+        (last_start, end) = (start, start + frame.size_bytes());
     }
     if end < bytes.len() || end == 0 {
         let bad_frame = last_frame.unwrap_or(0) + 1;
         let is_later = |at| Frame::starts_after(&bytes[at..], mark.salt, bad_frame);
-        let may_be_synced = match tail {
-            Tail::Whole => true,
-            Tail::MayBeOld => Frame::resembles(&bytes[end..], mark.salt, bad_frame),
-            Tail::MayBeTorn => false,
-        };
-        if may_be_synced || bad_frame <= mark.frame || (end..bytes.len()).any(is_later) {
-            return Err(damaged_at(end));
+        let may_be_synced = tail == Tail::MayBeOld
+            && (unread_end > end || Frame::resembles(&bytes[end..], mark.salt, bad_frame));
+        if tail == Tail::Whole {
+            files.start_afresh(number, wrong_at(end), damage);
+        } else if may_be_synced || bad_frame <= mark.frame || (end..bytes.len()).any(is_later) {
+            return Err(Error::Damaged(wrong_at(end)));
         }
     }
     if tail != Tail::Whole {
@@ -198,6 +249,24 @@ fn replay(
         size_bytes: end as u64,
     });
     Ok(())
+}
+
+/// A file's bytes, with zeros for the sectors that cannot be read, and where the last of those ends.
+fn read_around_bad_sectors(file: &dyn File) -> io::Result<(Vec<u8>, usize)> {
+    let mut bytes = vec![0; file.size_bytes()? as usize];
+    let mut unread_end = 0;
+    if file.read_at(0, &mut bytes).is_err() {
+        for (sector, at) in (bytes.chunks_mut(SECTOR_BYTES)).zip((0..).step_by(SECTOR_BYTES)) {
+            match file.read_at(at as u64, sector) {
+                Err(error) if is_unreadable(&error) => {
+                    sector.fill(0);
+                    unread_end = at + sector.len();
+                }
+                read => read?,
+            }
+        }
+    }
+    Ok((bytes, unread_end))
 }
 
 /// Renames a damaged log's files, and only the operator removes them. The mark goes

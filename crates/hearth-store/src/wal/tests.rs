@@ -189,6 +189,20 @@ fn a_sector_that_cannot_be_read_is_reported_as_damage() {
 }
 
 #[test]
+fn a_mark_with_a_sector_that_cannot_be_read_is_replaced_and_hides_no_copy() {
+    for offset in [0, 4_096] {
+        let disk = written_disk();
+        for (disk, condition) in [(disk.copy(), Condition::Copied), (disk, Condition::Intact)] {
+            disk.spoil_sector(mark::NAME, offset);
+            assert!(!is_reported(&disk));
+            let (mut wal, recovered) = open(&disk);
+            assert_eq!(recovered.condition, condition);
+            assert!(Mark::read(wal.files.mark().1).unwrap().unwrap().1);
+        }
+    }
+}
+
+#[test]
 fn harm_to_the_mark_never_costs_an_item_silently() {
     let disk = written_disk();
     for offset in (0..50).chain(4_090..4_140) {

@@ -93,7 +93,8 @@ fn a_node_with_a_flipped_bit_in_its_write_ahead_log_makes_no_majority_with_those
     replicas: usize,
 ) {
     forget(replicas, |scene, node, _| {
-        files::flip_bit(&write_ahead_log(scene, node))
+        // Damage that a checkpoint stands for would cost nothing.
+        files::flip_last_bit(&write_ahead_log(scene, node))
     });
 }
 

@@ -39,6 +39,12 @@ impl Extent {
         self.holds(other) && self.term_at(other.commit).is_some()
     }
 
+    /// Whether this log goes on past the checkpoint of `term` that `state` is at. It then has all that
+    /// was committed up to there, even if it does not know so.
+    pub(super) fn goes_past(&self, state: &Self, term: u64) -> bool {
+        self.last > state.last && self.term_at(state.last) == Some(term)
+    }
+
     /// Whether it surely has what was committed up to `index` by `term`. A deposed leader's log can be
     /// longer than that, and hold other items.
     pub(super) fn has_committed(&self, term: u64, index: u64) -> bool {

@@ -55,6 +55,8 @@ pub(super) struct Holding {
     pub(super) id: ReplicaId,
     pub(super) term: u64,
     pub(super) extent: Extent,
+    /// For state with no log, the term of its checkpoint, if that is known.
+    pub(super) checkpoint_term: Option<u64>,
     /// The memberships that may be in effect, oldest first.
     pub(super) members: Vec<Members>,
     /// Whether it has the state that its log goes on from.

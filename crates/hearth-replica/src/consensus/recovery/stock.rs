@@ -34,7 +34,11 @@ impl Stock<'_> {
             || (self.copies(shard)).filter(|it| is_of_use(it.1) && !self.is_given_up(shard, *it));
         let (_, surest) =
             copies().max_by_key(|(_, it)| (it.extent.committed(), it.extent.end()))?;
-        let whole = copies().filter(|(_, it)| it.extent.holds(&surest.extent));
+        let goes_past = |it: &Holding| {
+            let term = surest.checkpoint_term;
+            it.has_state && term.is_some_and(|term| it.extent.goes_past(&surest.extent, term))
+        };
+        let whole = copies().filter(|(_, it)| it.extent.holds(&surest.extent) || goes_past(it));
         whole.max_by_key(|(_, it)| {
             (
                 it.extent.end(),

@@ -184,7 +184,8 @@ impl Replica {
     pub(super) fn may_campaign(&self, host: &Host) -> bool {
         host.vouched
             && self.takes_part(host)
-            && (self.election.abstains_until_ms <= host.now_ms || !self.lacks_state())
+            && (self.election.abstains_until_ms <= host.now_ms
+                || !self.lacks_state() && self.hears_fit_majority(host))
             && !(self.lacks_state() && self.is_only_copy(host))
             && self.members.votes(self.id())
             && self.fetch.is_none()

@@ -56,7 +56,9 @@ impl Replica {
 
     /// Has state with no log count as of the epoch that it was flushed in.
     pub(in crate::consensus) fn date_checkpoint(&mut self, host: &mut Host) {
-        let epoch = epoch_of(host.flushed_terms.get(&self.shard).copied().unwrap_or(0));
+        let term = host.flushed_terms.get(&self.shard).copied().unwrap_or(0);
+        let epoch = epoch_of(term);
+        self.checkpoint_term = (term != first_of(epoch)).then_some(term);
         if matches!(self.custody, Custody::Checkpoint(_)) && epoch > self.epoch() {
             self.raft.become_follower(first_of(epoch), 0);
             self.settle(host);
@@ -82,6 +84,8 @@ impl Replica {
             id: self.id(),
             term: self.raft.term,
             extent,
+            checkpoint_term: (self.checkpoint_term)
+                .filter(|_| matches!(self.custody, Custody::Checkpoint(_))),
             members: self.possible_members().cloned().collect(),
             has_state: self.has_state(),
             is_flawed: self.is_flawed,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hearth_store::wal::{Item, Load};
-use raft::eraftpb::MessageType;
+use raft::eraftpb::{Message, MessageType};
 use raft::{Progress, ProgressState};
 
 use super::Replica;
@@ -23,8 +23,12 @@ const HAND_OVER_PAUSE_MS: u64 = 1_000;
 /// A follower that acknowledges nothing for this many heartbeats is sent its items again. Over a slow
 /// line it is given two trips more, or the copies would make the line slower still.
 const RESEND_BEATS: u64 = 4;
+/// An append is large from a batch divided by this.
+const LARGE_DIVISOR: usize = 3;
 /// A leader with no state gives way after this many heartbeats in which it could commit nothing.
 const GIVE_WAY_BEATS: u64 = 50;
+/// Any leader does after this many, if others might do better.
+const STUCK_BEATS: u64 = 30;
 /// A leader behind a slow line gives way after this many heartbeats in which others would do better.
 const OUTDONE_BEATS: u64 = 30;
 /// The same, if a line was slow as it took over. The shard's own traffic may be what fills a leader's
@@ -66,6 +70,8 @@ struct Follower {
     stuck_beats: u64,
     /// How many of those it had been when it was last asked for an answer.
     asked_beats: u64,
+    /// When it was last sent so much that a thin line would be long at it.
+    loaded_ms: Option<u64>,
 }
 
 impl Replica {
@@ -167,8 +173,9 @@ impl Replica {
         }
         // It can give no snapshot to a voter that lags, and so cannot let in a replica that has
         // state and no vote yet. Only a survey can, and that needs a shard with no leader.
-        let gives_way = self.lacks_state()
-            && (self.lead.as_ref()).is_some_and(|lead| lead.stuck_beats >= GIVE_WAY_BEATS);
+        let stuck_beats = self.lead.as_ref().map_or(0, |lead| lead.stuck_beats);
+        let gives_way = self.lacks_state() && stuck_beats >= GIVE_WAY_BEATS
+            || stuck_beats >= STUCK_BEATS && self.might_others_commit(host);
         let is_too_slow = self.judge_line(host);
         let is_there = |id: ReplicaId| host.is_present(id.node()) && !self.is_given_up(id);
         if gives_way || is_too_slow || !self.members.has_majority(is_there) {
@@ -186,6 +193,7 @@ impl Replica {
         }
         self.hand_over_if_due(host);
         let (last, commit) = (self.log().last(), self.raft.raft_log.committed);
+        self.chase(host, last);
         if let Some(lead) = &mut self.lead {
             let logged = (lead.commit_at_beat.max(lead.last_at_beat) + 1..=last)
                 .filter_map(|at| self.raft.store().stub(at));
@@ -196,6 +204,27 @@ impl Replica {
             lead.stuck_beats = if is_stuck { lead.stuck_beats + 1 } else { 0 };
             (lead.last_at_beat, lead.commit_at_beat) = (last, commit);
         }
+    }
+
+    /// Whether the voters that take this leader's items would be a majority with those that it does not hear.
+    fn might_others_commit(&self, host: &Host) -> bool {
+        let takes_items = |id| self.matched(id) > self.raft.raft_log.committed;
+        let might_help = |id: ReplicaId| takes_items(id) || !host.is_present(id.node());
+        !self.hears_fit_majority(host)
+            && (self.members).has_majority(|id| id != self.id() && might_help(id))
+    }
+
+    /// Whether this replica could commit as leader, for all that its peers say of themselves.
+    pub(super) fn hears_fit_majority(&self, host: &Host) -> bool {
+        let is_fit = |node| host.peers.fitness(node, host.now_ms) > Fitness::Unfit;
+        (self.members).has_majority(|id| id.node() == host.node || is_fit(id.node()))
+    }
+
+    /// Whether the lead would return to this node, though it could commit nothing.
+    pub(in crate::consensus) fn would_stall(&self, host: &Host) -> bool {
+        self.members.placement.nodes.first() == Some(&host.node)
+            && self.leader().is_some()
+            && !self.hears_fit_majority(host)
     }
 
     fn trip(host: &Host, id: ReplicaId) -> Option<&Trip> {
@@ -250,6 +279,17 @@ impl Replica {
         Self::trip(host, id).is_some_and(|it| it.is_slow() || it.was_slow(host.now_ms))
     }
 
+    /// Notes an append that is about to be sent. A large one is not taken for lost while it may be on its way.
+    pub(super) fn note_sent(&mut self, host: &Host, append: &Message) {
+        let size_bytes: usize = append.entries.iter().map(|it| it.data.len()).sum();
+        if let Some(lead) = &mut self.lead
+            && size_bytes >= host.config.batch_bytes / LARGE_DIVISOR
+        {
+            let follower = lead.followers.entry(ReplicaId(append.to).node());
+            follower.or_default().loaded_ms = Some(host.now_ms);
+        }
+    }
+
     /// What `peer` needs, going by its progress since the last heartbeat.
     fn assess(&mut self, host: &Host, peer: NodeId) -> Need {
         let progress = self
@@ -259,8 +299,10 @@ impl Replica {
             return Need::Nothing;
         };
         let follower = lead.followers.entry(peer).or_default();
-        let is_stuck =
-            progress.matched < lead.last_at_beat && progress.matched == follower.matched_at_beat;
+        let line = host.peers.trip(peer, host.now_ms).zip(follower.loaded_ms);
+        let is_stuck = progress.matched < lead.last_at_beat
+            && progress.matched == follower.matched_at_beat
+            && line.is_none_or(|(trip, at_ms)| trip.has_passed(at_ms));
         follower.matched_at_beat = progress.matched;
         follower.stuck_beats = if is_stuck {
             follower.stuck_beats + 1

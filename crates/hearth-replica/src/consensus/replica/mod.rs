@@ -21,6 +21,7 @@ mod follow;
 mod lead;
 mod lineage;
 mod membership;
+mod pace;
 mod proposals;
 mod reads;
 mod resume;
@@ -41,6 +42,7 @@ use super::{ReplicaStatus, Report, Route};
 use crate::NodeId;
 use custody::{Custody, Spare};
 pub(super) use lineage::Lineage;
+pub(super) use saved::Floor;
 use saved::Saved;
 
 /// The most appends that a follower may have yet to acknowledge. Then items pile into larger ones.
@@ -65,6 +67,8 @@ pub(super) struct Replica {
     /// known, this replica still holds all that they acknowledged.
     former: Vec<ReplicaId>,
     custody: Custody,
+    /// The term of the state that was found at the start, if that is known.
+    checkpoint_term: Option<u64>,
     /// Whether part of its state cannot be read.
     is_flawed: bool,
     /// Whether it went on alone from an old disk. It is set aside under any sound leader.
@@ -93,6 +97,7 @@ pub(super) struct Replica {
     lead: Option<lead::Lead>,
     proposals: proposals::Proposals,
     feed: feed::Feed,
+    pace: pace::Pace,
     reads: reads::Reads,
     fetch: Option<fetch::Fetch>,
     exports: BTreeMap<NodeId, export::Export>,
@@ -137,6 +142,7 @@ impl Replica {
             members: Members::default(),
             former: saved.former.clone(),
             custody: Custody::Whole,
+            checkpoint_term: None,
             is_flawed: false,
             may_be_forked: saved.may_be_forked,
             lineage: Lineage::default(),
@@ -154,6 +160,7 @@ impl Replica {
             lead: None,
             proposals: proposals::Proposals::default(),
             feed: feed::Feed::new(flushed, base_index),
+            pace: pace::Pace::default(),
             reads: reads::Reads::default(),
             fetch: None,
             exports: BTreeMap::new(),
@@ -384,6 +391,7 @@ impl Replica {
     fn send_raft_messages(&mut self, host: &mut Host) {
         use MessageType::{MsgAppend, MsgHeartbeat, MsgHeartbeatResponse, MsgTimeoutNow};
         for message in std::mem::take(&mut self.raft.msgs) {
+            self.note_sent(host, &message);
             let job = match message.msg_type {
                 MsgAppend | MsgHeartbeat | MsgTimeoutNow => self.vote_job,
                 // It confirms a read, for which only the term matters.

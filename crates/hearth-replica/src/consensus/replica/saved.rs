@@ -10,7 +10,7 @@ use crate::consensus::Failure;
 use crate::consensus::host::Host;
 use crate::consensus::log::{Log, Position, kind};
 use crate::consensus::members::{Members, ReplicaId};
-use crate::consensus::writer::key;
+use crate::consensus::writer::{decode, encode, key};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Saved {
@@ -44,7 +44,51 @@ impl Saved {
     }
 }
 
+/// What a replica needs of the write-ahead log: only the items after `base`, up to `last_index`.
+#[derive(Serialize, Deserialize)]
+pub(in crate::consensus) struct Floor {
+    base: Position,
+    last_index: u64,
+}
+
 impl Replica {
+    pub(in crate::consensus) fn floor(&self) -> Floor {
+        let log = self.log();
+        Floor {
+            base: (self.compactable(self.saved_commit)).unwrap_or_else(|| log.base().clone()),
+            last_index: log.last(),
+        }
+    }
+
+    /// Fits a saved `value` to the items that were read after a gap, and gives the index of its base.
+    /// `floor` is from after that gap too. Gives `None` if an item that is needed may be missing.
+    pub(in crate::consensus) fn raise(
+        value: &mut Bytes,
+        (first_index, stubs): &mut (u64, Vec<Stub>),
+        floor: Floor,
+    ) -> Option<u64> {
+        let mut saved = decode::<Saved>(&[&value[..], &[0; 2]].concat())?;
+        // So it is with any log that has been begun anew since, of which the floor says nothing.
+        let is_whole = match stubs.is_empty() {
+            true => saved.base.index >= floor.last_index,
+            false => *first_index == saved.base.index + 1,
+        };
+        if !is_whole {
+            let index = floor.base.index;
+            let spare = match stubs.is_empty() {
+                true => (index == floor.last_index).then_some(0)?,
+                false => (index + 1).checked_sub(*first_index)? as usize,
+            };
+            if !(saved.base.index..=saved.commit).contains(&index) || spare > stubs.len() {
+                return None;
+            }
+            stubs.drain(..spare);
+            (*first_index, saved.base) = (index + 1, floor.base);
+            *value = encode(&saved);
+        }
+        Some(saved.base.index)
+    }
+
     pub(super) fn save(&mut self, host: &mut Host) {
         let incoming = self.fetch.as_ref().and_then(|fetch| fetch.incoming());
         let earlier = self
@@ -182,13 +226,21 @@ impl Replica {
 
     /// Drops items up to `wanted_index`, or as far short of it as the machine's flush requires.
     pub(in crate::consensus) fn compact(&mut self, host: &mut Host, wanted_index: u64) {
-        if self.custody != Custody::Whole {
-            return;
-        }
         if !self.exports.is_empty() && !host.is_disk_full() {
             // Whoever is fetching the snapshot will need all that follows it.
             return;
         }
+        if let Some(base) = self.compactable(wanted_index) {
+            let index = base.index;
+            self.set_lineage(host, self.lineage_to(index));
+            self.raft.mut_store().compact(base);
+            host.writer.push(Change::Compact(self.shard, index));
+            self.save(host);
+        }
+    }
+
+    /// The base that this would leave, if it is a new one.
+    fn compactable(&self, wanted_index: u64) -> Option<Position> {
         let log = self.log();
         let limit = wanted_index
             .min(self.feed.given_index)
@@ -196,13 +248,6 @@ impl Replica {
         let is_task = |index: &u64| log.stub(*index).is_some_and(|s| kind::is_task(s.kind));
         let unflushed = (self.feed.flushed_index.max(log.base().index) + 1..=limit).find(is_task);
         let index = unflushed.map_or(limit, |index| index - 1);
-        if index > log.base().index
-            && let Some(base) = log.position(index)
-        {
-            self.set_lineage(host, self.lineage_to(index));
-            self.raft.mut_store().compact(base);
-            host.writer.push(Change::Compact(self.shard, index));
-            self.save(host);
-        }
+        (self.custody == Custody::Whole && index > log.base().index).then(|| log.position(index))?
     }
 }

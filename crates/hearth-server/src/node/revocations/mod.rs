@@ -14,10 +14,12 @@ mod list;
 mod screening;
 mod sharing;
 
+use std::collections::HashSet;
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hearth_core::rules::{ClosingAt, LastClosing};
 use hearth_core::{Did, Effect, Entry, Hash, PublicKey};
@@ -40,6 +42,9 @@ const WHOLE: &str = "whole";
 /// How many entries of a log are searched at a time.
 const READ_ENTRIES: usize = 8192;
 
+/// How often the file is held against the list in memory.
+const SCRUB_PERIOD: Duration = Duration::from_secs(30);
+
 /// One node's list.
 pub(crate) struct Revocations {
     path: PathBuf,
@@ -59,11 +64,14 @@ impl Revocations {
         let path = data.join(FILE);
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            Err(error) if hearth_store::is_unreadable(&error) => {
+                tracing::error!(
+                    "{FILE} cannot be read ({error}); rebuilding it from the groups and peers"
+                );
+                fs::remove_file(&path)?;
+                Vec::new()
+            }
             read => read?,
-        };
-        let parse = |line: &str| {
-            let (did, key) = line.split_once(' ')?;
-            Some((did.parse().ok()?, key.parse().ok()?))
         };
         let text = String::from_utf8_lossy(&bytes);
         let is_other = |line: &&str| !line.is_empty() && parse(line).is_none();
@@ -122,6 +130,31 @@ impl Revocations {
         Ok(())
     }
 
+    /// Begins the file anew if it no longer has all that was stored in it. A crash meanwhile leaves one
+    /// that does not pass for whole.
+    fn scrub(&self) -> io::Result<()> {
+        let mut stored = self.stored.lock();
+        let bytes = match fs::read(&self.path) {
+            Err(error) if hearth_store::is_unreadable(&error) => None,
+            read => Some(read?),
+        };
+        let has_all = |bytes: Vec<u8>| {
+            let text = String::from_utf8_lossy(&bytes);
+            let found: HashSet<_> = text.lines().filter_map(parse).collect();
+            let parts = (0..*stored).step_by(PART_DEVICES);
+            let listed = parts.flat_map(|count| self.list.part_after(count));
+            listed.take(*stored).all(|it| found.contains(&it))
+        };
+        if bytes.is_some_and(has_all) {
+            return Ok(());
+        }
+        tracing::error!("{FILE} is damaged; writing it again");
+        fs::remove_file(&self.path)?;
+        *stored = 0;
+        drop(stored);
+        self.store()
+    }
+
     fn append(&self, lines: &str) -> io::Result<()> {
         let mut file = (OpenOptions::new().create(true).append(true)).open(&self.path)?;
         file.write_all(lines.as_bytes())?;
@@ -138,6 +171,11 @@ impl Revocations {
         let count = skipped + part.len();
         (part, Place { order, count })
     }
+}
+
+fn parse(line: &str) -> Option<Revoked> {
+    let (did, key) = line.split_once(' ')?;
+    Some((did.parse().ok()?, key.parse().ok()?))
 }
 
 fn revoked_by(entry: &Entry) -> Option<Revoked> {
@@ -193,6 +231,15 @@ impl Observer for Lister {
 /// Has the node share its list, and gives the observer that fills it.
 pub(super) fn start(node: &Arc<Node>) -> Arc<dyn Observer> {
     sharing::start(node);
+    let this = node.revocations.clone();
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(SCRUB_PERIOD).await;
+            let this = this.clone();
+            // What cannot be written now is written before the next checkpoint.
+            drop(tokio::task::spawn_blocking(move || this.scrub()).await);
+        }
+    });
     Arc::new(Lister(node.clone()))
 }
 
@@ -228,6 +275,31 @@ mod tests {
         list.store().unwrap();
         let list = Revocations::open(folder.path(), SECRET).unwrap();
         assert_eq!(list.list.part_after(0), [first, last]);
+    }
+
+    #[test]
+    fn a_file_that_is_damaged_while_the_node_runs_is_written_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let devices = [1, 2].map(|member| device(member, 0));
+        let list = Revocations::open(folder.path(), SECRET).unwrap();
+        list.list.add(devices);
+        list.store().unwrap();
+        let mut bytes = fs::read(&list.path).unwrap();
+        bytes[20] ^= 1;
+        fs::write(&list.path, bytes).unwrap();
+        list.scrub().unwrap();
+        let list = Revocations::open(folder.path(), SECRET).unwrap();
+        assert_eq!(list.list.part_after(0), devices);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_list_that_cannot_be_read_is_begun_anew() {
+        let folder = tempfile::tempdir().unwrap();
+        // Reading this from its start fails as a bad sector does.
+        std::os::unix::fs::symlink("/proc/self/mem", folder.path().join(FILE)).unwrap();
+        let list = Revocations::open(folder.path(), SECRET).unwrap();
+        assert!(!list.was_whole && !list.path.is_symlink());
     }
 
     #[test]

@@ -120,10 +120,18 @@ fn used_bytes(file: &Path) -> u64 {
 
 /// Flips one bit in the middle of what a file holds, if it holds anything.
 pub(crate) fn flip_bit(path: &Path) {
-    let (mut byte, middle) = ([0], used_bytes(path) / 2);
+    flip_bit_at(path, used_bytes(path) / 2);
+}
+
+pub(crate) fn flip_last_bit(path: &Path) {
+    flip_bit_at(path, used_bytes(path) - 1);
+}
+
+fn flip_bit_at(path: &Path, offset: u64) {
+    let mut byte = [0];
     let file = File::options().read(true).write(true).open(path).unwrap();
-    if file.read_at(&mut byte, middle).unwrap() == 1 {
-        file.write_all_at(&[byte[0] ^ 4], middle).unwrap();
+    if file.read_at(&mut byte, offset).unwrap() == 1 {
+        file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
     }
 }
 

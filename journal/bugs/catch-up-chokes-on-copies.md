@@ -1,0 +1,8 @@
+# Catching up over a thin line sent everything several times
+
+- **Found by** a model testing nodes (`catch-up-chokes-on-copies`).
+- **How it showed.** A node behind 10 Mbit/s needed a log of 41 MB, and was not ready after 100 s.
+- **Cause.** A follower that acknowledged nothing for 400 ms was sent its items again, while a load of some megabytes was still on its way. The measured trip did not show that queue yet.
+- **Fix.** After a large append, the follower does not count as stuck until it has echoed the time of a later packet. Links keep their order, so by then it has had the append or never will.
+- **Test.** `a_follower_on_a_thin_line_is_sent_what_it_missed_about_once`, for which the simulator got lines of limited width.
+- **Cost.** A large append that really is lost is sent again about one round trip later.
