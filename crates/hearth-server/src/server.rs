@@ -154,7 +154,7 @@ impl Running {
         );
         let feeds = Feeds::start(Cores::Shared)?;
         reads.epoch().follow(&node);
-        let admission = Admission::new(&node, bodies.clone(), feeds.clone(), config);
+        let admission = Admission::new(&node, bodies.clone(), feeds.clone(), reads.clone(), config);
         let (steward, newcomers) = Steward::start(&node, bodies.clone(), config);
         let admin = Admin {
             node: node.clone(),

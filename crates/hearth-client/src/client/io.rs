@@ -342,6 +342,9 @@ impl Client {
                 }
             }
             ServerMessage::Paid(paid) => self.hear_paid(paid),
+            ServerMessage::Decided(word) => {
+                (word.edits.into_iter()).for_each(|edit| session.outbox.wake(edit));
+            }
             ServerMessage::Frame(frame) => {
                 let header = frame.header.unverified()?;
                 self.with_follower(header.group, |follower, session| {

@@ -410,6 +410,25 @@ fn a_carried_run_is_passed_on_unchanged_until_all_its_edits_have_verdicts() {
 }
 
 #[test]
+fn a_copy_that_has_long_waited_is_sent_at_once_on_word_of_what_it_waits_for() {
+    let mut world = World::online();
+    let (target, late) = world.host.sign("bob", world.writing("late").action);
+    let (_, mut copy) = world.host.sign("ann", react(target, true));
+    copy.backlog = true;
+    world.client.carry(copy).unwrap();
+    world.run(120_000);
+    let tries = world.submissions().len();
+    world.until(|world| world.submissions().len() > tries);
+    world.run(200);
+    world.host.submit(&late);
+    let word = ServerMessage::Decided(wire::Decided {
+        edits: vec![target],
+    });
+    world.client.receive(world.socket(), &word.encode());
+    assert!(world.drain() < 200);
+}
+
+#[test]
 fn a_stored_edit_is_checked_when_it_is_pushed_again() {
     let mut world = World::online();
     let (ann, writing) = (device("ann"), world.writing("stored"));

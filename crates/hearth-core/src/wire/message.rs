@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::call::{Body, BodyRef, Paid};
 use super::{Answered, Call, Pass, Problem, Reply, Submission};
 use crate::{
-    Blob, ChannelNo, Checkpoint, Did, Frame, GroupId, Invalid, PublicKey, Seq, Signed, cbor,
+    Blob, ChannelNo, Checkpoint, Did, EditId, Frame, GroupId, Invalid, PublicKey, Seq, Signed, cbor,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -135,6 +135,8 @@ messages! {
         Lagging(Lagging) = "#lagging",
         /// The server cannot serve a group that the client has just asked about, and another may.
         Unserved(Unserved) = "#unserved",
+        /// Backlog that was told to wait for these edits may be sent again now.
+        Decided(Decided) = "#decided",
         /// Says where the host's nodes are.
         Servers(Servers) = "#servers",
         /// Answers a `#catchUp`.
@@ -408,6 +410,13 @@ pub struct Ended {
 pub struct Unserved {
     /// The group.
     pub group: GroupId,
+}
+
+/// Edits that have been given their verdicts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decided {
+    /// Their ids.
+    pub edits: Vec<EditId>,
 }
 
 /// A call on the WebSocket.

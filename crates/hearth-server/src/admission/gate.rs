@@ -22,7 +22,7 @@ use super::pace::{self, Waiting};
 use super::piles::{Key, Piles};
 use super::queue::Queue;
 use super::shipping::{Shipped, Shipper};
-use super::ticket::{Courier, Size, Tempo, Ticket, busy, retry};
+use super::ticket::{Class, Courier, Size, Tempo, Ticket, busy, retry};
 use super::{Admission, attest};
 use crate::bodies::Shipment;
 
@@ -114,6 +114,9 @@ impl<'a> Gate<'a> {
                 }
             }
             self.courier.wake();
+            for (sender, group, edit) in self.courier.sleepers.drain(..) {
+                self.admission.sleepers.add(&sender, group, edit);
+            }
             let mut do_overlap = mail.tickets.len() > 1;
             for ticket in mail.tickets {
                 self.is_blocked[ticket.class.tempo() as usize] = false;
@@ -160,7 +163,9 @@ impl<'a> Gate<'a> {
         {
             place.insert(shard);
         }
-        if ticket.class.tempo() == Tempo::Backlog {
+        if ticket.class == Class::UrgentBacklog && ticket.sender.is_going_at(Tempo::Live) {
+            self.hurry_one(ticket);
+        } else if ticket.class.tempo() == Tempo::Backlog {
             let shard = self.shards.get(&ticket.group).copied();
             self.piles.add(shard, ticket);
         } else if let Some(refused) = self.live.push(ticket) {
@@ -204,18 +209,28 @@ impl<'a> Gate<'a> {
         }
     }
 
-    /// Moves to the live queue the retractions and moderation that a live edit may be waiting for.
+    /// Moves to the live queue the retractions and moderation that a live edit may be waiting for. If earlier ones
+    /// are on their way as backlog, that is left until the live edit is next told to wait.
     fn hurry(&mut self) {
         let senders = std::mem::take(&mut self.courier.kept_waiting);
         if !senders.is_empty() {
-            let is_awaited = |it: &Ticket| it.class.is_urgent() && senders.contains(&it.sender.id);
+            let is_awaited = |it: &Ticket| {
+                it.class.is_urgent()
+                    && senders.contains(&it.sender.id)
+                    && !it.sender.is_going_at(Tempo::Backlog)
+            };
             for ticket in self.piles.expire(&is_awaited) {
-                assert!(
-                    self.live.push(ticket).is_none(),
-                    "only live runs are refused"
-                );
+                self.hurry_one(ticket);
             }
         }
+    }
+
+    fn hurry_one(&mut self, mut ticket: Ticket) {
+        ticket.go_at(Tempo::Live);
+        assert!(
+            self.live.push(ticket).is_none(),
+            "only live runs are refused"
+        );
     }
 
     fn expire(&mut self, now: Instant) {
@@ -377,7 +392,8 @@ impl<'a> Gate<'a> {
 
     fn check_and_forward(&mut self, tempo: Tempo, round: Vec<(ShardId, Ticket)>) {
         let mut opened: Vec<(ShardId, Ticket, OpenRun)> = Vec::with_capacity(round.len());
-        for (shard, ticket) in round {
+        for (shard, mut ticket) in round {
+            ticket.go_at(tempo);
             match Run::open_shared(&ticket.submission.run.0) {
                 Ok(open) => opened.push((shard, ticket, open)),
                 Err(invalid) => self
@@ -392,7 +408,9 @@ impl<'a> Gate<'a> {
         let mut shipment = Shipment::default();
         for ((shard, mut ticket, open), check) in opened.into_iter().zip(checks) {
             let check = check.map_err(|invalid| Outcome::Refused(invalid.into()));
-            match check.and_then(|()| attest::prepare(&self.admission.node, &mut ticket, &open)) {
+            let check =
+                check.and_then(|()| attest::prepare(&self.admission.node, &mut ticket, &open));
+            match check.and_then(|()| self.courier.strangers.check(&ticket)) {
                 Ok(()) => {
                     let texts = shipment.add(shard, &open, &ticket.submission.bodies);
                     ticket.owed = ticket.submission.owes.then(|| Owed {

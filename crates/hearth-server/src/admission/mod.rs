@@ -29,7 +29,9 @@ mod pace;
 mod piles;
 mod queue;
 mod shipping;
+mod sleepers;
 mod spread;
+mod strangers;
 mod submitter;
 mod ticket;
 mod undecided;
@@ -50,6 +52,7 @@ use hearth_core::wire::Submit;
 use hush::Hush;
 use inbox::Inbox;
 use pace::Pacer;
+use sleepers::Sleepers;
 use spread::Surplus;
 pub use submitter::Submitter;
 pub(crate) use submitter::{group_of, outline_of};
@@ -61,6 +64,7 @@ use crate::feed::Feeds;
 use crate::node::proposal::Fates;
 use crate::node::{Node, Threads, half_the_cores};
 use crate::priority::Priority;
+use crate::read::Reads;
 
 /// A node's way in for edits.
 pub struct Admission {
@@ -71,6 +75,7 @@ pub struct Admission {
     budget: Arc<Budget>,
     hush: Hush,
     pacer: Arc<Pacer>,
+    sleepers: Arc<Sleepers>,
     surplus: Arc<Surplus>,
     /// One for each gate.
     inboxes: Vec<Inbox>,
@@ -82,6 +87,7 @@ impl Admission {
         node: &Arc<Node>,
         bodies: Arc<Bodies>,
         feeds: Arc<Feeds>,
+        reads: Arc<Reads>,
         config: &Config,
     ) -> Arc<Self> {
         // Checking signatures is at most half of a node's work.
@@ -96,6 +102,7 @@ impl Admission {
             budget,
             hush: Hush::default(),
             pacer: Pacer::start(node, move || feeds.audiences()),
+            sleepers: Sleepers::start(reads),
             inboxes: (0..gates).map(|_| Inbox::default()).collect(),
             next_sender: 0.into(),
         });

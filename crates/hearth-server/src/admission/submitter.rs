@@ -10,8 +10,8 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use hearth_core::wire::{
-    Answered, Answers, AttachedBody, Beat, ClientMessage, Outcome, ServerMessage, Submission,
-    Submit,
+    Answered, Answers, AttachedBody, Beat, ClientMessage, Decided, Outcome, ServerMessage,
+    Submission, Submit,
 };
 use hearth_core::{Blob, Conditions, Edit, GroupId, Invalid, Run};
 
@@ -174,6 +174,7 @@ impl Submitter {
                 (false, true) => Class::Backlog,
             },
             short: false,
+            way: None,
             size: Size {
                 edits: outline.edits,
                 bytes: size_of::<Ticket>() + submission.run.len() + body_bytes + extra_bytes,
@@ -249,6 +250,10 @@ impl Part for Submitter {
             return Poll::Ready(ServerMessage::Slow(Beat { token: 0 }).encode().into());
         }
         let Poll::Ready(runs) = self.poll_answers(cx) else {
+            let edits = std::mem::take(&mut self.sender.mailbox.lock().decided);
+            if !edits.is_empty() {
+                return Poll::Ready(ServerMessage::Decided(Decided { edits }).encode().into());
+            }
             // So no word passes the verdicts that it follows.
             let word = self.sender.mailbox.lock().words.pop_front();
             return word.map_or(Poll::Pending, |it| Poll::Ready(it.into()));

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashSet;
 use hearth_core::wire::call::Proof;
 use hearth_core::wire::{Answered, Outcome, Submission};
-use hearth_core::{Answer, Did, GroupId, PublicKey, Retry, Wait};
+use hearth_core::{Answer, Did, EditId, GroupId, PublicKey, Retry, Wait};
 use parking_lot::Mutex;
 
 use super::announcing::Decided;
@@ -18,6 +18,7 @@ use super::budget::Budget;
 use super::debts::{Debt, Owed};
 use super::pace::Pacer;
 use super::shipping::{self, Shipped};
+use super::strangers::Strangers;
 use crate::node::Revoked;
 
 /// How a run is served under overload. Each class has its own budget and allowance.
@@ -102,6 +103,10 @@ pub(super) struct Sender {
     /// Whether some of its backlog was told to wait for another edit since it was last in the lobby.
     pub(super) has_waited: AtomicBool,
     pub(super) doubts: Arc<crate::lookout::Doubts>,
+    /// Each wait of its that is [watched](super::sleepers) holds a share of this.
+    pub(super) waits: Arc<()>,
+    /// The same for its queued retractions and moderation that are going at each tempo.
+    ways: [Arc<()>; 2],
 }
 
 #[derive(Default)]
@@ -117,6 +122,8 @@ pub(super) struct Mailbox {
     /// Whether the sender is to be sent `#answers` even if there are none. That tells it its credit,
     /// and that its runs wait for their turn.
     pub(super) is_note_due: bool,
+    /// The edits that its backlog waits for and that have been decided, until it is told.
+    pub(super) decided: Vec<EditId>,
     /// Wakes the connection's task.
     pub(super) waker: Option<Waker>,
 }
@@ -133,6 +140,8 @@ impl Sender {
             attended: false.into(),
             has_waited: false.into(),
             doubts: Arc::default(),
+            waits: Arc::default(),
+            ways: Default::default(),
         })
     }
 
@@ -142,6 +151,12 @@ impl Sender {
         let unanswered = mailbox.unanswered[Class::Backlog as usize].edits;
         let turn_edits = self.turn_edits.load(Ordering::Relaxed);
         (self.budget).credit_in_turn(unanswered, mailbox.aside_edits, turn_edits)
+    }
+
+    /// Whether any of its queued retractions and moderation is going at this tempo, and is unanswered. The two
+    /// tempos pass each other, so no more of those may go at the other meanwhile.
+    pub(super) fn is_going_at(&self, tempo: Tempo) -> bool {
+        Arc::strong_count(&self.ways[tempo as usize]) > 1
     }
 
     pub(super) fn is_gone(&self) -> bool {
@@ -160,6 +175,8 @@ pub(super) struct Ticket {
     pub(super) class: Class,
     /// Whether it is part of a backlog so short that it goes before the long ones.
     pub(super) short: bool,
+    /// Its share of the [way](Sender::is_going_at) that it has taken.
+    pub(super) way: Option<Arc<()>>,
     pub(super) size: Size,
     pub(super) arrived: Instant,
     /// What it has taken of its group's pace.
@@ -183,6 +200,13 @@ pub(super) struct Ticket {
 }
 
 impl Ticket {
+    /// It has left its pile, for good, and is to go at this tempo.
+    pub(super) fn go_at(&mut self, tempo: Tempo) {
+        if self.class == Class::UrgentBacklog {
+            self.way = Some(self.sender.ways[tempo as usize].clone());
+        }
+    }
+
     /// Whether it is part of a long backlog, which takes only what others leave.
     pub(super) fn can_wait(&self) -> bool {
         self.class == Class::Backlog && !self.short
@@ -214,6 +238,7 @@ impl Ticket {
             founds: false,
             class,
             short: false,
+            way: None,
             size: Size { edits, bytes: 0 },
             arrived: Instant::now(),
             paced: 0,
@@ -241,6 +266,9 @@ pub(super) struct Courier {
     pub(super) kept_waiting: HashSet<u64>,
     /// How long backlog has lately waited for its turn, and when that was last seen.
     backlog_wait: (Duration, Instant),
+    /// The senders whose backlog was told to wait, and for what.
+    pub(super) sleepers: Vec<(Arc<Sender>, GroupId, EditId)>,
+    pub(super) strangers: Strangers,
     /// How long the last live run waited for its verdicts.
     live_wait: Duration,
 }
@@ -254,6 +282,8 @@ impl Courier {
             debts: Vec::new(),
             kept_waiting: HashSet::default(),
             backlog_wait: (Duration::ZERO, Instant::now()),
+            sleepers: Vec::new(),
+            strangers: Strangers::default(),
             live_wait: Duration::ZERO,
         }
     }
@@ -309,6 +339,8 @@ impl Courier {
         if ticket.class == Class::Backlog
             && let Outcome::Answers(answers) = &mut outcome
         {
+            let awaited = answers.iter_mut().find_map(|it| waiting(it)?.edit);
+            (self.sleepers).extend(awaited.map(|it| (ticket.sender.clone(), ticket.group, it)));
             for retry in answers.iter_mut().filter_map(waiting) {
                 // What it waits for may be in the lobby, so it must not come back past that.
                 ticket.sender.turn_edits.store(0, Ordering::Relaxed);
@@ -325,6 +357,7 @@ impl Courier {
             self.live_wait = ticket.arrived.elapsed();
             crate::metrics::LIVE_WAIT.observe(self.live_wait.as_secs_f64());
         }
+        self.strangers.note(&ticket, &outcome);
         let is_saved = |answer: &&Answer| matches!(answer, Answer::Saved(_));
         let saved = match &outcome {
             Outcome::Answers(answers) => answers.iter().filter(is_saved).count(),

@@ -1,11 +1,13 @@
 //! Who goes first when there is too much. These tests judge by the order of the log and of the
 //! answers, never by time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_core::wire::{Beat, ClientMessage, Follow, Outcome, ServerMessage, Submission};
-use hearth_core::{Action, Answer, Wait};
+use futures_util::future::join_all;
+use hearth_core::wire::{Beat, ClientMessage, Follow, Outcome, ServerMessage, Submission, Submit};
+use hearth_core::{Action, Answer, Edit, EditId, Nonce, Wait};
 
 use crate::support::*;
 
@@ -267,4 +269,119 @@ async fn a_crowd_on_one_node_slows_its_groups_backlog_on_another() {
     assert!(numbers[1699] < numbers[1599], "live edits are not paced");
     let outcomes = client.submit(&owner.posts(crowded, 1600)).await;
     assert!(!outcomes.iter().any(is_busy), "nor are they refused");
+}
+
+/// One queued run, whose edits each follow `after`.
+fn queued(by: &Member, group: Group, after: Option<EditId>, actions: Vec<Action>) -> Submission {
+    let draft = |action| {
+        let edit = Edit {
+            created_us: 1,
+            nonce: Nonce(rand::random()),
+            after,
+            action,
+        };
+        by.device.draft(Some(group.id), &edit).unwrap()
+    };
+    let drafts = Vec::from_iter(actions.into_iter().map(draft));
+    Submission {
+        run: by.device.seal(Some(group.id), drafts.iter()),
+        ..by.backlog(group, 1, 1).remove(0)
+    }
+}
+
+#[tokio::test]
+async fn one_stranger_who_floods_leaves_the_allowance_to_others() {
+    let cluster = Cluster::start(1).await;
+    let (mut client, mut other) = (cluster.connect(1).await, cluster.connect(1).await);
+    let (group, flooder) = (client.found(&Member::new()).await, Member::new());
+    // Each time, the flooder first takes all that it is given for as long as the allowance needs to grow back.
+    let is_decided = async || {
+        let until = std::time::Instant::now() + Duration::from_millis(2_500);
+        while std::time::Instant::now() < until {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            while !is_busy(&client.submit(&flooder.posts(group, 1)).await[0]) {}
+        }
+        let three = Member::new().backlog(group, 1, 3);
+        verdicts(&other.submit(&three).await)
+    };
+    eventually("another stranger has verdicts", is_decided).await;
+}
+
+#[tokio::test]
+async fn backlog_that_waits_is_told_when_another_sender_has_brought_what_it_waits_for() {
+    let cluster = Cluster::start(1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let (group, relay) = (
+        client.found(&owner).await,
+        cluster.relay(&[cluster.address(1)]),
+    );
+    for address in [cluster.address(1), relay.address()] {
+        let (first, original) = owner.edit(group.id, group.post(b"one"));
+        let copy = queued(&owner, group, Some(first), vec![group.post(b"two")]);
+        let mut carrier = crate::reader::connect(address).await;
+        let waits = async || {
+            let outcomes = carrier.submit(std::slice::from_ref(&copy)).await;
+            matches!(outcomes[0], Outcome::Answers(_)).then(|| verdicts(&outcomes))
+        };
+        assert_eq!(eventually("the copy is answered", waits).await, None);
+        client.save(&[original]).await;
+        loop {
+            if let ServerMessage::Decided(word) = carrier.receive().await.unwrap() {
+                break assert_eq!(word.edits, [first]);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn queued_moderation_keeps_its_order_when_a_live_edit_hurries_some_of_it() {
+    let cluster = Cluster::start(1).await;
+    let owner = Member::new();
+    let group = cluster.connect(1).await.found(&owner).await;
+    let (unknown, mut senders) = (|| EditId(rand::random()), Vec::new());
+    for _ in 0..12 {
+        let run = |actions| queued(&owner, group, None, actions);
+        let retractions = |_| {
+            run((0..100)
+                .map(|_| Action::Retract { post: unknown() })
+                .collect())
+        };
+        let member = Member::new().device.author;
+        let [ban, unban] = [true, false].map(|on| run(vec![Action::Ban { member, on }]));
+        let live = Submission {
+            backlog: false,
+            ..queued(&owner, group, Some(unknown()), vec![group.post(b"x")])
+        };
+        let runs = Vec::from_iter((0..30).map(retractions).chain([ban, live]));
+        senders.push((cluster.connect(1).await, runs, unban));
+    }
+    let [ban, live, unban] = [30, 31, 32];
+    let stories = senders.into_iter().map(async |(mut client, runs, last)| {
+        client.send_runs(&runs).await;
+        let (mut last, mut outcomes) = (Some(last), BTreeMap::new());
+        while outcomes.len() <= runs.len() {
+            if let ServerMessage::Answers(answers) = client.receive().await.unwrap() {
+                // The answer after the live edit's is likely to be that of a hurried run.
+                if let Some(last) = last.take_if(|_| {
+                    outcomes.contains_key(&live)
+                        || outcomes.len() + answers.runs.len() == runs.len()
+                }) {
+                    let runs = vec![Submission {
+                        token: unban,
+                        ..last
+                    }];
+                    client
+                        .send(ClientMessage::Submit(Submit { runs, epoch: None }))
+                        .await;
+                }
+                outcomes.extend(answers.runs.into_iter().map(|it| (it.token, it.outcome)));
+            }
+        }
+        verdicts(&[ban, unban].map(|it| outcomes[&it].clone()))
+    });
+    let decided = Vec::from_iter(join_all(stories).await.into_iter().flatten());
+    assert!(!decided.is_empty());
+    for both in decided {
+        assert!(numbers(both).is_sorted());
+    }
 }
