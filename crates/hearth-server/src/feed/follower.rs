@@ -125,6 +125,7 @@ impl Follower {
         Clearance {
             checked: self.cleared.subscribe(),
             device: self.pass.as_ref().map(|pass| (pass.author, pass.key)),
+            revoked: self.caller.reads.passes.revoked_devices.clone(),
         }
     }
 

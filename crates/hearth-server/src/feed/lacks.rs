@@ -55,10 +55,6 @@ impl Feed {
         let joined = is_joined.then(|| self.join_call(reads, refs))?.await;
         // The feed has reached all that was saved when the bodies were read, so it knows who may have them.
         timeout(REACH_WAIT, clearance.holds(self)).await.ok()??;
-        // A revocation in another group is not in the feed.
-        if (clearance.device).is_some_and(|(did, key)| reads.passes.is_revoked_device(&did, key)) {
-            return None;
-        }
         let reply = Option::as_ref(&joined)?.as_ref().map_err(Problem::clone);
         Some(reply.map(|reply| reply.narrowed(refs)))
     }

@@ -253,9 +253,11 @@ impl Caller {
         // A node that was away may hear of this device's revocation only now.
         let is_revoked_now = matches!(&asker, Asker::Member(pass) if self.is_revoked(pass));
         let mut reply = reply.map_err(|problem| match problem.error {
-            ProblemCode::AuthRequired if is_revoked => ProblemCode::Forbidden
-                .because("this device's key is revoked, so it reads only what anyone may; use another device"),
-            _ if is_revoked_now => Problem { asker: None, ..problem },
+            ProblemCode::AuthRequired if is_revoked => revoked_device(),
+            _ if is_revoked_now => Problem {
+                asker: None,
+                ..problem
+            },
             _ => problem,
         })?;
         if is_revoked_now {
@@ -368,6 +370,13 @@ impl Caller {
             .map(drop)
             .map_err(|_| super::access::unconfirmed())
     }
+}
+
+/// Why a revoked device is refused a private group.
+pub(crate) fn revoked_device() -> Problem {
+    ProblemCode::Forbidden.because(
+        "this device's key is revoked, so it reads only what anyone may; use another device",
+    )
 }
 
 /// The cheapest call that needs access to a group.

@@ -27,7 +27,7 @@ use hearth_core::FORMAT_VERSION;
 use hearth_core::wire::Hello;
 use tokio::runtime::Handle;
 
-pub(crate) use self::caller::{Caller, Origin};
+pub(crate) use self::caller::{Caller, Origin, revoked_device};
 pub(crate) use self::digest::{Digest, Interest};
 pub(crate) use self::errands::{Errand, Presence, Purpose};
 pub(crate) use self::replica::{Replica, Replicas};

@@ -66,7 +66,8 @@ pub(crate) struct Session {
     calls: Calls,
     /// Short answers that needed no work.
     said: VecDeque<Bytes>,
-    probes: FuturesUnordered<BoxFuture<'static, Option<Head>>>,
+    /// Each gives its group if it has no answer.
+    probes: FuturesUnordered<BoxFuture<'static, Result<Head, GroupId>>>,
     polling: polling::Polling,
     /// What each limit is multiplied by.
     share: usize,
@@ -190,12 +191,12 @@ impl Session {
             self.say(ServerMessage::Lagging(Lagging { lag_ms }));
         }
         self.probes.push(Box::pin(async move {
-            clearance.holds(&feed).await?;
+            clearance.until_settled(&feed).await.ok_or(group)?;
             while asked.elapsed() < PROBE_WAIT {
                 let confirmed = feed.probe().await;
-                clearance.holds(&feed).await?;
+                clearance.holds(&feed).await.ok_or(group)?;
                 if let Some(Confirmed { epoch, seq }) = confirmed {
-                    return Some(Head {
+                    return Ok(Head {
                         group,
                         token,
                         epoch,
@@ -203,8 +204,20 @@ impl Session {
                     });
                 }
             }
-            None
+            Err(group)
         }));
+    }
+
+    /// Ends a follow whose device was revoked in another group. Its follower would notice only at the next entry.
+    fn end_if_revoked(&mut self, group: GroupId) -> Option<Bytes> {
+        (self.followed.get(&group)).filter(|it| it.clearance.is_revoked_elsewhere(&it.feed))?;
+        self.unfollow(&group);
+        let problem = crate::read::revoked_device();
+        Some(
+            ServerMessage::Ended(Ended { group, problem })
+                .encode()
+                .into(),
+        )
     }
 
     /// A follower's missing bodies are asked for through its feed, if that comes from upstream.
@@ -289,8 +302,12 @@ impl Session {
         while !self.probes.is_empty()
             && let Poll::Ready(Some(answer)) = self.probes.poll_next_unpin(cx)
         {
-            if let Some(head) = answer {
-                return Some(ServerMessage::Head(head).encode().into());
+            let message = match answer {
+                Ok(head) => Some(ServerMessage::Head(head).encode().into()),
+                Err(group) => self.end_if_revoked(group),
+            };
+            if message.is_some() {
+                return message;
             }
         }
         None

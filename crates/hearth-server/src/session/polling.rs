@@ -187,6 +187,10 @@ impl Session {
                 None => answer.unconfirmed.push(group),
             }
         }
+        for group in &answer.unconfirmed {
+            let ended = self.end_if_revoked(*group);
+            self.said.extend(ended);
+        }
         self.polling.summarised.retain(|&group, it| {
             let confirmed = round.head_of(it.glance.feed());
             match it.glance.summary(it.after, confirmed, &self.polling.checks) {

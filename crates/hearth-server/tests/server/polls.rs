@@ -266,3 +266,29 @@ async fn a_follows_judgment_does_not_pass_to_terms_whose_pass_is_dropped() {
     });
     assert!(join_all(stories).await.iter().all(Result::is_err));
 }
+
+#[tokio::test]
+async fn a_device_that_is_revoked_elsewhere_is_told_no_head_by_a_probe_or_a_poll() {
+    let mut paths = Paths::private().await;
+    let devices = paths.join_with_device().await;
+    let probers = paths.readers(&devices[1]).await;
+    let pollers = paths.readers(&devices[1]).await;
+    paths.revoke_elsewhere(&devices).await;
+    for mut reader in probers {
+        reader.send_probe(1 << 40).await;
+        let problem = loop {
+            match reader.client.receive().await.unwrap() {
+                ServerMessage::Head(head) => assert_ne!(head.token, 1 << 40),
+                ServerMessage::Ended(ended) => break ended.problem,
+                _ => {}
+            }
+        };
+        assert_eq!(problem.error, ProblemCode::Forbidden);
+    }
+    let polls = pollers.into_iter().map(async |mut reader| {
+        assert_eq!(reader.client.poll(Vec::new()).await.unwrap().heads, []);
+        let ended = reader.client.poll(Vec::new()).await.unwrap_err();
+        assert_eq!(ended.error, ProblemCode::Forbidden);
+    });
+    join_all(polls).await;
+}

@@ -52,14 +52,14 @@ async fn a_revoked_device_is_asked_for_no_body_and_displaces_no_holder() {
 
 impl Paths {
     /// A member of the group, by their root key and by a device.
-    async fn join_with_device(&mut self) -> [Member; 2] {
+    pub(crate) async fn join_with_device(&mut self) -> [Member; 2] {
         let (devices, join) = (two_devices(), Action::Join { invitation: None });
         self.writer.act(&devices[0], self.group, join).await;
         devices
     }
 
     /// Has `kept` revoke `lost` in a group of their own.
-    async fn revoke_elsewhere(&mut self, [kept, lost]: &[Member; 2]) {
+    pub(crate) async fn revoke_elsewhere(&mut self, [kept, lost]: &[Member; 2]) {
         let (own, key) = (self.writer.found(kept).await, lost.device.key.public());
         (self
             .writer
