@@ -69,6 +69,8 @@ pub const REPORTED_DEVICES: usize = 64;
 pub const WAIVERS: usize = 50;
 /// The later reactions that a returning clearing can list as spared.
 pub const SPARED_REACTIONS: usize = 1000;
+/// How far returning edits may go past a limit, which they also no more than double.
+pub const RETURNING_EXCESS: usize = 1000;
 /// Display names in one of a group's 1,024 pages of them.
 pub const PAGE_NAMES: usize = 1024;
 /// People who ever joined or were banned from a group.

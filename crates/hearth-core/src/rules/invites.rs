@@ -28,7 +28,7 @@ impl<L: Ledger> Case<'_, L> {
             for invite in unexpired().cloned().collect::<Vec<_>>() {
                 in_force += usize::from(self.is_backed(&invite)?);
             }
-            ensure(in_force < limits::INVITES, Reason::LimitReached)?;
+            self.needs_room(in_force, limits::INVITES)?;
         }
         let maker = (self.rules >= 2).then_some(self.signer.did);
         Ok(Effect::CreateInvite {

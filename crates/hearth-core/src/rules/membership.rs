@@ -89,8 +89,10 @@ impl<L: Ledger> Case<'_, L> {
         let page = self.page(PageKey::names(&did))?;
         let old = page.name(&did);
         ensure(old.unwrap_or_default() != name, Reason::NoChange)?;
-        let has_room = old.is_some() || page.names().len() < limits::PAGE_NAMES;
-        ensure(has_room, Reason::LimitReached)?;
+        if old.is_none() {
+            let held = page.names().len();
+            self.needs_room(held, limits::PAGE_NAMES)?;
+        }
         Ok(Effect::Name { name: name.into() })
     }
 

@@ -30,10 +30,10 @@ impl<L: Ledger> Case<'_, L> {
             let core = self.core()?;
             let list = core.list(name);
             ensure(is_pinned(list, &post).is_err(), Reason::NoChange)?;
-            let room = list.map_or(core.lists.len() < limits::LISTS, |list| {
-                list.pinned().count() < limits::PINS
+            let (held, limit) = list.map_or((core.lists.len(), limits::LISTS), |list| {
+                (list.pinned().count(), limits::PINS)
             });
-            ensure(room, Reason::LimitReached)?;
+            self.needs_room(held, limit)?;
         }
         Ok(Effect::Pin {
             list: name.into(),

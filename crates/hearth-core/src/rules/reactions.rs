@@ -53,7 +53,7 @@ impl<L: Ledger> Case<'_, L> {
         };
         if on && overflow && self.rules >= 4 {
             let rows = self.page(PageKey::reactors(at, member))?.reactors().len();
-            ensure(rows < limits::PAGE_REACTORS, Reason::LimitReached)?;
+            self.needs_room(rows, limits::PAGE_REACTORS)?;
         }
         Ok(Effect::React(Reacted {
             at,
@@ -122,6 +122,12 @@ impl<L: Ledger> Case<'_, L> {
         let held = self.mark(at)?.map_or(0, |mark| mark.reactions.len());
         if held < limits::EMOJIS {
             return Ok(());
+        }
+        if self.had_room() {
+            return match spellings.is_empty() {
+                true => self.needs_room(held, limits::HELD_EMOJIS),
+                false => Ok(()),
+            };
         }
         if self.rules < 2 {
             return Ok(ensure(!spellings.is_empty(), Reason::LimitReached)?);

@@ -14,6 +14,7 @@ mod resetting;
 mod returning;
 mod returning_late;
 mod revoking;
+mod room;
 mod sealing;
 mod sight;
 mod stage;

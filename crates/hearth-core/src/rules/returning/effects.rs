@@ -8,7 +8,7 @@ use std::cmp::Ordering::{self, Equal};
 use super::trail::{Order, Rank, Subject};
 use super::wait;
 use crate::log::entry::{Posted, Revised};
-use crate::rules::decide::{Case, Names, Ruling, ensure, unless};
+use crate::rules::decide::{Case, Halt, Names, Ruling, ensure, unless};
 use crate::rules::posts::as_post;
 use crate::rules::{Ledger, Made, seal};
 use crate::{
@@ -86,8 +86,11 @@ impl<L: Ledger> Case<'_, L> {
                 let key = text::key_2(emoji).into_owned();
                 let cleared = self.trail(&Subject::Clearing(post, key.clone()))?;
                 ensure(cleared.order_of(rank) == Order::After, Reason::Conflict)?;
-                self.must_prevail(Subject::Reaction(post, author, key), rank, Equal)?;
-                self.react(actor, emoji, on, names)
+                let effect = self.react(actor, emoji, on, names);
+                if matches!(effect, Ok(_) | Err(Halt::Rejected(_))) {
+                    self.must_prevail(Subject::Reaction(post, author, key), rank, Equal)?;
+                }
+                effect
             }
             Action::ClearReaction { post, ref emoji } => {
                 let names = self.needs_post(post)?;

@@ -12,6 +12,7 @@ mod invites;
 mod met;
 pub(super) mod ranking;
 mod reactions;
+mod room;
 mod standing;
 pub(super) mod tightened;
 mod trail;
