@@ -19,7 +19,7 @@ use crate::Error;
 use crate::connection::{Link, Note};
 use crate::home::Home;
 use crate::store::edits::{self, Fate, Stored};
-use crate::store::{closings, returning};
+use crate::store::{attestations, closings, returning};
 
 /// How long to wait after the disk failed, and between looks at what a lost edit holds back.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -106,7 +106,11 @@ fn restates_privacy(db: &Connection, stored: &Stored) -> Result<Option<bool>, Er
 fn facts_of(db: &Connection, stored: &Stored) -> Result<Facts, Error> {
     let local = |id| {
         let found = edits::get(db, id)?;
+        let is_text = found
+            .as_ref()
+            .is_some_and(|it| it.edit.action.content().is_some());
         let local = match found.as_ref().map(|it| &it.fate) {
+            Some(Fate::Pending) if is_text && attestations::says_saved(db, id)? => Local::LostText,
             Some(Fate::Pending) => Local::Pending,
             Some(Fate::Refused(_)) => Local::Refused,
             Some(Fate::Decided(_)) | None => Local::Other,

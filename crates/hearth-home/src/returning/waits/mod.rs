@@ -24,6 +24,8 @@ const RENEWALS: u8 = 3;
 const GRACE: Duration = Duration::from_millis(500);
 /// A queue is polled after a quarter of its age, within these bounds.
 const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
+/// How soon a group's queues are polled after one of them has been found to be over. The pause then doubles.
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// How long a woken queue keeps its age, in case its edits come back.
 const LINGER: Duration = Duration::from_secs(5);
 
@@ -44,6 +46,8 @@ type Key = (GroupId, Awaited);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Local {
     Pending,
+    /// It is pending, and is a text that the host has lost.
+    LostText,
     /// It was given up on, so is on its way only if it has been woken.
     Refused,
     /// It is someone else's, or has had a verdict.
@@ -102,6 +106,8 @@ struct Queue {
     since: Instant,
     renewals: u8,
     due: Instant,
+    /// When a poll last found another wait of its group to be over.
+    stirred: Option<Instant>,
     /// When an edit was last sent from it.
     woken: Option<Instant>,
     /// The edit that was last sent to try. The queue keeps its age until that is answered.
@@ -121,6 +127,8 @@ pub(crate) struct Waits {
     followers: BTreeMap<EditId, Vec<EditId>>,
     /// The parked edit that each withdrawal on its way may settle.
     withdrawals: HashMap<EditId, EditId>,
+    /// The edits that a seal holds, by the host's last word.
+    sealed: BTreeSet<EditId>,
     unreviewed: BTreeSet<EditId>,
     review_due: Option<Instant>,
     stopped: Vec<(Pair, EditId)>,
@@ -137,6 +145,12 @@ struct Restriction {
     restates: bool,
     /// The texts that have been listed as lost for its sake.
     texts: BTreeSet<EditId>,
+}
+
+impl Local {
+    fn is_pending(self) -> bool {
+        matches!(self, Self::Pending | Self::LostText)
+    }
 }
 
 impl Waiter {
@@ -228,7 +242,15 @@ impl Waits {
     pub(crate) fn hear(&mut self, now: Instant, pair: Pair, id: EditId, retry: Retry) {
         let waits = matches!(retry.why, Wait::Waiting | Wait::UnknownGroup);
         let says_nothing = matches!(retry.why, Wait::Busy | Wait::NoMajority);
-        if says_nothing || !(waits || self.has(&id)) {
+        if says_nothing {
+            return;
+        }
+        if retry.why != Wait::Sealed {
+            self.sealed.remove(&id);
+        } else if self.sealed.insert(id) {
+            self.doubt_followers(now, pair.0, id);
+        }
+        if !(waits || self.has(&id)) {
             return;
         }
         let waiter = self.waiters.entry(id).or_insert_with(|| Waiter::new(pair));
@@ -252,7 +274,9 @@ impl Waits {
         self.unpark(id);
         self.followers.remove(&id);
         self.restrictions.remove(&id);
+        self.sealed.remove(&id);
         if let Some(awaited) = self.waiters.remove(&id).and_then(|it| it.scouts) {
+            self.stir(now, (group, awaited));
             self.wake(now, (group, awaited));
         }
         if let Some(withdrawn) = self.withdrawals.remove(&id) {
@@ -380,13 +404,12 @@ impl Waits {
         };
 
         let holds_up = |moves: bool| !facts.can_unchain || moves && !facts.joins;
-        let stands = self.has(&before)
-            || local == Local::Pending
+        let stands = (self.has(&before) || local.is_pending()) && !self.is_withheld(before, local)
             || !facts.can_unchain
             || local == Local::Refused && holds_up(moves);
         if stands {
             let before = self.waiters.entry(before).or_insert(Waiter::new(pair));
-            before.is_stranded |= local != Local::Pending && before.told.is_none();
+            before.is_stranded |= !local.is_pending() && before.told.is_none();
         }
         let mut ahead = stands.then_some(before);
         while let Some(it) = ahead.and_then(|id| self.waiters.get(&id))
@@ -467,6 +490,7 @@ impl Waits {
         };
         let was_rejected = std::mem::replace(&mut queue.is_rejected, saved == Some(false));
         if saved.is_some_and(|saved| saved || !was_rejected) {
+            self.stir(now, key);
             self.wake(now, key);
         } else if self.waiters.get(&id).is_none_or(|it| it.is_stranded) {
             // What waits for an edit of this server's is lost only once that is, and need not wait anew.
@@ -475,6 +499,28 @@ impl Waits {
             }
             self.is_missing(now, key);
         }
+    }
+
+    /// A wait is over, and no log told of that. What is sent now may free the next thing that is awaited, as in a thread.
+    fn stir(&mut self, now: Instant, over: Key) {
+        if self
+            .queues
+            .get(&over)
+            .is_some_and(|it| it.stirred == Some(now))
+        {
+            return;
+        }
+        for key in Vec::from_iter(self.keys_of(over.0)) {
+            let queue = self.queues.get_mut(&key).expect("it is listed");
+            queue.stirred = Some(now);
+            let due = queue.due.min(now + FIRST_PAUSE);
+            self.plan(key, due);
+        }
+    }
+
+    /// Whether an edit is a lost text that a seal holds. New edits may pass that seal, for as long as anyone is away.
+    fn is_withheld(&self, id: EditId, local: Local) -> bool {
+        local == Local::LostText && self.sealed.contains(&id)
     }
 
     /// Whether an edit is parked for something that has been missing for too long.
@@ -491,8 +537,9 @@ impl Waits {
     /// Whether an edit that has no verdict is lost, or needs something that is.
     fn is_blocked(&self, id: EditId, local: Local) -> bool {
         match self.waiters.get(&id).filter(|it| it.told.is_some()) {
+            _ if self.is_withheld(id, local) => true,
             Some(waiter) => waiter.queue.is_some() && matches!(waiter.cause, Cause::Needs(_)),
-            None => local != Local::Pending,
+            None => !local.is_pending(),
         }
     }
 
@@ -532,6 +579,7 @@ impl Waits {
                 since: now,
                 renewals: 0,
                 due: now + PAUSES.0,
+                stirred: None,
                 woken: None,
                 scout: None,
                 is_lost: false,
@@ -628,7 +676,11 @@ impl Waits {
 
 impl Queue {
     fn next_poll(&self, now: Instant) -> Instant {
-        let next = now + ((now - self.since) / 4).clamp(PAUSES.0, PAUSES.1);
+        let pause = ((now - self.since) / 4).clamp(PAUSES.0, PAUSES.1);
+        let next = now
+            + self
+                .stirred
+                .map_or(pause, |it| (now - it).clamp(FIRST_PAUSE, pause));
         let impatient = Some(self.since + PATIENCE).filter(|&it| it > now);
         impatient.map_or(next, |it| it.min(next))
     }

@@ -31,6 +31,8 @@ struct Scene {
     begins_with_join: bool,
     /// The edit that the host puts off for a reason of its own.
     held: Option<usize>,
+    /// The lost text that a seal holds.
+    sealed: Option<usize>,
     /// What the client sends at each step, and whether unchained.
     client: BTreeMap<usize, bool>,
     saved: BTreeSet<usize>,
@@ -51,6 +53,7 @@ impl Scene {
             names,
             begins_with_join: false,
             held: None,
+            sealed: None,
             saved: BTreeSet::new(),
             order: Vec::new(),
             stranded: BTreeSet::new(),
@@ -63,6 +66,7 @@ impl Scene {
         match edit >= FOREIGN || self.saved.contains(&edit) {
             true => Local::Other,
             false if self.stranded.contains(&edit) => Local::Refused,
+            false if self.sealed == Some(edit) => Local::LostText,
             false => Local::Pending,
         }
     }
@@ -72,6 +76,7 @@ impl Scene {
         let mut needs = after.into_iter().chain(self.names[edit]);
         let (why, awaited) = match needs.find(|it| !self.saved.contains(it)) {
             Some(awaited) => (Wait::Waiting, Some(id(awaited))),
+            None if self.sealed == Some(edit) => (Wait::Sealed, None),
             None if self.held == Some(edit) => (Wait::Suspended, None),
             None => {
                 assert!(!self.begins_with_join || edit == 0 || self.saved.contains(&0));
@@ -384,4 +389,34 @@ fn an_edit_that_was_held_behind_a_lost_join_does_not_wait_anew_for_its_own_lost_
     scene.saved.extend([FOREIGN, FOREIGN + 1]);
     scene.run(MINUTE);
     assert_eq!(scene.order, [0, 1, 2]);
+}
+
+#[test]
+fn a_thread_with_a_member_who_cannot_read_returns_before_any_of_it_is_listed_as_lost() {
+    let mut scene = Scene::new((0..40).map(|it| Some(FOREIGN + it)));
+    scene.run(Duration::from_secs(5));
+    for _ in 0..200 {
+        // Each of the other member's replies waits for the one before it.
+        scene.saved.insert(FOREIGN + scene.order.len());
+        scene.step();
+    }
+    assert_eq!((scene.order.len(), scene.stranded.len()), (40, 0));
+}
+
+#[test]
+fn a_lost_text_that_a_seal_holds_keeps_back_only_what_names_it() {
+    for is_heard_late in [false, true] {
+        let mut scene = Scene::new([None, Some(0), None, None]);
+        scene.sealed = Some(0);
+        if is_heard_late {
+            scene.client.remove(&0);
+            scene.run(4 * GRACE);
+            scene.client.insert(0, false);
+        }
+        scene.run(MINUTE / 12);
+        assert_eq!(scene.order, [2, 3]);
+        scene.sealed = None;
+        scene.run(GRACE);
+        assert_eq!(scene.order, [2, 3, 0, 1]);
+    }
 }
