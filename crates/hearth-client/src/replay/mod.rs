@@ -88,6 +88,11 @@ pub enum Failure {
         /// What is wrong there.
         why: String,
     },
+    /// The log does not hold all that decided this entry, so it may be right or wrong.
+    #[error(
+        "entry {0} cannot be checked, since version 4 of the rules let a rejected edit bear on it"
+    )]
+    Unchecked(Seq),
     /// The servers would not or could not send it.
     #[error("the log could not be fetched: {0}")]
     Refused(Problem),

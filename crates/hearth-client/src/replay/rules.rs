@@ -2,6 +2,9 @@
 //!
 //! The log has no trace of rejected edits. They can only ever count against a later edit, so an
 //! edit that the group saved is saved without them too, and with the same effect.
+//!
+//! Version 4 broke that once. It could note one field of a door or of a channel's limits, and then reject
+//! the edit because the other had been tightened under a seal.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -10,7 +13,9 @@ use hearth_core::rules::{
     Author, Barred, Decided, Ledger, MemoKey, MemoryLedger, RULES_VERSION, Terms, Tombstone,
     Upgrades, admit, reset, seal,
 };
-use hearth_core::{Answer, Blob, Checkpoint, Did, EditId, Entry, OpenRun, Page, PageKey, Seq};
+use hearth_core::{
+    Action, Answer, Blob, Checkpoint, Did, EditId, Entry, OpenRun, Page, PageKey, Seq,
+};
 
 use super::Failure;
 
@@ -23,6 +28,8 @@ pub(super) struct Rules {
     /// What is still to come of a reset.
     resetting: VecDeque<Entry>,
     discarded: Page,
+    /// The limits of these channels, or for `None` the door, may bear the trace of a rejected edit.
+    blurred: Vec<Option<EditId>>,
 }
 
 impl Rules {
@@ -44,6 +51,7 @@ impl Rules {
             last: None,
             resetting: VecDeque::new(),
             discarded: Page::Count(0),
+            blurred: Vec::new(),
         })
     }
 
@@ -78,10 +86,16 @@ impl Rules {
                 rules: self.upgrades.rules_at(entry.seq),
                 now_ms: entry.time_ms,
             };
+            if terms.rules == 4 {
+                self.note_blurring(&edit.edits[0].1.action);
+            }
             let Ok(answers) = admit(self, edit, terms);
             let why = match answers[0] {
                 Answer::Saved(_) if self.last.as_ref() == Some(entry) => continue,
                 Answer::Saved(seq) if seq < entry.seq => format!("it repeats entry {seq}"),
+                Answer::Saved(_) if self.is_blurred(edit) => {
+                    return Err(Failure::Unchecked(entry.seq));
+                }
                 Answer::Saved(_) => "it is not what its author signed".into(),
                 Answer::Rejected(it) => format!("the rules reject it ({})", it.reason.code()),
                 Answer::Retry(_) => "it names an edit that was not saved before it".into(),
@@ -89,6 +103,39 @@ impl Rules {
             return Err(Failure::at(entry.seq, why));
         }
         Ok(())
+    }
+
+    fn note_blurring(&mut self, action: &Action) {
+        let thing = match *action {
+            Action::SetDoor {
+                joins_per_minute: Some(_),
+                ..
+            } => None,
+            Action::LimitChannel {
+                channel,
+                slow: Some(_),
+                ..
+            } => Some(channel),
+            _ => return,
+        };
+        let Ok(page) = self.tables.page(PageKey::Core);
+        if page.core().is_some_and(|it| it.seal.is_some()) && !self.blurred.contains(&thing) {
+            self.blurred.push(thing);
+        }
+    }
+
+    /// Whether such a trace could have changed the effect of an edit.
+    fn is_blurred(&self, edit: &OpenRun) -> bool {
+        let returns = edit.precedent.is_some();
+        match edit.edits[0].1.action {
+            Action::SetDoor { .. } => returns && self.blurred.contains(&None),
+            Action::LimitChannel { channel, .. } => {
+                returns && self.blurred.contains(&Some(channel))
+            }
+            Action::Recall { .. } => self.blurred.contains(&None),
+            Action::Prove { .. } => !self.blurred.is_empty(),
+            _ => false,
+        }
     }
 
     /// Takes the host's own part in a seal, which follows from things that are not in the log.

@@ -234,3 +234,58 @@ fn an_audit_lets_time_fall_only_by_a_whole_reset_as_the_rules_give_it() {
         assert!(found.contains(expected), "{found}");
     }
 }
+
+#[test]
+fn an_honest_log_that_a_rejected_edit_has_shaped_is_not_called_wrong() {
+    for (is_tried, expected) in [(false, "sound to 10"), (true, "entry 10 cannot be checked")] {
+        let mut host = Host::under(4);
+        let channel = host.channels[0];
+        let limit = |read_only, slow| Action::LimitChannel {
+            channel,
+            read_only,
+            slow,
+            saw: None,
+        };
+        host.write("owner", limit(Some(true), None));
+        let (id, mut lost) = host.sign("owner", limit(Some(false), None));
+        let (_, outdated) = host.sign("owner", limit(Some(false), Some(0)));
+
+        let (epoch, time_ms) = (2, host.ledger.entries[5].time_ms);
+        let step = page::SealStep::Waits {
+            epoch,
+            after: host.head(),
+            awaited: vec![page::Awaited {
+                did: device("owner").author,
+                key: None,
+            }],
+            more: false,
+            missing: Vec::new(),
+        };
+        host.epoch = epoch;
+        let Ok(entry) = rules::seal::entry_for(&mut host.ledger, step, time_ms);
+        let Ok(()) = rules::reset::enter(&mut host.ledger, entry);
+        host.write("owner", limit(None, Some(60)));
+        host.write(
+            "owner",
+            Action::Report {
+                epoch,
+                devices: Vec::new(),
+            },
+        );
+        is_tried.then(|| host.submit(&outdated));
+
+        let row = Attested {
+            id,
+            verdict: Verdict::Saved(7),
+            time_ms,
+        };
+        let said = Attestation::all_of(host.group, (1, None), &[(row, None)]);
+        lost.grounds = Some(Grounds::Attested(vec![Signed::new(&said[0], &host.key)]).into());
+        host.submit(&lost);
+        let precedent = Precedent::of(host.group, id, &said).unwrap();
+        let shown = wire::call::EditPrecedent { id, precedent };
+        let mut served = serve(&mut host, |parts| parts[0].precedents.push(shown));
+        let found = finding(&mut served, Depth::Audit);
+        assert!(found.contains(expected), "{found}");
+    }
+}
