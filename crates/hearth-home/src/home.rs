@@ -9,10 +9,11 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use crate::Error;
-use crate::connection::Link;
+use crate::connection::{Link, Note};
 use crate::keys::KeyFiles;
 use crate::members::Members;
 use crate::peers::Peers;
+use crate::store::members;
 use crate::store::settings::Host;
 use crate::store::{
     Database, attestations, edits, forgotten, groups, parcels, records, removals, retractions,
@@ -86,6 +87,13 @@ impl Home {
             link.follow(group, db.read(move |db| views::load(db, group)).await?);
             link.bound_memory();
         }
+        // No retraction would ever reach a view that nothing follows.
+        for group in db.read(views::groups).await? {
+            if link.followed(group).is_none_or(|it| it.reader.is_none()) {
+                link.note(Note::ViewLost(group));
+            }
+        }
+        link.departed.extend(db.read(members::departed).await?);
         for (group, uri) in db.read(retractions::all).await? {
             link.erase(group, uri);
         }
@@ -160,5 +168,27 @@ impl Home {
         let (keys, network) = (KeyFiles(folder.into()), host.network().unwrap());
         let site = Site::new(([127, 0, 0, 1], 0).into(), 0, None, None);
         (Self::open(db, keys, host, network, peers, site).await).unwrap()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_start_erases_a_stored_view_that_nothing_follows() {
+        let (folder, group) = (tempfile::tempdir().unwrap(), hearth_core::GroupId([1; 20]));
+        let db = Database::open(&folder.path().join("home.db")).unwrap();
+        let changes = hearth_client::Changes {
+            parts: [(vec![1], Some(b"a text".to_vec()))].into(),
+            ..Default::default()
+        };
+        db.write(move |db| views::change(db, group, &changes))
+            .await
+            .unwrap();
+        drop(db);
+        let home = Home::unconnected(folder.path()).await;
+        home.save(false).await.unwrap();
+        assert_eq!(home.db.read(views::groups).await, Ok(Vec::new()));
     }
 }

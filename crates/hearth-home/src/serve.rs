@@ -63,7 +63,7 @@ pub struct HomeArgs {
 }
 
 impl HomeArgs {
-    /// Runs the personal server in `path`, until it is told to stop.
+    /// Runs the personal server in `path`, until it is told to stop. The process must end then.
     pub fn run(self, path: &Path) -> Result<()> {
         ensure!(
             self.listen.ip().is_loopback(),
@@ -72,11 +72,16 @@ impl HomeArgs {
         );
         let folder = Folder::at(path);
         let cannot = || format!("cannot use the folder {}", path.display());
-        let _lock = folder.claim().with_context(cannot)?;
+        let lock = folder.claim().with_context(cannot)?;
         let db = Database::open(&folder.database()).with_context(cannot)?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(THREADS).enable_all().build()?;
-        runtime.block_on(self.serve(&folder, db))
+        let served = runtime.block_on(self.serve(&folder, db.clone()));
+        runtime.block_on(db.halt());
+        // A task that is rendering a page outlives a runtime's shutdown, and its next timer would panic.
+        // So the tasks, and the claim on the folder, end with the process.
+        std::mem::forget((runtime, lock));
+        served
     }
 
     async fn serve(self, folder: &Folder, db: Database) -> Result<()> {

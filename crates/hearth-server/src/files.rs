@@ -136,7 +136,7 @@ pub(crate) fn folder_of(file: &Path) -> io::Result<std::path::PathBuf> {
 }
 
 /// Every connection takes a descriptor, and the usual soft limit is about a thousand.
-pub(crate) fn raise_descriptor_limit() {
+pub fn raise_descriptor_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // macOS reports no maximum, but refuses more than this.
     let current = maximum.or(Some(10_240));

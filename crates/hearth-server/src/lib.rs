@@ -29,6 +29,7 @@ mod strain;
 mod turns;
 mod upstream;
 
+pub use self::files::raise_descriptor_limit;
 pub use api::Tls;
 pub use config::Config;
 pub use server::Server;

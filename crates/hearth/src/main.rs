@@ -91,7 +91,10 @@ impl Command {
         let done = |()| ExitCode::SUCCESS;
         match self {
             Self::Dev(args) => args.run().map(done),
-            Self::Home(args) => options.home().and_then(|home| args.run(&home)).map(done),
+            Self::Home(args) => {
+                hearth_server::raise_descriptor_limit();
+                options.home().and_then(|home| args.run(&home)).map(done)
+            }
             Self::Server(args) => args.run().map(done),
             Self::Cluster(args) => args.run().map(done),
             Self::Relay(args) => args.run().map(done),

@@ -329,7 +329,7 @@ impl Follower {
     }
 
     fn refused(&mut self, session: &mut Session, problem: Problem) {
-        if problem.error == ProblemCode::Forbidden {
+        if problem.error == ProblemCode::Forbidden && !self.options.is_shared {
             (self.view.bodies, self.missing, self.loading.regaining) = Default::default();
             self.view.to_regain.clear();
         }

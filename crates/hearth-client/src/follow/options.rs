@@ -28,6 +28,9 @@ pub struct Following {
     pub compact: bool,
     /// Who is reading. A private group needs a current member.
     pub member: Option<Device>,
+    /// Whether the caller has other members to try if this one is refused. The view then keeps its bodies,
+    /// and the caller must unfollow the group once nobody is left.
+    pub is_shared: bool,
     /// The most pages to hold, of about 10 KB each.
     pub max_pages: usize,
     /// The most bytes of bodies to hold.
@@ -52,6 +55,7 @@ impl Default for Following {
             bodies: true,
             compact: true,
             member: None,
+            is_shared: false,
             max_pages: 1024,
             max_body_bytes: 8 << 20,
             max_frame_bytes: 0,

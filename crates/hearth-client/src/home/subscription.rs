@@ -77,6 +77,7 @@ impl Subscription {
         let following = Following {
             start: saved.map_or(Start::Head, |view| Start::Saved(Box::new(view))),
             member,
+            is_shared: true,
             max_pages: room.pages,
             max_body_bytes: room.body_bytes,
             max_frame_bytes: room.frame_bytes,

@@ -272,6 +272,9 @@ pub struct PayTexts {
 pub struct OwedTexts {
     /// How many saved posts the host has yet to call safe.
     pub owed: u32,
+    /// The groups whose views the host has not confirmed, so that more may be owed there.
+    #[serde(default)]
+    pub behind: Vec<GroupId>,
 }
 
 /// Asks for the member's edits.

@@ -10,7 +10,8 @@ use hearth_client::{Applied, Client, Event, View};
 use hearth_core::rules::SIGHT_SINCE_RULES;
 use hearth_core::wire::Want;
 use hearth_core::{
-    Answer, Did, EditId, Effect, GroupId, Place, PostUri, Seq, Standing, Verdict, Wait, limits,
+    Answer, Did, EditId, Effect, GroupId, PageKey, Place, PostUri, Seq, Standing, Verdict, Wait,
+    limits,
 };
 use tokio::time::Instant;
 
@@ -344,6 +345,17 @@ impl Link {
             self.heed_seal(group);
         }
         self.returns.stir(group, Some(entries));
+        // Someone who is shut out keeps the group's name and channels as they last saw them. The view may
+        // have gone on by a housemate's pass, and then they lose sight of it first.
+        let reshapes = |it: &&Applied| {
+            !matches!(it.entry.effect, Effect::Standing { .. })
+                && it.entry.touches().contains(&PageKey::Core)
+        };
+        let reached = self.client().view(group).map_or(0, View::seq);
+        let reshaped = match entries.last().is_some_and(|it| it.entry.seq < reached) {
+            true => reached,
+            false => entries.iter().rfind(reshapes).map_or(0, |it| it.entry.seq),
+        };
         for Applied { entry, .. } in entries {
             let (author, seq) = (entry.author, entry.seq);
             // A carrier's copy may be saved though the edit is stopped here, or was rejected before a loss.
@@ -372,6 +384,9 @@ impl Link {
                     post, on: false, ..
                 } => self.notes.push(Note::Reshown(group, post)),
                 Effect::Standing { did, to, .. } if self.is_home_of(&did) => {
+                    if to != Standing::Active && seq < reshaped {
+                        self.shut_out_at(group, did, Place { epoch, seq });
+                    }
                     self.learn_standing(group, did, to, seq);
                     if to != Standing::Active {
                         self.shut_out_at(group, did, Place { epoch, seq });
@@ -392,6 +407,9 @@ impl Link {
                 Effect::RevokeKey { key } if self.is_home_of(&author) => {
                     self.notes.push(Note::Revoked(author, key));
                     if self.devices[&author].key.public() == key {
+                        if seq < reshaped {
+                            self.shut_out(group, author);
+                        }
                         self.refuse(group, author);
                         self.shut_out_at(group, author, Place { epoch, seq });
                     }

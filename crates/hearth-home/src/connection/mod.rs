@@ -46,6 +46,12 @@ pub(crate) struct Link {
     greeting_offset_ms: Option<u64>,
     /// Since when there has been no connection, and the last reason why.
     pub(crate) offline: Option<(Instant, String)>,
+    /// The residents in whose name nothing can be done any more.
+    pub(crate) departed: HashSet<Did>,
+    /// The groups whose owners are to be asked for.
+    pub(crate) unknown_owners: HashSet<GroupId>,
+    /// When the disk last had no room for all that was learnt.
+    pub(crate) lacked_room: Option<Instant>,
     /// How many connections there have been.
     connections: u64,
     /// The host's wants that are being answered.
@@ -104,6 +110,9 @@ impl Link {
             addresses: Default::default(),
             greeting_offset_ms: None,
             offline: Some((Instant::now(), why.into())),
+            departed: HashSet::new(),
+            unknown_owners: HashSet::new(),
+            lacked_room: None,
             connections: 0,
             supplies: 0,
             hurried: Instant::now(),

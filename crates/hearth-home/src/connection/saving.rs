@@ -222,6 +222,7 @@ impl Home {
                 let written = written.inspect_err(|_| link.put_back(&batch, false))?;
                 // Nobody is promised that a view is written unless they asked for it.
                 let is_wanted = |group| matches!(wanted, Wanted::Due) || wanted.names(group);
+                link.lacked_room = Some(tokio::time::Instant::now());
                 let is_missed = (cargo && !rest.notes.is_empty())
                     || rest.views.iter().any(|it| is_wanted(it.0));
                 link.put_back(&rest, true);
@@ -291,9 +292,12 @@ impl Batch {
     /// The part that takes next to no room, and the rest. What would have been replaced is erased.
     fn split(&self) -> (Self, Self) {
         let is_parcel = |note: &&Note| matches!(note, Note::Parcel(..));
-        let bare = self.notes.iter().map(|note| match note {
-            Note::Parcel(id, _) => Note::Parcel(*id, None),
-            note => note.clone(),
+        let bare = self.notes.iter().filter_map(|note| match note {
+            Note::Parcel(id, _) => Some(Note::Parcel(*id, None)),
+            // Other people decide how many closings there are, so the host is asked for them again.
+            Note::Readers(log, found, _) => Some(Note::Unlisted(*log, found.seq, 0)),
+            Note::Listed(..) => None,
+            note => Some(note.clone()),
         });
         let lost = (self.views.iter().filter(|it| it.1.erases)).map(|it| Note::ViewLost(it.0));
         let least = Self {
@@ -496,4 +500,28 @@ fn settle(
         }
     }
     Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn on_a_full_disk_other_peoples_leavings_take_none_of_the_reserve() {
+        let log = (GroupId([1; 20]), 1);
+        let found = Readers {
+            seq: 9,
+            public: false,
+            closings: Vec::new(),
+            before: 0,
+            words: Vec::new(),
+        };
+        let notes = vec![Note::Readers(log, found, true), Note::Listed(log, 9)];
+        let (least, _) = Batch {
+            notes,
+            ..Batch::default()
+        }
+        .split();
+        assert!(matches!(least.notes[..], [Note::Unlisted(_, 9, _)]));
+    }
 }

@@ -3,8 +3,8 @@
 //! A read, a write or an open page [attends](hearth_client::Client::attend) to a group for a while. What
 //! needs every entry with nobody looking is listed here, and reviewed before each poll.
 
-use hearth_client::{Hints, View};
-use hearth_core::{GroupId, PageKey};
+use hearth_client::Hints;
+use hearth_core::GroupId;
 
 use super::News;
 use crate::connection::{Link, Note};
@@ -12,7 +12,11 @@ use crate::connection::{Link, Note};
 impl Link {
     pub(crate) fn review_attention(&mut self) {
         for group in self.group_ids() {
-            let is_required = self.requires(group);
+            // While nobody knows who owns it, a group stays as it is.
+            let is_owned = self.is_home_of_owner(group);
+            let is_unsure =
+                || self.member_in(group).is_some() && !self.connection.peek().is_aside(group);
+            let is_required = is_owned.unwrap_or_else(is_unsure) || self.requires(group);
             self.client().require(group, is_required);
         }
     }
@@ -25,16 +29,6 @@ impl Link {
             || followed.audience.is_some()
             || self.cargo.has_any_of(group)
             || self.returns.has_any_of(group)
-            || self.is_home_of_owner(group)
-    }
-
-    pub(crate) fn is_home_of_owner(&self, group: GroupId) -> bool {
-        let owner = |view: &View| {
-            let number = view.core()?.owner;
-            Some(view.page(PageKey::member(number))?.member(number)?.did)
-        };
-        let owner = self.connection.peek().view(group).and_then(owner);
-        owner.is_some_and(|it| self.is_home_of(&it))
     }
 
     /// The view has given up its posts, and they must leave the disk too.

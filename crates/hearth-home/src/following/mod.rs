@@ -3,6 +3,7 @@
 //! When no member's pass is taken any more the view is erased, with every body in it. Since the view
 //! is shared, the [door](self::door) decides who is shown it.
 
+mod acting;
 mod attention;
 mod door;
 mod erasing;
@@ -44,6 +45,8 @@ pub(crate) struct Followed {
     pub(crate) has_published_peers: bool,
     /// Whether the view lacks posts because it was set aside, which it would otherwise hold.
     pub(crate) was_aside: bool,
+    /// Who owned the group when that was last known.
+    owner: Option<(acting::OwnerNo, Did)>,
     audience: Option<Audience>,
 }
 
@@ -233,6 +236,7 @@ impl Link {
         }
         let seat = self.keep_seat(group, member);
         (seat.standing, seat.since, seat.refused) = (Some(to), since, false);
+        seat.forgotten = seat.is_forgotten();
         let standing = Some(to);
         self.notes.push(Note::Membership(Membership {
             group,

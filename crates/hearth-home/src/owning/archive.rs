@@ -6,9 +6,7 @@
 use futures_util::future::join_all;
 use hearth_client::peer::{self, Genuine};
 use hearth_core::wire::call::Body;
-use hearth_core::{
-    Action, Cid, Content, Did, EditId, FORMAT_VERSION, GroupId, Invalid, PostUri, Record,
-};
+use hearth_core::{Action, Cid, Did, EditId, FORMAT_VERSION, GroupId, Invalid, PostUri};
 use rusqlite::Connection;
 
 use super::believing::{is_believed, is_suspect};
@@ -278,30 +276,22 @@ impl Checked {
                     parts,
                     ..
                 } => {
-                    let pinned = Record::parts_of(&body);
-                    Invalid::within(
-                        "a record's size in bytes",
-                        body.len(),
-                        hearth_core::limits::BODY_BYTES,
-                    )?;
-                    if !parts.iter().all(|it| pinned.contains(&Content::of(it))) {
-                        return Err(Invalid::Mismatch("a part of an attachment").into());
-                    }
                     let record = Body {
                         uri: PostUri {
                             owner: member,
                             post,
                         },
-                        uncached: Record::forbids_caching(&body),
+                        uncached: false,
                         bytes: body,
                     };
-                    checked.recovered.push(Recovered {
+                    let recovered = Recovered {
                         group,
                         edit,
                         seq,
                         record,
                         parts,
-                    });
+                    };
+                    checked.recovered.push(recovered.checked()?);
                 }
                 Item::Edit {
                     run,

@@ -19,7 +19,7 @@ use crate::connection::Note;
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
-use crate::store::{groups, records, settings};
+use crate::store::{groups, records, recovered, settings};
 use crate::views::CONFIRM_PATIENCE;
 use crate::writes::writing;
 
@@ -125,12 +125,17 @@ impl Home {
             Ok((
                 edits::newest(db, &did, None, None)?,
                 records::tombstones(db, &did)?,
+                recovered::all(db, &did)?,
             ))
         });
-        let (own, tombstones) = own.await?;
+        let (own, tombstones, recovered) = own.await?;
         let tombstones: HashSet<_> = tombstones.into_iter().collect();
         let (mut prepared, mut under_way) = (Vec::new(), Vec::new());
         for (group, mut traces) in found {
+            let unseen = recovered
+                .iter()
+                .filter(|it| it.group == group && it.seq > traces.began);
+            traces.posts.extend(unseen.map(|it| it.record.uri.post));
             for stored in own.iter().filter(|stored| stored.group == group) {
                 match stored.edit.action {
                     // An earlier search has seen to it.

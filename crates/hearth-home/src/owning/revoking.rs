@@ -124,6 +124,7 @@ impl Home {
 
     /// One round. `settled` has each member's situation when nothing was last owed or pending.
     async fn spread_all(&self, settled: &mut HashMap<Did, Situation>) -> Result<(), Error> {
+        self.review_residents().await?;
         for did in self.db.read(members::with_revoked_devices).await? {
             let Some(member) = self.members.read().get(did.as_str()).cloned() else {
                 continue;

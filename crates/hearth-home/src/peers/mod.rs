@@ -10,6 +10,7 @@ mod nudging;
 mod own;
 mod pairing;
 mod published;
+mod recovered;
 mod schedule;
 mod site;
 

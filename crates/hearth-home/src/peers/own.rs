@@ -7,7 +7,7 @@ use std::io;
 use futures_util::{StreamExt, stream};
 use hearth_client::View;
 use hearth_client::peer::{Failure, Genuine, Item, Peer, Session, TlsLine};
-use hearth_core::{Action, Blob, EditId, GroupId, Invalid, PublicKey, Seq, Standing, limits};
+use hearth_core::{Action, Blob, EditId, GroupId, Hash, Invalid, PublicKey, Seq, Standing, limits};
 use serde::{Deserialize, Serialize};
 
 use super::site::Resident;
@@ -47,6 +47,9 @@ struct Account {
     /// Whether it does that for another.
     #[serde(default)]
     nudges: bool,
+    /// The digest of its [recovered](super::recovered) records, if it can exchange those.
+    #[serde(default)]
+    recovered: Option<Hash>,
 }
 
 impl Resident {
@@ -84,6 +87,7 @@ impl Resident {
             true => account.waits && theirs.nudges,
             false => theirs.waits,
         };
+        let differs = theirs.recovered.is_some() && theirs.recovered != account.recovered;
         let wanted = self.merge(theirs, &known).await.map_err(io::Error::from)?;
         let asked = session.swap(&wanted).await?;
         Invalid::within("the number of views", asked.len(), GROUPS)?;
@@ -96,6 +100,9 @@ impl Resident {
             }
         }
         session.sync_own(self).await?;
+        if differs {
+            self.sync_recovered(session).await?;
+        }
         let forgetting = self.home.forget_likewise(&self.member, dropped);
         forgetting.await.map_err(io::Error::from)?;
         let spread = self.home.spread_revocations(&self.member).await;
@@ -116,7 +123,7 @@ impl Resident {
         if revoked {
             self.home
                 .db
-                .write(move |db| members::note_device(db, &did, &KnownDevice::revoked(key)))
+                .write(move |db| members::note_enforced(db, &did, key))
                 .await?;
         }
         Ok(revoked)
@@ -140,6 +147,7 @@ impl Resident {
             names: names.collect(),
             waits: self.home.peers.args.peer_listen.is_none(),
             nudges: true,
+            recovered: Some(self.recovered_digest().await?),
             epoch: self.home.db.read(settings::host).await?.epoch,
             devices: known
                 .iter()

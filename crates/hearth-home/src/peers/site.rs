@@ -20,6 +20,7 @@ use crate::members::Member;
 use crate::owning::Checked;
 use crate::returning::ReadersKnown;
 use crate::store::edits::{self, Fate, Stored};
+use crate::store::recovered::Recovered;
 use crate::store::retractions::{self, Known};
 use crate::store::{attestations, closings, members, records, returning, settings, stamps};
 
@@ -36,6 +37,19 @@ pub(super) struct Resident {
 }
 
 impl Resident {
+    pub(super) async fn keep_recovered(&self, record: Recovered) -> Result<(), Error> {
+        let (recovered, _turn) = (vec![record], self.home.turn(&self.member).await);
+        let checked = Checked {
+            recovered,
+            ..Checked::default()
+        };
+        let open = Default::default();
+        self.home
+            .take_in(self.member.did, checked, &open, false)
+            .await
+            .map(drop)
+    }
+
     fn seen(&self, group: GroupId) -> Seq {
         (self.home.link.lock().client().view(group)).map_or(0, View::seq)
     }

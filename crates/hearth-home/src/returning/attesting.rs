@@ -101,13 +101,16 @@ impl Home {
             failed.retain(|_, at| at.elapsed() < PAUSE);
             let mut due = Vec::new();
             if self.link.lock().trouble().is_none() {
-                let found = self.db.read(|db| {
-                    Ok([attestations::due(db)?, closings::due(db, now_us() / 1000)?].concat())
-                });
-                let found = found.await;
-                due = found
-                    .inspect_err(|error| tracing::error!("{error}"))
-                    .unwrap_or_default();
+                let found = self
+                    .db
+                    .read(|db| Ok((attestations::due(db)?, closings::due(db, now_us() / 1000)?)));
+                let found = found.await.inspect_err(|error| tracing::error!("{error}"));
+                let ((pairs, groups), link) = (found.unwrap_or_default(), self.link.lock());
+                let with_asker = |group| Some((group, link.member_in(group)?.author));
+                due = pairs;
+                if link.lacked_room.is_none_or(|it| it.elapsed() > PAUSE) {
+                    due.extend(groups.into_iter().filter_map(with_asker));
+                }
             }
             due.retain(|pair| !failed.contains_key(pair));
             if due.is_empty() {
@@ -256,9 +259,15 @@ impl Home {
         let mut link = self.link.lock();
         let epoch = link.learn_from_reply(epoch, reply.as_ref().ok().map(|found| found.epoch));
         let (is_current, log) = (link.host.epoch == epoch, (group, epoch.unwrap_or(0)));
+        // The host tells of closings only to a pass that it takes.
+        let mut is_told = link.acting_in(group).any(|it| it == author);
         let taken = match reply {
             Ok(found) if is_current && !found.stale && Some(found.epoch) == epoch => {
                 let taken = take(&mut link, found.verdicts);
+                if is_told && found.readers.is_none() && link.acting_in(group).nth(1).is_some() {
+                    link.refuse(group, author);
+                    is_told = false;
+                }
                 let readers = found.readers.map(|it| Note::Readers(log, it, true));
                 let attested = found.attestations.into_iter().map(Note::Attested);
                 link.notes.extend(readers.into_iter().chain(attested));
@@ -274,7 +283,7 @@ impl Home {
             Err(problem) => Err(Error::Unavailable(problem.to_string())),
         };
         link.notes
-            .extend((taken.is_ok() && seen > 0).then_some(Note::Listed(log, seen)));
+            .extend((taken.is_ok() && is_told && seen > 0).then_some(Note::Listed(log, seen)));
         self.unsaved.notify_one();
         taken
     }

@@ -17,13 +17,14 @@ use hearth_core::wire::Submission;
 use hearth_core::wire::call::{GetAttestations, GetLog, GetVerdicts, Log};
 use hearth_core::{
     Action, Attestation, Blob, Device, EditId, Effect, Grounds, GroupId, Reason, Run, Seq, Signed,
-    Standing, Verdict, limits,
+    Verdict, limits,
 };
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
 use crate::connection::Link;
 use crate::home::Home;
+use crate::store::returning;
 use crate::store::witnessed::{self, Testimony};
 
 /// How many retractions of one group wait for their runs to be fetched.
@@ -41,13 +42,16 @@ pub(crate) type Unfetched = BTreeMap<GroupId, BTreeSet<Seq>>;
 impl Link {
     /// Notes the retractions among `entries`, if this server is to witness them.
     pub(crate) fn witness(&mut self, group: GroupId, entries: &[Applied]) -> Option<()> {
-        let others = entries.iter().map(|it| &it.entry).filter(|it| {
-            matches!(it.effect, Effect::Retract { .. }) && !self.is_home_of(&it.author)
-        });
-        let seqs = Vec::from_iter(others.map(|it| it.seq));
+        // A resident's own counts too, since another device may have made it, or they may be removed.
+        let retractions = entries
+            .iter()
+            .filter(|it| matches!(it.entry.effect, Effect::Retract { .. }));
+        let seqs = Vec::from_iter(retractions.map(|it| it.entry.seq));
         seqs.first()?;
         let active = self.connection.peek().view(group)?.core()?.active;
-        if self.is_home_of_owner(group) || rand::random_range(0..active.max(1)) < WITNESSES {
+        if self.is_home_of_owner(group) != Some(false)
+            || rand::random_range(0..active.max(1)) < WITNESSES
+        {
             self.take_to_witness(group, seqs);
         }
         Some(())
@@ -60,13 +64,6 @@ impl Link {
             let room = UNFETCHED.saturating_sub(waiting.len());
             waiting.extend(seqs.into_iter().take(room));
         }
-    }
-
-    /// The device of some member of `group` who lives here.
-    fn member_in(&self, group: GroupId) -> Option<Device> {
-        let mut seats = self.groups.get(&group)?.seats.iter();
-        let (did, _) = seats.find(|(_, it)| it.standing == Some(Standing::Active))?;
-        self.devices.get(did).cloned()
     }
 }
 
@@ -214,6 +211,7 @@ impl Home {
                 (BTreeSet::from_iter(link.unfetched.keys().copied()), epoch)
             };
             let Some(epoch) = epoch else { continue };
+            self.find_owners().await;
             if epoch > 1 {
                 let doubted = self.db.read(move |db| witnessed::groups_before(db, epoch));
                 groups.extend(doubted.await.unwrap_or_default());
@@ -409,6 +407,15 @@ impl Home {
         }
         let (count, mut settled) = (runs.len(), Vec::new());
         for (edits, run, testimony) in runs {
+            let ids = Vec::from_iter(edits.iter().map(|[id, _]| *id));
+            let returns = move |db: &_| {
+                ids.into_iter()
+                    .try_fold(false, |any, id| Ok(any || returning::holds(db, id)?))
+            };
+            // Its author's own return has it in hand.
+            if self.link.lock().returns.reopening || self.db.read(returns).await? {
+                continue;
+            }
             let mut link = self.link_in(Some(epoch))?;
             if link.carry_witnessed(run, &edits, testimony, &verdicts)? {
                 settled.push(edits[0][0]);

@@ -6,10 +6,10 @@
 
 use hearth_core::rules::Closing;
 use hearth_core::wire::call::Readers;
-use hearth_core::{Closings, Did, EditId, GroupId, Seq, Signed, cbor};
+use hearth_core::{Closings, EditId, GroupId, Seq, Signed, cbor};
 use rusqlite::Connection;
 
-use super::{damaged, did, execute, rows};
+use super::{damaged, execute, rows};
 use crate::Error;
 
 /// The closings that are kept of one group in one epoch.
@@ -82,13 +82,19 @@ pub(crate) fn listing(db: &Connection, (group, epoch): Log) -> Result<(Seq, Seq)
     Ok(found.into_iter().next().unwrap_or_default())
 }
 
-/// The groups whose closings are to be asked for, each with a member who may ask.
-pub(crate) fn due(db: &Connection, now_ms: u64) -> Result<Vec<(GroupId, Did)>, Error> {
-    let sql = "SELECT grp, min(member) AS member FROM listings JOIN memberships USING (grp)
-               WHERE seen > heard AND due_ms <= ? AND standing = '\"active\"' GROUP BY grp";
-    rows(db, sql, [now_ms], |row| {
-        Ok((GroupId(row.get(0)?), did(row, "member")?))
-    })
+/// The groups whose closings are to be asked for.
+pub(crate) fn due(db: &Connection, now_ms: u64) -> Result<Vec<GroupId>, Error> {
+    let sql = "SELECT DISTINCT grp FROM listings WHERE seen > heard AND due_ms <= ?";
+    rows(db, sql, [now_ms], |row| Ok(GroupId(row.get(0)?)))
+}
+
+/// Drops those of the groups that nobody here has to do with, since nobody could recall them.
+pub(super) fn drop_orphans(db: &Connection) -> Result<(), Error> {
+    for table in ["closings", "listings"] {
+        let sql = format!("DELETE FROM {table} WHERE grp NOT IN (SELECT grp FROM memberships)");
+        execute(db, &sql, [])?;
+    }
+    Ok(())
 }
 
 /// The host signs with a new key, so its word is needed again.
@@ -105,6 +111,7 @@ pub(crate) fn has(db: &Connection, group: GroupId, id: EditId) -> Result<bool, E
 
 /// A new epoch has begun. What was back after an earlier loss may be gone again.
 pub(crate) fn reopen(db: &Connection) -> Result<(), Error> {
+    drop_orphans(db)?;
     execute(db, "DELETE FROM listings", [])?;
     execute(db, "UPDATE closings SET unrecalled = 1", []).map(drop)
 }

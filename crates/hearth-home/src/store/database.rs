@@ -55,6 +55,7 @@ impl Database {
         db.execute_batch(&super::records::watch())?;
         db.execute_batch(super::stamps::WATCH)?;
         db.execute_batch(super::searching::WATCH)?;
+        db.execute_batch(super::web::PASSING)?;
         db.execute_batch(journal::WATCH)?;
         let mut writer = Writer {
             db,
@@ -62,6 +63,7 @@ impl Database {
             replies: Vec::new(),
             changes_before: 0,
             lacks_ballast: false,
+            owes_wipe: false,
         };
         writer.tend_journal();
         writer.lacks_ballast = ballast::restore(&writer.db).is_err();
@@ -88,6 +90,19 @@ impl Database {
         let (reply, result) = oneshot::channel();
         let job = Job::Read(Box::new(move |db| drop(reply.send(read(db)))));
         self.run(job, result).await
+    }
+
+    /// Finishes what is queued, and does nothing from then on. The process can then end with no
+    /// transaction or wipe half done.
+    pub(crate) async fn halt(&self) {
+        let (halted, is_halted) = oneshot::channel();
+        let job = Job::Read(Box::new(move |_| {
+            drop(halted.send(Ok(())));
+            loop {
+                std::thread::park();
+            }
+        }));
+        drop(self.run(job, is_halted).await);
     }
 
     /// Runs `write` whole or not at all, and returns once it is synced.
@@ -159,6 +174,8 @@ struct Writer {
     changes_before: u64,
     /// Whether the ballast was released, and has yet to be restored.
     lacks_ballast: bool,
+    /// Whether the last transaction ended well, and only the wipe after it failed.
+    owes_wipe: bool,
 }
 
 impl Writer {
@@ -183,6 +200,9 @@ impl Writer {
             }
             if self.finish(Ok(())) && ballast::lack(&self.db).is_ok_and(|rows| rows > 0) {
                 self.lacks_ballast = ballast::restore(&self.db).is_err();
+            }
+            if self.owes_wipe {
+                self.tend_journal();
             }
             // Outside a transaction, each statement would lock the file and look for a journal.
             let begun = !reads.is_empty() && self.db.execute_batch("BEGIN").is_ok();
@@ -227,6 +247,7 @@ impl Writer {
                 false => commit_counted(&self.db),
             }
         });
+        self.owes_wipe = false;
         match &outcome {
             Err(_) => roll_back(&self.db),
             Ok(()) => self.tend_journal(),
@@ -235,8 +256,10 @@ impl Writer {
         outcome.is_ok()
     }
 
-    /// What was committed stands even if this fails, and the next commit tries again.
+    /// What was committed stands even if this fails, and it is tried again with the next job. A running
+    /// server has one every second.
     fn tend_journal(&mut self) {
+        self.owes_wipe = false;
         if self.journal.is_tainted
             && let Err(error) = self.finish_erasing()
         {
@@ -245,6 +268,7 @@ impl Writer {
         }
         if let Err(error) = self.journal.tend() {
             tracing::error!("could not wipe the database's journal: {error}");
+            self.owes_wipe = self.journal.is_tainted;
         }
     }
 

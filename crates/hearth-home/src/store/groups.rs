@@ -45,8 +45,10 @@ pub(crate) fn put_admission(
 
 /// Stores a membership, unless a later standing is known.
 pub(crate) fn put_membership(db: &Connection, membership: &Membership) -> Result<(), Error> {
-    let sql = "INSERT INTO memberships (grp, member, standing, since) VALUES (?1, ?2, ?3, ?4)
-               ON CONFLICT DO UPDATE SET standing = ?3, since = ?4 WHERE since < ?4";
+    let sql = r#"INSERT INTO memberships (grp, member, standing, since) VALUES (?1, ?2, ?3, ?4)
+                 ON CONFLICT DO UPDATE SET standing = ?3, since = ?4,
+                     forgotten = forgotten AND coalesce(?3, '') NOT IN ('"active"', '"requested"')
+                 WHERE since < ?4"#;
     let standing = (membership.standing)
         .map(|standing| serde_json::to_string(&standing).expect("a plain name"));
     let (group, member) = (membership.group.0, membership.member.as_str());

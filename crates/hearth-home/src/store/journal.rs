@@ -47,6 +47,8 @@ pub(super) fn take_request(db: &Connection) -> Result<bool, Error> {
 pub(super) struct Journal {
     database: PathBuf,
     path: PathBuf,
+    /// It stays open, so that a wipe needs no free descriptor.
+    file: Option<File>,
     /// Whether it may hold something that was erased.
     pub(super) is_tainted: bool,
 }
@@ -59,6 +61,7 @@ impl Journal {
         Self {
             database: database.into(),
             path: path.into(),
+            file: None,
             is_tainted: true,
         }
     }
@@ -66,10 +69,13 @@ impl Journal {
     /// Wipes it if it is tainted, and lengthens it as the database grows. Call it only after a
     /// transaction that ended well, since the journal is all that can undo one that did not.
     pub(super) fn tend(&mut self) -> io::Result<()> {
-        let file = private().read(true).open(&self.path)?;
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => none.insert(private().read(true).open(&self.path)?),
+        };
         let length = file.metadata()?.len();
         if self.is_tainted {
-            wipe(&file, length)?;
+            wipe(file, length)?;
             self.is_tainted = false;
             if length > ROOM_BYTES {
                 file.set_len(ROOM_BYTES)?;

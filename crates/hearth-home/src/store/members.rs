@@ -39,6 +39,13 @@ pub(crate) fn lives_here(db: &Connection, did: &Did) -> Result<bool, Error> {
         .exists([did.as_str()])?)
 }
 
+/// The members whose key here is revoked, or whom the operator has removed.
+pub(crate) fn departed(db: &Connection) -> Result<Vec<Did>, Error> {
+    let sql = "SELECT member FROM devices CROSS JOIN members ON did = member AND device = key WHERE revoked
+               UNION SELECT member FROM sign_ups WHERE removed";
+    rows(db, sql, [], |row| did(row, "member"))
+}
+
 /// Whether this server signs for a member with this key.
 pub(crate) fn signs_here(db: &Connection, did: &Did, key: PublicKey) -> Result<bool, Error> {
     let sql = "SELECT 1 FROM members WHERE did = ? AND device = ?";

@@ -4,14 +4,17 @@
 //! Their rows only name the edit too, so that they can be listed.
 
 use hearth_core::wire::call::Body;
-use hearth_core::{Blob, Cid, Did, EditId, GroupId, PostUri, Seq};
+use hearth_core::{
+    Blob, Cid, Content, Did, EditId, GroupId, Invalid, PostUri, Record, Seq, limits,
+};
 use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
 
 use super::{execute, records, rooms, rows};
 use crate::Error;
 
 /// One version of a post.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Recovered {
     pub(crate) group: GroupId,
     /// The edit that made it, and the number which that had when it was fetched.
@@ -20,6 +23,37 @@ pub(crate) struct Recovered {
     pub(crate) record: Body,
     /// The parts of its attachments that are to be stored with it.
     pub(crate) parts: Vec<Blob>,
+}
+
+impl Recovered {
+    /// Checks one that comes from a file or from another device.
+    pub(crate) fn checked(mut self) -> Result<Self, Invalid> {
+        let bytes = &self.record.bytes;
+        Invalid::within("a record's size in bytes", bytes.len(), limits::BODY_BYTES)?;
+        let pinned = Record::parts_of(bytes);
+        if !self
+            .parts
+            .iter()
+            .all(|it| pinned.contains(&Content::of(it)))
+        {
+            return Err(Invalid::Mismatch("a part of an attachment"));
+        }
+        self.record.uncached = Record::forbids_caching(bytes);
+        Ok(self)
+    }
+}
+
+/// The edits that made a member's, in order.
+pub(crate) fn edits(db: &Connection, owner: &Did) -> Result<Vec<EditId>, Error> {
+    let sql = "SELECT made_by FROM records INDEXED BY recovered_records WHERE owner = ? AND made_by NOT NULL
+               AND NOT EXISTS (SELECT 1 FROM edits WHERE id = made_by) ORDER BY made_by";
+    rows(db, sql, [owner.as_str()], |row| Ok(EditId(row.get(0)?)))
+}
+
+/// Who owns the one that an edit made.
+pub(crate) fn owner(db: &Connection, edit: EditId) -> Result<Option<Did>, Error> {
+    let sql = "SELECT owner FROM members CROSS JOIN records INDEXED BY recovered_records ON owner = did AND made_by = ?";
+    Ok(rows(db, sql, [edit.0], |row| super::did(row, "owner"))?.pop())
 }
 
 /// Stores one, unless its post is retracted.

@@ -6,7 +6,7 @@
 use hearth_core::{Did, GroupId, PublicKey};
 use rusqlite::Connection;
 
-use super::{did, execute, rows, slots, views, witnessed};
+use super::{closings, did, execute, rows, slots, views, witnessed};
 use crate::Error;
 
 /// The tables with a row for an edit's `id`.
@@ -45,7 +45,7 @@ pub(crate) fn begin(db: &Connection, member: &Did) -> Result<bool, Error> {
     {
         return Ok(false);
     }
-    for table in ["app_tokens", "peers", "sessions"] {
+    for table in ["app_tokens", "peers", "sessions", "passing_sessions"] {
         execute(db, &format!("DELETE FROM {table} WHERE member = ?"), member)?;
     }
     Ok(true)
@@ -57,11 +57,16 @@ pub(super) fn undo(db: &Connection, member: &Did) -> Result<(), Error> {
     execute(db, sql, [member.as_str()]).map(drop)
 }
 
-/// Erases the accounts that are removed, and returns their device keys. One waits while a group of its
-/// own has yet to answer a withdrawal. A sign-up that a crash cut short gives back its place and its invite.
-pub(crate) fn finish(db: &Connection) -> Result<Vec<PublicKey>, Error> {
+/// Has each sign-up that failed or was cut short give back its place and its invite. None may be under way.
+pub(crate) fn drop_unfinished(db: &Connection) -> Result<(), Error> {
     let sql = "DELETE FROM sign_ups WHERE NOT removed AND member NOT IN (SELECT did FROM members)";
-    execute(db, sql, [])?;
+    execute(db, sql, []).map(drop)
+}
+
+/// Erases the accounts that are removed, and returns their device keys. One waits while a group of its
+/// own has yet to answer a withdrawal.
+pub(crate) fn finish(db: &Connection) -> Result<Vec<PublicKey>, Error> {
+    drop_unfinished(db)?;
     let sql = "SELECT did, device FROM sign_ups CROSS JOIN members ON did = member WHERE removed AND NOT EXISTS
                (SELECT 1 FROM edits INDEXED BY pending_edits WHERE pending AND author = did AND withdraws
                 AND grp IN (SELECT grp FROM memberships WHERE member = did AND standing NOT NULL))";
@@ -69,7 +74,9 @@ pub(crate) fn finish(db: &Connection) -> Result<Vec<PublicKey>, Error> {
         Ok((did(row, "did")?, PublicKey(row.get("device")?)))
     })?;
     let erased = |(member, device)| erase(db, &member).map(|()| device);
-    due.into_iter().map(erased).collect()
+    let devices = due.into_iter().map(erased).collect::<Result<_, _>>()?;
+    closings::drop_orphans(db)?;
+    Ok(devices)
 }
 
 fn erase(db: &Connection, member: &Did) -> Result<(), Error> {
@@ -81,6 +88,9 @@ fn erase(db: &Connection, member: &Did) -> Result<(), Error> {
         "DELETE FROM records WHERE owner = ? RETURNING slot, size",
         member,
     )?;
+    // Only their edits show which tombstones are void.
+    let sql = "DELETE FROM tombstones WHERE owner = ?1 AND (post, grp) NOT IN (SELECT post, grp FROM retracted WHERE owner = ?1)";
+    execute(db, sql, member)?;
     for table in OF_EDITS {
         let sql =
             format!("DELETE FROM {table} WHERE id IN (SELECT id FROM edits WHERE author = ?)");

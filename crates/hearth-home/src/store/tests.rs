@@ -206,3 +206,57 @@ async fn the_journal_of_a_crash_is_wiped_in_place_and_not_deleted() {
     assert_eq!(found, Ok(Some(record(1, 0))));
     assert_eq!(marks_in(watched.path()), [].into());
 }
+
+#[tokio::test]
+async fn a_wipe_needs_no_file_to_be_opened() {
+    let (folder, db) = open();
+    db.write(|db| records::put(db, GROUP, &record(1, 0)))
+        .await
+        .unwrap();
+    // As when no descriptor is free, the journal can no longer be opened.
+    let [name, other] = ["home.db-journal", "elsewhere"].map(|it| folder.path().join(it));
+    std::fs::rename(name, other).unwrap();
+    db.write(|db| records::retract(db, GROUP, &record(1, 0).uri))
+        .await
+        .unwrap();
+    assert!(marks_in(folder.path()).is_empty());
+}
+
+#[tokio::test]
+async fn a_removal_leaves_no_void_tombstone_and_no_closing_that_nobody_can_recall() {
+    let (_folder, db) = open();
+    let removed = db.write(|db| {
+        let (uri, revoked) = (record(1, 0).uri, hearth_core::Reason::KeyRevoked as u8);
+        let post = (uri.post.0, uri.owner.as_str(), GROUP.0);
+        let seat = (GROUP.0, uri.owner.as_str());
+        db.execute(
+            "INSERT INTO members VALUES (?, 'wren', zeroblob(32), x'')",
+            [seat.1],
+        )?;
+        db.execute(
+            "INSERT INTO sign_ups (grp, member, invite, uses_left, time_ms) VALUES (?, ?, x'', 1, 0)",
+            seat,
+        )?;
+        db.execute(
+            "INSERT INTO memberships (grp, member, since) VALUES (?, ?, 0)",
+            seat,
+        )?;
+        db.execute(
+            "INSERT INTO closings (grp, epoch, seq, id, unrecalled) VALUES (?, 1, 5, x'', 1)",
+            [GROUP.0],
+        )?;
+        db.execute("INSERT INTO tombstones VALUES (?, ?, ?, 0)", post)?;
+        let sql = format!(
+            "INSERT INTO edits (id, author, grp, run, post, shapes, withdraws, reason)
+             VALUES (x'01', ?2, ?3, x'', ?1, 0, 1, {revoked})"
+        );
+        db.execute(&sql, post)?;
+        assert!(super::removals::begin(db, &uri.owner)?);
+        assert_eq!(super::removals::finish(db)?.len(), 1);
+        Ok([
+            records::is_retracted(db, GROUP, &uri)?,
+            super::closings::withhold(db, GROUP)?,
+        ])
+    });
+    assert_eq!(removed.await, Ok([false; 2]));
+}

@@ -27,6 +27,7 @@ pub(crate) fn remove(db: &Connection, upload: Upload) -> Result<(), Error> {
 pub(crate) fn renew(db: &Connection, group: GroupId, post: EditId) -> Result<(), Error> {
     let sql = "INSERT INTO uploads (id) SELECT id FROM edits
                WHERE post = ?1 AND grp = ?2 AND seq NOT NULL AND NOT withdraws
+               UNION SELECT made_by FROM records WHERE post = ?1 AND grp = ?2 AND +made_by NOT NULL
                ON CONFLICT DO UPDATE SET renewals = renewals + 1";
     execute(db, sql, (post.0, group.0)).map(drop)
 }
@@ -36,21 +37,24 @@ pub(crate) fn take_over(db: &Connection, revision: EditId, post: EditId) -> Resu
     let sql = "INSERT INTO uploads (id) SELECT id FROM edits INDEXED BY edits_by_post
                WHERE post = ?2 AND NOT withdraws AND coalesce(reason, refusal) IS NULL
                    AND NOT EXISTS (SELECT 1 FROM edits WHERE id = ?1)
+               UNION SELECT made_by FROM records WHERE post = ?2 AND +made_by <> ?1
+                   AND NOT EXISTS (SELECT 1 FROM edits WHERE id = ?1)
                ON CONFLICT DO UPDATE SET renewals = renewals + 1";
     execute(db, sql, (revision.0, post.0)).map(drop)
 }
 
 /// How many saved edits of a member's are listed.
 pub(crate) fn count(db: &Connection, owner: &Did) -> Result<u32, Error> {
-    let sql = "SELECT count(*) FROM uploads CROSS JOIN edits USING (id)
-               WHERE author = ? AND seq NOT NULL";
+    let sql = "SELECT count(*) FROM uploads AS it
+               WHERE EXISTS (SELECT 1 FROM edits WHERE id = it.id AND +author = ?1 AND seq NOT NULL)
+                   OR EXISTS (SELECT 1 FROM records INDEXED BY recovered_records WHERE owner = ?1 AND made_by = it.id)";
     Ok(db.query_row(sql, [owner.as_str()], |row| row.get(0))?)
 }
 
-/// Those that have verdicts, newest first.
+/// Those that have verdicts, newest first. The edit of a recovered record is saved, though it is not here.
 pub(crate) fn due(db: &Connection) -> Result<Vec<Upload>, Error> {
-    let sql = "SELECT id, renewals FROM uploads CROSS JOIN edits USING (id)
-               WHERE coalesce(seq, reason) NOT NULL ORDER BY id DESC";
+    let sql = "SELECT id, renewals FROM uploads LEFT JOIN edits USING (id)
+               WHERE place IS NULL OR coalesce(seq, reason) NOT NULL ORDER BY id DESC";
     rows(db, sql, [], |row| {
         let (id, renewals) = (EditId(row.get(0)?), row.get(1)?);
         Ok(Upload { id, renewals })

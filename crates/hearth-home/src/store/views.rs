@@ -47,3 +47,10 @@ pub(crate) fn change(db: &Connection, group: GroupId, changes: &Changes) -> Resu
 pub(crate) fn erase(db: &Connection, group: GroupId) -> Result<(), Error> {
     slots::erase(db, DELETE_VIEW, [group.0])
 }
+
+/// The groups that have one.
+pub(crate) fn groups(db: &Connection) -> Result<Vec<GroupId>, Error> {
+    rows(db, "SELECT DISTINCT grp FROM views", [], |row| {
+        Ok(GroupId(row.get(0)?))
+    })
+}

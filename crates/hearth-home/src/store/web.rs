@@ -7,7 +7,13 @@ use super::edits::{self, Stored};
 use super::{did, execute, rows};
 use crate::Error;
 
+/// Run at every start. These sessions found no room on the disk, so they end when the server stops.
+pub(super) const PASSING: &str =
+    "CREATE TEMP TABLE passing_sessions (id PRIMARY KEY, key, member, expires_ms) WITHOUT ROWID;";
+const TABLES: [&str; 2] = ["sessions", "passing_sessions"];
+
 /// A browser's session.
+#[derive(Clone, Copy)]
 pub(crate) struct Session {
     /// What the server proves itself with.
     pub(crate) key: Hash,
@@ -22,19 +28,28 @@ pub(crate) fn add_session(
     id: Hash,
     new: &Session,
     now_ms: u64,
+    is_passing: bool,
 ) -> Result<(), Error> {
     super::sign_ups::has_signed_up(db, &new.member)?;
-    execute(db, "DELETE FROM sessions WHERE expires_ms <= ?", [now_ms])?;
-    let sql = "DELETE FROM sessions WHERE id IN
-               (SELECT id FROM sessions WHERE member = ? ORDER BY expires_ms DESC LIMIT -1 OFFSET 999)";
-    execute(db, sql, [new.member.as_str()])?;
+    let table = TABLES[usize::from(is_passing)];
+    execute(
+        db,
+        &format!("DELETE FROM {table} WHERE expires_ms <= ?"),
+        [now_ms],
+    )?;
+    let sql = format!(
+        "DELETE FROM {table} WHERE id IN
+         (SELECT id FROM {table} WHERE member = ? ORDER BY expires_ms DESC LIMIT -1 OFFSET 999)"
+    );
+    execute(db, &sql, [new.member.as_str()])?;
     let row = (id.0, new.key.0, new.member.as_str(), new.expires_ms);
-    execute(db, "INSERT INTO sessions VALUES (?, ?, ?, ?)", row).map(drop)
+    execute(db, &format!("INSERT INTO {table} VALUES (?, ?, ?, ?)"), row).map(drop)
 }
 
 /// The session with this id, unless it has ended.
 pub(crate) fn session(db: &Connection, id: Hash, now_ms: u64) -> Result<Option<Session>, Error> {
-    let sql = "SELECT key, member, expires_ms FROM sessions WHERE id = ? AND expires_ms > ?";
+    let sql = "SELECT key, member, expires_ms FROM (SELECT * FROM sessions UNION ALL SELECT * FROM passing_sessions)
+               WHERE id = ? AND expires_ms > ?";
     let mut found = rows(db, sql, (id.0, now_ms), |row| {
         Ok(Session {
             key: Hash(row.get("key")?),
@@ -51,16 +66,20 @@ pub(crate) fn prolong_session(db: &Connection, id: Hash, expires_ms: u64) -> Res
 }
 
 pub(crate) fn end_session(db: &Connection, id: Hash) -> Result<(), Error> {
-    execute(db, "DELETE FROM sessions WHERE id = ?", [id.0]).map(drop)
+    let end = |table| execute(db, &format!("DELETE FROM {table} WHERE id = ?"), [id.0]).map(drop);
+    TABLES.into_iter().try_for_each(end)
 }
 
 pub(crate) fn end_sessions(db: &Connection, member: &Did) -> Result<(), Error> {
-    execute(
-        db,
-        "DELETE FROM sessions WHERE member = ?",
-        [member.as_str()],
-    )
-    .map(drop)
+    let end = |table| {
+        execute(
+            db,
+            &format!("DELETE FROM {table} WHERE member = ?"),
+            [member.as_str()],
+        )
+        .map(drop)
+    };
+    TABLES.into_iter().try_for_each(end)
 }
 
 /// A member's newest edits that are pending, or rejected and not dismissed, oldest first.

@@ -128,6 +128,48 @@ impl Home {
         Ok(visit)
     }
 
+    /// Brings all of a member's groups up to date, and stores what follows from that, such as a debt for a
+    /// post that is shown again. Returns those that the host did not confirm by `deadline`.
+    pub(crate) async fn catch_up(
+        &self,
+        member: &Member,
+        deadline: Instant,
+    ) -> Result<Vec<GroupId>, Error> {
+        let is_inside = |link: &mut Link, group| {
+            link.seat(group, &member.did)
+                .is_some_and(|it| it.seems_inside())
+        };
+        let mut behind = Vec::from_iter(
+            self.link
+                .lock()
+                .memberships(&member.did)
+                .iter()
+                .map(|it| (it.group, 0)),
+        );
+        loop {
+            // A subscription that begins anew knows nothing of earlier tickets.
+            behind.retain_mut(|(group, first)| {
+                let link = &mut *self.link.lock();
+                let ticket = is_inside(link, *group).then(|| link.ask(*group, member.did));
+                ticket
+                    .inspect(|it| *first = if *first == 0 { *it } else { *first })
+                    .is_some()
+            });
+            let is_done = |link: &mut Link| {
+                behind.retain(|&(group, ticket)| {
+                    is_inside(link, group)
+                        && link.followed(group).is_some_and(|it| it.current < ticket)
+                });
+                behind.is_empty().then_some(())
+            };
+            let done = self.until(deadline.min(Instant::now() + CONFIRM_PATIENCE), is_done);
+            if done.await.is_some() || Instant::now() >= deadline {
+                self.save(false).await?;
+                return Ok(behind.into_iter().map(|it| it.0).collect());
+            }
+        }
+    }
+
     /// Asks for a group's view, and returns the ticket. A member needs room for one that is new to them.
     async fn begin_visit(&self, group: GroupId, did: Did) -> Result<u64, Error> {
         let is_new = !self.link.lock().follows(group, &did);

@@ -3,7 +3,11 @@
 //! Every member can read a group's log, so a report stays out of it. It waits on this server, for the
 //! moderators who are members here.
 
+use std::collections::BTreeSet;
+
+use hearth_client::View;
 use hearth_core::page::PAGE_ROWS;
+use hearth_core::wire::call::GetMembers;
 use hearth_core::{Did, GroupId, Invalid, Page, PageKey, Permission, Standing};
 
 use super::sessions::now_ms;
@@ -49,7 +53,7 @@ impl Home {
         let at = at.ok_or_else(|| {
             Error::NotFound("this post is not in sight; open it, and try again".into())
         })?;
-        if self.moderators_here(group, &reporter).is_empty() {
+        if !self.has_moderator(group, member, |_| true).await? {
             return Err(Error::NotFound(
                 "no moderator of this group uses this server, so nobody would see the report"
                     .into(),
@@ -79,8 +83,8 @@ impl Home {
             reporter,
         } = request;
         if !self
-            .moderators_here(group, &member.did)
-            .contains(&member.did)
+            .has_moderator(group, member, |it| *it == member.did)
+            .await?
         {
             return Err(Error::Forbidden(
                 "only those who may hide posts can close a report".into(),
@@ -92,26 +96,78 @@ impl Home {
         Ok(Done {})
     }
 
-    /// The members of this server who may hide a group's posts, as far as the view holds their rows.
-    pub(super) fn moderators_here(&self, group: GroupId, reader: &Did) -> Vec<Did> {
-        let (mut link, mut found) = (self.link.lock(), Vec::new());
+    /// Whether any resident who is `meant` may hide a group's posts. The host is asked about those whose
+    /// rows the view does not hold.
+    async fn has_moderator(
+        &self,
+        group: GroupId,
+        reader: &Member,
+        meant: impl Fn(&Did) -> bool,
+    ) -> Result<bool, Error> {
+        self.review_residents().await?;
+        let Moderators { known, mut unknown } = self.moderators_here(group, &reader.did);
+        if known.iter().any(&meant) {
+            return Ok(true);
+        }
+        unknown.retain(meant);
+        for did in unknown {
+            let question = GetMembers {
+                group,
+                did: Some(did),
+                key: None,
+                from: 0,
+                limit: None,
+            };
+            let found = self
+                .call(&reader.device, question)
+                .await
+                .map_err(|problem| {
+                    Error::Unavailable(format!(
+                        "the host cannot say now who moderates this group: {}",
+                        problem.message
+                    ))
+                })?;
+            let mut link = self.link.lock();
+            let core = link.view_for(group, &reader.did).and_then(View::core);
+            if core.zip(found.members.first()).is_some_and(|(core, row)| {
+                row.standing == Standing::Active
+                    && core.permits(row.number, &row.roles, Permission::Hide)
+            }) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// What the view shows of the residents who can act in a group.
+    pub(super) fn moderators_here(&self, group: GroupId, reader: &Did) -> Moderators {
+        let mut link = self.link.lock();
+        let (mut known, mut unknown) = (Vec::new(), BTreeSet::from_iter(link.acting_in(group)));
         let view = link.view_for(group, reader);
         let Some((view, core)) = view.and_then(|view| Some((view, view.core()?))) else {
-            return found;
+            return Moderators::default();
         };
         for page in view.pages() {
             if let (PageKey::Members(page), Page::Members(rows)) = page {
                 let rows = (page * PAGE_ROWS..)
                     .zip(rows.iter())
                     .filter(|(number, row)| {
-                        row.standing == Standing::Active
+                        unknown.remove(&row.did)
+                            && row.standing == Standing::Active
                             && core.permits(*number, &row.roles, Permission::Hide)
                     });
-                found.extend(rows.map(|(_, row)| row.did));
+                known.extend(rows.map(|(_, row)| row.did));
             }
         }
-        found.retain(|did| link.is_home_of(did));
-        found.sort_unstable();
-        found
+        known.sort_unstable();
+        Moderators { known, unknown }
     }
+}
+
+/// The residents who may hide a group's posts.
+#[derive(Default)]
+pub(super) struct Moderators {
+    pub(super) known: Vec<Did>,
+    /// Those whose rows are not held, and who may or may not.
+    pub(super) unknown: BTreeSet<Did>,
 }

@@ -98,9 +98,14 @@ impl Home {
             member,
             expires_ms,
         };
-        self.db
-            .write(move |db| web::add_session(db, secret.id(), &session, now_ms))
-            .await?;
+        let add = |is_passing| {
+            move |db: &_| web::add_session(db, secret.id(), &session, now_ms, is_passing)
+        };
+        match self.db.write(add(false)).await {
+            // A member must get in to retract, and that takes none of the room which is kept for it.
+            Err(Error::Storage(_)) => self.db.read(add(true)).await?,
+            stored => stored?,
+        }
         let token = self.site.tokens.token(secret, now_ms, expires_ms);
         Ok(Begun { token })
     }

@@ -31,6 +31,7 @@ use crate::members::Member;
 use crate::store::edits::{self, Fate};
 use crate::store::offers::{self, Offer};
 use crate::store::uploads;
+use crate::views::CONFIRM_PATIENCE;
 
 /// The bytes of records that one step reads.
 const STEP_BYTES: usize = 1 << 20;
@@ -154,6 +155,9 @@ impl Home {
         let (did, wait) = (member.did, Duration::from_millis(request.wait_ms.into()));
         let count = move |db: &_| Ok(offers::count(db, &did)? + uploads::count(db, &did)?);
         let began = Instant::now();
+        let behind = self
+            .catch_up(member, began + wait.max(CONFIRM_PATIENCE))
+            .await?;
         let watch = async {
             loop {
                 let owed = self.db.read(count).await?;
@@ -170,7 +174,7 @@ impl Home {
         if owed > 0 {
             self.flushing.notify_one();
         }
-        Ok(OwedTexts { owed })
+        Ok(OwedTexts { owed, behind })
     }
 
     async fn keep_offering_for(&self, member: Did) -> ! {

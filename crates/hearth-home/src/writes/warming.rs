@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::wire::call::{Absent, BodyRef, GetBodies, GetParts, KeepTexts, Keeping, OwnText};
-use hearth_core::{Cid, EditId, GroupId, PostUri, Record};
+use hearth_core::{Cid, EditId, GroupId, PostUri, Record, Seq};
 use tokio::time::Instant;
 
 use crate::Error;
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
-use crate::store::uploads;
+use crate::store::{recovered, uploads};
 use crate::views::CONFIRM_PATIENCE;
 
 /// The pause before an upload is tried again: a part of the time for which it has failed.
@@ -25,6 +25,14 @@ const LONGEST_RETRY: Duration = Duration::from_secs(600);
 const RETRY_DIVISOR: u32 = 8;
 /// The uploads that are tried before newer ones are looked for.
 const ROUND: usize = 16;
+
+/// A saved edit that made a version of a post.
+#[derive(Clone, Copy)]
+struct Version {
+    group: GroupId,
+    id: EditId,
+    seq: Seq,
+}
 
 /// When an upload first failed, and when it is tried next.
 #[derive(Clone, Copy)]
@@ -75,20 +83,24 @@ impl Home {
     /// Returns whether nothing more is to be done for this edit.
     pub(super) async fn warm_edit(&self, id: EditId) -> Result<bool, Error> {
         let saved = self.db.read(move |db| {
-            let Some(stored) = edits::get(db, id)?.filter(|stored| stored.seq().is_some()) else {
-                return Ok(None);
+            let Some(stored) = edits::get(db, id)? else {
+                let owner = recovered::owner(db, id)?;
+                let found = owner.map_or(Ok(None), |it| recovered::get(db, &it, id))?;
+                return Ok(found.map(|it| (it.group, it.seq, it.record)));
             };
-            Ok((stored.record(db)?.filter(|it| !it.uncached)).map(|record| (stored, record)))
+            let saved = stored.seq().zip(stored.record(db)?);
+            Ok(saved.map(|(seq, record)| (stored.group, seq, record)))
         });
-        let Some((stored, record)) = saved.await? else {
+        let Some((group, seq, record)) = saved.await?.filter(|it| !it.2.uncached) else {
             return Ok(true);
         };
-        let member = self.member(Some(stored.author.as_str())).await?;
+        let version = Version { group, id, seq };
+        let member = self.member(Some(record.uri.owner.as_str())).await?;
         let post = BodyRef {
             uri: record.uri,
             cid: Cid::of(&record.bytes),
         };
-        let (group, parts) = (stored.group, Record::parts_of(&record.bytes));
+        let parts = Record::parts_of(&record.bytes);
         let parts = Vec::from_iter(parts.into_iter().map(|part| part.cid));
         let has_parts = self.warm_parts(&member, group, post, parts.clone()).await;
         // An owner's call for their own record has every replica cache that too.
@@ -100,7 +112,7 @@ impl Home {
         let is_replaced = reply.absent.iter().any(|it| it.why == Absent::Replaced);
         if !is_replaced && reply.bodies.is_empty() {
             // The host does not show the text, which leaves open whether it has it or wants it.
-            match self.word_on(&member, &stored, post.uri).await {
+            match self.word_on(&member, version, post.uri).await {
                 Some(Keeping::Needless) => return Ok(true),
                 Some(Keeping::Stored) if parts.is_empty() => return Ok(true),
                 _ => {}
@@ -108,17 +120,17 @@ impl Home {
         }
         match (is_replaced, parts.is_empty()) {
             (true, true) => Ok(true),
-            (true, false) => self.warm_successor(&member, stored, post.uri, parts).await,
+            (true, false) => self.warm_successor(&member, version, post.uri, parts).await,
             (false, true) => Ok(!reply.bodies.is_empty()),
             // The host takes parts only with their record, though it may not show that for now.
             (false, false) => Ok(has_parts),
         }
     }
 
-    async fn word_on(&self, member: &Member, stored: &Stored, uri: PostUri) -> Option<Keeping> {
+    async fn word_on(&self, member: &Member, version: Version, uri: PostUri) -> Option<Keeping> {
         let (group, texts) = (
-            stored.group,
-            vec![OwnText::of(uri.post, stored.id(), stored.seq()?)],
+            version.group,
+            vec![OwnText::of(uri.post, version.id, version.seq)],
         );
         let kept = self.call(&member.device, KeepTexts { group, texts }).await;
         kept.ok().filter(|it| !it.stale)?.texts.pop()
@@ -129,7 +141,7 @@ impl Home {
     async fn warm_successor(
         &self,
         member: &Member,
-        replaced: Stored,
+        replaced: Version,
         uri: PostUri,
         mut parts: Vec<Cid>,
     ) -> Result<bool, Error> {
@@ -137,7 +149,7 @@ impl Home {
             replaced.group,
             self.db.read(move |db| edits::of_post(db, &uri)),
         );
-        let is_later = |it: &Stored| it.seq() > replaced.seq();
+        let is_later = |it: &Stored| it.seq() > Some(replaced.seq);
         let is_forgotten =
             (self.link.lock().seat(group, &member.did)).is_none_or(|it| it.is_forgotten());
         if is_forgotten || versions.await?.iter().any(is_later) {

@@ -1,9 +1,10 @@
 // Joining with only a browser, through a proxy with TLS.
 
 import assert from "node:assert/strict";
-import { readdirSync } from "node:fs";
+import { readdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { eventually } from "./harness/dev.js";
 import { openHouse, PHONE, send, signUp } from "./harness/newcomer.js";
 import { dev, open } from "./harness/scene.js";
 import { Tab } from "./harness/tab.js";
@@ -133,4 +134,49 @@ test("a member who is signed in takes up a second invite with the account that t
   await tab.page.locator(".draft[data-label*=Altos]").waitFor();
   assert.equal((await home.run("account", "list")).members.length, 2);
   await (await open(link, PHONE)).sees("used up");
+});
+
+test("a reload keeps the recovery phrase, and finishes a sign-up that was under way", async () => {
+  const { home, invite } = await openHouse("gate");
+  const tab = await open(await invite("--uses=1"));
+  const seeWords = async () => {
+    await tab.fill("Your name", "Wren");
+    await tab.press("Continue");
+    await tab.page.getByLabel("I have kept").check();
+    return tab.page.locator("#words li").allInnerTexts();
+  };
+  const kept = await seeWords();
+  await tab.page.reload();
+  assert.deepEqual(await seeWords(), kept);
+
+  await tab.page.evaluate(() => {
+    const send = fetch;
+    window.fetch = (path, request) =>
+      send(path, request).then((reply) => (path === "/sign-up" ? new Promise(() => {}) : reply));
+  });
+  await tab.press("Join");
+  const accounts = async () => (await home.run("account", "list")).members.length;
+  await eventually("the account is made", async () => (await accounts()) === 2);
+  await tab.page.reload();
+  await tab.box.waitFor();
+  assert.deepEqual(
+    [await accounts(), await tab.page.evaluate(() => sessionStorage.length)],
+    [2, 0],
+  );
+});
+
+test("a sign-up that fails leaves its invite unused", async () => {
+  const { home, invite } = await openHouse("well");
+  const [link, keys] = [await invite("--uses=1"), `${home.home}/keys`];
+  const tab = await open(link);
+  await tab.fill("Your name", "Wren");
+  await tab.press("Continue");
+  await tab.page.getByLabel("I have kept").check();
+  renameSync(keys, `${keys}.away`);
+  writeFileSync(keys, "");
+  await tab.press("Join");
+  await tab.page.locator("#keeping [role=alert]:not(:empty)").waitFor();
+  rmSync(keys);
+  renameSync(`${keys}.away`, keys);
+  await signUp(link, "Wren");
 });

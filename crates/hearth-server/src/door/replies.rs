@@ -4,10 +4,11 @@ use foldhash::HashSet;
 use hearth_core::wire::call::{
     Absence, Bodies, Body, BodyRef, GetParts, Groups, Keeping, Part, PlacedBody,
 };
-use hearth_core::wire::{Call, Problem, Reply};
-use hearth_core::{Blob, Cid, PostAt};
+use hearth_core::wire::{Call, PostStatus, Problem, Reply};
+use hearth_core::{Blob, Cid, PostAt, limits};
 
 use super::{Cleared, Door, Fetched, REQUEST_BYTES, Refusal, Shown, Version, access, within};
+use crate::node::orders::CONFIRMED_FOR_MS;
 use crate::pass::Asker;
 
 /// Bytes of bodies in a view. None of it can be used until all has come, so its reader asks for the rest.
@@ -227,7 +228,65 @@ impl Cleared<Reply> {
         self
     }
 
+    /// What is left of a reply that was asked for so long ago. A retraction may have been saved since, so it
+    /// turns stale, and then loses its bodies.
+    pub(crate) fn aged(mut self, age_ms: u64) -> Self {
+        if age_ms >= limits::FRESH_MS {
+            self.mark_stale();
+        }
+        match &mut self.0 {
+            _ if age_ms < CONFIRMED_FOR_MS => {}
+            Reply::GetBodies(found) => found.bodies.clear(),
+            Reply::GetView(view) => view.bodies.clear(),
+            Reply::GetParts(found) => found.parts.retain(|it| it.bytes.is_none()),
+            Reply::GetPosts(page) => {
+                for post in page.posts.iter_mut().filter(|it| it.body.is_some()) {
+                    (post.status, post.body) = (PostStatus::Unavailable, None);
+                }
+            }
+            _ => {}
+        }
+        self
+    }
+
     pub(crate) fn mark_stale(&mut self) {
         self.0.mark_stale();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{Did, EditId, PostUri, PublicKey};
+
+    use super::*;
+
+    #[test]
+    fn a_reply_that_was_long_on_its_way_turns_stale_and_then_loses_its_bodies() {
+        let uri = PostUri {
+            owner: Did::of(&PublicKey([1; 32])),
+            post: EditId([1; 28]),
+        };
+        let bodies = vec![Body {
+            uri,
+            bytes: b"a text".to_vec().into(),
+            uncached: false,
+        }];
+        let reply = Bodies {
+            seq: 5,
+            stale: false,
+            bodies,
+            absent: Vec::new(),
+        };
+        let after = |age_ms| match Cleared(Reply::GetBodies(reply.clone().into()))
+            .aged(age_ms)
+            .0
+        {
+            Reply::GetBodies(it) => (it.stale, it.bodies.len()),
+            other => panic!("{other:?}"),
+        };
+        assert_eq!(
+            [9_999, 10_000, 25_000].map(after),
+            [(false, 1), (true, 1), (true, 0)]
+        );
     }
 }

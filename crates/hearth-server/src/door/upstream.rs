@@ -1,6 +1,7 @@
 //! What another server's door has cleared. A relay has no state to judge by, and nor has a node for
 //! the shards that it does not hold.
 
+use hearth_client::now_ms;
 use hearth_core::Frame;
 use hearth_core::wire::{Call, CatchUp, Problem, Reply, ServerMessage};
 
@@ -14,7 +15,9 @@ pub(crate) async fn call(
     call: Call,
     asker: &Asker,
 ) -> Result<Cleared<Reply>, Problem> {
-    upstream.call(call, asker).await.map(Cleared)
+    let asked_ms = now_ms();
+    let reply = upstream.call(call, asker).await?;
+    Ok(Cleared(reply).aged(now_ms() - asked_ms))
 }
 
 /// A frame from the log.

@@ -4,12 +4,12 @@
 //! whoever keeps one hears of each later entry, and takes out what that entry withdraws.
 
 use hearth_core::page::SealStep;
-use hearth_core::{Did, EditId, Entry};
+use hearth_core::{Did, EditId, Effect, Entry};
 
 /// The bodies that may no longer be sent after some entry.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Withdrawal {
-    /// Those of one post.
+    /// Those of one post. A revision takes back the versions before it.
     Post(EditId),
     /// Those of all one member's posts.
     Owner(Did),
@@ -21,7 +21,16 @@ impl Withdrawal {
     pub(crate) fn by(entry: &Entry) -> Option<Self> {
         let owner = || entry.hides_all().copied().map(Self::Owner);
         let all = matches!(entry.seal_step(), Some(SealStep::Waits { .. })).then_some(Self::All);
-        entry.withdraws().map(Self::Post).or_else(owner).or(all)
+        let replaced = match entry.effect {
+            Effect::Revise(revised) => Some(revised.post),
+            _ => None,
+        };
+        entry
+            .withdraws()
+            .or(replaced)
+            .map(Self::Post)
+            .or_else(owner)
+            .or(all)
     }
 
     /// Every withdrawal that takes back a body of this post.

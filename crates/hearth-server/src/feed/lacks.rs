@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
-use hearth_client::count;
+use hearth_client::{count, now_ms};
 use hearth_core::limits;
 use hearth_core::wire::call::{BodyRef, GetBodies, Method};
 use hearth_core::wire::{Problem, Reply};
@@ -52,11 +52,12 @@ impl Feed {
         let is_joined = self.readers.load(Relaxed) > FEW_READERS
             && refs.len() <= limits::CALL_ITEMS
             && clearance.was_given();
+        let asked_ms = now_ms();
         let joined = is_joined.then(|| self.join_call(reads, refs))?.await;
         // The feed has reached all that was saved when the bodies were read, so it knows who may have them.
         timeout(REACH_WAIT, clearance.holds(self)).await.ok()??;
         let reply = Option::as_ref(&joined)?.as_ref().map_err(Problem::clone);
-        Some(reply.map(|reply| reply.narrowed(refs)))
+        Some(reply.map(|reply| reply.narrowed(refs).aged(now_ms() - asked_ms)))
     }
 
     fn join_call(self: &Arc<Self>, reads: &Arc<Reads>, refs: &[BodyRef]) -> Flight {

@@ -9,8 +9,8 @@ use clap::Subcommand;
 use hearth_core::{EditId, Reason};
 use hearth_home::Error;
 use hearth_home::api::{
-    Change, Client, EditState, ListOutbox, Outbox, PAGE_ITEMS, PayTexts, Resend, Settle, ShowGroup,
-    Status, Write, Written,
+    Change, Client, EditState, ListOutbox, Outbox, OwedTexts, PAGE_ITEMS, PayTexts, Resend, Settle,
+    ShowGroup, Status, Write, Written,
 };
 use serde::Serialize;
 
@@ -106,18 +106,24 @@ impl Session {
     }
 
     fn flush(&self) -> Result<ExitCode> {
-        super::peers::catch_up(self)?;
+        let is_synced = super::peers::catch_up(self)?;
         let (status, limit, began) = (Some(Status::Pending), None, Instant::now());
         let mut code = self.report_all(self.home.call(&ListOutbox { status, limit })?.edits)?;
         let enforced = super::identity::are_enforced(self, began + self.wait, |_| true);
-        if !enforced.unwrap_or(false) {
+        if !(is_synced && enforced.unwrap_or(false)) {
             code = exit_code(Status::Pending);
         }
         let left = self.wait.saturating_sub(began.elapsed());
         let wait_ms = left.as_millis().try_into().unwrap_or(u32::MAX);
-        match self.home.call(&PayTexts { wait_ms }).map(|it| it.owed) {
-            Ok(0) => return Ok(code),
-            Ok(owed) => output::note(format!(
+        match self.home.call(&PayTexts { wait_ms }) {
+            Ok(OwedTexts { owed: 0, behind }) if behind.is_empty() => return Ok(code),
+            Ok(OwedTexts { owed: 0, behind }) => output::note(format!(
+                "The host has not confirmed {} of your groups, such as {}, so it may lack texts or \
+                 files of yours. Keep your personal server running.",
+                behind.len(),
+                behind[0]
+            )),
+            Ok(OwedTexts { owed, .. }) => output::note(format!(
                 "The host has yet to store the texts or files of {owed} of your saved posts. \
                  Keep your personal server running."
             )),

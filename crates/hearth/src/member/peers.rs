@@ -1,15 +1,17 @@
 //! Pairing a member's own servers, and syncing with fellow members'.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::Subcommand;
+use hearth_client::peer::Card;
 use hearth_core::PublicKey;
 use hearth_home::api::{
-    AcceptPairing, AddPeer, Change, GetPeerAddress, ListPeers, Meeting, OfferPairing, PeerInfo,
-    PeerKind, PeerList, RemovePeer, SyncPeers,
+    AcceptPairing, AddPeer, Change, GetPeerAddress, ListDevices, ListPeers, Meeting, OfferPairing,
+    PeerInfo, PeerKind, PeerList, RemovePeer, SyncPeers,
 };
 
 use super::identity::{mention_retractions, phrase_if_needed};
@@ -138,20 +140,29 @@ impl Command {
     }
 }
 
-/// Takes what the member's other servers have, and fails if one has never given all that it had.
-pub(super) fn catch_up(session: &Session) -> Result<()> {
+/// Takes what the member's other servers have. Says whether each sync ended well, and names those that did not.
+pub(super) fn catch_up(session: &Session) -> Result<bool> {
     let mut list = session.home.call(&ListPeers {})?;
     if !list.unfinished.is_empty() || list.peers.iter().any(|it| it.kind == PeerKind::Own) {
         list = session.home.call(&SyncPeers {})?;
     }
-    if let Some(key) = list.unfinished.first() {
-        anyhow::bail!(
-            "no sync with your device {key} has reached its end, so it may hold records and edits \
-             that this server lacks; start it and try again, or give it up with `hearth peer \
-             remove {key}`"
-        );
+    let has_failed = |it: &&PeerInfo| {
+        it.kind == PeerKind::Own && it.last.as_ref().is_none_or(|it| it.error.is_some())
+    };
+    let mut unsynced = BTreeSet::from_iter(list.unfinished);
+    for peer in list.peers.iter().filter(has_failed) {
+        unsynced.insert(peer.address.parse::<Card>()?.key);
     }
-    Ok(())
+    let devices = session.home.call(&ListDevices {})?.devices;
+    unsynced.retain(|key| !devices.iter().any(|it| it.key == *key && it.revoked));
+    for key in &unsynced {
+        output::note(format!(
+            "The sync with your device {key} has not reached its end, so it may hold records and edits \
+             that this server lacks. Start it and try again, or give it up with `hearth peer \
+             remove {key}`."
+        ));
+    }
+    Ok(unsynced.is_empty())
 }
 
 fn show_peers(list: &PeerList) -> io::Result<()> {

@@ -41,7 +41,8 @@ fn a_server_that_wakes_says_stale_before_anything_else() {
     let dev = Dev::start();
     let (a, b) = dev.members();
     let group = &b.found_with(&[&a]);
-    let streams = [true, true, false, false].map(|beats| Stream::open(&a, group, beats));
+    // Each one races the server's own look at the clock.
+    let streams = Vec::from_iter((0..64).map(|number| Stream::open(&a, group, number % 4 > 0)));
     dev.signal("home-a", Signal::STOP);
     b.post(group, "regretted");
     // Once a view that was confirmed later has run out, so has the frozen one.

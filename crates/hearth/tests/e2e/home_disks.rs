@@ -207,3 +207,16 @@ fn on_a_full_disk_it_gives_its_retraction_to_a_server_whose_news_it_cannot_take(
         eventually("it is retracted", || b.texts(group)[0] == "(retracted)");
     }
 }
+
+#[test]
+fn on_a_full_disk_a_member_can_sign_in_again_and_again() {
+    let Some((_volume, _dev, a)) = start() else {
+        return;
+    };
+    let post = a.post(&a.found_with(&[]), "a regret");
+    fill(&a);
+    for _ in 0..100 {
+        crate::harness::Tab::open(&a);
+    }
+    a.ok(&["retract", &post]);
+}

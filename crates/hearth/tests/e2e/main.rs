@@ -20,6 +20,7 @@ mod erasure;
 mod exit_codes;
 mod false_peers;
 mod finding;
+mod flushing;
 mod folders;
 mod following;
 mod forgetting;
@@ -58,6 +59,7 @@ mod removing;
 #[cfg(target_os = "linux")]
 mod replacing;
 mod resending;
+mod residents;
 mod restoring;
 mod retracted;
 mod returning;

@@ -177,3 +177,48 @@ fn a_hang_up_takes_up_a_renewed_certificate_but_not_a_bad_one() {
         fs::write(dev.dir().join("tls.key"), "").unwrap();
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_personal_server_raises_its_limit_on_descriptors() {
+    let mut dev = Dev::start();
+    dev.kill("home-a");
+    let limited = ["sh", "-c", "ulimit -Sn 100 && exec \"$@\"", "sh"].map(String::from);
+    dev.run(
+        "home-a",
+        [&limited[..], &dev.process("home-a").command].concat(),
+    );
+    let pid = dev.pid("home-a").as_raw_nonzero();
+    let limits = std::fs::read_to_string(format!("/proc/{pid}/limits")).unwrap();
+    let line = limits
+        .lines()
+        .find_map(|it| it.strip_prefix("Max open files"));
+    let mut limits = line.unwrap().split_whitespace();
+    assert_eq!(limits.next(), limits.next());
+}
+
+#[test]
+fn a_personal_server_with_open_tabs_stops_cleanly() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    a.queue_posts(group, 150);
+    dev.kill("home-a");
+    for _ in 0..6 {
+        dev.restart("home-a");
+        let (looked, has_looked) = std::sync::mpsc::channel();
+        for _ in 0..16 {
+            let (mut tab, looked, group) =
+                (crate::harness::Tab::open(&a), looked.clone(), group.clone());
+            // It ends with the server.
+            std::thread::spawn(move || {
+                for page in ["", "&page=search&q=post"].iter().cycle() {
+                    tab.look(&format!("group={group}{page}"));
+                    looked.send(()).ok();
+                }
+            });
+        }
+        assert_eq!(has_looked.iter().take(100).count(), 100);
+        assert!(dev.terminate("home-a").success());
+    }
+}

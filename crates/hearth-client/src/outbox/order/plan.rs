@@ -59,6 +59,8 @@ pub(super) struct Plan {
     /// The newest edit that waits for a seal to go, and may free a name.
     freeing: Option<Place>,
     moves: BTreeSet<Place>,
+    /// The jammed joins of someone who is in already. They would count again after a leaving.
+    idle_joins: BTreeSet<Place>,
     /// All that slow mode holds up.
     slowed: BTreeSet<Place>,
 }
@@ -75,6 +77,7 @@ impl Plan {
             &mut self.sealed.light,
             &mut self.barriers,
             &mut self.moves,
+            &mut self.idle_joins,
             &mut self.slowed,
         ] {
             set.remove(&place);
@@ -110,7 +113,9 @@ impl Plan {
         if mark.changes_names && jam == Some(Jam::Doubted) {
             self.freeing = Some(place);
         }
-        if mark.moves.is_some() && !(entry.is_needless && is_passed) {
+        if entry.is_needless && is_passed {
+            self.idle_joins.insert(place);
+        } else if mark.moves.is_some() {
             self.moves.insert(place);
         }
         self.slowed
@@ -155,7 +160,7 @@ impl Order {
         let is_retried = |it| mark.moves == Some(Move::Joins) && is_in_vain(&self.entries[it]);
         ties.extend(plan.moves.iter().rev().find(|it| !is_retried(it)));
         if mark.moves == Some(Move::Departs) {
-            ties.extend(&plan.slowed);
+            ties.extend(plan.slowed.union(&plan.idle_joins));
         }
         ties
     }

@@ -256,7 +256,12 @@ impl Home {
                 .write(move |db| sign_ups::add(db, &did, code.group, &invite, now_ms()))
                 .await?;
         }
-        self.settle_in(local_name(name, &did), device, vec![seed])
-            .await
+        let settled = self
+            .settle_in(local_name(name, &did), device, vec![seed])
+            .await;
+        if settled.is_err() {
+            self.db.write_urgently(removals::drop_unfinished).await?;
+        }
+        settled
     }
 }

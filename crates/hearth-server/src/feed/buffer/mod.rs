@@ -135,6 +135,9 @@ impl Buffer {
             let is_new = entry.seq > self.head;
             if is_new {
                 self.exclusions.note(entry);
+                Withdrawal::by(entry)
+                    .into_iter()
+                    .for_each(|it| self.withdraw(it));
             }
             match body.and(entry.content()).zip(entry.section()) {
                 Some(((post, _), channel)) if is_new => {
@@ -145,9 +148,6 @@ impl Buffer {
                 // Only the frame that first brought an entry keeps its body, so that there is one
                 // place to drop it from.
                 Some((_, channel)) => frame.drop_body(channel, entry.seq),
-                None if is_new => Withdrawal::by(entry)
-                    .into_iter()
-                    .for_each(|it| self.withdraw(it)),
                 None => {}
             }
         }

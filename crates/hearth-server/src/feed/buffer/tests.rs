@@ -244,3 +244,22 @@ fn frames_stay_for_a_reader_who_is_behind_but_not_for_one_who_has_stopped() {
     buffer.trim(usize::MAX, start + 2 * KEEP);
     assert_eq!(buffer.base(), 3);
 }
+
+#[test]
+fn a_revision_takes_the_earlier_version_out_of_a_waiting_frame() {
+    let (cid, size) = (Cid::of(BODY), BODY.len() as u32);
+    let revised = hearth_core::log::entry::Revised {
+        at: AT,
+        post: id(1),
+        cid,
+        size,
+    };
+    let (log, mut buffer) = (
+        [post(), post(), Effect::Revise(revised)],
+        Buffer::new(0, true, None),
+    );
+    push(&mut buffer, &log, 1..=2).unwrap();
+    push(&mut buffer, &log, 3..=3).unwrap();
+    let bodies = buffer.frames.iter().flat_map(|it| bodies_of(&it.frame));
+    assert_eq!(Vec::from_iter(bodies), [2, 3]);
+}

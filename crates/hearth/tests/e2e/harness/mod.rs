@@ -230,6 +230,15 @@ impl Dev {
         }
     }
 
+    /// SIGTERM to a process that the test has started, and how it then ended.
+    pub(crate) fn terminate(&mut self, name: &str) -> std::process::ExitStatus {
+        self.signal(name, Signal::TERM);
+        let Some(Running::Restarted(mut child)) = self.running.remove(name) else {
+            panic!("the test did not start {name}");
+        };
+        child.wait().unwrap()
+    }
+
     /// `kill -9` of every process, `hearth dev` last.
     pub(crate) fn kill_everything(&mut self) {
         self.signal_all(Signal::KILL);

@@ -62,14 +62,16 @@ fn report(group: &Group, shown: &Shown) -> Content {
         .moderators_here(group.id, &group.look.me.did);
     let names = Vec::from_iter(
         moderators
+            .known
             .iter()
             .map(|did| Group::with_tag(group.name(did), did)),
     );
     let fields = html! {
         (field("What is wrong with it?", html! { textarea name="reason" required maxlength=(REASON_LETTERS) dir="auto" {} }))
         small {
-            "Your name and your reason go only to the group's moderators who use this server, such as "
-            bdi { (names.join(", ")) } ". They are not in the group's log."
+            "Your name and your reason go only to the group's moderators who use this server"
+            @if !names.is_empty() { ", such as " bdi { (names.join(", ")) } }
+            ". They are not in the group's log."
         }
         (submit("Send the report"))
     };
@@ -79,7 +81,7 @@ fn report(group: &Group, shown: &Shown) -> Content {
         reason: String::new(),
     };
     let content = html! {
-        @if names.is_empty() {
+        @if names.is_empty() && moderators.unknown.is_empty() {
             p { "Reports reach only moderators who use the same personal server as you, and none does. You can still block the author." }
         } @else { (Call::of(&request).says("Reported").form("stack", fields)) }
     };

@@ -1,0 +1,8 @@
+# An ordinary stop ended in an abort
+
+- **Found by:** a model testing personal servers.
+- **How it showed:** SIGTERM with open tabs sometimes gave SIGABRT.
+- **Cause:** A task that was rendering outlived the runtime's shutdown, and its next timer panicked.
+- **Fix:** The database is brought to rest, and the process ends without shutting the runtime down.
+- **Test:** `a_personal_server_with_open_tabs_stops_cleanly`.
+- **Cost:** None.
