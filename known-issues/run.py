@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs the stories of open bugs, and reports each by name.
 
-Only a story's own finding is its expected failure. A story that passes, or reaches no finding, is
-reported as that. This fails only if the listed issues and the stories do not match.
+Only a story's own finding is its expected failure. The run fails if a story reaches no finding, if
+one passes that is not a race, or if the listed issues and the stories do not match.
 """
 
 import argparse
@@ -22,6 +22,11 @@ STORIES = HERE / "stories"
 PAGES = ("README.md", "docs/guarantees.md")
 STORY_LIMIT_S = 300
 CLEAN_UP_S = 20
+# These show their bug only on some runs.
+RACES: frozenset[str] = frozenset()
+EXPECTED = "expected failure"
+LUCKY = "passed, as a race may"
+CONTROLLED = "passed without its trigger"
 
 
 def mismatches() -> set[str]:
@@ -35,13 +40,22 @@ def environment(hearth: Path, cache: Path) -> dict[str, str]:
     packages = cache / "known-issues-packages"
     if not packages.exists():
         pip = [sys.executable, "-m", "pip", "install", "--quiet", "--disable-pip-version-check"]
-        # Without its packages, a story is reported as not set up.
-        subprocess.run([*pip, "--target", packages, "-r", HERE / "requirements.txt"], check=False)
+        subprocess.run([*pip, "--target", packages, "-r", HERE / "requirements.txt"], check=True)
     return os.environ | {
         "HEARTH": str(hearth.resolve()),
         "PYTHONPATH": f"{STORIES / 'lib'}{os.pathsep}{packages.resolve()}",
         "PYTHONDONTWRITEBYTECODE": "1",
     }
+
+
+def judge(name: str, code: int, last: str, *, is_control: bool) -> str:
+    if code == 0 and is_control:
+        return CONTROLLED
+    if code == 0:
+        return LUCKY if name in RACES else "passed unexpectedly"
+    if not last.startswith("FAULT: "):
+        return "reached no finding"
+    return "failed without its trigger" if is_control else EXPECTED
 
 
 def tell(story: Path, env: dict[str, str]) -> str:
@@ -66,12 +80,7 @@ def tell(story: Path, env: dict[str, str]) -> str:
         process.wait()
         output.seek(0)
         last = output.read().strip().rpartition("\n")[2]
-    if process.returncode == 0:
-        word = "passed unexpectedly"
-    elif last.startswith("FAULT: "):
-        word = "expected failure"
-    else:
-        word = "reached no finding"
+    word = judge(story.stem, process.returncode, last, is_control=bool(env.get("CONTROL")))
     print(f"{word}: {story.stem}: {last.removeprefix('FAULT: ')[:200]}", flush=True)
     return word
 
@@ -91,6 +100,8 @@ def main() -> None:
     with ThreadPoolExecutor(options.jobs) as pool:
         counts = Counter(pool.map(lambda story: tell(story, env), stories))
     print("known issues:", ", ".join(f"{word}: {count}" for word, count in counts.items()))
+    if counts.keys() - {EXPECTED, LUCKY, CONTROLLED}:
+        sys.exit("a story did not end as expected")
 
 
 if __name__ == "__main__":

@@ -109,6 +109,9 @@ mod tests {
         let root = folder.path().join("disk");
         let volume = match Volume::open(&root, 64 << 20) {
             Ok(volume) => volume,
+            Err(error) if std::env::var_os("CI").is_some() => {
+                panic!("CI must cut the power: {error:#}")
+            }
             Err(error) => return eprintln!("skipped: {error:#}"),
         };
         let mut file = File::create(root.join("log")).unwrap();

@@ -227,7 +227,12 @@ impl SmallDisk {
         mount
             .args(["-t", "tmpfs", "-o", options, "none"])
             .arg(&self.0);
-        mount.status().is_ok_and(|status| status.success())
+        let is_mounted = mount.status().is_ok_and(|status| status.success());
+        assert!(
+            is_mounted || std::env::var_os("CI").is_none(),
+            "CI must mount a small disk"
+        );
+        is_mounted
     }
 }
 

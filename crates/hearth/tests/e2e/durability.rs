@@ -99,12 +99,11 @@ fn a_full_disk_refuses_edits_clearly_and_loses_none() {
 #[test]
 fn the_outbox_outlasts_a_power_cut_on_a_full_disk_and_is_sent_from_it() {
     use std::fs::{self, File};
-    use std::io::{Write as _, stderr};
+    use std::io::Write as _;
 
     let mut dev = Dev::start();
     if !rustix::process::geteuid().is_root() {
-        // Written past the test harness, which would hide it.
-        return writeln!(stderr(), "SKIPPED a personal server's power cut: not root").unwrap();
+        return crate::harness::skip("only root can mount a disk");
     }
     let volume = hearth_load::cluster::Volume::open(&dev.dir().join("small"), 16 << 20).unwrap();
     let ((_, b), a) = (dev.members(), dev.add_home("small"));

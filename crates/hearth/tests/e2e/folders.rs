@@ -1,7 +1,6 @@
 //! Files on real file systems: links, power cuts, and what free blocks keep.
 
 use std::fs;
-use std::io::{Write as _, stderr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -12,8 +11,7 @@ use crate::harness::{Dev, Fields, eventually};
 /// An ext4 image, mounted at `path`.
 fn volume(path: &Path, size_bytes: u64) -> Option<Volume> {
     if !(cfg!(target_os = "linux") && rustix::process::geteuid().is_root()) {
-        // Written past the test harness, which would hide it.
-        writeln!(stderr(), "SKIPPED a test on an ext4 image: not root").ok();
+        crate::harness::skip("only root can mount a disk");
         return None;
     }
     Some(Volume::open(path, size_bytes).unwrap())

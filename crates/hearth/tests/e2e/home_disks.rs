@@ -2,7 +2,7 @@
 //! and what it still does when there are none left.
 
 use std::fs::File;
-use std::io::{Write as _, stderr};
+use std::io::Write as _;
 
 use hearth_load::cluster::Volume;
 
@@ -17,8 +17,7 @@ fn start() -> Option<(Volume, Dev, Cli)> {
 
 fn start_on(disk_bytes: u64) -> Option<(Volume, Dev, Cli)> {
     if !rustix::process::geteuid().is_root() {
-        // Written past the test harness, which would hide it.
-        let _ = writeln!(stderr(), "SKIPPED a personal server's own disk: not root");
+        crate::harness::skip("only root can mount a disk");
         return None;
     }
     let mut dev = Dev::start();

@@ -27,7 +27,7 @@ fn a_node_that_cannot_write_its_last_run_stops() {
 #[test]
 fn a_rollback_of_the_volume_with_the_data_and_the_credentials_is_seen_with_no_peer() {
     let Ok(other_volume) = tempfile::tempdir_in("/dev/shm") else {
-        return eprintln!("skipped: this system has no second volume");
+        return crate::harness::skip("this system has no second volume");
     };
     let mut dev = Dev::start();
     let mut command = vec!["env".to_owned()];
@@ -145,7 +145,7 @@ fn no_second_one_is_left_in_the_folders_of_another_user() {
     let give_away =
         |it: &tempfile::TempDir| std::os::unix::fs::chown(it, Some(65_534), None).is_ok();
     let Some(home) = home.filter(give_away) else {
-        return eprintln!("skipped: this user may not give a folder on another volume away");
+        return crate::harness::skip("this user may not give a folder on another volume away");
     };
     let mut dev = Dev::start();
     let mut command = vec!["env".to_owned()];

@@ -401,3 +401,14 @@ impl Drop for Dev {
         }
     }
 }
+
+/// Says that a test cannot run here. Under CI that is a failure.
+#[track_caller]
+pub(crate) fn skip(why: &str) {
+    assert!(
+        std::env::var_os("CI").is_none(),
+        "CI must run this test: {why}"
+    );
+    // Written past the test harness, which would hide it.
+    let _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("SKIPPED: {why}\n"));
+}
