@@ -11,6 +11,8 @@ pub struct Config {
     pub host: Option<PublicKey>,
     /// What [`Client::serial`](crate::Client::serial) last was. No older signing key is believed.
     pub serial: u32,
+    /// What [`Client::grace`](crate::Client::grace) last was, by this run's clock.
+    pub grace: Option<crate::Grace>,
     /// The server to try first, before the others in their order. If absent, an order is drawn.
     pub first_server: Option<usize>,
     /// The most edits under one signature.
@@ -25,6 +27,7 @@ impl Default for Config {
             seed: rand::random(),
             host: None,
             serial: 0,
+            grace: None,
             first_server: None,
             run_edits: limits::RUN_EDITS,
             live_edits: 2048,

@@ -73,4 +73,5 @@ pub use self::net::{
     certificates_in, first_to_answer, now_ms, tls_provider,
 };
 pub use self::outbox::{FAILED_GUARDS, Queued, UNGUARDED, Writing};
+pub use self::signers::{GRACE_MS, Grace};
 pub use self::view::{Changes, PagePool, View};

@@ -179,10 +179,26 @@ impl Home {
                 let root = Seed::random();
                 (granted_by(&root), vec![root, fresh])
             }
-            Origin::Phrase(phrase) => (granted_by(&Seed::from_phrase(&phrase)?), vec![fresh]),
+            Origin::Phrase(phrase) => {
+                let device = granted_by(&Seed::from_phrase(&phrase)?);
+                // Their other devices know this server by its key, so one that still works stays.
+                if let Some(member) = self.with_sound_device(device.author).await? {
+                    return Ok(member);
+                }
+                (device, vec![fresh])
+            }
             Origin::Grant(grant) => (self.granted_device(&grant)?, Vec::new()),
         };
         self.settle_in(name, device, secrets).await
+    }
+
+    /// This member, if they live here and their device is not known to be revoked.
+    async fn with_sound_device(&self, did: Did) -> Result<Option<Arc<Member>>, Error> {
+        let Some(member) = self.members.read().get(did.as_str()).cloned() else {
+            return Ok(None);
+        };
+        let key = member.device.key.public();
+        Ok((!self.is_revoked(&member, key).await?).then_some(member))
     }
 
     /// Keys reach the disk before the member does, so a crash leaves no member without them.

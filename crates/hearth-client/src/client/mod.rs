@@ -123,6 +123,11 @@ impl Client {
         self.session.signers.newest
     }
 
+    /// For how long servers may use the keys before that one. Keep it for [`Config::grace`].
+    pub fn grace(&self) -> crate::Grace {
+        self.session.signers.grace
+    }
+
     /// Opens what a server has sent as the host's word, unless its key has been replaced.
     pub fn believe<T: Signable>(&mut self, signed: &Signed<T>) -> Result<T, Invalid> {
         let host = self.host().ok_or(Invalid::Shape("no server has greeted"))?;

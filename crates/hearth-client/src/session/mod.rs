@@ -72,7 +72,7 @@ impl Session {
         Self {
             now_ms: 0,
             host: config.host,
-            signers: Signers::new(config.serial),
+            signers: Signers::new(config.serial, config.grace),
             hello: None,
             host_lacks_seals: false,
             link: Link::new(servers, config.first_server, &mut rng),

@@ -1,6 +1,6 @@
 //! Listing, exporting and importing what a member wrote.
 
-use hearth_core::{Blob, Cid, Did, EditId, GroupId, Seq, Signature, Verdict};
+use hearth_core::{Blob, Cid, Did, EditId, GroupId, PublicKey, Seq, Signature, Verdict};
 use serde::{Deserialize, Serialize};
 
 use super::{EditState, KnownDevice};
@@ -52,8 +52,13 @@ pub struct Archive {
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
 pub enum Item {
-    /// The first line: the format's version, whose export this is, and the host's epoch for its verdicts.
-    Member { v: u8, did: Did, epoch: Option<u32> },
+    /// The first line: the format's version, whose export this is, and the host and epoch of its verdicts.
+    Member {
+        v: u8,
+        did: Did,
+        host: Option<PublicKey>,
+        epoch: Option<u32>,
+    },
     /// One of their devices.
     Device(#[serde(deserialize_with = "super::strict::strictly")] KnownDevice),
     /// A post that they retracted.
@@ -79,12 +84,13 @@ pub enum Item {
         guards: Vec<EditId>,
         text: Option<String>,
     },
-    /// A version of a post that was fetched from the host, and whose edit is not here.
+    /// A version of a post that was fetched from the host, and whose edit is not here. `cid` is its body's hash.
     Record {
         group: GroupId,
         post: EditId,
         edit: EditId,
         seq: Seq,
+        cid: Option<Cid>,
         body: Blob,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         parts: Vec<Blob>,

@@ -115,6 +115,8 @@ impl Home {
             link.notes
                 .extend((link.host.serial > 0).then_some(Note::NewKey));
             link.host.serial = link.client().serial();
+            let grace = link.client().grace();
+            link.host.keep_grace(grace, crate::home::now_us() / 1000);
             link.notes.push(Note::Host(link.host.clone()));
         }
         if !link.notes.is_empty() || link.cargo.has_changes() {

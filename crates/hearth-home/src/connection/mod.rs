@@ -95,6 +95,7 @@ impl Link {
         let config = Config {
             host: host.key,
             serial: host.serial,
+            grace: host.grace_at(now_us() / 1000),
             ..Config::default()
         };
         let mut connection = Connection::new(network, config);

@@ -35,9 +35,7 @@ impl Link {
     pub(crate) fn set_aside(&mut self, group: GroupId) -> Option<()> {
         self.files.forget(group);
         let seq = self.client().view(group)?.seq();
-        let followed = self.followed(group)?;
-        followed.was_aside = true;
-        followed.reset(seq);
+        self.followed(group)?.reset(seq);
         Some(())
     }
 

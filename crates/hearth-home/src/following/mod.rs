@@ -43,8 +43,6 @@ pub(crate) struct Followed {
     pub(crate) upkeep: Upkeep,
     /// Whether members have published addresses in it, or it has a channel for that.
     pub(crate) has_published_peers: bool,
-    /// Whether the view lacks posts because it was set aside, which it would otherwise hold.
-    pub(crate) was_aside: bool,
     /// Who owned the group when that was last known.
     owner: Option<(acting::OwnerNo, Did)>,
     audience: Option<Audience>,
@@ -277,7 +275,7 @@ impl Link {
         let is_bare = |view: &View| view.core().is_some() && view.pages().count() == 1;
         if saved.as_ref().is_some_and(is_bare) {
             // It was set aside when it was stored.
-            (followed.was_aside, followed.warming) = (true, true);
+            followed.warming = true;
         }
         let client = self.connection.client();
         let device_of = |reader: &Did| self.devices.get(reader).cloned();

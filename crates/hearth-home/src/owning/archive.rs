@@ -26,7 +26,7 @@ use crate::store::{attestations, closings, offers, returning};
 use crate::store::{guesses, members, records, retractions, settings};
 use crate::views::{CONFIRM_PATIENCE, text_of};
 use crate::writes::Prepared;
-use hearth_core::{Attestation, Signed};
+use hearth_core::{Attestation, PublicKey, Signed};
 use std::collections::{BTreeSet, HashSet};
 
 /// A page of an export ends with the edit that takes it past this size.
@@ -75,12 +75,25 @@ impl Home {
         let page = self.db.read(move |db| {
             let (mut items, mut place, mut bytes) = (Vec::new(), request.from.unwrap_or(0), 0);
             if request.from.is_none() {
-                let (v, epoch) = (FORMAT_VERSION, settings::host(db)?.sure_epoch());
-                items.push(Item::Member { v, did, epoch });
+                let known = settings::host(db)?;
+                let (v, host, epoch) = (FORMAT_VERSION, known.key, known.sure_epoch());
+                items.push(Item::Member {
+                    v,
+                    did,
+                    host,
+                    epoch,
+                });
                 items.extend(members::devices(db, &did)?.into_iter().map(Item::Device));
                 let tombstones = records::tombstones(db, &did)?.into_iter();
                 items.extend(tombstones.map(|(group, post)| Item::Tombstone { group, post }));
                 items.extend(memberships.iter().map(|it| Item::Group { group: it.group }));
+                // An import sends each part as it comes, so these go ahead of the edits that they withdraw.
+                for stored in edits::unanswered(db)? {
+                    if stored.author == did && matches!(stored.edit.action, Action::Abandon { .. })
+                    {
+                        items.push(exported(whole_item(db, stored, false)?));
+                    }
+                }
             }
             while let Some((at, stored)) = edits::next(db, &did, place)? {
                 if bytes >= PAGE_BYTES {
@@ -105,6 +118,7 @@ impl Home {
                     post: it.record.uri.post,
                     edit: it.edit,
                     seq: it.seq,
+                    cid: Some(Cid::of(&it.record.bytes)),
                     text: text_of(&it.record.bytes),
                     body: it.record.bytes,
                     parts,
@@ -123,7 +137,8 @@ impl Home {
     ) -> Result<Imported, Error> {
         Invalid::within("the number of items", items.len(), PAGE_ITEMS)?;
         let (did, is_last) = (member.did, matches!(items.last(), Some(Item::End {})));
-        let checked = tokio::task::spawn_blocking(move || Checked::of(did, items)).await;
+        let host = self.link.lock().host().key;
+        let checked = tokio::task::spawn_blocking(move || Checked::of(did, host, items)).await;
         let checked = checked.map_err(std::io::Error::other)??;
         let _turn = self.turn(member).await;
         self.link.lock().assume_epoch(checked.epoch);
@@ -180,6 +195,27 @@ impl Home {
     }
 }
 
+/// Refuses an export of another host. One that would raise the epoch is not taken on trust, since the
+/// real host would look ever after as if it had gone back in time.
+fn check_host(
+    ours: Option<PublicKey>,
+    named: Option<PublicKey>,
+    epoch: Option<u32>,
+) -> Result<(), Error> {
+    match (ours, named) {
+        (Some(ours), Some(named)) if ours != named => Err(Error::Invalid(format!(
+            "this export is from the host with the key {named}, and this personal server uses the \
+             host {ours}; import it on a personal server of that host"
+        ))),
+        (None, _) if epoch > Some(1) => Err(Error::Unavailable(format!(
+            "this personal server has yet to reach its host, so it cannot tell whether the export \
+             is from there; let it connect first, or start it with --host-key {}",
+            named.map_or("KEY".into(), |it| it.to_string())
+        ))),
+        _ => Ok(()),
+    }
+}
+
 fn with_records(db: &Connection, did: &Did) -> Result<Vec<(Stored, Option<Body>)>, Error> {
     let all = edits::newest(db, did, None, None)?.into_iter();
     all.map(|stored| stored.record(db).map(|record| (stored, record)))
@@ -228,8 +264,14 @@ pub(crate) struct Checked {
 }
 
 impl Checked {
-    fn of(member: Did, items: Vec<Item>) -> Result<Self, Error> {
-        let Some(&Item::Member { v, did, epoch }) = items.first() else {
+    fn of(member: Did, ours: Option<PublicKey>, items: Vec<Item>) -> Result<Self, Error> {
+        let Some(&Item::Member {
+            v,
+            did,
+            host,
+            epoch,
+        }) = items.first()
+        else {
             return Err(Error::Invalid(
                 "an export begins with its member; this one is cut".into(),
             ));
@@ -241,6 +283,7 @@ impl Checked {
                  `hearth account recover` or `hearth device request`, and name them with --as"
             )));
         }
+        check_host(ours, host, epoch)?;
         let (mut checked, mut edits) = (Self::default(), Vec::new());
         checked.epoch = epoch;
         for item in items.into_iter().skip(1) {
@@ -272,10 +315,14 @@ impl Checked {
                     post,
                     edit,
                     seq,
+                    cid,
                     body,
                     parts,
-                    ..
+                    text,
                 } => {
+                    if !cid.map_or_else(|| text == text_of(&body), |cid| cid == Cid::of(&body)) {
+                        return Err(Invalid::Mismatch("a record").into());
+                    }
                     let record = Body {
                         uri: PostUri {
                             owner: member,

@@ -3,9 +3,10 @@
 //! Each personal server signs with a device key that it made itself, so no secret ever travels: a
 //! new server shows its public key, and gets back the root key's signature over it.
 
+use futures_util::{StreamExt, stream};
 use hearth_core::format::run::grant_claim;
 use hearth_core::wire::ProblemCode;
-use hearth_core::{Device, Did, Invalid, PublicKey, Signature, limits};
+use hearth_core::{Device, Did, Invalid, PublicKey, Signature, Standing, limits};
 
 use super::search::Traces;
 use crate::Error;
@@ -16,6 +17,9 @@ use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
 use crate::store::{members, settings};
+
+/// The groups that are asked at once whether a device is revoked.
+const GROUPS_AT_ONCE: usize = 64;
 
 impl Home {
     pub(crate) async fn phrase(&self, member: &Member) -> Result<Phrase, Error> {
@@ -127,6 +131,27 @@ impl Home {
             })
         };
         self.db.read(list).await
+    }
+
+    /// Whether a device of the member's is revoked. Each of their groups is asked, since a revocation
+    /// that this server missed may have reached only one.
+    pub(crate) async fn is_revoked(&self, member: &Member, key: PublicKey) -> Result<bool, Error> {
+        let (did, known) = (member.did, self.devices(member).await?.devices);
+        if known.iter().any(|it| it.key == key && it.revoked) {
+            return Ok(true);
+        }
+        let mut joined = self.link.lock().memberships(&did);
+        joined.retain(|it| it.standing == Some(Standing::Active));
+        let revoked = stream::iter(joined)
+            .map(|it| self.group_says_revoked(&member.device, (it.group, did, key)))
+            .buffer_unordered(GROUPS_AT_ONCE)
+            .any(std::future::ready)
+            .await;
+        if revoked {
+            let note = move |db: &_| members::note_enforced(db, &did, key);
+            self.db.write(note).await?;
+        }
+        Ok(revoked)
     }
 
     /// Learns of the member's other devices, lost ones included, from what they signed.

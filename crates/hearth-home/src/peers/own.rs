@@ -4,7 +4,6 @@
 use std::collections::HashMap;
 use std::io;
 
-use futures_util::{StreamExt, stream};
 use hearth_client::View;
 use hearth_client::peer::{Failure, Genuine, Item, Peer, Session, TlsLine};
 use hearth_core::{Action, Blob, EditId, GroupId, Hash, Invalid, PublicKey, Seq, Standing, limits};
@@ -18,8 +17,6 @@ use crate::store::edits::{self, DISOWNED, Fate, Stored};
 use crate::store::{forgotten, groups, members, rooms, settings};
 use crate::views::CONFIRM_PATIENCE;
 
-/// The groups that are asked at once whether a device is revoked.
-const GROUPS_AT_ONCE: usize = 64;
 /// The retractions that a revoked device can put before its member.
 const OFFERS: usize = 10_000;
 /// The devices and groups of a member's that one server learns from another.
@@ -65,8 +62,8 @@ impl Resident {
             .await
             .map_err(io::Error::from)?
             .devices;
-        let revoked = known.iter().any(|it| it.key == peer.key && it.revoked)
-            || self.host_says_revoked(peer).await?;
+        let revoked = self.home.is_revoked(&self.member, peer.key).await;
+        let revoked = revoked.map_err(io::Error::from)?;
         match (revoked, session.swap(&revoked).await?) {
             (false, false) => {}
             (true, both) => {
@@ -107,26 +104,6 @@ impl Resident {
         forgetting.await.map_err(io::Error::from)?;
         let spread = self.home.spread_revocations(&self.member).await;
         Ok(spread.map(|_| lingers).map_err(io::Error::from)?)
-    }
-
-    /// Whether any of the member's groups has a revocation that this server missed. It may have
-    /// reached only one of them.
-    async fn host_says_revoked(&self, peer: Peer) -> io::Result<bool> {
-        let Peer { did, key } = peer;
-        let mut joined = self.home.link.lock().memberships(&did);
-        joined.retain(|it| it.standing == Some(Standing::Active));
-        let revoked = stream::iter(joined)
-            .map(|it| (self.home).group_says_revoked(&self.member.device, (it.group, did, key)))
-            .buffer_unordered(GROUPS_AT_ONCE)
-            .any(std::future::ready)
-            .await;
-        if revoked {
-            self.home
-                .db
-                .write(move |db| members::note_enforced(db, &did, key))
-                .await?;
-        }
-        Ok(revoked)
     }
 
     async fn account(&self, known: &[KnownDevice]) -> Result<Account, Error> {
@@ -203,7 +180,11 @@ impl Resident {
                 continue;
             }
             let seat = link.seat(group, &did).copied();
-            if seat.is_none_or(|seat| seat.standing.is_none()) && link.trouble().is_none() {
+            let is_news = seat.is_none_or(|seat| {
+                seat.standing
+                    .is_none_or(|ours| ours != standing && seat.since < since)
+            });
+            if is_news && link.trouble().is_none() {
                 let (home, member) = (home.clone(), self.member.clone());
                 tokio::spawn(async move {
                     home.visit(&member, group, CONFIRM_PATIENCE).await.map(drop)

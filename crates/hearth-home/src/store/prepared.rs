@@ -97,7 +97,7 @@ impl Prepared {
         }
         // A peer can bring an edit first, and its record later.
         if added || self.record.is_some() {
-            rooms::check(db, stored, is_new_group)?;
+            rooms::check(db, self, is_new_group)?;
         }
         if added && self.is_guess {
             guesses::add(db, stored.id())?;

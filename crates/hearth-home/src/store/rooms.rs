@@ -9,12 +9,15 @@ use hearth_client::home::Room as ViewRoom;
 use hearth_core::{Action, Class, Did, GroupId};
 use rusqlite::Connection;
 
-use super::edits::Stored;
-use super::{forgotten, rows};
+use super::edits::{self, Stored};
+use super::prepared::Prepared;
+use super::{forgotten, members, rows};
 use crate::Error;
 
 /// What a view counts as: its texts, and as much again for its pages.
 const VIEW_BYTES: u64 = 2 * ViewRoom::HOME.body_bytes as u64;
+/// How many revocations need no room. Each group counts apart.
+const REVOCATIONS: usize = 4096;
 
 pub(crate) struct Room {
     pub(crate) limit: u64,
@@ -58,7 +61,8 @@ pub(crate) fn of(db: &Connection, member: &Did) -> Result<Option<Room>, Error> {
 
 /// Refuses what has just been stored of an edit, if it takes its member past their limit. Texts and
 /// new groups stop first and withdrawals last, so whoever is full can still moderate, leave and retract.
-pub(crate) fn check(db: &Connection, edit: &Stored, is_new_group: bool) -> Result<(), Error> {
+pub(crate) fn check(db: &Connection, new: &Prepared, is_new_group: bool) -> Result<(), Error> {
+    let edit = &new.stored;
     let (member, action) = (&edit.author, &edit.edit.action);
     let Some(mut room) = of(db, member)? else {
         return Ok(());
@@ -76,10 +80,32 @@ pub(crate) fn check(db: &Connection, edit: &Stored, is_new_group: bool) -> Resul
         _ => 2,
     };
     let used = if grows { room.used() } else { room.stored };
-    match used > room.limit.saturating_mul(times) {
+    match used > room.limit.saturating_mul(times) && !is_owed(db, new)? {
         true => Err(full()),
         false => Ok(()),
     }
+}
+
+/// Whether an edit is taken however full the room is: a revocation, or the one retraction that a post needs.
+fn is_owed(
+    db: &Connection,
+    Prepared {
+        stored, is_guess, ..
+    }: &Prepared,
+) -> Result<bool, Error> {
+    if stored.revokes().is_some() {
+        return Ok(edits::revocations(db, &stored.author)?.len() <= REVOCATIONS);
+    }
+    let Some(uri) = stored.retracts() else {
+        return Ok(false);
+    };
+    let is_known = edits::exists(db, uri.post)? || !is_guess;
+    let is_repeat = |it: &Stored| {
+        it.retracts().is_some() && it.stands() && it.key == stored.key && it.id() != stored.id()
+    };
+    Ok(is_known
+        && members::signs_here(db, &stored.author, stored.key)?
+        && !edits::of_post(db, &uri)?.iter().any(is_repeat))
 }
 
 pub(crate) fn full() -> Error {

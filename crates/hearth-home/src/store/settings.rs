@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hearth_client::{Network, Vetting};
+use hearth_client::{GRACE_MS, Grace, Network, Vetting, now_ms};
 use hearth_core::Did;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,9 @@ pub(crate) struct Host {
     pub(crate) key: Option<hearth_core::PublicKey>,
     /// The serial of their newest signing key so far.
     pub(crate) serial: u32,
+    /// For how long they may use the one before, by this machine's date.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) grace: Option<Grace>,
     /// Their highest epoch so far.
     pub(crate) epoch: Option<u32>,
     /// Set while only a peer has shown that epoch.
@@ -58,6 +61,20 @@ impl Host {
     /// Its highest epoch that does not rest on a peer's word.
     pub(crate) fn sure_epoch(&self) -> Option<u32> {
         self.provisional.map_or(self.epoch, |it| it.sure)
+    }
+
+    /// Keeps the client's grace, at this date. The client's clock may not outlast a restart.
+    pub(crate) fn keep_grace(&mut self, grace: Grace, date_ms: u64) {
+        let ends_ms = date_ms + grace.ends_ms.saturating_sub(now_ms());
+        self.grace = Some(Grace { ends_ms, ..grace });
+    }
+
+    /// What is left of it for a client that starts at this date. A date that has gone back adds nothing.
+    pub(crate) fn grace_at(&self, date_ms: u64) -> Option<Grace> {
+        let grace = self.grace?;
+        let left_ms = grace.ends_ms.checked_sub(date_ms);
+        let ends_ms = now_ms() + left_ms.filter(|it| *it <= GRACE_MS)?;
+        Some(Grace { ends_ms, ..grace })
     }
 
     /// How to reach it.
@@ -104,4 +121,21 @@ pub(crate) fn note_phrase_shown(db: &Connection, member: Did) -> Result<(), Erro
 pub(crate) fn was_phrase_shown(db: &Connection, member: Did) -> Result<bool, Error> {
     let sql = "SELECT 1 FROM settings WHERE name = 'phrase shown to ' || ?";
     Ok(!rows(db, sql, [member.as_str()], |_| Ok(()))?.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replaced_keys_minute_outlasts_a_restart_and_is_never_made_longer() {
+        let (mut host, lowest, date_ms) = (Host::default(), 3, 1 << 40);
+        let ends_ms = now_ms() + GRACE_MS;
+        host.keep_grace(Grace { lowest, ends_ms }, date_ms);
+        let host: Host = serde_json::from_str(&serde_json::to_string(&host).unwrap()).unwrap();
+        let left = host.grace_at(date_ms + 10_000).unwrap();
+        assert!(left.lowest == lowest && left.ends_ms <= now_ms() + GRACE_MS - 10_000);
+        assert_eq!(host.grace_at(date_ms + GRACE_MS + 1), None);
+        assert_eq!(host.grace_at(date_ms - GRACE_MS), None);
+    }
 }

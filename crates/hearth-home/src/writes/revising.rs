@@ -16,6 +16,7 @@ use crate::Error;
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
+use crate::store::recovered;
 use crate::views::CONFIRM_PATIENCE;
 
 /// What [`Home::fetch_for_revision`] found, if it had to look.
@@ -79,7 +80,7 @@ impl Home {
             let is_in_doubt =
                 is_retracted && versions.iter().filter(|it| retracts(it)).all(may_fail);
             versions.retain(|stored| stored.edit.action.content().is_some());
-            let held = held_matter(db, post, &versions)?;
+            let held = held_matter(db, group, PostUri { owner, post }, &versions)?;
             if is_in_doubt && held.is_none() {
                 return Err(Error::Unavailable(
                     "another of your devices has retracted this post, and the host has not \
@@ -122,7 +123,12 @@ impl Home {
             shown = self.version_of(visit, post).await;
         }
         let saved = |stored: &Stored| Some((stored.id(), stored.seq()?));
-        let newest = versions.iter().filter_map(saved).chain(shown);
+        let owner = member.did;
+        let fetched = self
+            .db
+            .read(move |db| recovered::of_post(db, &PostUri { owner, post }));
+        let fetched = fetched.await.ok().flatten().map(|it| (it.edit, it.seq));
+        let newest = versions.iter().filter_map(saved).chain(shown.or(fetched));
         newest.max_by_key(|(_, seq)| *seq).map_or(post, |it| it.0)
     }
 
@@ -188,14 +194,21 @@ impl Home {
 /// What a revision keeps of a post that is here whole. A rejected revision says nothing of that.
 fn held_matter(
     db: &Connection,
-    post: EditId,
+    group: GroupId,
+    uri: PostUri,
     versions: &[Stored],
 ) -> Result<Option<Matter>, Error> {
-    let telling = versions.iter().filter(|it| it.id() == post || it.stands());
-    let Some(base) = telling.max_by_key(|it| (it.seq(), it.id() == post)) else {
-        return Ok(None);
+    let telling = versions
+        .iter()
+        .filter(|it| it.id() == uri.post || it.stands());
+    let matter = match telling.max_by_key(|it| (it.seq(), it.id() == uri.post)) {
+        Some(base) => Matter::of(db, base)?,
+        None => match recovered::of_post(db, &uri)?.filter(|it| it.group == group) {
+            Some(recovered) => Matter::of_record(db, group, &recovered.record)?,
+            None => None,
+        },
     };
-    Ok(Matter::of(db, base)?.filter(|it| it.missing_parts().is_empty()))
+    Ok(matter.filter(|it| it.missing_parts().is_empty()))
 }
 
 impl Matter {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use hearth_client::{View, Writing};
 use hearth_core::page::Core;
 use hearth_core::wire::ProblemCode;
+use hearth_core::wire::call::Body;
 use hearth_core::{
     Action, Attachment, Blob, Content, EditId, GroupId, Invalid, Record, Salt, limits, text,
 };
@@ -18,7 +19,7 @@ use crate::connection::Link;
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::Stored;
-use crate::store::groups;
+use crate::store::{groups, records};
 use crate::views::{CONFIRM_PATIENCE, channel_in};
 
 /// How often a post that waits for its view sees whether the host has proved to be out of reach.
@@ -117,17 +118,21 @@ impl Matter {
     /// What one of the member's edits holds, unless that was erased.
     pub(super) fn of(db: &Connection, stored: &Stored) -> Result<Option<Self>, Error> {
         let body = stored.record(db)?;
-        let parts = stored.parts(db, body.as_ref())?;
-        Ok(body.and_then(|body| {
-            let Record {
-                text, attachments, ..
-            } = Record::read(&body.bytes)?;
-            Some(Self {
-                text,
-                attachments,
-                parts,
-                uncached: body.uncached,
-            })
+        body.map_or(Ok(None), |body| Self::of_record(db, stored.group, &body))
+    }
+
+    /// What a record holds, with those of its parts that are here.
+    pub(super) fn of_record(
+        db: &Connection,
+        group: GroupId,
+        body: &Body,
+    ) -> Result<Option<Self>, Error> {
+        let parts = records::parts(db, group, body)?;
+        Ok(Record::read(&body.bytes).map(|record| Self {
+            text: record.text,
+            attachments: record.attachments,
+            parts,
+            uncached: body.uncached,
         }))
     }
 

@@ -1,8 +1,9 @@
 // The limits on those who have signed up on another's server, and removing one of them.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
-import { readdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Caller } from "./harness/caller.js";
@@ -30,13 +31,14 @@ test("newcomers who race for an invite get only its uses", async () => {
 
 test("a sign-up that a crash cuts short gives back its invite and its place", async () => {
   const house = await openHouse("barn", ["--people=1"]);
-  const [link, keys] = [await house.invite(), join(house.home.home, "keys")];
-  // This stops it after the place is taken, and before there is a member.
-  renameSync(keys, `${keys}-aside`);
-  await assert.rejects(new Caller(house).signUp(link));
-  assert.equal((await house.home.run("sign-up", "list")).groups[0].signed_up, 1);
-  renameSync(`${keys}-aside`, keys);
-  await dev.goOnline("barn");
+  const link = await house.invite();
+  await dev.kill("barn");
+  // This is what a crash leaves after the place is taken, and before there is a member.
+  const place =
+    "INSERT INTO sign_ups SELECT 'nobody', grp, zeroblob(28), 0, 0, 0, 0 FROM sign_up_terms";
+  const script = "import sqlite3, sys; sqlite3.connect(sys.argv[1]).executescript(sys.argv[2])";
+  execFileSync("python3", ["-c", script, join(house.home.home, "home.db"), place]);
+  await dev.restart("barn");
   await eventually(
     "it has the group",
     async () => !(await house.home.run("read", house.group)).stale,
@@ -93,6 +95,24 @@ test("a file that comes after its edit needs room too", async () => {
   writeFileSync(path, readFileSync(`${path}.jsonl`, "utf8").replace(/.+/g, bare));
   await wren.run("import-records", path);
   await assert.rejects(wren.run("import-records", `${path}.jsonl`), /used all your room/);
+});
+
+test("whoever is far past their room can still retract a post, and revoke a device", async () => {
+  const { home, group, invite } = await openHouse("attic", ["--disk=20"]);
+  const { phrase } = await signUp(await invite(), "Wren");
+  const [wren, own] = [await newest(home), await dev.addHome("lost")];
+  const { device } = await own.given(phrase).run("account", "recover");
+  const { uri } = await wren.run("post", group, "general", "regretted");
+  for (const path of [join(dev.dir, "one"), join(dev.dir, "two")]) {
+    writeFileSync(path, randomBytes(2_500_000).fill(0, 0, 64));
+    await wren.run("post", group, "general", "large", "--attach", path);
+  }
+  await home.run("sign-up", "open", group, "--disk=1");
+  await assert.rejects(wren.run("post", group, "general", "more"), /used all your room/);
+  assert.equal((await wren.run("retract", uri)).status, "saved");
+  const { edits } = await wren.given(phrase).run("device", "revoke", device);
+  assert.equal(edits[0].status, "saved");
+  await dev.kill("lost");
 });
 
 test("the operator shuts a newcomer out at once, and the next start erases their account", async () => {

@@ -163,12 +163,11 @@ impl Command {
                 session.show(&all, show_devices)
             }
             Self::Device(Device::Find) => session.show(&home.call(&FindDevices {})?, show_devices),
-            Self::Device(Device::Retractions { sign: true, .. }) => session.report_all(
-                home.call(&DecideRetractions {
-                    sign: true,
-                    only: None,
-                })?
-                .edits,
+            Self::Device(Device::Retractions {
+                sign: sign @ true, ..
+            }) => session.hand_over(
+                |home| home.call(&DecideRetractions { sign, only: None }),
+                |session, signed| session.report_all(signed.edits),
             ),
             Self::Device(Device::Retractions { dismiss, .. }) => {
                 let offered = match dismiss {
@@ -193,22 +192,25 @@ impl Command {
             }
             Self::Device(Device::Revoke { key }) => {
                 let phrase = phrase_if_needed(session)?;
-                let edits = home.call(&RevokeDevice { key, phrase })?.edits;
                 let status = home.call(&GetStatus {})?;
                 let (host, unreached) = (status.host, unreached(&status, &key.to_string()));
-                output::note(&unreached);
-                let deadline = Instant::now() + session.wait;
-                let code = session.report_all_as(edits, |edits| Revoked {
-                    edits,
-                    host,
-                    unreached,
-                })?;
-                let is_done = are_enforced(session, deadline, |it| *it == key)?;
-                Ok(if is_done {
-                    code
-                } else {
-                    exit_code(Status::Pending)
-                })
+                let report = |session: &Session, edits| {
+                    output::note(&unreached);
+                    let deadline = Instant::now() + session.wait;
+                    let code = session.report_all_as(edits, |edits| Revoked {
+                        edits,
+                        host,
+                        unreached,
+                    })?;
+                    Ok(match are_enforced(session, deadline, |it| *it == key) {
+                        Ok(true) => code,
+                        _ => exit_code(Status::Pending),
+                    })
+                };
+                session.hand_over(
+                    |home| Ok(home.call(&RevokeDevice { key, phrase })?.edits),
+                    report,
+                )
             }
         }
     }

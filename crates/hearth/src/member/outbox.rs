@@ -88,12 +88,12 @@ impl Session {
         self.hand_over(|home| home.write(Write { group, change }), Self::report)
     }
 
-    /// Gives the server an edit, and goes on with the run of it that answered. If none did, it may
-    /// still store the edit, so the command has not failed.
-    fn hand_over(
+    /// Gives the server edits, and goes on with the run of it that answered. If none did, it may
+    /// still store them, so the command has not failed.
+    pub(super) fn hand_over<T>(
         &self,
-        give: impl FnOnce(&mut Client) -> Result<Written, Error>,
-        then: impl FnOnce(&Self, Written) -> Result<ExitCode>,
+        give: impl FnOnce(&mut Client) -> Result<T, Error>,
+        then: impl FnOnce(&Self, T) -> Result<ExitCode>,
     ) -> Result<ExitCode> {
         let mut session = self.clone();
         match give(&mut session.home) {
@@ -239,9 +239,11 @@ impl Session {
             edit.status == Status::Rejected && (is_gone || edit.why.as_deref() == Some("done"))
         };
         let failed = rejected - edits.iter().filter(is_done).count();
-        let refusals = edits
-            .iter()
-            .filter(|edit| matches!(edit.status, Status::Lost | Status::Rejected));
+        let has_missed = |edit: &EditState| edit.why.as_deref() == Some("no_such_post");
+        let any_missed = edits.iter().any(has_missed);
+        let refusals = edits.iter().filter(|edit| {
+            matches!(edit.status, Status::Lost | Status::Rejected) || has_missed(edit)
+        });
         let refusals: Vec<_> = refusals.cloned().collect();
         self.show_done(&wrap(edits), |_| {
             show_edits(&refusals)?;
@@ -253,11 +255,12 @@ impl Session {
                 "{saved} saved, {pending} pending, {rejected} rejected{lost}"
             ))
         });
-        Ok(exit_code(match (pending + lost, failed) {
-            (0, 0) => Status::Saved,
-            (0, _) => Status::Rejected,
-            _ => Status::Pending,
-        }))
+        Ok(match (pending + lost, failed) {
+            (0, 0) if any_missed => ExitCode::FAILURE,
+            (0, 0) => exit_code(Status::Saved),
+            (0, _) => exit_code(Status::Rejected),
+            _ => exit_code(Status::Pending),
+        })
     }
 
     /// The edits as they stand when all have verdicts, or when the wait is over. They are safe in

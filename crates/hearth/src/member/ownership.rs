@@ -83,37 +83,43 @@ impl Command {
                 Ok(session.show_done(&fetched, |it| output::line(it.to_string())))
             }
             Self::RetractAll { group, .. } => {
-                let Retracting {
-                    edits,
-                    unsearched,
-                    refused,
-                } = session.home.call(&RetractAll { group })?;
-                for group in &unsearched {
-                    output::note(match refused.contains(group) {
-                        true => format!(
-                            "warning: {group} was not searched: the host has no such group, you \
-                             never joined it, or this device is revoked there; check the id, or \
-                             use another device"
-                        ),
-                        false => format!(
-                            "warning: the log of {group} could not be searched to its end, so \
-                             posts from your other devices may remain; run this again to go on"
-                        ),
-                    });
-                }
-                let is_whole = unsearched.is_empty();
-                let code = session.report_all_as(edits, |edits| Retracting {
-                    edits,
-                    unsearched,
-                    refused,
-                })?;
-                Ok(match code == ExitCode::SUCCESS && !is_whole {
-                    true => ExitCode::FAILURE,
-                    false => code,
-                })
+                session.hand_over(|home| home.call(&RetractAll { group }), report_retracting)
             }
         }
     }
+}
+
+fn report_retracting(
+    session: &Session,
+    Retracting {
+        edits,
+        unsearched,
+        refused,
+    }: Retracting,
+) -> Result<ExitCode> {
+    for group in &unsearched {
+        output::note(match refused.contains(group) {
+            true => format!(
+                "warning: {group} was not searched: the host has no such group, you \
+                             never joined it, or this device is revoked there; check the id, or \
+                             use another device"
+            ),
+            false => format!(
+                "warning: the log of {group} could not be searched to its end, so \
+                             posts from your other devices may remain; run this again to go on"
+            ),
+        });
+    }
+    let is_whole = unsearched.is_empty();
+    let code = session.report_all_as(edits, |edits| Retracting {
+        edits,
+        unsearched,
+        refused,
+    })?;
+    Ok(match code == ExitCode::SUCCESS && !is_whole {
+        true => ExitCode::FAILURE,
+        false => code,
+    })
 }
 
 /// Returns the number of lines. The file appears only once it is whole.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use hearth_server::Config;
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, HEARTH, NODES, REJECTED, eventually};
+use crate::harness::{Cli, Dev, Fields, HEARTH, NODES, eventually};
 use crate::keys::add_device;
 
 /// A running `hearth follow`.
@@ -285,12 +285,10 @@ fn lost_edits_come_back_from_an_export_and_so_do_revocations_that_took_no_number
     a.ok(&["retract", &regretted]);
     for ((member, _), key) in thefts.iter().zip(&keys) {
         member.texts(group);
-        let revoked = member.expect(REJECTED, &["device", "revoke", key]);
-        assert!(
-            revoked
-                .column("edits", "reason")
-                .contains(&"not_member".into())
-        );
+        // It holds in that group alone, so the command is not done.
+        let revoked = member.expect(crate::harness::PENDING, &["device", "revoke", key]);
+        let mut edits = revoked["edits"].as_array().unwrap().iter();
+        assert!(edits.any(|it| member.verdict(it)["reason"] == "not_member"));
     }
     b.ok(&["join", group]);
     b.post(group, "on the lost disks");

@@ -84,3 +84,25 @@ fn a_stream_that_waits_for_a_hung_disk_says_stale_and_goes_on_afterwards() {
         is_fresh
     });
 }
+
+#[test]
+fn a_fresh_line_names_a_member_whose_page_the_view_did_not_hold() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[]);
+
+    let mut writer = crate::harness::Writer::new(&dev, &a, group);
+    (0..2100).for_each(|_| _ = writer.join());
+    writer.flush();
+    let late = writer.join().author.to_string();
+    writer.flush();
+    (0..200).for_each(|_| _ = writer.join());
+    writer.flush();
+    b.ok(&["join", group]);
+    let stream = Stream::open(&b, group, false);
+    let seq = a.ok(&["timeout", group, &late, "1h"])["seq"].take();
+    let line = std::iter::repeat_with(|| stream.next())
+        .find(|it| it["seq"] == seq)
+        .unwrap();
+    assert!(line.to_string().contains(&late), "{line}");
+}

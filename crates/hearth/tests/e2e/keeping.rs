@@ -157,7 +157,11 @@ fn a_pairing_that_breaks_off_fails_and_so_does_flush_until_a_sync_is_whole() {
         assert_eq!(pairing.join().unwrap().code, 1);
     });
     dev.go_online("new");
-    assert!(new.fails(&["flush"]).contains("may hold records"));
+    let flush = new.run(&["flush"]);
+    assert!(
+        flush.code == crate::harness::PENDING && flush.err.contains("may hold records"),
+        "{flush:?}"
+    );
 
     down.bytes_s.store(0, Relaxed);
     down.is_broken.store(false, Relaxed);

@@ -18,6 +18,7 @@ mod durability;
 mod duties;
 mod erasure;
 mod exit_codes;
+mod exports;
 mod false_peers;
 mod finding;
 mod flushing;

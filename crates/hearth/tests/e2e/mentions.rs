@@ -72,3 +72,17 @@ fn a_long_raid_that_is_hidden_is_not_unread() {
     let badge = r#"<bdi>general</bdi></span><span class="count">1<"#;
     eventually("one is unread", || tab.look(&place).1.contains(badge));
 }
+
+#[test]
+fn a_new_page_finds_a_mention_whose_text_the_view_does_not_hold() {
+    let mut dev = Dev::start();
+    let a = dev.add_home("ann");
+    let group = &a.found_with(&[]);
+    a.ok(&["name", group, "Ann"]);
+    let mut writer = Writer::new(&dev, &a, group);
+    let bob = writer.join();
+    writer.post(&bob, "a word with @Ann", None);
+    (0..300).for_each(|_| _ = writer.post(&bob, "chatter", None));
+    writer.flush();
+    watching(&dev.add_paired(&a, "phone"), group)(1);
+}

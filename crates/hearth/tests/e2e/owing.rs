@@ -77,5 +77,8 @@ fn a_flush_ends_with_the_texts_on_disk_and_waits_for_none_that_the_host_does_not
     assert!(copies(&dev, "to be kept") >= 2);
     assert_eq!(copies(&dev, "not to be kept"), 0);
     dev.go_offline("home-a");
-    author.ok(&["flush"]);
+    let owing = author
+        .api()
+        .call(&hearth_home::api::PayTexts { wait_ms: 0 });
+    assert_eq!(owing.unwrap().owed, 0);
 }

@@ -60,3 +60,41 @@ fn the_phrase_alone_brings_back_a_members_groups_texts_and_files() {
         save(&member, banned, with_file, "1", plans).unwrap();
     }
 }
+
+#[test]
+fn recovering_where_the_member_lives_already_keeps_the_device_that_is_paired() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let (group, phrase) = (&a.found_with(&[]), a.ok(&["key", "phrase"]).text("phrase"));
+    let laptop = dev.add_paired(&a, "laptop");
+    let device = a.ok(&["whoami"]).text("device");
+    assert_eq!(
+        a.typing(&phrase).ok(&["account", "recover"]).text("device"),
+        device
+    );
+    a.post(group, "later");
+    eventually("it reaches the laptop", || {
+        laptop.records(group) == ["later"]
+    });
+}
+
+#[test]
+fn a_recovered_post_is_revised_offline_and_keeps_its_file() {
+    let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let (a, b) = dev.members();
+    let (group, plans) = (&b.found_with(&[&a]), &file(&folder, "plans", 100));
+    let post = &a
+        .ok(&["post", group, "general", "first", "--attach", plans])
+        .text("uri");
+    a.ok(&["revise", post, "second"]);
+    a.ok(&["flush"]);
+    let new = recovered(&mut dev, &a, "new");
+    new.ok(&["fetch-records"]);
+    dev.kill("home-a");
+    dev.go_offline("new");
+    let revision = new.queue(&["revise", post, "third"]);
+    dev.go_online("new");
+    assert_eq!(new.verdict(&revision)["status"], "saved");
+    assert_eq!(b.texts(group), ["third"]);
+    assert_eq!(save(&b, group, post, "1", plans), Ok(()));
+}

@@ -152,3 +152,22 @@ fn a_leaving_does_not_overtake_its_authors_needless_join() {
     assert_eq!(ann.verdict(&join)["reason"], "no_change");
     assert_eq!(ann.verdict(&leave)["status"], "saved");
 }
+
+#[test]
+fn a_shared_server_hears_that_its_member_has_joined_again_elsewhere() {
+    let mut dev = Dev::start();
+    let (a, owner) = (dev.add_home("house"), dev.members().1);
+    let group = &owner.found_private_with(&[&a]);
+    a.housemate("mate");
+    let laptop = dev.add_paired(&a, "laptop");
+    a.ok(&["leave", group]);
+    let stands = |it: &crate::harness::Cli, so| {
+        it.ok(&["group", "list"]).column("groups", "standing") == [so]
+    };
+    eventually("the laptop hears", || stands(&laptop, "left"));
+    a.fails(&["read", group]);
+    dev.signal("house", rustix::process::Signal::STOP);
+    laptop.ok(&["join", &owner.ok(&["invite", "create", group]).text("code")]);
+    dev.signal("house", rustix::process::Signal::CONT);
+    eventually("the house hears", || stands(&a, "active"));
+}

@@ -82,6 +82,7 @@ impl History {
             let first = Item::Member {
                 v: FORMAT_VERSION,
                 did: self.device.author,
+                host: None,
                 epoch: Some(1),
             };
             let items = [first]

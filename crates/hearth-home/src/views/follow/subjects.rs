@@ -1,7 +1,7 @@
-//! Naming the post that a reaction, a pin or a hiding is about.
+//! Naming the post or the member that an entry is about.
 //!
-//! Such an entry has only the post's place or its id, and a URI needs its owner too. That is on a
-//! page of the timeline, which the view may have to fetch.
+//! An entry has only a post's place or its id, and a URI needs its owner too. It has only a member's
+//! number. The rest is on pages that the view may have to fetch.
 
 use std::collections::HashMap;
 
@@ -11,6 +11,7 @@ use hearth_core::{Effect, Entry, PageKey, PostAt, PostUri, Seq};
 
 use super::Listener;
 use crate::views::Visit;
+use crate::views::deeds::subject_number;
 
 /// The entries that are looked up at a time, so that the view has room for all their pages.
 const AT_ONCE: usize = 64;
@@ -36,11 +37,7 @@ impl Listener {
         });
         for some in Vec::from_iter(sought).chunks(AT_ONCE) {
             let may_wait = self.may_wait();
-            let visit = Visit {
-                member: &self.member,
-                group: self.group,
-                confirmed: self.unconfirmed.is_none(),
-            };
+            let visit = self.visit();
             if may_wait {
                 let places = some.iter().filter_map(|entry| place_of(entry));
                 let pages = places.flat_map(|at| [PageKey::timeline(at), PageKey::marks(at)]);
@@ -51,6 +48,22 @@ impl Listener {
             let found = join_all(found).await;
             self.subjects
                 .extend(some.iter().map(|it| it.seq).zip(found));
+        }
+        let told = entries
+            .iter()
+            .map(|it| &it.entry)
+            .filter(|it| self.wants(it));
+        let members = Vec::from_iter(told.filter_map(subject_number).map(PageKey::member));
+        if !members.is_empty() && self.may_wait() {
+            self.home.load(self.visit(), &members).await;
+        }
+    }
+
+    fn visit(&self) -> Visit<'_> {
+        Visit {
+            member: &self.member,
+            group: self.group,
+            confirmed: self.unconfirmed.is_none(),
         }
     }
 

@@ -287,7 +287,6 @@ impl Look<'_> {
         let channels = 0..channels.min(CHANNELS) as ChannelNo;
         link.client().attend(group);
         let counts = Vec::from_iter(channels.clone().map(|it| link.client().count(group, it)));
-        let was_aside = link.followed(group).is_some_and(|it| it.was_aside);
         let view = link.view_for(group, &did).expect("it was just seen");
         let (mut state, mut pages) = (self.tab.reading.state.lock(), Vec::new());
         let gather = |channel| {
@@ -305,7 +304,7 @@ impl Look<'_> {
                 ));
             }
             let (due, epoch) = (
-                watch.due(view, channel, names, unread.clone(), was_aside),
+                watch.due(view, channel, names, unread.clone()),
                 view.epoch()?,
             );
             let is_unseen = |index| !state.replies.contains(&((group, channel), epoch, index));

@@ -1,8 +1,7 @@
 //! Finding the unread posts that mention or answer a member. Each version of a post is looked at
 //! once, and the post is kept in mind by its index if it is for them.
 //!
-//! A tab begins with the newest posts that are held. Of those that come while it is open it skips none,
-//! and asks for whatever it takes to tell. It does the same for the newest posts of a group that was set aside.
+//! A tab begins with the newest unread posts, and skips none after them. It asks for whatever it takes to tell.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
@@ -21,9 +20,8 @@ pub(super) const SCANNED: u32 = 2000;
 const STEP: u32 = 5000;
 /// Counting rests here, since a badge shows only that there are more than 99.
 const FOUND: usize = 100;
-/// The newest posts that are kept in mind because nothing can be told of them yet: of those that came
-/// while the tab was open, and of the earlier ones.
-const UNKNOWN: [usize; 2] = [2 * STEP as usize, 100];
+/// The newest posts that are kept in mind because nothing can be told of them yet.
+const UNKNOWN: usize = 2 * STEP as usize;
 
 /// What one tab knows of one channel.
 #[derive(Default)]
@@ -32,8 +30,6 @@ pub(super) struct Watch {
     names: u64,
     /// The epoch that the indexes belong to.
     epoch: Option<u32>,
-    /// The first post that came while the tab was open.
-    live: u32,
     /// Posts from the first of these indexes up to the second have been looked at.
     from: u32,
     scanned: u32,
@@ -79,13 +75,11 @@ impl Watch {
         channel: ChannelNo,
         names: u64,
         unread: Range<u32>,
-        was_aside: bool,
     ) -> Vec<u32> {
         let newest = unread.end.saturating_sub(SCANNED);
         if self.epoch != view.epoch() {
             *self = Self::default();
-            let live = if was_aside { newest } else { unread.end };
-            (self.epoch, self.live, self.scanned) = (view.epoch(), live, newest);
+            (self.epoch, self.scanned) = (view.epoch(), newest);
         }
         if std::mem::replace(&mut self.names, names) != names || unread.start < self.from {
             self.unknown
@@ -121,14 +115,11 @@ impl Watch {
         lacks: &mut Lacks,
     ) -> Clue {
         let found = self.found.get(&at.index).copied();
-        let is_followed = at.index >= self.live || found.is_some();
         let Some(((post, mark), core)) = view.marked(at).zip(view.core()) else {
-            if is_followed {
-                lacks
-                    .pages
-                    .extend([PageKey::timeline(at), PageKey::marks(at)]);
-                lacks.pageless += 1;
-            }
+            lacks
+                .pages
+                .extend([PageKey::timeline(at), PageKey::marks(at)]);
+            lacks.pageless += 1;
             return Clue::Plain(found.map_or(Answer::Unknown, Answer::Yes));
         };
         if post.owner == *did
@@ -160,7 +151,7 @@ impl Watch {
         match view.body(BodyRef { uri, cid }) {
             Some(body) => Clue::Body(cid, body, otherwise),
             None => {
-                lacks.bodies.extend(is_followed.then_some((uri, content)));
+                lacks.bodies.push((uri, content));
                 Clue::Plain(Answer::Unknown)
             }
         }
@@ -172,12 +163,11 @@ impl Watch {
         (self.found, self.waiting) = (BTreeMap::new(), waiting as u32);
         let mut room = UNKNOWN;
         for (index, answer) in answers.into_iter().rev() {
-            let room = &mut room[usize::from(index < self.live)];
             match answer {
                 Answer::Yes(cid) => _ = self.found.insert(index, cid),
-                Answer::Unknown if *room > 0 => {
+                Answer::Unknown if room > 0 => {
                     self.unknown.push(index);
-                    *room -= 1;
+                    room -= 1;
                 }
                 Answer::Unknown | Answer::No => {}
             }

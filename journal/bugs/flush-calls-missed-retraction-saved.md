@@ -1,0 +1,8 @@
+# `flush` exited with 0 for a retraction that took nothing down
+
+- **Found by:** a model testing the clients and connectors.
+- **How it showed:** It printed "1 saved", and the post still showed.
+- **Cause:** The report of many edits looked only at their status, and not at `no_such_post`.
+- **Fix:** It lists such a retraction and exits with 1, as `retract` does.
+- **Test:** `flush_fails_if_a_retraction_that_it_waited_for_took_nothing_down`.
+- **Cost:** None.
