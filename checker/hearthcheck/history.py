@@ -149,8 +149,6 @@ class History:
     observations: list[Observation] = field(default_factory=list)
     away: list[str] = field(default_factory=list)
     """The members who send their edits, but are never there to be asked for a text."""
-    crashes: list[float] = field(default_factory=list)
-    """When nodes had just been killed."""
     payments: list[Payment] = field(default_factory=list)
     wants: list[Want] = field(default_factory=list)
     held: dict[int, list[str]] = field(default_factory=dict)
@@ -161,8 +159,6 @@ class History:
     """The nodes that hold each group at the end."""
     cached: list[Residue] = field(default_factory=list)
     """What the nodes had once the debts were paid, and before everything was read."""
-    has_evicted: bool = False
-    """Some node's cache had been full by then."""
 
     def groups(self) -> list[bytes]:
         return list(dict.fromkeys(edit.group for edit in self.edits))

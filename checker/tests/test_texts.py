@@ -36,38 +36,26 @@ def put_back(history: History, edit: Edit, replicas: int, file: str = "bodies/0/
     history.cached += [Residue(node, file, [edit.id]) for node in nodes]
 
 
-def crash_with_its_owner_away(history: History, edit: Edit, after_s: float = 0.1) -> None:
+def send_its_owner_away(history: History, edit: Edit) -> None:
     history.away.append(edit.author)
     history.payments = [paid for paid in history.payments if paid.edit != edit.id]
-    history.crashes = [history.first_sent()[edit.id] + after_s]
 
 
-def test_a_crash_does_not_excuse_a_text_whose_owner_paid(history: History, lost: Edit) -> None:
-    history.crashes.append(history.first_sent()[lost.id] + 0.1)
+def test_a_text_whose_owner_paid_must_be_there(history: History, lost: Edit) -> None:
     assert list(check(history).broken) == [Promise.TEXTS]
-
-
-def test_a_crash_excuses_a_text_whose_owner_is_away(history: History, lost: Edit) -> None:
-    crash_with_its_owner_away(history, lost)
-    assert not is_blamed(history, lost)
-    assert judge(history).seen["texts excused (owner away since a crash)"]
-
-
-def test_a_crash_does_not_excuse_a_text_that_was_called_paid(history: History, lost: Edit) -> None:
-    crash_with_its_owner_away(history, lost)
-    history.payments.append(Payment(lost.id, "node-1", 0, "paid", has_file=False))
     assert is_blamed(history, lost)
 
 
-@pytest.mark.parametrize("after_s", [-1, 3600])
-def test_a_crash_at_another_time_does_not(history: History, lost: Edit, after_s: float) -> None:
-    crash_with_its_owner_away(history, lost, after_s)
+def test_so_must_one_whose_owner_left_with_the_verdict(history: History, lost: Edit) -> None:
+    send_its_owner_away(history, lost)
     assert is_blamed(history, lost)
 
 
 @pytest.mark.parametrize("replicas", [1, 2, 3])
 def test_what_one_replica_has_all_must_have(history: History, lost: Edit, replicas: int) -> None:
-    crash_with_its_owner_away(history, lost)
+    send_its_owner_away(history, lost)
+    history.survived[lost.group] = history.saved()[lost.id]
+    assert not is_blamed(history, lost)
     put_back(history, lost, replicas)
     assert is_blamed(history, lost) == (replicas < 3)
 
@@ -76,12 +64,6 @@ def test_what_one_replica_has_all_must_have(history: History, lost: Edit, replic
 def test_only_the_files_of_texts_count(history: History, lost: Edit, file: str) -> None:
     put_back(history, lost, 3, file)
     assert is_blamed(history, lost)
-
-
-def test_an_evicted_text_is_excused(history: History, lost: Edit) -> None:
-    history.has_evicted = True
-    assert not is_blamed(history, lost)
-    assert judge(history).seen["texts excused (evicted)"] == 1
 
 
 def test_a_file_that_the_host_confirmed_must_be_there(history: History, lost: Edit) -> None:

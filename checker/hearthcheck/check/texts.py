@@ -1,15 +1,11 @@
 """Once all has settled, the replicas have each saved, live, cacheable text (docs/storage.md)."""
 
 from collections import defaultdict
-from math import inf
 
 from ..history import History
 from ..model.formats import choice
 from .bodies import forbidden_texts
 from .report import Promise, Report
-
-AT_RISK_S = 60.0
-"""A crash may cost a text for this long after its verdict, which is longer than any fault lasts."""
 
 
 def is_texts(file: str) -> bool:
@@ -46,7 +42,7 @@ def check_disks(history: History, report: Report) -> None:
         wanted = {"text": texts, "file": files} if edit.id in warmed else {"text": texts}
         for kind, kept in wanted.items():
             holders = kept[edit.id] & replicas
-            if excuse and holders != replicas and (history.has_evicted or not holders):
+            if excuse and not holders:
                 report.seen[f"{kind}s excused ({excuse})"] += 1
                 continue
             what = "the {} of {} is on {}, of the replicas {}"
@@ -56,27 +52,18 @@ def check_disks(history: History, report: Report) -> None:
 
 
 def excuses(history: History) -> dict[bytes, str]:
-    """The texts that the host may have lost, each with the reason."""
-    sent, told = history.first_sent(), dict[bytes, float]()
-    for answer in history.answers:
-        if "saved" in (answer.answer or {}):
-            told[answer.edit] = min(answer.received, told.get(answer.edit, inf))
+    """The texts that the host has had to erase, each with the reason. No crash is one."""
     seqs, away, excused = history.saved(), set(history.away), {}
     saved = sorted((edit for edit in history.edits if edit.id in seqs), key=lambda it: seqs[it.id])
     hidings = {it.action["hide"]["post"]: seqs[it.id] for it in saved if "hide" in it.action}
-    paid = {payment.edit for payment in history.payments}
     for edit in saved:
         seq, post = seqs[edit.id], choice(edit.action)[1].get("post", edit.id)
-        start, end = sent[edit.id], told[edit.id] + AT_RISK_S
         losses = {
             "the disaster": seq <= history.survived.get(edit.group, 0),
             "a hiding": seq < hidings.get(post, 0),
-            "a crash": edit.id not in paid and any(start < at < end for at in history.crashes),
         }
         if edit.author in away and (loss := next(filter(losses.get, losses), None)):
             excused[edit.id] = f"owner away since {loss}"
-        elif history.has_evicted:
-            excused[edit.id] = "evicted"
     return excused
 
 
@@ -92,7 +79,7 @@ def check_needless(history: History, report: Report) -> None:
             changes[fields["post"]].append(edit.id)
     for paid in history.payments:
         report.seen[f"debts ended as {paid.word}"] += 1
-        if paid.word == "needless" and not history.has_evicted:
+        if paid.word == "needless":
             later = (id for id in changes[posts[paid.edit]] if seqs[id] > seqs[paid.edit])
             is_gone = any(sent[id] < paid.received for id in later)
             what = "{} said that the live text of {} is needless"

@@ -20,7 +20,6 @@ async def look_at_caches(cluster: Cluster) -> None:
         for node in cluster.nodes:
             found = await asyncio.to_thread(disks.search, node.data, [])
             history.cached += history.residues_in(node.name, found)
-            history.has_evicted |= any(node.data.glob("bodies/*/evicted"))
         if monotonic() > end or is_whole(history):
             return
         await asyncio.sleep(1)

@@ -118,8 +118,6 @@ class Faults:
         self, nodes: Sequence[Node], how: signal.Signals = signal.SIGKILL
     ) -> AsyncIterator[None]:
         await asyncio.gather(*(node.process.stop(how) for node in nodes))
-        if nodes and how == signal.SIGKILL:
-            self.cluster.world.history.crashes.append(monotonic())
         yield
         for node in nodes:
             node.process.start()

@@ -155,6 +155,7 @@ impl HomeArgs {
             ended = tokio::spawn(home.clone().keep_undoing()) => ended?,
             ended = tokio::spawn(home.clone().keep_spreading_revocations()) => ended?,
             ended = tokio::spawn(home.clone().keep_warming()) => ended?,
+            ended = tokio::spawn(home.clone().keep_confirming()) => ended?,
             ended = tokio::spawn(home.clone().keep_offering()) => ended?,
             ended = tokio::spawn(home.clone().keep_checking_guesses()) => ended?,
             ended = tokio::spawn(home.clone().keep_notifying()) => ended?,

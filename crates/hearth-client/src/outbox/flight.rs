@@ -86,7 +86,7 @@ pub(crate) fn run_bytes(run: &Submission) -> usize {
 fn count_retry(why: Wait, has_body: bool) {
     match why {
         Wait::Busy => count!("edit_retries.busy"),
-        Wait::NoMajority => count!("edit_retries.no_majority"),
+        Wait::NoMajority | Wait::Text => count!("edit_retries.no_majority"),
         Wait::Waiting | Wait::UnknownGroup => count!("edit_retries.waiting"),
         Wait::Suspended | Wait::SlowMode | Wait::JoinLimit | Wait::Sealed | Wait::OldHost => {
             count!("edit_retries.limited")
@@ -538,7 +538,7 @@ impl Outbox {
     /// a slow channel or for the host's upgrade holds up only those edits;
     /// any other retry halts the queue, since more of it would fare no better.
     fn park(&mut self, now_ms: u64, id: QueueId, retry: Retry, link: &Link) {
-        self.cut_off |= retry.why == Wait::NoMajority;
+        self.cut_off |= matches!(retry.why, Wait::NoMajority | Wait::Text);
         let queue = self.lanes.get_mut(&id.0).expect("answered").queue(id.1);
         let mut delay_ms = u64::from(retry.delay_ms).clamp(DELAY_MS.start, DELAY_MS.end);
         if let Wait::Waiting | Wait::UnknownGroup | Wait::Sealed = retry.why {

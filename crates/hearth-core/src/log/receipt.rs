@@ -20,6 +20,9 @@ pub struct Receipt {
     /// What the author will need to bring the edit back, should the host lose it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attestation: Option<Signed<Attestation>>,
+    /// Whether the edit pins a text which a majority has on disk, or which is needed no more.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub kept: bool,
 }
 
 impl Signable for Receipt {

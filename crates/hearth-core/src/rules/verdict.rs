@@ -154,8 +154,8 @@ pub struct Retry {
     pub edit: Option<EditId>,
 }
 
-/// A seal is written as a kind of suspension. A client may pass over a key that it does not know,
-/// but would lose all the answers in a message to a `why` that it does not.
+/// A seal is written as a kind of suspension, and a text's wait as a lack of a majority. A client may pass
+/// over a key that it does not know, but would lose all the answers in a message to a `why` that it does not.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct WrittenRetry {
@@ -165,16 +165,22 @@ struct WrittenRetry {
     edit: Option<EditId>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     sealed: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    text: bool,
 }
 
 impl From<Retry> for WrittenRetry {
     fn from(retry: Retry) -> Self {
-        let sealed = retry.why == Wait::Sealed;
         Self {
-            why: if sealed { Wait::Suspended } else { retry.why },
+            why: match retry.why {
+                Wait::Sealed => Wait::Suspended,
+                Wait::Text => Wait::NoMajority,
+                why => why,
+            },
             delay_ms: retry.delay_ms,
             edit: retry.edit,
-            sealed,
+            sealed: retry.why == Wait::Sealed,
+            text: retry.why == Wait::Text,
         }
     }
 }
@@ -184,6 +190,8 @@ impl From<WrittenRetry> for Retry {
         Self {
             why: if retry.sealed {
                 Wait::Sealed
+            } else if retry.text {
+                Wait::Text
             } else {
                 retry.why
             },
@@ -218,4 +226,6 @@ pub enum Wait {
     /// The host is too old to read this edit, or one that it waits for. A client concludes this from
     /// a refusal, and no server sends it.
     OldHost,
+    /// The edit is in the log, but no majority of the replicas is known to have its text on disk.
+    Text,
 }

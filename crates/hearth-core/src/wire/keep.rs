@@ -1,6 +1,6 @@
 //! How an owner learns that the host has their texts safely.
 //!
-//! A verdict says nothing of a post's text, which travels beside the log. So its owner *owes* the text
+//! A post's text travels beside the log, and a carrier may deliver the edit without it. So its owner *owes* the text
 //! until the host has called it [`Paid`], or has answered [`KeepTexts`] with anything but [`Keeping::Owed`].
 
 use serde::{Deserialize, Serialize};
@@ -68,12 +68,12 @@ pub enum Keeping {
 }
 
 /// Texts that came with runs on this connection, and are now stored or needless. It comes only for
-/// runs whose sender [owes](super::Submission::owes) them, a few seconds after their verdicts.
+/// runs whose sender [owes](super::Submission::owes) them, right behind their verdicts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Paid {
     /// The epoch in which this holds.
     pub epoch: u32,
-    /// Those of each run. With none, it says that word of some is late, but still to come.
+    /// Those of each run. With none, a host of release 0.2.0 says that word of some is still to come.
     pub texts: Vec<PaidTexts>,
 }
 

@@ -14,7 +14,7 @@ pub struct Submission {
     pub token: u64,
     /// The encoded [`Run`](crate::Run).
     pub run: Blob,
-    /// Bodies are optional, and nothing waits for them.
+    /// Bodies are optional. An edit that comes with a cacheable one is called saved only once a majority has that on disk.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bodies: Vec<AttachedBody>,
     /// Whether the edits were queued while offline, and so may wait behind live ones.

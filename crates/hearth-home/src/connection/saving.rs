@@ -31,7 +31,7 @@ use crate::store::retractions::{self, Known, Post};
 use crate::store::settings::{self, Host};
 use crate::store::sweeps::{self, Swept};
 use crate::store::{attestations, closings, members, parcels, peers, records, returning};
-use crate::store::{false_epochs, resends, uploads, views, witnessed};
+use crate::store::{false_epochs, offers, resends, unconfirmed, uploads, views, witnessed};
 
 /// How often the views are looked after, and how long to wait after the disk failed.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
@@ -61,6 +61,8 @@ pub(crate) enum Note {
     Carried(Signed<Attestation>),
     /// The host says that the texts of these edits are no longer owed.
     Paid(Vec<EditId>),
+    /// These edits wait for no more word of their texts.
+    Confirmed(Vec<EditId>),
     /// The host has been asked to attest these edits.
     Checked(Vec<EditId>),
     /// A group's closings in an epoch, and whether the host was asked for them.
@@ -344,7 +346,10 @@ impl Batch {
                 Note::Shown(id) => attestations::doubt_failure(db, *id)?,
                 Note::Attested(signed) => attestations::put(db, signed, true)?,
                 Note::Carried(signed) => attestations::put(db, signed, false)?,
-                Note::Paid(ids) => crate::store::offers::pay(db, ids)?,
+                Note::Paid(ids) => {
+                    offers::pay(db, ids).and_then(|()| unconfirmed::remove(db, ids))?
+                }
+                Note::Confirmed(ids) => unconfirmed::remove(db, ids)?,
                 Note::Checked(ids) => attestations::check(db, ids)?,
                 Note::Readers(log, found, is_asked) => closings::learn(db, *log, found, *is_asked)?,
                 &Note::Unlisted(log, seq, due_ms) => closings::see(db, log, seq, due_ms)?,

@@ -306,6 +306,7 @@ pub(crate) fn whole_item(db: &Connection, stored: Stored, bare: bool) -> Result<
     let guards = stored.seq().map_or(stored.guards, |_| Vec::new());
     let (verdict, refusal) = match stored.fate {
         Fate::Pending if !guards.is_empty() => (None, Some(edits::NOT_SENT_PAST_BAN.into())),
+        _ if stored.awaits_text => (None, None),
         fate => fate.parts(),
     };
     Ok(Item {

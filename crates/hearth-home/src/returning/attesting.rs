@@ -37,6 +37,9 @@ impl Link {
     pub(crate) fn receive(&mut self, author: Did, receipt: &Receipt) {
         let &Receipt { group, id, .. } = receipt;
         self.proven(Some(receipt.epoch), group, author, id, receipt.verdict);
+        if receipt.kept && Some(receipt.epoch) >= self.host.epoch {
+            self.notes.push(Note::Confirmed(vec![id]));
+        }
         if let Some(signed) = &receipt.attestation {
             self.client().remember(signed);
         }

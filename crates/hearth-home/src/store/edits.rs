@@ -58,6 +58,12 @@ const RESENT: &str = "CASE WHEN seq IS NULL AND NOT pending THEN (
             WHERE first.seq IS NULL AND NOT first.withdraws AND substr(first.id, -8) = edits.nonce))
     ORDER BY again.seq IS NULL AND NOT again.pending, again.id LIMIT 1) END AS resent";
 
+/// The places of the edits that the member `?1` is told are pending.
+pub(super) const TOLD_PENDING: &str = "
+    SELECT place FROM edits INDEXED BY pending_edits WHERE pending AND author = ?1
+    UNION ALL SELECT place FROM edits INDEXED BY unconfirmed_edits
+    WHERE unconfirmed AND seq IS NOT NULL AND author = ?1";
+
 const UNSAVED_RETRACTIONS: &str =
     "WHERE author = ? AND withdraws AND post IS NOT NULL AND seq IS NULL ORDER BY place";
 
@@ -118,6 +124,8 @@ pub(crate) struct Stored {
     pub(crate) unchaining: Option<Signature>,
     /// The failed edits that [guard](guards) it, if it is a text.
     pub(crate) guards: Vec<EditId>,
+    /// Whether it has a number, but its text is [unconfirmed](super::unconfirmed).
+    pub(crate) awaits_text: bool,
 }
 
 impl Stored {
@@ -141,6 +149,7 @@ impl Stored {
             is_private: false,
             unchaining: None,
             guards: Vec::new(),
+            awaits_text: false,
         })
     }
 
@@ -346,9 +355,10 @@ pub(crate) fn get(db: &Connection, id: EditId) -> Result<Option<Stored>, Error> 
     Ok(select(db, "WHERE id = ?", [id.0])?.pop())
 }
 
-/// Whether this is a pending edit of the member's.
+/// Whether this is an edit of the member's that they are told is pending.
 pub(crate) fn is_pending(db: &Connection, author: &Did, id: EditId) -> Result<bool, Error> {
-    let sql = "SELECT 1 FROM edits WHERE id = ? AND author = ? AND pending";
+    let sql = "SELECT 1 FROM edits WHERE id = ? AND author = ?
+               AND (pending OR unconfirmed AND seq IS NOT NULL)";
     Ok(db.prepare_cached(sql)?.exists((id.0, author.as_str()))?)
 }
 
@@ -386,7 +396,7 @@ pub(crate) fn pending_before(
     place: Option<i64>,
 ) -> Result<Option<(i64, Stored)>, Error> {
     let sql = format!(
-        "SELECT run, seq, reason, cause, refusal, place, unchaining, private, guards, {WITHHELD}
+        "SELECT run, seq, reason, cause, refusal, place, unchaining, private, guards, unconfirmed, {WITHHELD}
          FROM edits INDEXED BY pending_edits
          WHERE pending AND author = ? AND grp = ? AND place < ? ORDER BY place DESC LIMIT 1"
     );
@@ -394,10 +404,10 @@ pub(crate) fn pending_before(
     Ok(rows(db, &sql, params, |row| Ok((row.get(5)?, stored(row)?)))?.pop())
 }
 
-/// How many of a member's edits are pending.
+/// How many of a member's edits they are told are pending.
 pub(crate) fn count_pending(db: &Connection, author: &Did) -> Result<u64, Error> {
-    let sql = "SELECT count(*) FROM edits INDEXED BY pending_edits WHERE pending AND author = ?";
-    Ok(db.query_row(sql, [author.as_str()], |row| row.get(0))?)
+    let sql = format!("SELECT count(*) FROM ({TOLD_PENDING})");
+    Ok(db.query_row(&sql, [author.as_str()], |row| row.get(0))?)
 }
 
 /// A member's newest `limit` edits, or those of them with one status, oldest first.
@@ -409,13 +419,13 @@ pub(crate) fn newest(
 ) -> Result<Vec<Stored>, Error> {
     let only = match status {
         None => "",
-        Some(Status::Pending) => "AND seq IS NULL AND pending",
-        Some(Status::Saved) => "AND seq IS NOT NULL",
+        Some(Status::Pending) => &format!("AND place IN ({TOLD_PENDING})"),
+        Some(Status::Saved) => "AND seq IS NOT NULL AND NOT unconfirmed",
         Some(Status::Lost) => "AND seq IS NULL AND refusal IS ?2",
         Some(Status::Rejected) => "AND seq IS NULL AND NOT pending AND refusal IS NOT ?2",
     };
     let index = match status {
-        None | Some(Status::Saved) => "edits_by_author",
+        None | Some(Status::Saved | Status::Pending) => "edits_by_author",
         Some(_) => "unsaved_edits",
     };
     let sql = format!("INDEXED BY {index} WHERE author = ?1 {only} ORDER BY place DESC LIMIT ?3");
@@ -432,7 +442,7 @@ pub(crate) fn next(
     place: u64,
 ) -> Result<Option<(u64, Stored)>, Error> {
     let sql = format!(
-        "SELECT run, seq, reason, cause, refusal, place, unchaining, private, guards, {WITHHELD} FROM edits
+        "SELECT run, seq, reason, cause, refusal, place, unchaining, private, guards, unconfirmed, {WITHHELD} FROM edits
                WHERE author = ? AND place > ? ORDER BY place LIMIT 1"
     );
     let placed = |row: &Row| Ok((row.get(5)?, stored(row)?));
@@ -585,7 +595,7 @@ pub(super) fn select(
     params: impl Params,
 ) -> Result<Vec<Stored>, Error> {
     let sql = format!(
-        "SELECT run, seq, reason, cause, refusal, unchaining, private, guards, {RESENT}, {WITHHELD} FROM edits {rest}"
+        "SELECT run, seq, reason, cause, refusal, unchaining, private, guards, unconfirmed, {RESENT}, {WITHHELD} FROM edits {rest}"
     );
     rows(db, &sql, params, |row| {
         let resent = row.get::<_, Option<_>>("resent")?.map(EditId);
@@ -602,6 +612,7 @@ fn stored(row: &Row) -> Result<Stored, Error> {
         withheld: row.get("is_withheld")?,
         is_private: row.get("private")?,
         guards: guards::read(row)?,
+        awaits_text: stored.seq().is_some() && row.get("unconfirmed")?,
         unchaining: row.get::<_, Option<_>>("unchaining")?.map(Signature),
         ..stored
     })

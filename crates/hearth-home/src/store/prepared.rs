@@ -7,7 +7,7 @@ use rusqlite::Connection;
 
 use super::edits::{self, Fate, Stored};
 use super::groups::{self, Membership};
-use super::{guesses, members, offers, records, resends, rooms, uploads};
+use super::{guesses, members, offers, records, resends, rooms, unconfirmed, uploads};
 use crate::Error;
 
 /// A signed edit with its record, not yet accepted.
@@ -85,7 +85,14 @@ impl Prepared {
         )?;
         let is_new_group = db.changes() > 0;
         let added = edits::put(db, stored)?;
-        if self.record.as_ref().is_some_and(|it| !it.uncached) && stored.stands() {
+        let is_cacheable = self.record.as_ref().is_some_and(|it| !it.uncached);
+        // Another of the member's servers passes a number on only once the text is confirmed.
+        if stored.seq().is_some() {
+            unconfirmed::remove(db, &[stored.id()])?;
+        } else if is_cacheable {
+            unconfirmed::add(db, stored.id())?;
+        }
+        if is_cacheable && stored.stands() {
             // An upload ends with its text.
             match self.parts.is_empty() {
                 true => offers::add(db, stored.id())?,

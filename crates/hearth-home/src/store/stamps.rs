@@ -53,7 +53,8 @@ pub(crate) fn changed(db: &Connection, author: &Did) -> Result<Vec<Stamp>, Error
         false => "author = ?1",
     };
     let sql = format!(
-        "SELECT id, withdraws, seq IS NOT NULL AND ?2, coalesce(seq, reason) IS NOT NULL, {ERASED},
+        "SELECT id, withdraws, seq IS NOT NULL AND NOT unconfirmed AND ?2,
+         seq IS NOT NULL AND NOT unconfirmed OR reason IS NOT NULL, {ERASED},
          {DISPUTED} FROM edits WHERE {only}"
     );
     let marks = [

@@ -137,7 +137,7 @@ pub(crate) fn outbox(
     let mut found: Vec<_> = (disowned.into_iter().skip(skip as usize).take(limit)).collect();
     found.extend(page(&rejected(), past_disowned, limit - found.len())?);
     let pending = page(
-        "WHERE place IN (SELECT place FROM edits INDEXED BY pending_edits WHERE pending AND author = ?1)",
+        &format!("WHERE place IN ({})", edits::TOLD_PENDING),
         past_disowned.saturating_sub(count_resendable(db, author)?),
         limit - found.len(),
     )?;

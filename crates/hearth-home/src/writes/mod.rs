@@ -6,6 +6,7 @@
 mod access;
 mod audience;
 mod changes;
+mod confirming;
 mod files;
 mod guesses;
 mod invite;

@@ -28,7 +28,7 @@ use crate::Error;
 use crate::api::{OwedTexts, PayTexts};
 use crate::home::Home;
 use crate::members::Member;
-use crate::store::edits::{self, Fate};
+use crate::store::edits::{self, Fate, Stored};
 use crate::store::offers::{self, Offer};
 use crate::store::uploads;
 use crate::views::CONFIRM_PATIENCE;
@@ -61,8 +61,8 @@ enum Live {
     Version(Box<Version>),
 }
 
-struct Version {
-    text: OwnText,
+pub(super) struct Version {
+    pub(super) text: OwnText,
     body: BodyRef,
     size_bytes: usize,
     has_parts: bool,
@@ -90,7 +90,7 @@ impl Live {
             return Ok(Self::Pending);
         }
         let saved = versions.iter().filter_map(|it| Some((it.seq()?, it)));
-        let Some((seq, newest)) = saved.max_by_key(|(seq, _)| *seq) else {
+        let Some((_, newest)) = saved.max_by_key(|(seq, _)| *seq) else {
             let may_return = versions.iter().any(|it| it.is_stranded());
             return Ok(if may_return {
                 Self::Pending
@@ -98,16 +98,24 @@ impl Live {
                 Self::Nothing
             });
         };
-        let Some(record) = newest.record(db)?.filter(|it| !it.uncached) else {
-            return Ok(Self::Nothing);
-        };
-        let (uri, cid) = (record.uri, Cid::of(&record.bytes));
-        Ok(Self::Version(Box::new(Version {
-            text: OwnText::of(uri.post, newest.id(), seq),
-            body: BodyRef { uri, cid },
-            size_bytes: record.bytes.len(),
-            has_parts: !Record::parts_of(&record.bytes).is_empty(),
-        })))
+        let version = Version::of(db, newest)?;
+        Ok(version.map_or(Self::Nothing, |it| Self::Version(Box::new(it))))
+    }
+}
+
+impl Version {
+    /// The text of a saved edit, unless it is erased or may not be cached.
+    pub(super) fn of(db: &Connection, edit: &Stored) -> Result<Option<Self>, Error> {
+        let record = edit.record(db)?.filter(|it| !it.uncached);
+        Ok(record.zip(edit.seq()).map(|(record, seq)| {
+            let (uri, cid) = (record.uri, Cid::of(&record.bytes));
+            Self {
+                text: OwnText::of(uri.post, edit.id(), seq),
+                body: BodyRef { uri, cid },
+                size_bytes: record.bytes.len(),
+                has_parts: !Record::parts_of(&record.bytes).is_empty(),
+            }
+        }))
     }
 }
 
@@ -312,7 +320,8 @@ impl Home {
             }
         }
         let began = Instant::now();
-        let answers = self.offer_texts(pair, &asked).await?;
+        let versions = Vec::from_iter(asked.iter().map(|(_, version)| version));
+        let answers = self.offer_texts(pair, &versions).await?;
         next = asked
             .get(answers.len().max(1))
             .map_or(next, |it| Some(it.0.place + 1));
@@ -349,16 +358,16 @@ impl Home {
     }
 
     /// The host's word on each of the first texts, or on all. It has none for a device that it refuses.
-    async fn offer_texts(
+    pub(super) async fn offer_texts(
         &self,
         (group, author): Pair,
-        asked: &[(Offer, Version)],
+        asked: &[&Version],
     ) -> Result<Vec<Option<Keeping>>, Error> {
         if asked.is_empty() {
             return Ok(Vec::new());
         }
         let member = self.member(Some(author.as_str())).await?;
-        let texts = asked.iter().map(|(_, version)| version.text).collect();
+        let texts = asked.iter().map(|version| version.text).collect();
         let call = KeepTexts { group, texts };
         let is_too_old = (self.link.lock().client()).is_too_old_for(&Call::KeepTexts(call.clone()));
         let answers = match is_too_old {
@@ -385,15 +394,15 @@ impl Home {
         &self,
         member: &Member,
         group: GroupId,
-        asked: &[(Offer, Version)],
+        asked: &[&Version],
     ) -> Result<Option<Vec<Option<Keeping>>>, Problem> {
         let mut size_bytes = 0;
-        let fits = |(_, version): &&(Offer, Version)| {
+        let fits = |version: &&&Version| {
             let before = size_bytes;
             size_bytes += version.size_bytes;
             before < ECHOED_BYTES
         };
-        let refs = Vec::from_iter(asked.iter().take_while(fits).map(|it| it.1.body));
+        let refs = Vec::from_iter(asked.iter().take_while(fits).map(|it| it.body));
         let call = GetBodies {
             group,
             refs: refs.clone(),

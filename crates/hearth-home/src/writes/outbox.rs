@@ -20,6 +20,9 @@ use crate::views::intents::{about, action_name, intent};
 /// What is said of a saved post whose body is withheld.
 const WITHHELD: &str = "Its text is withheld, because the host lost data and cannot yet tell who may \
     read it. `hearth group show` says what the group waits for.";
+/// What is said of a post that is in the log, while the host may still lose its text.
+const UNCONFIRMED: &str = "The group has it, but has not said that most of its nodes have the text on \
+    disk; it is saved when they do.";
 /// What is said of the retraction of a post that is not in its group.
 const NEVER_SAVED: &str = "The post was never saved, and its text is erased.";
 /// A post that a ban hides has no hiding of its own to lift.
@@ -176,6 +179,10 @@ impl EditState {
             resent: stored.resent,
         };
         match &stored.fate {
+            _ if stored.awaits_text => {
+                (state.status, state.seq) = (Status::Pending, None);
+                (state.why, state.message) = (Some("text".into()), Some(UNCONFIRMED.into()));
+            }
             Fate::Decided(Verdict::Saved(_)) => state.status = Status::Saved,
             Fate::Decided(Verdict::Rejected(rejection)) => {
                 state.reason = Some(rejection.reason.code().into());
@@ -231,8 +238,9 @@ impl Link {
         if let Some(seq) = stored.seq() {
             let is_withheld = stored.edit.action.content().is_some()
                 && (stored.withheld || self.is_withheld(stored.group, seq));
-            state.why = is_withheld.then(|| "withheld".into());
-            state.message = is_withheld.then(|| WITHHELD.into());
+            if is_withheld {
+                (state.why, state.message) = (Some("withheld".into()), Some(WITHHELD.into()));
+            }
         } else if stored.fate == Fate::Pending {
             let (why, message) = self.why_pending(stored);
             (state.why, state.message) = (Some(why.into()), Some(message));
@@ -268,6 +276,7 @@ impl Link {
             }
             Some(retry) => match retry.why {
                 Wait::Waiting => ("waiting", "It waits for another edit."),
+                Wait::Text => ("text", UNCONFIRMED),
                 Wait::Busy => (
                     "busy",
                     "The group server is busy; it is sent again by itself.",

@@ -139,8 +139,6 @@ pub struct TextCensus {
     pub not_on_all: u64,
     /// Excused, because replicas that lacked them had evicted that many.
     pub evicted: u64,
-    /// Excused, because no replica had them and their owners have been away since a crash.
-    pub owner_away: u64,
     /// On a minority of their replicas, with no excuse.
     pub scarce: u64,
     /// On no replica, with no excuse.
@@ -155,7 +153,6 @@ impl TextCensus {
     pub(crate) fn take<'a>(
         nodes: &[Holdings],
         groups: impl IntoIterator<Item = &'a (GroupId, Vec<usize>, Vec<Text>)>,
-        is_owner_away: impl Fn(&Text) -> bool,
     ) -> Self {
         let mut census = Self::default();
         let mut evictions = Vec::from_iter(nodes.iter().map(|node| node.evictions));
@@ -172,8 +169,6 @@ impl TextCensus {
                 } else if copies + lacking.len() >= majority {
                     lacking.into_iter().for_each(|node| evictions[node] -= 1);
                     census.evicted += 1;
-                } else if copies == 0 && is_owner_away(text) {
-                    census.owner_away += 1;
                 } else {
                     census.lost += u64::from(copies == 0);
                     census.scarce += u64::from(copies > 0);
@@ -190,9 +185,8 @@ impl std::fmt::Display for TextCensus {
         write!(
             f,
             "{} texts were on a majority of their replicas' disks ({} of them not on all), {} on \
-             a minority and {} on none; excused were {} as evicted, and {} whose owners have been \
-             away since a crash",
-            self.kept, self.not_on_all, self.scarce, self.lost, self.evicted, self.owner_away
+             a minority and {} on none; excused were {} as evicted",
+            self.kept, self.not_on_all, self.scarce, self.lost, self.evicted
         )
     }
 }
@@ -230,10 +224,10 @@ mod tests {
     }
 
     #[test]
-    fn each_excuse_covers_no_more_than_it_explains() {
+    fn an_eviction_excuses_no_more_than_it_explains() {
         let group = EditId([0; 28]).founded_group();
         let groups = [(group, vec![0, 1, 2], Vec::from_iter((1..=5).map(text)))];
-        let unexcused = |evictions: [u64; 4], away: &[Seq]| {
+        let unexcused = |evictions: [u64; 4]| {
             // The last node is no replica, so what it holds does not count.
             let held: [&[u8]; 4] = [&[1, 2, 3], &[1, 2], &[1], &[3, 4, 5]];
             let nodes = held.into_iter().zip(evictions).map(|(held, evictions)| {
@@ -241,14 +235,12 @@ mod tests {
                 prints.sort_unstable();
                 Holdings { prints, evictions }
             });
-            let is_away = |text: &Text| away.contains(&text.seq);
-            let census = TextCensus::take(&Vec::from_iter(nodes), &groups, is_away);
+            let census = TextCensus::take(&Vec::from_iter(nodes), &groups);
             assert_eq!((census.kept, census.not_on_all), (2, 1));
             Vec::from_iter(census.unexcused.iter().map(|&(_, seq, _)| seq))
         };
-        assert_eq!(unexcused([0; 4], &[]), [3, 4, 5]);
-        assert_eq!(unexcused([0; 4], &[3, 4]), [3, 5]);
-        assert_eq!(unexcused([0, 9, 0, 9], &[]), [4, 5]);
-        assert_eq!(unexcused([0, 2, 2, 0], &[]), [5]);
+        assert_eq!(unexcused([0; 4]), [3, 4, 5]);
+        assert_eq!(unexcused([0, 9, 0, 9]), [4, 5]);
+        assert_eq!(unexcused([0, 2, 2, 0]), [5]);
     }
 }

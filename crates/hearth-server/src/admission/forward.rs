@@ -284,7 +284,7 @@ impl<'a> Forwarder<'a> {
         }
         match fate {
             Fate::Applied(answers, queued, added, intake) => {
-                Shipped::note(&mut batch.tickets, from, intake);
+                Shipped::note(&mut batch.tickets, intake);
                 let late = self.delays.lateness(from, now - batch.made, now);
                 let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
                 let curable = tempo.curable(late, trip);

@@ -2,6 +2,7 @@
 //! as one batch, and forwards it. Live runs and backlog have rounds of their own, in turn.
 
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,6 @@ use hearth_replica::ShardId;
 use hearth_replica::catalog::Catalog;
 
 use super::check::Checker;
-use super::debts::Owed;
 use super::forward::Forwarder;
 use super::founding::Foundings;
 use super::inbox::Inbox;
@@ -21,7 +21,7 @@ use super::lobby::Lobby;
 use super::pace::{self, Waiting};
 use super::piles::{Key, Piles};
 use super::queue::Queue;
-use super::shipping::{Shipped, Shipper};
+use super::shipping::Shipped;
 use super::ticket::{Class, Courier, Size, Tempo, Ticket, busy, retry};
 use super::{Admission, attest};
 use crate::bodies::Shipment;
@@ -59,7 +59,8 @@ const DOUBTED_RETRY_MS: u32 = 50;
 const DOUBT_PATIENCE: std::time::Duration = std::time::Duration::from_secs(1);
 
 pub(super) struct Gate<'a> {
-    admission: &'a Admission,
+    admission: &'a Arc<Admission>,
+    number: usize,
     inbox: &'a Inbox,
     live: Queue,
     lobby: Lobby,
@@ -72,14 +73,14 @@ pub(super) struct Gate<'a> {
     foundings: Foundings<'a>,
     checker: Checker,
     forwarder: Forwarder<'a>,
-    shipper: Shipper<'a>,
     courier: Courier,
 }
 
 impl<'a> Gate<'a> {
-    pub(super) fn new(admission: &'a Admission, number: usize) -> Self {
+    pub(super) fn new(admission: &'a Arc<Admission>, number: usize) -> Self {
         Self {
             admission,
+            number,
             inbox: &admission.inboxes[number],
             live: Queue::default(),
             lobby: Lobby::default(),
@@ -89,7 +90,6 @@ impl<'a> Gate<'a> {
             foundings: Foundings::new(&admission.node, &admission.founders),
             checker: Checker::new(),
             forwarder: Forwarder::new(&admission.node, number, admission.inboxes.len()),
-            shipper: Shipper::new(admission),
             courier: Courier::new(admission.pacer.clone()),
         }
     }
@@ -101,7 +101,6 @@ impl<'a> Gate<'a> {
         loop {
             let is_waiting = self.is_blocked.contains(&true)
                 || !self.forwarder.is_idle()
-                || !self.shipper.is_idle()
                 || !self.foundings.is_empty();
             let deadline = self.has_work().then_some(start);
             let mail = (self.inbox).take(deadline.or(is_waiting.then_some(review_at)), tick);
@@ -112,6 +111,9 @@ impl<'a> Gate<'a> {
                 if let Some(tempo) = self.forwarder.settle(from, id, fate, &mut self.courier) {
                     self.is_blocked[tempo as usize] = false;
                 }
+            }
+            for (ticket, outcome, proof) in mail.released {
+                self.courier.answer_with(ticket, outcome, proof);
             }
             self.courier.wake();
             for (sender, group, edit) in self.courier.sleepers.drain(..) {
@@ -149,7 +151,9 @@ impl<'a> Gate<'a> {
                 tick = (gathering_ticks > 0 && !self.has_work()).then_some(next_tick);
                 gathering_ticks = gathering_ticks.saturating_sub(1);
             }
-            self.shipper.hand_over(&mut self.courier);
+            for held in self.courier.held.drain(..) {
+                tokio::spawn(self.admission.clone().secure(self.number, held));
+            }
             self.courier.wake();
         }
     }
@@ -190,7 +194,6 @@ impl<'a> Gate<'a> {
 
     fn review(&mut self) {
         self.is_blocked = [false; 2];
-        self.shipper.release(&mut self.courier);
         self.forwarder.review(&mut self.courier);
         self.hurry();
         if self.admission.node.spare.strain.is_jammed() {
@@ -281,7 +284,7 @@ impl<'a> Gate<'a> {
 
     /// Takes a command's worth from one pile after another, until there are enough runs to check together.
     fn take_backlog(&mut self, now: Instant) -> Vec<(ShardId, Ticket)> {
-        let Admission { node, pacer, .. } = self.admission;
+        let Admission { node, pacer, .. } = &**self.admission;
         let (catalog, mut ahead) = (node.catalog(), pacer.ahead(now));
         let mut rooms = self.forwarder.backlog_rooms(now);
         let room_edits = self.forwarder.room(Tempo::Backlog).min(ROUND.edits);
@@ -413,22 +416,14 @@ impl<'a> Gate<'a> {
             match check.and_then(|()| self.courier.strangers.check(&ticket)) {
                 Ok(()) => {
                     let texts = shipment.add(shard, &open, &ticket.submission.bodies);
-                    ticket.owed = ticket.submission.owes.then(|| Owed {
-                        shard,
-                        epoch: self.admission.node.epoch(),
-                        author: open.run.author,
-                        texts,
-                    });
+                    let epoch = self.admission.node.epoch();
+                    ticket.shipped = Shipped::new((shard, epoch), &open, texts);
                     genuine.push((shard, ticket));
                 }
                 Err(outcome) => self.courier.answer(ticket, outcome),
             }
         }
-        let ahead = self.admission.bodies.ship(shipment);
-        for (shard, ticket) in &mut genuine {
-            let has_texts = !ticket.submission.bodies.is_empty();
-            ticket.shipped = has_texts.then(|| Shipped::new(*shard, ahead.get(shard).copied()));
-        }
+        self.admission.bodies.ship(shipment);
         self.forwarder.forward(tempo, genuine, &mut self.courier);
     }
 }

@@ -6,6 +6,7 @@ use std::time::Instant;
 use hearth_replica::NodeId;
 use parking_lot::{Condvar, Mutex};
 
+use super::announcing::Decided;
 use super::ticket::Ticket;
 use crate::node::proposal::Fate;
 
@@ -21,6 +22,8 @@ pub(super) struct Inbox {
 pub(super) struct Mail {
     pub(super) tickets: Vec<Ticket>,
     pub(super) fates: Vec<(NodeId, u64, Fate)>,
+    /// The answers that have waited for their texts.
+    pub(super) released: Vec<Decided>,
     /// Whether a route or the catalog changed.
     pub(super) rerouted: bool,
     pub(super) stop: bool,
@@ -46,6 +49,10 @@ impl Inbox {
         }
     }
 
+    pub(super) fn add_released(&self, decided: Decided) {
+        self.change(|mail| mail.released.push(decided));
+    }
+
     pub(super) fn reroute(&self) {
         self.change(|mail| mail.rerouted = true);
     }
@@ -65,7 +72,8 @@ impl Inbox {
     pub(super) fn take(&self, deadline: Option<Instant>, tick: Option<Instant>) -> Mail {
         let is_empty = |mail: &mut Mail| {
             let has_tickets = !mail.tickets.is_empty() && !mail.is_gathering;
-            !has_tickets && mail.fates.is_empty() && !mail.rerouted && !mail.stop
+            let has_answers = !mail.fates.is_empty() || !mail.released.is_empty();
+            !has_tickets && !has_answers && !mail.rerouted && !mail.stop
         };
         let mut mail = self.mail.lock();
         mail.is_gathering = tick.is_some();

@@ -17,7 +17,6 @@ mod announcing;
 mod attest;
 mod budget;
 mod check;
-mod debts;
 mod delays;
 mod forward;
 mod founding;
@@ -45,7 +44,6 @@ use axum::routing::post;
 use axum::{Json, Router};
 use budget::Budget;
 pub use budget::Load;
-use debts::Debts;
 use founding::Founders;
 use gate::Gate;
 use hearth_core::wire::Submit;
@@ -70,7 +68,6 @@ use crate::read::Reads;
 pub struct Admission {
     node: Arc<Node>,
     bodies: Arc<Bodies>,
-    debts: Arc<Debts>,
     founders: Founders,
     budget: Arc<Budget>,
     hush: Hush,
@@ -95,7 +92,6 @@ impl Admission {
         let budget = Arc::new(Budget::default());
         let admission = Arc::new(Self {
             node: node.clone(),
-            debts: Debts::start(node, &bodies),
             bodies,
             founders: Founders::new(config),
             surplus: Surplus::start(node, budget.clone()),

@@ -13,7 +13,7 @@ use hearth_core::wire::{
     Answered, Answers, AttachedBody, Beat, ClientMessage, Decided, Outcome, ServerMessage,
     Submission, Submit,
 };
-use hearth_core::{Blob, Conditions, Edit, GroupId, Invalid, Run};
+use hearth_core::{Blob, Conditions, Edit, EditId, GroupId, Invalid, Run};
 
 use super::Admission;
 use super::inbox::Inbox;
@@ -185,7 +185,7 @@ impl Submitter {
             is_extra: false,
             epoch,
             shipped: None,
-            owed: None,
+            paid: None,
             to_attest: None,
             signer: None,
             revokes: Vec::new(),
@@ -255,7 +255,8 @@ impl Part for Submitter {
                 return Poll::Ready(ServerMessage::Decided(Decided { edits }).encode().into());
             }
             // So no word passes the verdicts that it follows.
-            let word = self.sender.mailbox.lock().words.pop_front();
+            let word = self.sender.mailbox.lock().take_word();
+            let word = word.map(|it| ServerMessage::Paid(it).encode());
             return word.map_or(Poll::Pending, |it| Poll::Ready(it.into()));
         };
         self.active = Instant::now();
@@ -278,8 +279,8 @@ impl Part for Submitter {
             _ => ANSWER_BYTES,
         };
         let mailbox = self.sender.mailbox.lock();
-        let words = mailbox.words.iter().map(Vec::len);
-        mailbox.answers.iter().map(size_bytes).chain(words).sum()
+        let word_bytes = mailbox.paid_texts * size_of::<EditId>();
+        mailbox.answers.iter().map(size_bytes).sum::<usize>() + word_bytes
     }
 }
 

@@ -7,7 +7,8 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use foldhash::HashSet;
-use hearth_core::wire::call::Proof;
+use hearth_client::count;
+use hearth_core::wire::call::{Paid, Proof};
 use hearth_core::wire::{Answered, Outcome, Submission};
 use hearth_core::{Answer, Did, EditId, GroupId, PublicKey, Retry, Wait};
 use parking_lot::Mutex;
@@ -15,7 +16,6 @@ use parking_lot::Mutex;
 use super::announcing::Decided;
 use super::attest::ToAttest;
 use super::budget::Budget;
-use super::debts::{Debt, Owed};
 use super::pace::Pacer;
 use super::shipping::{self, Shipped};
 use super::strangers::Strangers;
@@ -61,6 +61,9 @@ const MAX_PUT_OFF: Duration = Duration::from_secs(6);
 
 /// The least that a run which there is no room for is put off.
 const BUSY_DELAY_MS: u32 = 500;
+
+/// A connection is sent word of no more texts while that of this many waits for its socket.
+const UNSENT_TEXTS: usize = 8192;
 
 /// How many classes there are.
 pub(super) const CLASSES: usize = 4;
@@ -113,8 +116,10 @@ pub(super) struct Sender {
 pub(super) struct Mailbox {
     /// Answers that are yet to be sent.
     pub(super) answers: Vec<Answered>,
-    /// The encoded `#paid` messages that are yet to be sent.
-    pub(super) words: VecDeque<Vec<u8>>,
+    /// The `#paid` messages that are yet to be sent.
+    pub(super) words: VecDeque<Paid>,
+    /// How many texts those name.
+    pub(super) paid_texts: usize,
     /// What is unanswered, in each class.
     pub(super) unanswered: [Size; CLASSES],
     /// The backlog edits among those that wait for a crowded group's pace.
@@ -126,6 +131,28 @@ pub(super) struct Mailbox {
     pub(super) decided: Vec<EditId>,
     /// Wakes the connection's task.
     pub(super) waker: Option<Waker>,
+}
+
+impl Mailbox {
+    /// A sender who gets no word asks for it.
+    fn add_word(&mut self, paid: Paid) {
+        let count: usize = paid.texts.iter().map(|it| it.edits.len()).sum();
+        if self.paid_texts + count > UNSENT_TEXTS {
+            return;
+        }
+        count!("texts_told_paid", count);
+        self.paid_texts += count;
+        match self.words.back_mut().filter(|it| it.epoch == paid.epoch) {
+            Some(last) => last.texts.extend(paid.texts),
+            None => self.words.push_back(paid),
+        }
+    }
+
+    pub(super) fn take_word(&mut self) -> Option<Paid> {
+        let paid = self.words.pop_front()?;
+        self.paid_texts -= paid.texts.iter().map(|it| it.edits.len()).sum::<usize>();
+        Some(paid)
+    }
 }
 
 impl Sender {
@@ -187,10 +214,10 @@ pub(super) struct Ticket {
     pub(super) is_extra: bool,
     /// The newest epoch that its sender has dealt with, if they said.
     pub(super) epoch: Option<u32>,
-    /// What has become of its texts, while the replicas may lack any.
+    /// Its texts, until the replicas have been asked to sync them.
     pub(super) shipped: Option<Shipped>,
-    /// The texts that its sender wants word of, once its signatures are checked.
-    pub(super) owed: Option<Owed>,
+    /// The word that its sender wants, once they have.
+    pub(super) paid: Option<Paid>,
     /// What its verdicts' proof will need, once its signatures are checked.
     pub(super) to_attest: Option<ToAttest>,
     /// Whose device signed it, once that is checked.
@@ -246,7 +273,7 @@ impl Ticket {
             is_extra: false,
             epoch: None,
             shipped: None,
-            owed: None,
+            paid: None,
             to_attest: None,
             signer: None,
             revokes: Vec::new(),
@@ -258,10 +285,8 @@ impl Ticket {
 pub(super) struct Courier {
     pacer: Arc<Pacer>,
     wakers: Vec<Waker>,
-    /// The answers that must wait until their runs' texts have been handed over.
+    /// The answers that must wait until their runs' texts are on disk.
     pub(super) held: Vec<Decided>,
-    /// The saved texts whose senders want word of them.
-    pub(super) debts: Vec<Debt>,
     /// The senders that have had a live edit told to wait for another, since the gate's last review.
     pub(super) kept_waiting: HashSet<u64>,
     /// How long backlog has lately waited for its turn, and when that was last seen.
@@ -279,7 +304,6 @@ impl Courier {
             pacer,
             wakers: Vec::new(),
             held: Vec::new(),
-            debts: Vec::new(),
             kept_waiting: HashSet::default(),
             backlog_wait: (Duration::ZERO, Instant::now()),
             sleepers: Vec::new(),
@@ -332,9 +356,6 @@ impl Courier {
         if shipping::must_wait(&ticket, &outcome) {
             return self.held.push((ticket, outcome, proof));
         }
-        if let Some(owed) = ticket.owed.take() {
-            (self.debts).extend(owed.debt(&ticket.sender, ticket.group, &outcome));
-        }
         let storm_wait = self.storm_wait().filter(|_| ticket.class == Class::Backlog);
         if ticket.class == Class::Backlog
             && let Outcome::Answers(answers) = &mut outcome
@@ -380,6 +401,9 @@ impl Courier {
             outcome,
             proof,
         });
+        if let Some(paid) = ticket.paid.take() {
+            mailbox.add_word(paid);
+        }
         if !more_to_come {
             self.wakers.extend(mailbox.waker.take());
         }

@@ -3,8 +3,7 @@
 //! Applying an entry does at once what a [sweep](super::sweep) would do later, and moves the mark
 //! past it. So a replica that keeps up never reads its log again for its bodies' sake.
 
-use hearth_core::{Blob, EditId, Effect, Entry, GroupId, Seq};
-use hearth_replica::ShardId;
+use hearth_core::{Blob, EditId, Effect, Entry, GroupId};
 use hearth_replica::machine::Applied;
 use hearth_store::bodies::Label;
 
@@ -12,7 +11,6 @@ use super::marks::GroupMark;
 use super::transit::{Kind, Waiting};
 use super::ward::Ward;
 use super::{Bodies, Origin, Shown, parts};
-use crate::node::proposal::Intake;
 
 impl Bodies {
     /// Brings the cache in line with the entries of a command.
@@ -71,33 +69,6 @@ impl Bodies {
         if !matches!(taken, Some(Kind::Plain | Kind::Uncacheable)) {
             mark.add_hole(entry.seq);
         }
-    }
-
-    /// Call it after [`Self::follow`], and before the shard's next command.
-    pub(super) fn intake_of(&self, shard: ShardId, applied: &Applied) -> Option<Intake> {
-        let ward = self.ward(shard)?;
-        let placement = self.node.catalog().placements().get(&shard)?.clone();
-        let marks = Some(ward.marks.lock()).filter(|it| it.is_level && !self.has_left())?;
-        let mut lacked = Vec::new();
-        for (group, entries) in &applied.groups {
-            let mark = marks.groups.get(group)?;
-            let lacks_text = |it: &&Entry| {
-                let is_absent = || {
-                    it.content()
-                        .is_some_and(|(post, _)| !ward.records.has(&post))
-                };
-                mark.unswept.contains(it.seq) || mark.holes.contains(it.seq) && is_absent()
-            };
-            let entries = entries.entries().iter();
-            lacked.extend(entries.filter(lacks_text).map(|it| (*group, it.seq)));
-        }
-        let is_sound = marks.is_surveyed && marks.losses == ward.losses();
-        let is_settled = |(group, seq): &(GroupId, Seq)| {
-            is_sound && (marks.groups.get(group)).is_some_and(|it| it.is_settled(*seq))
-        };
-        lacked.extend(applied.earlier.iter().filter(|it| !is_settled(it)));
-        lacked.sort_unstable();
-        Some(Intake { placement, lacked })
     }
 
     /// Caches records and parts that did not come with their entries, if each is of its post's current

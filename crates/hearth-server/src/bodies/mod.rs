@@ -4,9 +4,8 @@
 //! |---|---|
 //! | A text goes ahead of its edit to the replicas, and waits there. | [`transit`] |
 //! | Applying the entry caches it, erases what it outdates, and moves the group's mark. | [`intake`], [`marks`] |
-//! | What the replicas lacked is given to them before the sender hears "saved". | [`handover`] |
+//! | A majority syncs it before the sender hears "saved". What they lacked is given to them. | [`synced`], [`handover`] |
 //! | The shelves are synced, and then the marks are stored. | [`ward`] |
-//! | The node that took a run learns that a majority has synced its texts. | [`synced`] |
 //! | Entries that the cache has not followed are read from the log and compared with it. | [`sweep`], [`compare`] |
 //! | What is missing is borrowed from the other replicas. | [`mend`], [`lending`] |
 //! | A reader's miss is sought from its owner, whose offer goes to every replica. | [`fetch`], [`share`] |
@@ -37,6 +36,7 @@ mod moves;
 mod owners;
 mod parts;
 mod purge;
+mod receipts;
 mod report;
 mod reprieves;
 mod reshown;
@@ -78,7 +78,8 @@ use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
 pub(crate) use self::moves::Inheritance;
 pub(crate) use self::report::Erasing;
-pub(crate) use self::transit::Shipment;
+pub(crate) use self::synced::Quorum;
+pub(crate) use self::transit::{Cacheable, Shipment};
 use self::transit::{Parcels, Transit};
 use self::ward::Ward;
 use crate::Config;
@@ -110,6 +111,7 @@ pub(crate) struct Bodies {
     borrowing: Semaphore,
     /// Each hand-over has a receiver of this while it lasts.
     handing_over: watch::Sender<()>,
+    rounds: synced::Rounds,
     flights: Flights,
     turns: Turns,
     /// Tells this run of the node from earlier ones.
@@ -154,6 +156,7 @@ impl Bodies {
             borrowing: Semaphore::new(BORROWS),
             handing_over: Default::default(),
             copy_on_write: report::copy_on_write(node.data_path()),
+            rounds: Default::default(),
             flights: Flights::default(),
             turns,
             run: rand::random(),
@@ -192,7 +195,7 @@ impl Bodies {
         node.peers().on_request(move |_, ask| ready(this.news(ask)));
         let this = bodies.clone();
         node.peers()
-            .on_request(move |_, ask| this.clone().list_lacked(ask));
+            .on_request(move |_, ask| this.clone().take_over(ask));
         let this = bodies.clone();
         node.peers()
             .on_request(move |from, stopping::LastCall| this.clone().answer_last_call(from));
@@ -320,8 +323,9 @@ impl Observer for Bodies {
         }
     }
 
-    fn intake(&self, shard: ShardId, applied: &Applied) -> Option<Intake> {
-        self.intake_of(shard, applied)
+    fn intake(&self, shard: ShardId, _: &Applied) -> Option<Intake> {
+        let voters = self.node.voters_of(shard);
+        Some(Intake { voters })
     }
 
     fn confirmed(&self, shard: ShardId) {

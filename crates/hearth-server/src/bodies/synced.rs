@@ -1,177 +1,191 @@
-//! Finding out which texts of newly saved runs are on the disks of a majority.
+//! Finding out which saved texts are on the disks of a majority.
 //!
-//! One question to each replica covers all the runs of half a second, in all shards. The replica reads the
-//! answer off its [marks](super::marks), and waits for the sync that it makes every few seconds anyway.
+//! A shard has one round of questions under way from each node, and whatever is saved meanwhile shares the
+//! next. A replica syncs when it is asked, once for all who ask meanwhile. So the syncs grow with the load.
+//! The questions go with Raft, where they wait behind nobody's long text.
 //!
-//! Safety: a replica looks at its marks first. It answers only after a sync that began later, and
-//! only if the shelf has lost nothing that the marks do not allow for.
+//! Safety: a replica vouches for a text that its index calls synced. For one that it has erased since, it
+//! looks at its [marks](super::marks) first, and answers only if a later sync shows that the shelf has lost nothing.
 
-use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use hearth_core::{GroupId, Seq};
+use hearth_core::{EditId, GroupId, Seq};
 use hearth_replica::{NodeId, ShardId};
+use hearth_store::bodies::Holding;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Bodies;
-use super::marks::Marks;
-use super::ward::SYNC_PERIOD;
-use crate::node::Request;
+use super::ward::Ward;
+use crate::node::{Lane, Request};
 
-/// How long a follower waits until it has applied the runs that it is asked about, and how often it looks.
-const BEHIND_WAIT: Duration = Duration::from_secs(1);
-const BEHIND_PERIOD: Duration = Duration::from_millis(50);
-/// A shard whose next sync takes longer than this holds up the answer for the others no more.
-const SYNC_WAIT: Duration = SYNC_PERIOD.saturating_mul(2);
-/// A replica that takes longer to answer is asked again in a later round.
-const ANSWER_WAIT: Duration = SYNC_PERIOD.saturating_mul(3);
+/// How long a replica is given to apply the entries and to sync.
+pub(super) const ANSWER_WAIT: Duration = Duration::from_secs(8);
+/// How much longer the others are given, once a majority has answered and some of it lacks a text.
+const STRAGGLER_WAIT: Duration = Duration::from_millis(50);
+/// The shortest and the longest pause between a replica's looks whether it has applied them.
+const BEHIND_PAUSES: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(200));
 
-/// The entries that one run's texts came with.
-pub(crate) type RunTexts = (GroupId, Vec<Seq>);
+/// A text's group, its post, and the entry that gave it to that.
+pub(super) type SavedText = (GroupId, EditId, Seq);
 
-/// Asks a node about the runs of each of some shards.
+/// The replicas of which a majority counts.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Quorum {
+    pub(crate) shard: ShardId,
+    pub(crate) epoch: u32,
+    pub(crate) voters: Vec<NodeId>,
+}
+
+impl Quorum {
+    pub(super) fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+}
+
+/// For each quorum that has a round under way, those who wait for the next.
+#[derive(Default)]
+pub(super) struct Rounds(Mutex<HashMap<Quorum, Vec<Asker>>>);
+
+struct Asker {
+    /// Each with the number of replicas that have vouched for it.
+    texts: Vec<(SavedText, usize)>,
+    reply: oneshot::Sender<Vec<bool>>,
+}
+
+impl Asker {
+    fn tell(self, majority: usize) {
+        let are_synced = self.texts.iter().map(|(_, copies)| *copies >= majority);
+        self.reply.send(are_synced.collect()).ok();
+    }
+}
+
+impl Rounds {
+    fn take_next(&self, quorum: &Quorum) -> Option<Vec<Asker>> {
+        let mut all = self.0.lock();
+        let askers = all.remove(quorum).filter(|it| !it.is_empty())?;
+        all.insert(quorum.clone(), Vec::new());
+        Some(askers)
+    }
+}
+
+/// Has a replica sync some texts.
 #[derive(Serialize, Deserialize)]
 pub(super) struct AreSynced {
+    shard: ShardId,
     epoch: u32,
-    /// Each with the version of the placement that the asker counts a majority of.
-    shards: Vec<(ShardId, u64, Vec<RunTexts>)>,
-}
-
-/// What one replica says of a run's texts.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Progress {
-    Synced,
-    /// It has yet to apply the run, or to sync.
-    Later,
-    Lacked,
-}
-
-/// How many more replicas must give each answer to make a majority.
-#[derive(Clone, Copy)]
-struct Shortfall {
-    synced: usize,
-    synced_or_later: usize,
+    texts: Vec<SavedText>,
 }
 
 impl Request for AreSynced {
     const NAME: &'static str = "synced texts";
-    /// For each shard, one answer for each run, or none if the replica cannot tell.
-    type Reply = Vec<Vec<Progress>>;
+    const LANE: Lane = Lane::Quick;
+    /// Whether each is on its disk, or needed no more. `None` if it cannot tell.
+    type Reply = Option<Vec<bool>>;
 }
 
 impl Bodies {
-    /// Asks about runs that were saved in `epoch`. As soon as a majority has all of a run's texts on
-    /// disk or needs them no more, `found` is given its shard and its place in that shard's list.
-    /// In the end it gives those that replicas are only slow with.
-    pub(crate) async fn find_synced(
-        &self,
-        epoch: u32,
-        runs: BTreeMap<ShardId, Vec<RunTexts>>,
-        mut found: impl FnMut(Vec<(ShardId, usize)>),
-    ) -> Vec<(ShardId, usize)> {
-        let (catalog, peers) = (self.node.catalog(), self.node.peers());
-        let (mut asked, mut lacking) = (BTreeMap::<NodeId, Vec<_>>::new(), BTreeMap::new());
-        for (shard, runs) in runs {
-            let Some(placement) = catalog.placements().get(&shard) else {
-                continue;
-            };
-            let majority = placement.nodes.len() / 2 + 1;
-            let shortfall = Shortfall {
-                synced: majority,
-                synced_or_later: majority,
-            };
-            lacking.insert(shard, vec![shortfall; runs.len()]);
-            for node in &placement.nodes {
-                let own = asked.entry(*node).or_default();
-                own.push((shard, placement.version, runs.clone()));
+    /// For each text, whether a majority has it on disk or needs it no more.
+    pub(super) async fn are_synced(
+        self: &Arc<Self>,
+        quorum: &Quorum,
+        texts: impl Iterator<Item = SavedText>,
+    ) -> Vec<bool> {
+        let (texts, (reply, told)) = (Vec::from_iter(texts.map(|it| (it, 0))), oneshot::channel());
+        let (count, asker) = (texts.len(), Asker { texts, reply });
+        match self.rounds.0.lock().entry(quorum.clone()) {
+            Entry::Occupied(next) => next.into_mut().push(asker),
+            Entry::Vacant(next) => {
+                next.insert(vec![asker]);
+                tokio::spawn(self.clone().make_rounds(quorum.clone()));
             }
         }
-        let ask = |(node, shards)| async move {
-            let question = AreSynced { epoch, shards };
-            let reply = timeout(ANSWER_WAIT, peers.ask(node, &question)).await;
-            let later = |(.., runs): &(_, _, Vec<_>)| vec![Progress::Later; runs.len()];
-            let reply = reply.unwrap_or_else(|_| Ok(question.shards.iter().map(later).collect()));
-            let shards = question.shards.into_iter().map(|it| it.0);
-            shards.zip(reply.unwrap_or_default())
+        told.await.unwrap_or_else(|_| vec![false; count])
+    }
+
+    async fn make_rounds(self: Arc<Self>, quorum: Quorum) {
+        while let Some(askers) = self.rounds.take_next(&quorum) {
+            let (turn, ended) = oneshot::channel();
+            tokio::spawn(self.clone().round(quorum.clone(), askers, turn));
+            ended.await.ok();
+        }
+    }
+
+    /// It gives up its `turn` once a majority has answered, so a text that is lacked holds up no other.
+    async fn round(
+        self: Arc<Self>,
+        quorum: Quorum,
+        mut askers: Vec<Asker>,
+        turn: oneshot::Sender<()>,
+    ) {
+        let texts = askers.iter().flat_map(|it| &it.texts).map(|it| it.0);
+        let question = AreSynced {
+            shard: quorum.shard,
+            epoch: quorum.epoch,
+            texts: texts.collect(),
         };
-        let mut replies = FuturesUnordered::from_iter(asked.into_iter().map(ask));
-        while let Some(reply) = replies.next().await {
-            let mut safe = Vec::new();
-            for (shard, answers) in reply {
-                let shortfalls = lacking.get_mut(&shard).into_iter().flatten();
-                for (place, (short, answer)) in shortfalls.zip(answers).enumerate() {
-                    let (is_synced, may_be) =
-                        (answer == Progress::Synced, answer != Progress::Lacked);
-                    safe.extend((is_synced && short.synced == 1).then_some((shard, place)));
-                    short.synced = short.synced.saturating_sub(is_synced.into());
-                    short.synced_or_later = short.synced_or_later.saturating_sub(may_be.into());
-                }
+        let ask = |node: &NodeId| self.ask_fellow(*node, &question);
+        let mut replies = FuturesUnordered::from_iter(quorum.voters.iter().map(ask));
+        let (mut turn, mut deadline) = (Some(turn), Instant::now() + ANSWER_WAIT);
+        let (majority, mut answered) = (quorum.majority(), 0);
+        while !askers.is_empty()
+            && let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await
+        {
+            let Some(Some(answers)) = reply else { continue };
+            let texts = askers.iter_mut().flat_map(|it| &mut it.texts);
+            for ((_, copies), is_synced) in texts.zip(answers) {
+                *copies += usize::from(is_synced);
             }
-            found(safe);
+            let is_safe = |asker: &mut Asker| asker.texts.iter().all(|it| it.1 >= majority);
+            (askers.extract_if(.., is_safe)).for_each(|it| it.tell(majority));
+            answered += 1;
+            if answered == majority {
+                drop(turn.take());
+                deadline = Instant::now() + STRAGGLER_WAIT;
+            }
         }
-        let mut slow = Vec::new();
-        for (shard, shortfalls) in lacking {
-            let is_slow = |(_, it): &(_, &Shortfall)| it.synced > 0 && it.synced_or_later == 0;
-            let places = shortfalls.iter().enumerate().filter(is_slow);
-            slow.extend(places.map(|(place, _)| (shard, place)));
-        }
-        slow
+        askers.into_iter().for_each(|it| it.tell(majority));
     }
 
-    pub(super) async fn tell_synced(self: Arc<Self>, question: AreSynced) -> Vec<Vec<Progress>> {
-        let shards = question.shards.iter();
-        let answers = shards.map(|it| self.synced_in(question.epoch, it));
-        let answers = join_all(answers).await.into_iter();
-        answers.map(Option::unwrap_or_default).collect()
+    pub(super) async fn tell_synced(self: Arc<Self>, question: AreSynced) -> Option<Vec<bool>> {
+        let counts = || self.takes_shares(question.shard) && self.is_in(question.epoch);
+        let ward = counts().then(|| self.ward(question.shard))??;
+        let answers = timeout(ANSWER_WAIT, self.sync_texts(&ward, &question.texts)).await;
+        answers.ok().filter(|_| counts())
     }
 
-    async fn synced_in(
-        &self,
-        epoch: u32,
-        (shard, version, runs): &(ShardId, u64, Vec<RunTexts>),
-    ) -> Option<Vec<Progress>> {
-        let is_placed = || {
-            let catalog = self.node.catalog();
-            (catalog.placements().get(shard)).is_some_and(|it| it.version == *version)
-        };
-        let can_tell = || self.can_tell(*shard, epoch) && is_placed();
-        let ward = can_tell().then(|| self.ward(*shard))??;
+    async fn sync_texts(&self, ward: &Ward, texts: &[SavedText]) -> Vec<bool> {
         let is_behind = || {
             let marks = ward.marks.lock();
-            runs.iter()
-                .any(|it| progress(&marks, it) == Progress::Later)
+            (texts.iter()).any(|(id, _, seq)| marks.groups.get(id).is_none_or(|it| it.seq < *seq))
         };
         let asked = Instant::now();
-        while is_behind() && asked.elapsed() < BEHIND_WAIT {
-            sleep(BEHIND_PERIOD).await;
+        while is_behind() {
+            sleep((asked.elapsed() / 2).clamp(BEHIND_PAUSES.0, BEHIND_PAUSES.1)).await;
         }
-        let (answers, round, losses) = {
-            let marks = Some(ward.marks.lock()).filter(|it| it.is_level && it.is_surveyed)?;
-            let answers = runs.iter().map(|it| progress(&marks, it)).collect();
-            (answers, marks.round, marks.losses[0])
+        let (settled, round, losses) = {
+            let marks = ward.marks.lock();
+            let is_settled = |(group, _, seq): &SavedText| {
+                let mark = marks.groups.get(group);
+                marks.is_level && marks.is_surveyed && mark.is_some_and(|it| it.is_settled(*seq))
+            };
+            let settled = Vec::from_iter(texts.iter().map(is_settled));
+            (settled, marks.round, marks.losses[0])
         };
-        let (looked, mut syncs) = (Instant::now(), ward.synced.subscribe());
-        let next = timeout(SYNC_WAIT, syncs.wait_for(|it| it.began > looked));
-        let synced_with = next.await.ok().and_then(|it| Some(it.ok()?.losses));
-        (ward.records.losses() == losses && ward.marks_in(round).is_some() && can_tell())
-            .then_some(())?;
-        Some(match synced_with == Some(losses) {
-            true => answers,
-            false => vec![Progress::Later; runs.len()],
-        })
-    }
-}
-
-/// What the marks say of a run's texts. That holds once the shelf has been synced.
-fn progress(marks: &Marks, (group, seqs): &RunTexts) -> Progress {
-    match marks.groups.get(group) {
-        Some(mark) if seqs.iter().all(|seq| mark.is_settled(*seq)) => Progress::Synced,
-        Some(mark) if seqs.iter().all(|seq| *seq <= mark.seq) => Progress::Lacked,
-        _ => Progress::Later,
+        let marks_hold = self.sync(ward, false, ward.records.losses()).await
+            && ward.records.losses() == losses
+            && ward.marks_in(round).is_some();
+        let answer = |((_, post, seq), is_settled): (&SavedText, bool)| {
+            is_settled && marks_hold
+                || ward.records.holding_of(post) == Some((Holding::Synced, Some(*seq)))
+        };
+        texts.iter().zip(settled).map(answer).collect()
     }
 }

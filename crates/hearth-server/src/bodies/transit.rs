@@ -92,6 +92,9 @@ impl<const LIGHT: bool> Message for Parcels<LIGHT> {
     const LANE: Lane = if LIGHT { Lane::Quick } else { Lane::Bulk };
 }
 
+/// A text that the replicas are to keep, with its edit's place in the run.
+pub(crate) type Cacheable = (u8, Shown, Blob);
+
 /// The texts of one round of admission.
 #[derive(Default)]
 pub(crate) struct Shipment(HashMap<ShardId, Load>);
@@ -165,20 +168,14 @@ fn pinned(run: &OpenRun, attached: &AttachedBody) -> Option<Shown> {
 }
 
 impl Shipment {
-    /// A text that came with a genuine run, if the replicas are to keep it.
-    pub(crate) fn cacheable(run: &OpenRun, attached: &AttachedBody) -> Option<(Shown, Blob)> {
-        let shown = pinned(run, attached).filter(|_| Kind::of(attached).is_cached())?;
-        Some((shown, attached.bytes.clone()))
-    }
-
-    /// Adds the texts that came with a genuine run. It gives the places and edits of the plain ones.
+    /// Adds the texts that came with a genuine run, and gives those that the replicas are to keep.
     pub(crate) fn add(
         &mut self,
         shard: ShardId,
         run: &OpenRun,
         bodies: &[AttachedBody],
-    ) -> Vec<(u8, EditId)> {
-        let mut plain = Vec::with_capacity(bodies.len());
+    ) -> Vec<Cacheable> {
+        let mut cacheable = Vec::with_capacity(bodies.len());
         let mut texts = Vec::with_capacity(bodies.len());
         for attached in bodies {
             let Some(shown) = pinned(run, attached) else {
@@ -191,7 +188,8 @@ impl Shipment {
                 kind,
                 body: &attached.bytes,
             });
-            plain.extend((kind == Kind::Plain).then_some((attached.edit, edit)));
+            let text = || (attached.edit, shown, attached.bytes.clone());
+            cacheable.extend(kind.is_cached().then(text));
         }
         if !texts.is_empty() {
             let (group, owner) = (run.group, run.run.author);
@@ -207,7 +205,7 @@ impl Shipment {
             postcard::to_io(&Parcel { address, texts }, &mut load.parcels)
                 .expect("memory takes every byte");
         }
-        plain
+        cacheable
     }
 }
 
@@ -379,44 +377,32 @@ impl Bodies {
     }
 
     /// Sends texts to their shards' replicas. Call it before forwarding their runs.
-    ///
-    /// It gives the shards whose texts have gone ahead of those runs to a majority, each with the
-    /// version of the placement that this is a majority of.
-    pub(crate) fn ship(&self, shipment: Shipment) -> HashMap<ShardId, u64> {
+    pub(crate) fn ship(&self, shipment: Shipment) {
         // Shards with the same replicas share one message.
-        let mut loads = HashMap::<Vec<NodeId>, (Load, Vec<ShardId>)>::default();
+        let mut loads = HashMap::<Vec<NodeId>, Load>::default();
         let catalog = self.node.catalog();
         for (shard, load) in shipment.0 {
             let mut replicas = catalog.holders(shard);
             replicas.sort_unstable();
             match loads.entry(replicas) {
-                Entry::Vacant(room) => drop(room.insert((load, vec![shard]))),
+                Entry::Vacant(room) => drop(room.insert(load)),
                 Entry::Occupied(all) => {
-                    let (all, shards) = all.into_mut();
+                    let all = all.into_mut();
                     all.parcels.extend(load.parcels);
                     all.count += load.count;
-                    shards.push(shard);
                 }
             }
         }
-        let mut ahead = HashMap::default();
-        for (mut replicas, (Load { parcels, count }, shards)) in loads {
-            if parcels.len() > LIGHT_BYTES.0 + count * LIGHT_BYTES.1 {
-                self.send(&mut replicas, Parcels::<false>(parcels.into()));
-                continue;
+        for (replicas, Load { parcels, count }) in loads {
+            match parcels.len() > LIGHT_BYTES.0 + count * LIGHT_BYTES.1 {
+                true => self.send(replicas, Parcels::<false>(parcels.into())),
+                false => self.send(replicas, Parcels::<true>(parcels.into())),
             }
-            self.send(&mut replicas, Parcels::<true>(parcels.into()));
-            ahead.extend(shards.into_iter().filter_map(|shard| {
-                let placement = catalog.placements().get(&shard)?;
-                let reached = placement.nodes.iter().filter(|it| replicas.contains(it));
-                (2 * reached.count() > placement.nodes.len()).then_some((shard, placement.version))
-            }));
         }
-        ahead
     }
 
-    /// Sends parcels to those of `nodes` whose links have room, and leaves only those in the list.
-    fn send<const LIGHT: bool>(&self, nodes: &mut Vec<NodeId>, parcels: Parcels<LIGHT>) {
+    /// Sends parcels to those of `nodes` whose links have room.
+    fn send<const LIGHT: bool>(&self, mut nodes: Vec<NodeId>, parcels: Parcels<LIGHT>) {
         let (me, peers, lane) = (self.node.id(), self.node.peers(), Parcels::<LIGHT>::LANE);
         nodes.retain(|node| {
             peers

@@ -24,8 +24,8 @@ use super::Bodies;
 use super::marks::{GroupMark, Marks};
 use super::mend::Mended;
 
-/// How often the texts that came with their edits are synced.
-pub(super) const SYNC_PERIOD: Duration = Duration::from_secs(2);
+/// How often the texts are synced that nobody has asked about.
+const SYNC_PERIOD: Duration = Duration::from_secs(2);
 /// How often the marks are stored. A start sweeps the entries of this long again.
 const STORE_PERIOD: Duration = Duration::from_secs(30);
 
@@ -40,8 +40,8 @@ pub(super) struct Ward {
     pub(super) mended: Mutex<Option<Mended>>,
     /// When the last round of mending that has ended was begun.
     pub(super) tried: watch::Sender<Instant>,
-    /// The last sync of the records that has succeeded.
-    pub(super) synced: watch::Sender<Synced>,
+    /// The last sync of each shelf that has succeeded.
+    synced: [Arc<Mutex<Option<Synced>>>; 2],
     pub(super) to_sweep: Notify,
     pub(super) to_mend: Notify,
     pub(super) to_store: Notify,
@@ -53,10 +53,11 @@ pub(super) struct Ward {
 }
 
 /// A sync that has succeeded.
-pub(super) struct Synced {
-    pub(super) began: Instant,
+#[derive(Clone, Copy)]
+struct Synced {
+    began: Instant,
     /// The shelf's count of losses, both before and after.
-    pub(super) losses: u64,
+    losses: u64,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -95,10 +96,7 @@ impl Ward {
             marks: Mutex::new(marks),
             mended: Mutex::default(),
             tried: watch::Sender::new(Instant::now()),
-            synced: watch::Sender::new(Synced {
-                began: Instant::now(),
-                losses: 0,
-            }),
+            synced: Default::default(),
             to_sweep: Notify::new(),
             to_mend: Notify::new(),
             to_store: Notify::new(),
@@ -228,15 +226,23 @@ impl Bodies {
     }
 
     /// Syncs the records, or else the parts. Says whether that shelf's losses are still `losses`.
+    /// All who wait for their turn share the next sync.
     pub(super) async fn sync(&self, ward: &Ward, has_parts: bool, losses: u64) -> bool {
-        let shelf = ward.shelves()[usize::from(has_parts)].clone();
-        let turn = &ward.turns[usize::from(has_parts)];
-        let began = Instant::now();
-        let is_synced = self.in_turn(turn, move || shelf.persist(losses)).await;
-        if is_synced && !has_parts {
-            ward.synced.send_replace(Synced { began, losses });
-        }
-        is_synced
+        let (number, asked) = (usize::from(has_parts), Instant::now());
+        let (shelf, last) = (ward.shelves()[number].clone(), ward.synced[number].clone());
+        let sync = move || {
+            if last
+                .lock()
+                .is_some_and(|it| it.began > asked && it.losses == losses)
+            {
+                return Ok(true);
+            }
+            let began = Instant::now();
+            let is_synced = shelf.persist(losses)?;
+            *last.lock() = is_synced.then_some(Synced { began, losses });
+            Ok(is_synced)
+        };
+        self.in_turn(&ward.turns[number], sync).await
     }
 
     /// See [`Ward::store`].

@@ -39,10 +39,12 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     const LANE: Lane = Lane::Bulk;
 }
 
-/// Something that one node asks another, on the bulk lane. It is encoded as a [`Message`] is.
+/// Something that one node asks another. It is encoded as a [`Message`] is.
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     /// Tells this kind from all others.
     const NAME: &'static str;
+    /// The link that it and its answer take.
+    const LANE: Lane = Lane::Bulk;
     /// The answer.
     type Reply: Serialize + DeserializeOwned + Send;
 }
@@ -55,13 +57,16 @@ pub struct Unreachable(pub NodeId);
 /// Takes the sender, the number of the request, and the payload. `None` means bad bytes.
 type Handler = Arc<dyn Fn(NodeId, u64, &[u8]) -> Option<()> + Send + Sync>;
 
+/// A request that has no reply yet, with the lane that it took.
+type Waiter = (Lane, oneshot::Sender<Bytes>);
+
 /// This node's links to the others.
 pub struct Peers {
     me: NodeId,
     runtime: Handle,
     outlets: RwLock<HashMap<(NodeId, Lane), Arc<Outlet>>>,
     handlers: RwLock<HashMap<&'static [u8], Handler>>,
-    waiting: Mutex<HashMap<(NodeId, u64), oneshot::Sender<Bytes>>>,
+    waiting: Mutex<HashMap<(NodeId, u64), Waiter>>,
     /// Starts at random, so that a reply to an earlier process matches nothing.
     next_request: AtomicU64,
     openings: AtomicU64,
@@ -208,10 +213,10 @@ impl Peers {
 
         let number = self.next_request.fetch_add(1, Ordering::Relaxed);
         let (sender, reply) = oneshot::channel();
-        self.waiting.lock().insert((to, number), sender);
+        self.waiting.lock().insert((to, number), (R::LANE, sender));
         let _forget = Forget(self, (to, number));
-        self.send_parcel(to, Lane::Bulk, encode(R::NAME, number, request))?;
-        let ear = (self.outlets.read().get(&(to, Lane::Bulk))).map(|outlet| outlet.ear.clone());
+        self.send_parcel(to, R::LANE, encode(R::NAME, number, request))?;
+        let ear = (self.outlets.read().get(&(to, R::LANE))).map(|outlet| outlet.ear.clone());
         match ear.unwrap_or_default().within(patience, reply).await {
             Ok(Ok(bytes)) => cbor::decode(&bytes).map_err(|_| Unreachable(to)),
             _ => Err(Unreachable(to)),
@@ -238,7 +243,7 @@ impl Peers {
             let (peers, reply) = (this.clone(), handle(from, cbor::decode(payload).ok()?));
             this.runtime.spawn(async move {
                 let parcel = encode(REPLY, number, &reply.await);
-                peers.send_parcel(from, Lane::Bulk, parcel).ok();
+                peers.send_parcel(from, R::LANE, parcel).ok();
             });
             Some(())
         });
@@ -276,7 +281,7 @@ impl Peers {
         let name_bytes = parcel.try_get_u8().ok()?;
         let (name, payload) = parcel.split_at_checked(name_bytes.into())?;
         if name == REPLY.as_bytes() {
-            if let Some(waiter) = self.waiting.lock().remove(&(from, number)) {
+            if let Some((_, waiter)) = self.waiting.lock().remove(&(from, number)) {
                 waiter.send(parcel).ok();
             }
             return Some(());
@@ -310,9 +315,7 @@ impl Peers {
     }
 
     fn fail_requests(&self, node: NodeId, lane: Lane) {
-        if lane == Lane::Bulk {
-            self.waiting.lock().retain(|(asked, _), _| *asked != node);
-        }
+        (self.waiting.lock()).retain(|(asked, _), (its, _)| (*asked, *its) != (node, lane));
     }
 
     /// Drops the handlers, and with them their references to the node.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use foldhash::HashMap;
 use hearth_core::wire::call::Readers;
 use hearth_core::{Answer, Blob, GroupId, NamedClosing, Place, Seq, Verdict};
-use hearth_replica::catalog::Placement;
 use hearth_replica::consensus::Refusal;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -74,27 +73,18 @@ impl Addition {
     }
 }
 
-/// What a leader says of the texts of a command that it has applied.
+/// Where the texts of a command belong, by the word of the leader that has applied it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Intake {
-    /// Where the shard is. The node that took the runs may have an old catalog.
-    pub(crate) placement: Placement,
-    /// Of the entries that its answers name, those whose texts the leader may lack, in order.
-    pub(crate) lacked: Vec<(GroupId, Seq)>,
-}
-
-impl Intake {
-    /// Whether the leader has cached the text of an entry that the command's answers name.
-    pub(crate) fn has(&self, group: GroupId, seq: Seq) -> bool {
-        self.lacked.binary_search(&(group, seq)).is_err()
-    }
+    /// The shard's voters. The node that took the runs may have an old catalog.
+    pub(crate) voters: Vec<NodeId>,
 }
 
 /// What became of a proposal.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Fate {
     /// It was committed and applied. These are the answers for each run, how long it waited to be
-    /// applied, what it added to each group if it is to be attested, and which texts the leader has.
+    /// applied, what it added to each group if it is to be attested, and where its texts belong.
     Applied(Vec<Vec<Answer>>, Duration, Vec<Addition>, Option<Intake>),
     /// The node does not lead the shard, has no lease for it, or stopped before it knew the outcome.
     NotLeader,

@@ -39,6 +39,8 @@ pub(super) struct Answerer<'a> {
     pub(super) is_revoked: &'a dyn Fn(&Did, PublicKey) -> bool,
     pub(super) summaries: &'a Summaries,
     pub(super) authors: &'a Authors,
+    /// The edits whose receipts may say that their texts are safe.
+    pub(super) kept: &'a foldhash::HashSet<EditId>,
     pub(super) epoch: u32,
     pub(super) stale: bool,
 }

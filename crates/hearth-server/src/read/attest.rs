@@ -115,6 +115,7 @@ impl Answerer<'_> {
             epoch: self.epoch,
             id,
             verdict,
+            kept: self.kept.contains(&id),
             attestation: (attested.get(&id))
                 .and_then(|it| sign(self.id, footing, it, self.prover).pop()),
         };

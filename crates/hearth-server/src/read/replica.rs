@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use foldhash::{HashMap, HashSet};
 use futures_util::future::BoxFuture;
 use hearth_client::{Address, Dial, Network, Stream};
+use hearth_core::wire::call::GetVerdicts;
 use hearth_core::wire::{Call, Problem, ProblemCode, Reply};
-use hearth_core::{Checkpoint, Frame, GroupId, Seq, Signed};
+use hearth_core::{Checkpoint, EditId, Frame, GroupId, Seq, Signed};
 use hearth_replica::NodeId;
 use hearth_replica::catalog::Orders;
 use hearth_replica::machine::{Entries, GroupReader};
@@ -266,8 +267,15 @@ impl Replica {
         if matches!(*call, Call::GetOwnPosts(_)) && !stale {
             self.all.bodies.recall(origin, asker);
         }
+        if let Call::GetVerdicts(get) = &*call
+            && get.signed
+        {
+            return Box::pin(self.receipts(get, asker, stale, line)).await;
+        }
         if let (Call::KeepTexts(keep), Asker::Member(pass)) = (&*call, asker) {
-            let empty = self.build(&call, &fetched, asker, stale, line).await?;
+            let empty = self
+                .build(&call, &fetched, None, asker, stale, line)
+                .await?;
             let kept = self
                 .all
                 .bodies
@@ -287,7 +295,9 @@ impl Replica {
                 mut reply,
                 mut missing,
                 warmed,
-            } = self.build(&call, &fetched, asker, stale, line).await?;
+            } = self
+                .build(&call, &fetched, None, asker, stale, line)
+                .await?;
             // What is missing may be in a file that has yet to be read, since a restart.
             if !is_indexed && !missing.is_empty() {
                 reply.mark_stale();
@@ -329,11 +339,43 @@ impl Replica {
         }
     }
 
+    /// Signed verdicts, which also say whose texts are safe.
+    async fn receipts(
+        &self,
+        get: &GetVerdicts,
+        asker: &Asker,
+        stale: bool,
+        line: Line<'_>,
+    ) -> Result<Cleared<Reply>, Problem> {
+        let (bodies, none) = (&self.all.bodies, Fetched::default());
+        let call = |signed| {
+            Arc::new(Call::GetVerdicts(GetVerdicts {
+                signed,
+                ..get.clone()
+            }))
+        };
+        let origin = bodies.origin(self.shard, self.group);
+        let unsigned = self
+            .build(&call(false), &none, None, asker, stale, line)
+            .await?;
+        let kept = match &*unsigned.reply {
+            Reply::GetVerdicts(found) if !stale && !found.verdicts.is_empty() => {
+                bodies.kept_among(origin, &found.verdicts, line).await
+            }
+            _ => None,
+        };
+        Ok(self
+            .build(&call(true), &none, kept, asker, stale, line)
+            .await?
+            .reply)
+    }
+
     /// The answer, with the bodies that are here or have been `fetched`.
     async fn build(
         &self,
         call: &Arc<Call>,
         fetched: &Fetched,
+        kept: Option<HashSet<EditId>>,
         asker: &Asker,
         stale: bool,
         line: Line<'_>,
@@ -352,6 +394,7 @@ impl Replica {
                 is_revoked: &|did, key| replica.all.node.revocations.has(did, key),
                 summaries: &replica.all.summaries,
                 authors: &replica.all.authors,
+                kept: &kept.unwrap_or_default(),
                 epoch: replica.epoch(),
                 stale,
             };

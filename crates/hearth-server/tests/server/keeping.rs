@@ -1,8 +1,10 @@
 //! An owner is told that a text is stored only once a majority has it on disk.
 
 use hearth_core::wire::call::{KeepTexts, Keeping, Method, OwnText, Paid, PaidTexts};
-use hearth_core::wire::{ClientMessage, Problem, ProblemCode, Request, ServerMessage, Submission};
-use hearth_core::{Action, Content, EditId};
+use hearth_core::wire::{
+    ClientMessage, Outcome, Problem, ProblemCode, Request, ServerMessage, Submission,
+};
+use hearth_core::{Action, Answer, Content, EditId, Wait};
 
 use crate::bodies::{TEXT, attach, setting, until_copies};
 use crate::offers::while_supplying;
@@ -141,7 +143,7 @@ async fn a_text_that_is_withdrawn_or_replaced_is_needless_and_a_call_takes_in_on
 }
 
 #[tokio::test]
-async fn a_text_that_only_one_replica_can_write_is_still_owed() {
+async fn a_text_that_only_one_replica_can_write_is_not_saved_and_still_owed() {
     let mut cluster = Cluster::write(3, |layout| layout.shards = 1);
     (1..=3).for_each(|node| cluster.start_node(node));
     cluster.ready().await;
@@ -152,12 +154,36 @@ async fn a_text_that_only_one_replica_can_write_is_still_owed() {
         std::fs::create_dir_all(cluster.configs[&node].data.join(format!("bodies/0/{file}")))
             .unwrap();
     }
-    let text = save(&mut client, &owner, group, TEXT, false).await;
+    let (edit, bare) = owner.edit(group.id, group.post(TEXT));
+    let run = attach(bare.clone(), TEXT, false);
+    until_put_off(&mut client, &run).await;
+    let seq = client.save(&[bare]).await[0];
+    let text = OwnText::of(edit, edit, seq);
     until_copies(&cluster, TEXT, 1).await;
+    // A repeated submission gets no more than the first.
+    until_put_off(&mut client, &run).await;
     assert_eq!(
         keep(&cluster, &owner, group, &[text]).await.unwrap(),
         [Keeping::Owed]
     );
+    for file in 0..500 {
+        std::fs::remove_dir(cluster.configs[&1].data.join(format!("bodies/0/{file}"))).ok();
+    }
+    assert_eq!(client.save(&[run]).await, [seq]);
+    assert_eq!(cluster.copies_on(1, TEXT), 1);
+}
+
+/// Submits a run until its first edit is put off for its text, and gives the answers. That must never be saved.
+async fn until_put_off(client: &mut Client, run: &Submission) -> Vec<Answer> {
+    eventually("the text is what holds it up", async || {
+        let Outcome::Answers(answers) = client.submit(std::slice::from_ref(run)).await.pop()?
+        else {
+            return None;
+        };
+        assert_eq!(answers[0].verdict(), None);
+        matches!(answers[0], Answer::Retry(it) if it.why == Wait::Text).then_some(answers)
+    })
+    .await
 }
 
 /// Saves a post whose sender wants word of its text.
@@ -199,7 +225,7 @@ async fn a_sender_who_owes_a_text_is_told_unasked_once_a_majority_has_it_on_disk
 }
 
 #[tokio::test]
-async fn a_text_that_only_one_replica_can_write_is_not_called_paid() {
+async fn a_text_that_only_one_replica_can_write_is_not_called_paid_and_holds_up_nothing_else() {
     let cluster = Cluster::start_with(3, |layout| layout.shards = 2).await;
     let (mut client, owner) = (cluster.connect(3).await, Member::new());
     let mut groups = [None; 2];
@@ -213,8 +239,11 @@ async fn a_text_that_only_one_replica_can_write_is_not_called_paid() {
         std::fs::create_dir_all(path).unwrap();
     }
     let [broken, sound] = groups.map(Option::unwrap);
-    save_owing(&mut client, &owner, broken, false).await;
-    // Each round that asks about a later text has asked about that one too, or follows one that has.
+    let post = save(&mut client, &owner, broken, b"bare", true).await.edit;
+    let both = vec![broken.post(TEXT), Action::Retract { post }];
+    let run = attach(owner.run(Some(broken.id), both).1, TEXT, false);
+    let answers = until_put_off(&mut client, &Submission { owes: true, ..run }).await;
+    assert!(matches!(answers[1], Answer::Saved(_)));
     for _ in 0..2 {
         let edit = save_owing(&mut client, &owner, sound, false).await;
         let word = next_word(&mut client).await;

@@ -39,6 +39,7 @@ fn forge(
             id,
             verdict,
             attestation,
+            kept: true,
         },
         key,
     )
@@ -158,10 +159,11 @@ fn a_peer_gets_no_text_while_a_closing_that_its_author_knows_of_is_lost() {
 
     let post = author.queue(&["post", group, "general", "between us"]);
     author.add_peer(&carrier);
-    eventually("it is saved", || {
+    eventually("its receipt has come", || {
         author.run(&["peer", "sync"]);
-        author.edit(&post)["status"] == "saved"
+        author.edit(&post)["why"] == "withheld"
     });
+    assert_eq!(author.edit(&post)["status"], "pending");
     assert_eq!(carrier.texts(group), ["news", "(unavailable)"]);
     assert!(dev.files_holding("carrier", "between us").is_empty());
 }

@@ -173,6 +173,7 @@ fn a_peer_who_holds_the_old_signing_key_is_no_longer_believed() {
         id: queued.text("id").parse().unwrap(),
         verdict: Verdict::Saved(99),
         attestation: None,
+        kept: true,
     };
     let tell = |key: &SigningKey| {
         let frame = Frame {

@@ -65,6 +65,7 @@ mod restoring;
 mod retracted;
 mod returning;
 mod running;
+mod saved_texts;
 mod scale;
 mod sealed;
 mod status_page;

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::harness::{Dev, NODES, eventually};
+use crate::harness::{Dev, Fields, NODES, eventually};
 
 fn copies(dev: &Dev, text: &str) -> usize {
     let holds = |node: &&&str| !dev.files_holding(node, text).is_empty();
@@ -28,13 +28,11 @@ fn a_text_that_no_disk_took_fails_a_flush_and_is_paid_unasked_after_all_have_cra
     for shelf in &shelves {
         (0..500).for_each(|file| fs::create_dir_all(shelf.join(file.to_string())).unwrap());
     }
-    let post = author.post(group, "first thought");
-    author.ok(&["revise", &post, "second thought"]);
-    let flushed = author.run(&["flush", "--wait=1"]);
-    assert!(
-        flushed.code == 4 && flushed.err.contains("of 1 of your"),
-        "{flushed:?}"
-    );
+    let post = author.queue(&["post", group, "general", "first thought"]);
+    eventually("it says why", || author.edit(&post)["why"] == "text");
+    let revision = author.queue(&["revise", &post.text("uri"), "second thought"]);
+    assert_eq!(author.run(&["flush", "--wait=1"]).code, 4);
+    assert_eq!(author.edit(&revision)["status"], "pending");
 
     dev.kill("home-a");
     NODES.iter().for_each(|node| dev.kill(node));
@@ -45,7 +43,8 @@ fn a_text_that_no_disk_took_fails_a_flush_and_is_paid_unasked_after_all_have_cra
     dev.restart("home-a");
     eventually("a majority has it", || copies(&dev, "second thought") >= 2);
     author.ok(&["flush"]);
-    assert_eq!(copies(&dev, "first thought"), 0);
+    assert_eq!(author.edit(&revision)["status"], "saved");
+    eventually("the first is gone", || copies(&dev, "first thought") == 0);
 }
 
 #[test]

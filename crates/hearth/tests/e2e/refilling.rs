@@ -267,9 +267,13 @@ fn a_text_that_a_carrier_was_not_given_is_offered_once_its_post_is_saved() {
     carrier.ok(&["flush"]);
     dev.restart_offline("home-b");
     author.meet_once(&carrier);
-    assert_eq!(author.verdict(&post)["status"], "saved");
+    eventually("only its text is awaited", || {
+        author.edit(&post)["why"] != "offline"
+    });
+    assert_eq!(author.edit(&post)["status"], "pending");
     dev.kill("carrier");
     dev.go_online("home-b");
+    assert_eq!(author.verdict(&post)["status"], "saved");
     for node in NODES {
         eventually("it is cached", || holds(&dev, node, text));
     }

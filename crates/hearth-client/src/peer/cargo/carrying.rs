@@ -2,7 +2,7 @@
 //!
 //! Many servers may hold one parcel, and return together. So each first asks for the verdict, which
 //! costs the host one look-up, and sends only what has none. The same question, asked again after
-//! the verdict, brings the receipt.
+//! the verdict, brings the receipt. If that says that the host may lack the text, the parcel is sent once more.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -173,12 +173,18 @@ impl Hold {
 
     /// If the question failed, its parcels are sent anyway.
     fn looked_up(&mut self, client: &mut Client, group: GroupId, ids: Vec<EditId>, reply: &Reply) {
+        let mut bare = BTreeSet::new();
         if let Reply::GetVerdicts(found) = reply {
             let returned_at = self.trips.returned_at.or(Some(found.seq));
             self.trips.returned_at = returned_at.filter(|_| !self.trips.is_returning);
             for signed in &found.receipts {
                 if let Ok(receipt) = signed.unverified() {
-                    self.prove(&receipt, signed.clone());
+                    self.decide(receipt.id, receipt.verdict);
+                    let can_help = |it: &Held| it.parcel.body.is_some() && it.rests == 0;
+                    match !receipt.kept && self.parcels.get(&receipt.id).is_some_and(can_help) {
+                        true => _ = bare.insert(receipt.id),
+                        false => self.prove(&receipt, signed.clone()),
+                    }
                 }
             }
         }
@@ -187,7 +193,7 @@ impl Hold {
                 Some(held) if held.is_open() && self.yields(client, group, held) => {
                     self.trips.plan(id, held, client.now_ms() + YIELD_MS);
                 }
-                Some(held) if held.is_open() => {
+                Some(held) if held.is_open() || bare.contains(&id) => {
                     let attach = |bytes| AttachedBody {
                         edit: 0,
                         bytes,
@@ -215,10 +221,17 @@ impl Hold {
                 _ => {}
             }
         }
+        for id in bare {
+            self.parcels.entry(id).and_modify(|held| held.rests = 1);
+        }
     }
 
     fn answered(&mut self, client: &mut Client, group: GroupId, id: EditId, answer: Answer) {
         let Answer::Retry(retry) = answer else {
+            if let Some(held) = self.parcels.get(&id).filter(|it| !it.is_open()) {
+                self.trips.end(id);
+                self.trips.plan(id, held, 0);
+            }
             return self.decide(id, answer.verdict().expect("not a retry"));
         };
         let waits = matches!(retry.why, Wait::Waiting | Wait::UnknownGroup);

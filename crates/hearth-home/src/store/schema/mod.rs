@@ -105,6 +105,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("12-pushed.sql"),
             // Revocations that the host is known to enforce.
             include_str!("12-enforced.sql"),
+            // Texts that the host has yet to confirm.
+            include_str!("12-unconfirmed.sql"),
         ],
     ),
 ];

@@ -35,6 +35,8 @@ pub(in crate::web) struct Group<'a> {
     /// The member's acts that the view may not show yet, oldest first. A switch shows them, so that
     /// a second press takes the first back.
     pub(in crate::web) ahead: Vec<Ahead>,
+    /// The member's posts that are still pending, even if the view shows them.
+    pub(in crate::web) unconfirmed: std::collections::HashSet<EditId>,
 }
 
 impl Look<'_> {
@@ -84,12 +86,19 @@ impl Look<'_> {
             Ok(ahead) => ahead,
             Err(error) => return Some(Err(error)),
         };
+        let did = member.did;
+        let in_sight = move |db: &_| crate::store::unconfirmed::in_sight(db, &did, id);
+        let unconfirmed = match self.home.db.read(in_sight).await {
+            Ok(unconfirmed) => unconfirmed,
+            Err(error) => return Some(Err(error)),
+        };
         let mut group = Group {
             look: self,
             id,
             core,
             as_of,
             ahead,
+            unconfirmed,
             standing: seat.standing,
             me: None,
             now_ms,

@@ -63,7 +63,10 @@ impl<'a> Posts<'a> {
         let here = Place::channel(group.id, Some(shown.channel));
         let thread = here.clone().thread(post.index).href();
         let state = html! {
-            @if post.author == me && shown.stands() { (unsent::state(Status::Saved, Some(post.seq))) }
+            @if post.author == me && shown.stands() {
+                @if group.unconfirmed.contains(&post.uri.post) { (unsent::state(Status::Pending, None)) }
+                @else { (unsent::state(Status::Saved, Some(post.seq))) }
+            }
         };
         let element = html! {
             article.post.follows[follows].mentions[for_me].spotlight[spotlight] id=(id) tabindex="-1" {

@@ -145,6 +145,18 @@ impl Node {
         Vec::from_iter(self.revocations.hearing.words.read().voters().clone())
     }
 
+    /// Those of one shard. With no replica here, they are taken to be the nodes that it is placed on.
+    pub(crate) fn voters_of(&self, shard: ShardId) -> Vec<NodeId> {
+        let placed = self.replicas(shard);
+        (self
+            .revocations
+            .hearing
+            .words
+            .read()
+            .voters_of(shard, &placed))
+        .to_vec()
+    }
+
     /// For each peer, how long this node is sure to have given it no word.
     pub(crate) fn unasked_ms(&self) -> Vec<(NodeId, u64)> {
         let (hearing, all) = (&self.revocations.hearing, self.all_known());

@@ -1,0 +1,112 @@
+//! A member is told that a post is saved only once its text can outlast any crash.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use hearth_client::peer::Batch;
+use hearth_load::cluster::Volume;
+use serde_json::{Value, json};
+
+use crate::harness::{Cli, Dev, Fields, MockPeer, NODES, Question, agent, eventually};
+
+const TEXT: &str = "the owner never comes back";
+
+fn first_post(dev: &Dev, group: &str) -> Value {
+    dev.xrpc(&format!("getPosts?group={group}&channel=0"))["posts"][0].take()
+}
+
+/// Only root can cut the power. For anyone else the nodes are killed, and lose what they have not written.
+#[test]
+fn a_saved_text_outlasts_a_power_cut_right_after_its_verdict() {
+    let mut dev = Dev::start();
+    let disk = dev.dir().join("disk");
+    let can_mount = cfg!(target_os = "linux") && rustix::process::geteuid().is_root();
+    let volume = can_mount.then(|| Volume::open(&disk, 256 << 20).unwrap());
+    for node in NODES {
+        dev.stop(node);
+        let bodies = dev.config(node).with_file_name("data").join("bodies");
+        fs::remove_dir_all(&bodies).unwrap();
+        fs::create_dir_all(disk.join(node)).unwrap();
+        symlink(disk.join(node), bodies).unwrap();
+        dev.restart(node);
+        dev.until_ready(node);
+    }
+    let (author, _) = dev.members();
+    let group = &author.found_with(&[]);
+    author.post(group, TEXT);
+    volume.iter().for_each(|it| it.cut_power().unwrap());
+    NODES.iter().for_each(|node| dev.kill(node));
+    dev.kill("home-a");
+    volume.iter().for_each(|it| it.restore_power().unwrap());
+    assert!(dev.files_holding("disk", TEXT).len() >= 2);
+    NODES.iter().for_each(|node| dev.restart(node));
+    NODES.iter().for_each(|node| dev.until_ready(node));
+    eventually("it is served", || {
+        first_post(&dev, group)["status"] == "available"
+    });
+    dev.kill_everything();
+}
+
+/// Takes a queued post from its author as `carrier` would, and delivers it without its text.
+fn deliver_bare(dev: &Dev, (author, carrier): (&Cli, &Cli), group: &str, post: &Value) {
+    let (group, id) = (group.parse().unwrap(), post.text("id").parse().unwrap());
+    let mut line = MockPeer::dial(author, &carrier.device(), &[group]).unwrap();
+    let batch: Batch = line.ask(Question::Items {
+        group,
+        ids: vec![id],
+        bare: true,
+        public: false,
+    });
+    let url = format!(
+        "http://{}/xrpc/example.hearth.submit",
+        dev.process("node-2").address
+    );
+    let runs = json!({"runs": [{"run": batch.items[0].run}]}).to_string();
+    eventually("it is in the log", || {
+        let reply = agent()
+            .post(&url)
+            .content_type("application/json")
+            .send(&runs);
+        reply
+            .unwrap()
+            .into_body()
+            .read_to_string()
+            .unwrap()
+            .contains("saved")
+    });
+}
+
+#[test]
+fn a_post_that_a_carrier_delivered_bare_is_pending_on_every_device_until_the_host_has_its_text() {
+    let mut dev = Dev::start();
+    let (author, carrier) = dev.members();
+    let group = &author.found_with(&[&carrier]);
+    author.texts(group);
+    carrier.texts(group);
+    let phone = dev.add_paired(&author, "phone");
+    dev.kill("phone");
+    dev.go_offline("home-a");
+    let post = author.queue(&["post", group, "general", TEXT]);
+    deliver_bare(&dev, (&author, &carrier), group, &post);
+
+    eventually("the receipt has come", || {
+        author.meet_once(&carrier);
+        author.edit(&post)["why"] != "offline"
+    });
+    let state = author.edit(&post);
+    assert_eq!([&state["status"], &state["why"]], ["pending", "text"]);
+    assert_eq!(author.ok(&["status"])["pending"], 1);
+    dev.restart_offline("phone");
+    eventually("the phone has it", || phone.records(group) == [TEXT]);
+    assert_eq!(phone.edit(&post)["status"], "pending");
+
+    // The phone looks the verdict up, since it did not sign the post.
+    dev.go_online("phone");
+    assert_eq!(phone.verdict(&post)["status"], "saved");
+    let has_it = |node: &&&str| {
+        let folder = dev.config(node).with_file_name("data");
+        !dev.files_holding(folder.to_str().unwrap(), TEXT).is_empty()
+    };
+    assert!(NODES.iter().filter(has_it).count() >= 2);
+    assert_eq!(author.verdict(&post)["status"], "saved");
+}
