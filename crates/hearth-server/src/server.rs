@@ -144,6 +144,7 @@ impl Running {
         crate::node::signing::start(&node);
         crate::node::orders::start(&node);
         crate::ops::recovery::serve(&node, config);
+        crate::ops::recovery::sparing::serve(&node, bodies.clone());
         let backup_lag = crate::ops::backup::serve(&node);
         let dialer = Dialer::new(node.clone(), config);
         let replicas = Replicas::new(node.clone(), bodies.clone(), dialer.clone(), turns);

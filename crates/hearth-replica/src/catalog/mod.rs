@@ -91,6 +91,8 @@ pub enum Change {
     AdoptFolder(NodeId, FolderName),
     /// The same as `Found`, with each shard's replicas in one of this many [cells](Plan::cells).
     FoundInCells(Plan, usize),
+    /// The same as `Resume`, but the shards that it leaves alone [keep their bodies](Catalog::keeps_bodies).
+    ResumeSparing(Resumption),
 }
 
 /// One node's copy of the catalog. It is empty until the node has heard of the cluster's founding.
@@ -122,6 +124,8 @@ pub struct Catalog {
     folders: BTreeMap<NodeId, FolderName>,
     /// Each [`Order::LostProofs`].
     lost_proofs: BTreeMap<(u32, u32), Given>,
+    /// The epoch since which every recovery has spared the shards that it left alone. Format 6 ends before it.
+    sparing_since: Option<u64>,
 }
 
 impl Catalog {
@@ -289,7 +293,9 @@ impl Catalog {
             Change::Inherit(heritage) => self.can_inherit(heritage),
             Change::Order(number, _) => *number == self.orders.count + 1,
             Change::Orders(orders) => orders.iter().any(|given| self.lacks_order(*given)),
-            Change::Resume(resumption) => resumption.epoch > self.epoch,
+            Change::Resume(resumption) | Change::ResumeSparing(resumption) => {
+                resumption.epoch > self.epoch
+            }
             Change::ListGroups(shard, groups) => {
                 groups.iter().any(|it| self.lacks_group(*shard, it))
             }
@@ -328,6 +334,7 @@ impl Catalog {
             Change::Order(_, order) => self.orders.apply(order),
             Change::Orders(orders) => orders.into_iter().for_each(|it| self.carry_out(it)),
             Change::Resume(resumption) => self.resume(resumption),
+            Change::ResumeSparing(resumption) => self.resume_sparing(resumption),
             Change::ListGroups(shard, groups) => self.list_groups(shard, groups),
             Change::Regrouped(_) => self.is_regrouping = false,
             Change::GiveUp(shards) => self.given_up.extend(shards),

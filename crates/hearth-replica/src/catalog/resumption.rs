@@ -32,6 +32,12 @@ impl Catalog {
         self.recovered.get(&shard).copied().unwrap_or(0)
     }
 
+    /// Whether the bodies that were cached for `shard` in `epoch` still count, since no recovery can have
+    /// lost a retraction of theirs.
+    pub fn keeps_bodies(&self, shard: ShardId, epoch: u64) -> bool {
+        self.sparing_since.unwrap_or(self.epoch) <= epoch && self.recovered_in(shard) <= epoch
+    }
+
     /// Whether a recovery has yet to learn the shards' groups.
     pub fn is_regrouping(&self) -> bool {
         self.is_regrouping
@@ -73,7 +79,8 @@ impl Catalog {
             self.duties.insert(node, Duty::Removed);
             self.nodes.remove(&node);
         }
-        // A new epoch empties every cache, so there is nothing left to lend.
+        // This empties every cache, so there is nothing left to lend.
+        self.sparing_since = None;
         self.lenders.clear();
         for (shard, mut new) in resumption.placements {
             if let Some(old) = self.placements.get_mut(&shard).filter(|old| **old != new) {
@@ -81,6 +88,20 @@ impl Catalog {
                 *old = new;
             }
         }
+    }
+
+    pub(super) fn resume_sparing(&mut self, resumption: Resumption) {
+        let (since, mut lenders) = (
+            self.sparing_since.or(Some(self.epoch)),
+            self.lenders.clone(),
+        );
+        lenders.retain(|shard, _| !resumption.shards.contains(shard));
+        self.resume(resumption);
+        for (shard, nodes) in &mut lenders {
+            nodes.retain(|it| self.nodes.contains_key(it) && !self.holders(*shard).contains(it));
+        }
+        lenders.retain(|_, nodes| !nodes.is_empty());
+        (self.sparing_since, self.lenders) = (since, lenders);
     }
 
     /// Whether `group` is not listed, and could be in `shard`.

@@ -1,18 +1,19 @@
-//! No body outlives the epoch in which it was cached.
+//! No body outlives an epoch in which its retraction may have been lost.
 //!
-//! A new epoch is the operator's word that the end of a log may be lost, and a retraction may be
-//! among that. So every cache is emptied, as if it had been restored from a backup, and owners offer
-//! their live bodies again.
+//! A new epoch is the operator's word that the end of some logs may be lost. The caches of those shards
+//! are emptied, as if they had been restored from a backup, and owners offer their live bodies again.
+//! The catalog says which shards have lost nothing, and those keep theirs.
 //!
 //! Safety: the caches give and take nothing from the moment that the node hears of the epoch until
-//! they are empty. Their epoch is the name of a file, which is changed only after that, so a crash
+//! that is done. Their epoch is the name of a file, which is changed only after that, so a crash
 //! or an absence does not spare them. Whatever comes from another node names its epoch too.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
+use hearth_replica::catalog::Catalog;
 use hearth_store::disk::Disk;
 
 use super::Bodies;
@@ -23,6 +24,8 @@ const MARK: &str = "epoch-";
 pub(super) struct CacheEpoch {
     disk: Arc<dyn Disk>,
     number: AtomicU32,
+    /// Whether this run of the node has set it.
+    is_own: AtomicBool,
 }
 
 impl CacheEpoch {
@@ -31,7 +34,11 @@ impl CacheEpoch {
         let names = disk.list()?;
         let marks = (names.iter()).filter_map(|name| name.strip_prefix(MARK)?.parse().ok());
         let (marked, number) = (marks.max(), AtomicU32::new(0));
-        let this = Self { disk, number };
+        let this = Self {
+            disk,
+            number,
+            is_own: false.into(),
+        };
         match marked {
             Some(epoch) => this.number.store(epoch, SeqCst),
             None if known > 0 => this.set(known),
@@ -47,6 +54,7 @@ impl CacheEpoch {
 
     /// A mark that cannot be changed only has the next start empty the caches again.
     fn set(&self, epoch: u32) {
+        self.is_own.store(true, SeqCst);
         let (old, new) = (self.number.swap(epoch, SeqCst), format!("{MARK}{epoch}"));
         let renamed = self.disk.rename(&format!("{MARK}{old}"), &new);
         let marked = renamed.or_else(|_| self.disk.create(&new).map(drop));
@@ -63,14 +71,19 @@ impl Bodies {
         epoch == self.node.epoch() && !self.epoch.is_before(epoch)
     }
 
+    /// Whether the node has run ever since its caches entered their epoch, so that no image can have been put back.
+    pub(crate) fn has_run_throughout(&self) -> bool {
+        self.epoch.is_own.load(SeqCst)
+    }
+
     /// Brings the caches into each new epoch.
     pub(super) async fn keep_to_the_epoch(self: Arc<Self>) {
         let mut catalogs = self.node.watch_catalog();
         loop {
-            let epoch = catalogs.borrow_and_update().epoch() as u32;
-            if epoch > self.epoch.number.load(SeqCst) {
+            let catalog = catalogs.borrow_and_update().clone();
+            if catalog.epoch() as u32 > self.epoch.number.load(SeqCst) {
                 let this = self.clone();
-                let entered = tokio::task::spawn_blocking(move || this.enter(epoch));
+                let entered = tokio::task::spawn_blocking(move || this.enter(&catalog));
                 if let Ok(Err(error)) = entered.await {
                     return self.fail(error);
                 }
@@ -81,13 +94,18 @@ impl Bodies {
         }
     }
 
-    fn enter(&self, epoch: u32) -> io::Result<()> {
+    fn enter(&self, catalog: &Catalog) -> io::Result<()> {
+        let (epoch, cached_in) = (catalog.epoch() as u32, self.epoch.number.load(SeqCst));
         if self.epoch.is_before(epoch) {
-            tracing::warn!(epoch, "a new epoch has begun; dropping the cached bodies");
+            let goes = |shard| !catalog.keeps_bodies(shard, cached_in.into());
+            tracing::warn!(
+                epoch,
+                "a new epoch has begun; dropping the cached bodies of the shards that may have lost entries"
+            );
             let filled = self.filled();
-            self.discard_all()?;
+            self.discard(goes)?;
             // A replica that is away has nothing of this epoch, so no move need wait for it.
-            for shard in filled {
+            for shard in filled.into_iter().filter(|it| goes(*it)) {
                 self.open_ward(shard)?.marks.lock().is_filled = true;
             }
         }

@@ -92,7 +92,7 @@ impl Bodies {
 
     /// Says whether every file could be overwritten.
     fn erase_all(&self) -> io::Result<bool> {
-        self.discard_all()?;
+        self.discard(|_| true)?;
         let (texts, parts) = (self.cache.settle(), self.parts.settle());
         Ok(texts? & parts?)
     }

@@ -10,7 +10,7 @@
 //! | What is missing is borrowed from the other replicas. | [`mend`], [`lending`] |
 //! | A reader's miss is sought from its owner, whose offer goes to every replica. | [`fetch`], [`share`] |
 //!
-//! All go when an [`epoch`] ends, or the node is [`leaving`].
+//! A shard's go when an [`epoch`] may have lost its entries, and all when the node is [`leaving`].
 //!
 //! Safety: the cache changes with the log, in [`Observer::applied`]. Any other way in takes a
 //! ticket, checks the post's state, and is refused if the post was erased meanwhile. The only way
@@ -53,7 +53,7 @@ mod transit;
 mod wants;
 mod ward;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::io;
 use std::sync::atomic::AtomicU64;
@@ -301,13 +301,14 @@ impl Bodies {
         (self.shelves(shard)).is_ok_and(|shelves| shelves.iter().all(|it| it.is_indexed()))
     }
 
-    /// Gives up every body that is here or on its way, durably. The files are overwritten later.
-    fn discard_all(&self) -> io::Result<()> {
+    /// Gives up the bodies of some shards, durably, and all that are on their way. The files are overwritten later.
+    fn discard(&self, goes: impl Fn(ShardId) -> bool) -> io::Result<()> {
         // A command that is being applied has now put its bodies.
         *self.transit.lock() = Default::default();
         self.flights.clear();
-        self.cache.discard().and(self.parts.discard())?;
-        self.wards().iter().try_for_each(|ward| ward.void())
+        let shards = BTreeSet::from_iter([self.cache.open_all()?, self.parts.open_all()?].concat());
+        let mut shards = shards.into_iter().filter(|it| goes(*it));
+        shards.try_for_each(|shard| self.give_up(&*self.open_ward(shard)?))
     }
 
     fn fail(&self, error: io::Error) {

@@ -41,8 +41,8 @@ async fn remove(cluster: &Cluster, node: usize) {
     .await;
 }
 
-#[tokio::test]
-async fn a_new_epoch_empties_every_cache_also_of_a_node_that_was_away() {
+/// Recovers a cluster that has lost no majority, while its third node is away.
+async fn recover_whole_cluster(is_restarted: bool, images: Option<&str>, keeps: bool) {
     let (mut cluster, mut client, owner, group) = setting().await;
     let (reference, run) = post(&owner, group);
     let seq = client.save(&[attach(run, TEXT, false)]).await[0];
@@ -54,18 +54,88 @@ async fn a_new_epoch_empties_every_cache_also_of_a_node_that_was_away() {
         ["posts", "blank"].map(|key| counted["groups"][0][key].as_u64())
     };
     assert_eq!(blank(&cluster), [Some(2), Some(0)]);
+    if is_restarted {
+        (1..=3).for_each(|node| cluster.stop(node));
+        (1..=3).for_each(|node| cluster.start_node(node));
+        cluster.ready().await;
+    }
 
     cluster.stop(3);
     cluster.ready().await;
+    let notes = json!({"backup": {"epoch": 0, "indexes": []}, "images": images});
+    (cluster.admin_client(1).post::<Value>("/epoch", &notes)).unwrap();
+    assert!(keeps || body(&cluster, 1, group, seq, reference).await.is_none());
+    // A later recovery that spares all brings back nothing on the node that has missed both.
     (cluster.admin_client(1).post::<Value>("/epoch", &())).unwrap();
-    assert_eq!(body(&cluster, 1, group, seq, reference).await, None);
     cluster.start_node(3);
     for node in 1..=3 {
-        let is_empty = async || (kept(&cluster, node) == [0, 0]).then_some(());
-        eventually("the disk is clear", is_empty).await;
-        assert_eq!(body(&cluster, node, group, seq, reference).await, None);
+        let is_right = async || (kept(&cluster, node) == [usize::from(keeps); 2]).then_some(());
+        eventually("the disk has what it should", is_right).await;
+        let text = async || body(&cluster, node, group, seq, reference).await;
+        match keeps {
+            true => drop(eventually("it is served", text).await),
+            false => assert_eq!(text().await, None),
+        }
     }
-    assert_eq!(blank(&cluster), [Some(2), Some(2)]);
+    assert_eq!(blank(&cluster), [Some(2), Some(if keeps { 0 } else { 2 })]);
+}
+
+#[tokio::test]
+async fn a_recovery_spares_the_texts_and_files_of_nodes_that_never_stopped() {
+    recover_whole_cluster(false, None, true).await;
+}
+
+#[tokio::test]
+async fn a_recovery_of_what_may_be_images_empties_every_cache_also_of_a_node_that_was_away() {
+    recover_whole_cluster(true, None, false).await;
+}
+
+#[tokio::test]
+async fn the_operator_has_the_last_word_on_images() {
+    tokio::join!(
+        recover_whole_cluster(false, Some("yes"), false),
+        recover_whole_cluster(true, Some("no"), true)
+    );
+}
+
+#[tokio::test]
+async fn a_recovery_erases_the_texts_of_just_the_shards_that_lost_their_majority() {
+    let mut cluster = Cluster::start_with(5, |layout| layout.shards = 5).await;
+    cluster.until_at_rest(1).await;
+    let (mut client, owner, mut posts) = (cluster.connect(1).await, Member::new(), Vec::new());
+    for _ in 0..5 {
+        let group = client.found(&owner).await;
+        let (reference, run) = post(&owner, group);
+        let seq = client.save(&[attach(run, TEXT, false)]).await[0];
+        let mut place = cluster.admin(1, &format!("/groups/{}", group.id)).await;
+        let replicas: Vec<usize> = serde_json::from_value(place["replicas"].take()).unwrap();
+        posts.push((replicas, group, seq, reference));
+    }
+    until_copies(&cluster, TEXT, 15).await;
+    drop(client);
+    let wiped = posts[0].0[..2].to_vec();
+    (1..=5).for_each(|node| cluster.kill(node));
+    for node in &wiped {
+        std::fs::remove_dir_all(&cluster.configs[node].data).unwrap();
+    }
+    (1..=5).for_each(|node| cluster.start_node(node));
+    let recover = async || cluster.admin_client(1).post::<Value>("/epoch", &()).ok();
+    eventually("it is recovered", recover).await;
+    cluster.ready().await;
+    let mut spared = 0;
+    for (replicas, group, seq, reference) in posts {
+        let is_sound = !wiped.iter().all(|it| replicas.contains(it));
+        spared += usize::from(is_sound);
+        for node in 1..=5 {
+            let text = async || body(&cluster, node, group, seq, reference).await;
+            match is_sound {
+                true => drop(eventually("it is served", text).await),
+                false => assert_eq!(text().await, None),
+            }
+        }
+    }
+    assert!(spared > 0);
+    until_copies(&cluster, TEXT, 3 * spared).await;
 }
 
 #[tokio::test]

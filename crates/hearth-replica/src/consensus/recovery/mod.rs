@@ -184,7 +184,10 @@ impl Consensus {
         if self.entered_epoch != epoch {
             return false;
         }
-        let change = || Change::Resume(recovery.resumption.clone());
+        let change = || match recovery.spares_bodies {
+            true => Change::ResumeSparing(recovery.resumption.clone()),
+            false => Change::Resume(recovery.resumption.clone()),
+        };
         let has_begun = self.host.catalog.epoch() >= epoch;
         if !has_begun && !recovery.sources.contains_key(&ShardId::CATALOG) {
             self.change_catalog(change());

@@ -24,6 +24,8 @@ pub struct Recovery {
     pub(super) sources: BTreeMap<ShardId, Source>,
     /// The shards of which no node has a copy, and that have groups or no safe place to begin again.
     pub lost: BTreeSet<ShardId>,
+    /// Whether the shards that it leaves alone keep their bodies. The driver decides that.
+    pub spares_bodies: bool,
     /// The epoch that it ends.
     ended_epoch: u64,
     /// Each shard's best copy.
@@ -223,6 +225,7 @@ impl Stock<'_> {
         resumption.shards = sources.keys().copied().collect();
         let best = |shard: &ShardId| Some((*shard, self.best(*shard)?.1.extent.clone()));
         Ok(Recovery {
+            spares_bodies: false,
             ended_epoch: catalog.epoch(),
             best: catalog.placements().keys().filter_map(best).collect(),
             recovered_in: (catalog.placements().keys())

@@ -4,6 +4,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use hearth_replica::NodeId;
 
+use super::sparing::Images;
 use super::{Notes, Report, advice, epoch_after};
 use crate::node::clock::own_ms;
 use crate::ops::backup::Reach;
@@ -27,6 +28,10 @@ pub(crate) struct RecoverArgs {
     /// Goes on though a backup has more than the copies that are left.
     #[arg(long)]
     without_backup: bool,
+    /// Whether images of the nodes were put back. If so, any shard may lack a retraction, and all texts
+    /// and files are erased. By default that is inferred.
+    #[arg(long, value_name = "WORD")]
+    images: Option<Images>,
     /// Goes above this epoch, which members have seen though no note or node remembers it.
     #[arg(
         long,
@@ -67,6 +72,7 @@ impl RecoverArgs {
             backup: Reach::noted(record, &client)?.unwrap_or_default(),
             replacements: Replacements::load(&record.of_host(&client, replaced::NOTE)?),
             fate: self.fate.replaced_keys,
+            images: self.images,
         };
         let Report {
             epoch,
@@ -75,6 +81,7 @@ impl RecoverArgs {
             lost_groups,
             has_given_up,
             late,
+            caches: (kept, emptied),
             unreadable,
         } = client.post(&path, &notes)?;
         println!("Epoch {epoch} has begun.");
@@ -82,6 +89,12 @@ impl RecoverArgs {
             record.write_down(&client)?;
         }
         record.end_trials(&client)?;
+        if emptied > 0 {
+            println!(
+                "{emptied} shard(s) may have lost a retraction, so their posts are blank until their \
+                 owners return. {kept} have kept their texts and files."
+            );
+        }
         if has_new_catalog {
             println!(
                 "No node had the catalog, so it lists only the groups that the disks still hold. A \

@@ -4,6 +4,7 @@ mod advice;
 pub(crate) mod command;
 mod histories;
 mod parts;
+pub(crate) mod sparing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -64,6 +65,8 @@ pub(crate) struct Notes {
     replacements: Replacements,
     /// The operator's word on the keys that those replaced.
     fate: Option<Fate>,
+    /// And on whether images of the nodes were put back.
+    images: Option<sparing::Images>,
 }
 
 /// How a recovery ended.
@@ -83,6 +86,9 @@ pub(crate) struct Report {
     has_given_up: bool,
     /// Those that did not resume in time.
     late: Vec<String>,
+    /// How many shards with groups have kept their texts and files, and how many have not.
+    #[serde(default)]
+    caches: (usize, usize),
     /// What the shards' leaders cannot read.
     unreadable: Vec<String>,
 }
@@ -204,8 +210,11 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
         shards.remove(&ShardId::CATALOG);
         let gist = Some(plan.as_ref().map(Recovery::sources).map_err(Clone::clone));
         if std::mem::replace(&mut before, gist.clone()) == gist {
-            let plan = plan.map_err(|obstacle| refusal(advice::on_obstacle(obstacle)))?;
+            let mut plan = plan.map_err(|obstacle| refusal(advice::on_obstacle(obstacle)))?;
             let (groups, short) = (histories.lost_by(&plan, &stock), short_of(&backups, &plan));
+            let sources = plan.sources();
+            plan.spares_bodies = short.iter().all(|shard| sources.contains_key(shard))
+                && sparing::may_spare(node, &plan, &nodes, terms.notes.images).await?;
             let questions = [
                 (!groups.is_empty() && !terms.without_groups).then(|| advice::on_groups(&groups)),
                 (!short.is_empty() && !terms.without_backup).then(|| advice::on_backup(&short)),
@@ -234,6 +243,7 @@ fn short_of(backups: &[Reach], plan: &Recovery) -> BTreeSet<ShardId> {
 async fn resume(node: &Node, recovery: Recovery, nodes: &[NodeId]) -> Result<Report, Problem> {
     let (epoch, lost) = (recovery.epoch(), recovery.lost.clone());
     let has_new_catalog = recovery.has_new_catalog();
+    let (sources, spares_bodies) = (recovery.sources(), recovery.spares_bodies);
     let (deadline, request) = (Instant::now() + RESUME_WAIT, Resume(recovery));
     let resume_on = |peer: &NodeId| {
         let (peer, request) = (*peer, &request);
@@ -271,7 +281,13 @@ async fn resume(node: &Node, recovery: Recovery, nodes: &[NodeId]) -> Result<Rep
     let names = |shards: BTreeSet<ShardId>| shards.iter().map(ShardId::to_string).collect();
     let catalog = node.catalog();
     let missed = &lost - catalog.given_up();
+    let used = BTreeSet::from_iter(catalog.groups().values().filter(|it| !lost.contains(it)));
+    let kept = used
+        .iter()
+        .filter(|it| spares_bodies && !sources.contains_key(it))
+        .count();
     Ok(Report {
+        caches: (kept, used.len() - kept),
         epoch: epoch as u32,
         lost_groups: missed
             .iter()

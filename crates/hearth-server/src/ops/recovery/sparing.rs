@@ -1,0 +1,82 @@
+//! Whether the shards that still have their majorities keep their texts and files.
+//!
+//! Such a shard has lost nothing, unless images of its nodes were put back together. Those look like nodes that
+//! were only stopped, and may lack a retraction. So the bodies go if anything points to images: a proof of
+//! a loss, a backup that has more of such a shard, or a recovery of restarted nodes that nothing else explains.
+
+use std::future::ready;
+use std::sync::Arc;
+
+use clap::ValueEnum;
+use futures_util::future::join_all;
+use hearth_core::wire::Problem;
+use hearth_replica::NodeId;
+use hearth_replica::consensus::Recovery;
+use serde::{Deserialize, Serialize};
+
+use super::silence;
+use crate::bodies::Bodies;
+use crate::node::{Node, Request};
+
+/// The operator's word on whether images of the nodes were put back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Images {
+    Yes,
+    No,
+}
+
+/// Asks a node what it knows for or against images.
+#[derive(Serialize, Deserialize)]
+struct AskForSigns;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Signs {
+    has_proof_of_loss: bool,
+    /// Whether an earlier recovery was cut short.
+    is_regrouping: bool,
+    has_run_throughout: bool,
+}
+
+impl Request for AskForSigns {
+    const NAME: &'static str = "signs of images";
+    type Reply = Signs;
+}
+
+/// Has this node answer that.
+pub(crate) fn serve(node: &Arc<Node>, bodies: Arc<Bodies>) {
+    let this = node.clone();
+    node.peers().on_request(move |_, AskForSigns| {
+        let catalog = this.catalog();
+        ready(Signs {
+            has_proof_of_loss: catalog.is_halted() || !catalog.stopped().is_empty(),
+            is_regrouping: catalog.is_regrouping(),
+            has_run_throughout: bodies.has_run_throughout(),
+        })
+    });
+}
+
+/// Judges by all but the backups.
+pub(super) async fn may_spare(
+    node: &Node,
+    plan: &Recovery,
+    nodes: &[NodeId],
+    images: Option<Images>,
+) -> Result<bool, Problem> {
+    let ask = async |peer: &NodeId| {
+        (node.peers().ask(*peer, &AskForSigns).await).map_err(|_| silence(*peer))
+    };
+    let signs: Vec<Signs> = Result::from_iter(join_all(nodes.iter().map(ask)).await)?;
+    if plan.has_new_catalog() || signs.iter().any(|it| it.has_proof_of_loss) {
+        return Ok(false);
+    }
+    let is_explained = !plan.sources().is_empty()
+        || !plan.lost.is_subset(node.catalog().given_up())
+        || signs.iter().any(|it| it.is_regrouping);
+    let unbroken = signs.iter().filter(|it| it.has_run_throughout).count();
+    Ok(
+        images.map_or(is_explained || 2 * unbroken > signs.len(), |it| {
+            it == Images::No
+        }),
+    )
+}
