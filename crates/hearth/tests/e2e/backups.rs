@@ -211,3 +211,26 @@ fn what_a_node_has_set_aside_is_listed_and_is_freed_only_while_the_cluster_is_wh
     assert_eq!(list(&dev, "node-1"), "0 bytes are set aside.\n");
     assert!(data.join("state/notes.damaged").exists());
 }
+
+#[test]
+fn a_backup_that_cannot_be_noted_has_failed() {
+    let dev = Dev::start();
+    let (file, orders) = (file(&dev), dev.dir().join("not-a-folder"));
+    let note = dev.dir().join("authority/orders.backed-up");
+    fs::write(&orders, "").unwrap();
+    fs::create_dir(&note).unwrap();
+    let args = [
+        "backup",
+        file.to_str().unwrap(),
+        "--orders",
+        orders.to_str().unwrap(),
+    ];
+    let ran = dev.operate("node-1", &args);
+    assert!(
+        ran.code != 0 && ran.err.contains("would not know of it"),
+        "{ran:?}"
+    );
+    fs::remove_dir(&note).unwrap();
+    dev.order("node-1", &args);
+    assert!(note.is_file());
+}

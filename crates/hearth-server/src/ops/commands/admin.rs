@@ -190,9 +190,7 @@ fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
         unreadable,
         set_aside,
     } = saved.with_context(|| format!("no backup was written to {}", file.display()))?;
-    if let Err(error) = reach.note(record, &client) {
-        eprintln!("warning: {error:#}, so `recover` will not know of this backup");
-    }
+    let noted = reach.note(record, &client);
     if let Err(error) = record.end_trials(&client) {
         tracing::debug!("cannot look for trials: {error:#}");
     }
@@ -220,7 +218,10 @@ fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
         "It holds no posts' text or files. After a restore, those come back from their owners."
     );
     println!("To restore it you will also need authority/host.key. Keep that apart.");
-    Ok(())
+    noted.context(
+        "the backup has failed, since `recover` would not know of it and could give up what it holds; \
+         run this again with --orders and a folder that you can write to",
+    )
 }
 
 fn reissue(node: NodeId, authority: &Path, out: &Path) -> Result<()> {
