@@ -62,7 +62,6 @@ That test had a fault too: it compacted until another thread was done, on a simu
 ## Still open
 
 - A start reads every file, so it takes longer as the cache grows. An index at the end of each full file would end that.
-- A replica that evicted during a passing shortage does not copy those texts back when it has room again.
 - Records of earlier releases have no label, and count as one group for each shard. Their evictions name no owner, so a whole sweep counts them as holes, and copies back any that a fellow still has.
 - A file keeps its first label when a revision pins it again. If it is then evicted, the same holds until a newer file of its owner's is.
 - With less than 8 MiB free, nothing can be moved, so a file goes whole. That counts as a loss, and is mended from the other replicas.

@@ -40,6 +40,8 @@ pub(super) struct Marks {
     pub(super) round: u64,
     /// The two shelves' counts of losses that these marks allow for.
     pub(super) losses: [u64; 2],
+    /// Since when the holes have included evicted bodies, which their owners owe no more.
+    pub(super) asks_owners_since: Option<tokio::time::Instant>,
     pub(super) gains: Gains,
     pub(super) reprieves: Reprieves,
 }

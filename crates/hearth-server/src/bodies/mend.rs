@@ -4,6 +4,8 @@
 //! that body, or cannot say what it has gained, as after a restart. So a text that nobody has costs
 //! one short question for each shard every few seconds, however many such there are.
 //!
+//! After evictions the owners are asked too. They come and go, so that is repeated ever more rarely.
+//!
 //! Safety: what is lent comes in as any late body does, by a state that a majority has just confirmed.
 //! No write waits for any of this.
 
@@ -64,6 +66,8 @@ struct Mender {
     absent: BTreeMap<NodeId, Instant>,
     /// When the fellows are next asked for news, and a whole round that fell short is made again.
     news_at: Instant,
+    /// When the owners were last asked about every hole.
+    owners_asked: Instant,
     lacks_room: bool,
     forgone: Forgone,
 }
@@ -76,6 +80,7 @@ impl Bodies {
             present: BTreeMap::new(),
             absent: BTreeMap::new(),
             news_at: Instant::now(),
+            owners_asked: Instant::now(),
             lacks_room: false,
             forgone: Forgone::default(),
         };
@@ -100,7 +105,13 @@ impl Mender {
     async fn mend(&mut self) -> Option<()> {
         let (bodies, ward, began) = (self.bodies.clone(), self.ward.clone(), Instant::now());
         let (round, is_ready, holes, unasked) = {
-            let marks = ward.marks.lock();
+            let mut marks = ward.marks.lock();
+            if let Some(since) = marks.asks_owners_since
+                && began - self.owners_asked >= NEWS_PERIOD.max((began - since) / 2)
+            {
+                self.owners_asked = began;
+                marks.ask_again(None);
+            }
             let (holes, unasked) = (marks.count(|it| &it.holes), marks.count(|it| &it.unasked));
             (marks.round, marks.is_surveyed, holes, unasked)
         };
@@ -266,6 +277,25 @@ impl Mender {
         Some(())
     }
 
+    /// Caches those of `wanted` that their owners supply. Nobody is asked for a body that is withheld.
+    async fn ask_owners(&self, origin: Origin, mut wanted: Vec<Shown>) -> Option<()> {
+        let posts = Vec::from_iter(wanted.iter().map(|it| it.reference.uri.post));
+        let judge =
+            move |this: &Bodies| Some(this.door(origin.shard, origin.group).ok()?.current(&posts));
+        let mut shown = self
+            .bodies
+            .read(Line::Upkeep, judge)
+            .await
+            .ok()??
+            .into_iter();
+        wanted.retain(|_| shown.next().is_some_and(|it| it.is_ok()));
+        let (parts, records) = wanted.into_iter().partition(|it| it.part.is_some());
+        for wanted in [records, parts] {
+            self.bodies.fetch(origin, wanted).await;
+        }
+        Some(())
+    }
+
     /// Caches those of `lacking` that wait here in transit, or that any fellow has.
     async fn borrow(
         &mut self,
@@ -294,10 +324,14 @@ impl Mender {
         }
         let left = HashSet::from_iter(borrow.wanted.iter().map(|it| it.reference));
         lacking.retain(|(_, shown)| left.contains(&shown.reference));
-        let filled = self.present.iter().filter(|(_, (_, is_filled))| *is_filled);
-        let filled = Vec::from_iter(filled.map(|(node, _)| *node));
-        let evicted = (self.bodies).evicted_by(&filled, (&self.ward, origin), &lacking);
-        self.forgone.add(round, origin.group, evicted.await);
+        if self.ward.marks_in(round)?.asks_owners_since.is_some() {
+            self.ask_owners(origin, borrow.wanted).await;
+        } else {
+            let filled = self.present.iter().filter(|(_, (_, is_filled))| *is_filled);
+            let filled = Vec::from_iter(filled.map(|(node, _)| *node));
+            let evicted = (self.bodies).evicted_by(&filled, (&self.ward, origin), &lacking);
+            self.forgone.add(round, origin.group, evicted.await);
+        }
         if found.is_empty() {
             return Some(());
         }

@@ -2,9 +2,12 @@
 //!
 //! They may take whatever the disk has free, but for a reserve. As the logs grow into the reserve, the
 //! caches shrink. On one disk, attachments give way to texts until they have a quarter of the room.
+//!
+//! A cache that has room again looks for what it evicted, once: on the other replicas, and with the owners.
 
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -24,6 +27,8 @@ const RESERVE_BYTES: u64 = 768 << 20;
 const RESERVE_PART: u64 = 8;
 /// A cache may always take this much, since giving it up would hardly help the logs.
 const LEAST_BYTES: u64 = 64 << 20;
+/// A cache has room again when this part of what it may take is free. Evicting frees at most an eighth.
+const SPARE_PART: u64 = 4;
 /// A cache's index may take a quarter of the memory, at 27 bytes for each body.
 const MEMORY_BYTES_PER_BODY: u64 = 4 * 27;
 
@@ -101,11 +106,23 @@ impl Bodies {
     }
 
     fn shrink(&self, limits: Limits) -> io::Result<()> {
+        // Until then the caches seem smaller than they are.
+        let is_indexed = self.wards().iter().all(|it| self.is_indexed(it.shard));
         let texts = self.survey(&self.cache, FOLDERS[0]);
         let Some(surveys) = texts.zip(self.survey(&self.parts, FOLDERS[1])) else {
             return Ok(());
         };
         let [text_bytes, part_bytes] = limits.allowed(surveys.into());
+        let both = [(surveys.0.usage, text_bytes), (surveys.1.usage, part_bytes)];
+        for (cache, (usage, allowed_bytes)) in both.into_iter().enumerate() {
+            let has_room = |used, allowed: u64| used < allowed - allowed / SPARE_PART;
+            if has_room(usage.size_bytes, allowed_bytes)
+                && has_room(usage.bodies, limits.bodies)
+                && is_indexed
+            {
+                self.fetch_back(cache)?;
+            }
+        }
         // A replica may be unable to tell its pins just because it has no room to catch up in.
         let is_urgent = surveys.0.free_bytes.min(surveys.1.free_bytes) < RESERVE_BYTES;
         let pinned =
@@ -114,6 +131,19 @@ impl Bodies {
             Some(pinned(shard)?.iter().flat_map(super::parts::ids).collect())
         })?;
         self.cache.shrink(text_bytes, pinned)
+    }
+
+    /// Makes holes of the evicted records, or else parts, of each shelf that has evicted any since the last time.
+    fn fetch_back(&self, cache: usize) -> io::Result<()> {
+        for ward in self.wards() {
+            let shelf = ward.shelves()[cache];
+            let evicted = shelf.usage().evicted;
+            if ward.fetched_back[cache].swap(evicted, Relaxed) < evicted && shelf.forget_evictions()
+            {
+                ward.seek_again()?;
+            }
+        }
+        Ok(())
     }
 
     fn survey(&self, cache: &BodyCache, folder: &str) -> Option<Survey> {

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use hearth_core::GroupId;
@@ -42,6 +43,8 @@ pub(super) struct Ward {
     pub(super) tried: watch::Sender<Instant>,
     /// The last sync of each shelf that has succeeded.
     synced: [Arc<Mutex<Option<Synced>>>; 2],
+    /// How many bodies each shelf had evicted when it last had room for them again.
+    pub(super) fetched_back: [AtomicU64; 2],
     pub(super) to_sweep: Notify,
     pub(super) to_mend: Notify,
     pub(super) to_store: Notify,
@@ -97,6 +100,7 @@ impl Ward {
             mended: Mutex::default(),
             tried: watch::Sender::new(Instant::now()),
             synced: Default::default(),
+            fetched_back: Default::default(),
             to_sweep: Notify::new(),
             to_mend: Notify::new(),
             to_store: Notify::new(),
@@ -130,6 +134,18 @@ impl Ward {
         // A body on its way in may have been checked against the old state.
         self.void_tickets();
         self.marks.lock().void();
+        *stored = None;
+        remove(&*self.disk, self.shard)
+    }
+
+    /// Has every entry swept again, also after a restart, and its owner asked for what no fellow has.
+    pub(super) fn seek_again(&self) -> io::Result<()> {
+        let mut stored = self.stored.lock();
+        let mut marks = self.marks.lock();
+        marks.round += 1;
+        marks.sweep_again();
+        marks.asks_owners_since = Some(Instant::now());
+        drop(marks);
         *stored = None;
         remove(&*self.disk, self.shard)
     }

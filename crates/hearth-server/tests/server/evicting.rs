@@ -8,6 +8,7 @@ use tokio::net::TcpStream;
 
 use crate::bodies::{TEXT, until_copies};
 use crate::keeping::{save, until_kept};
+use crate::offers::while_supplying;
 use crate::support::{Cluster, Member, eventually};
 
 #[tokio::test]
@@ -130,4 +131,35 @@ async fn a_post_is_blank_only_if_no_replica_has_its_text() {
         });
         assert_eq!(counts.await, (2, 1));
     }
+}
+
+/// A cluster whose first node has evicted a text, and has since been given room.
+async fn after_a_shortage(nodes: usize, owner: &Member) -> Cluster {
+    let mut cluster = Cluster::write(nodes, |layout| layout.shards = 1);
+    cluster.configs.get_mut(&1).unwrap().body_cache_mib = Some(0);
+    (1..=nodes).for_each(|node| cluster.start_node(node));
+    cluster.ready().await;
+    let mut client = cluster.connect(1).await;
+    let group = client.found(owner).await;
+    save(&mut client, owner, group, TEXT, false).await;
+    let note = cluster.configs[&1].data.join("bodies/0/evicted");
+    let is_gone = async || (note.exists() && cluster.copies_on(1, TEXT) == 0).then_some(());
+    eventually("it is evicted", is_gone).await;
+    cluster.stop(1);
+    cluster.configs.get_mut(&1).unwrap().body_cache_mib = None;
+    cluster.start_node(1);
+    cluster.ready().await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_cache_that_has_room_again_copies_back_what_it_evicted() {
+    until_copies(&after_a_shortage(3, &Member::new()).await, TEXT, 3).await;
+}
+
+#[tokio::test]
+async fn a_text_that_every_cache_evicted_is_fetched_back_once_its_owner_is_there() {
+    let owner = Member::new();
+    let cluster = after_a_shortage(1, &owner).await;
+    while_supplying(&cluster, 1, &owner, TEXT, until_copies(&cluster, TEXT, 1)).await;
 }

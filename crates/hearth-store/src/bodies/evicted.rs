@@ -53,6 +53,13 @@ impl Evicted {
         self.is_changed = true;
     }
 
+    /// Counts no body as evicted any more, and says whether it did any.
+    pub(super) fn forget(&mut self) -> bool {
+        let had_any = !std::mem::take(&mut self.horizons).is_empty();
+        self.is_changed |= had_any;
+        had_any
+    }
+
     /// What to [`write`], if there is a change.
     pub(super) fn take_change(&mut self) -> Option<Vec<u8>> {
         let encode = |this: &Self| postcard::to_allocvec(this).expect("plain data");

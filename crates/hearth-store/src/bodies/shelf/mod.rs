@@ -431,7 +431,13 @@ impl Shelf {
         self.evicted.lock().add(label, false);
     }
 
-    pub(super) fn usage(&self) -> Usage {
+    /// Has the evicted bodies count as missing again. Says whether there were any.
+    pub fn forget_evictions(&self) -> bool {
+        self.evicted.lock().forget()
+    }
+
+    /// What it holds, and has given up.
+    pub fn usage(&self) -> Usage {
         let evicted = self.evicted.lock().count;
         let state = self.state.lock();
         let segments = || state.segments.values();
