@@ -253,18 +253,15 @@ impl<'a> Board<'a> {
             let is_restarting = |node: &NodeId| self.is_away_for(*node, 0) && !is_gone(*node);
             let is_done = progress.settled && !placed.iter().any(is_restarting);
             let has_cache = |nodes: &[NodeId]| nodes.iter().any(|it| progress.filled.contains(it));
-            // Only the operator gives up what may be the only cache, by removing a node that is dead.
-            let is_given_up = |node: &NodeId| is_leaving(node) && self.is_dead(*node);
+            // Only the operator gives up what may be the only cache.
             let is_needed = |node: &NodeId| {
-                progress.uncopied.contains(node)
-                    && !(placed.len() > 1 && has_cache(placed))
-                    && !is_given_up(node)
+                progress.uncopied.contains(node) && !(placed.len() > 1 && has_cache(placed))
             };
             lenders.retain(|it| is_needed(it) || !is_done && !is_gone(*it));
             let voters = || placed.iter().filter(|it| progress.voters.contains(it));
             lenders.extend(voters().filter(|it| !is_gone(**it)));
             if !has_cache(nodes) && !has_cache(&lenders) {
-                lenders.extend(voters().filter(|it| is_gone(**it) && !is_given_up(it)));
+                lenders.extend(voters().filter(|it| is_gone(**it)));
             }
         } else if self.outlook.is_lost(self.catalog, shard) {
             // A disk that returns would hand the shard on at once, before it could be made a lender.

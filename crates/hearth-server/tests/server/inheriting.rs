@@ -483,6 +483,32 @@ async fn a_lone_replica_stays_until_its_successor_has_more_bodies_than_a_shelf_b
 }
 
 #[tokio::test]
+async fn a_dead_node_with_the_only_copies_is_removed_only_once_they_are_given_up() {
+    let (mut cluster, ..) = moving_host(|_| {}).await;
+    kill_the_lender(&mut cluster).await;
+    let admin = cluster.admin_client(2);
+    admin
+        .post::<()>("/cluster/policy", &json!({"replaceAfterS": 1}))
+        .unwrap();
+    admin
+        .post::<()>("/cluster/node", &json!({"node": 1, "duty": "leaving"}))
+        .unwrap();
+    let first = async || cluster.admin(2, "/cluster").await["nodes"][0].take();
+    eventually("it has long been dead", async || {
+        let first = first().await;
+        (first["node"] != 1 || first["awayS"].as_u64() >= Some(15)).then_some(())
+    })
+    .await;
+    // The copying may have ended just before the node did.
+    assert!(first().await["lends"] == 1 || cluster.copies_on(2, TEXT) == POSTS);
+    eventually("it is removed", async || {
+        admin.post::<()>("/cluster/forsake", &1).unwrap();
+        (first().await["node"] != 1).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_lone_replica_that_is_away_during_the_copying_keeps_its_cache_until_that_is_done() {
     let (mut cluster, ..) = moving_host(|_| {}).await;
     kill_the_lender(&mut cluster).await;

@@ -127,7 +127,11 @@ impl Cluster {
 
     /// A client of the node's admin port, with the token.
     pub(crate) fn admin_client(&self, node: usize) -> AdminClient {
-        let config = Some(self.folder.path().join(format!("node-{node}/config.toml")));
+        let config = Some(
+            self.configs[&node]
+                .credentials
+                .with_file_name("config.toml"),
+        );
         let args = AdminArgs {
             config,
             ..AdminArgs::default()

@@ -183,7 +183,7 @@ fn a_replica_that_moves_away_lends_until_its_successor_is_filled_or_it_dies() {
 }
 
 #[test]
-fn a_lender_with_the_only_cache_stays_until_that_is_copied_or_it_is_dead_and_removed() {
+fn a_lender_with_the_only_cache_stays_until_that_is_copied_even_if_it_is_dead_and_leaving() {
     for (replicas, is_cached) in [(1, false), (1, true), (3, false), (3, true)] {
         let (mut world, old) = (World::new(&vec![""; replicas], replicas), NodeId(1));
         let shard = ShardId(0);
@@ -196,7 +196,7 @@ fn a_lender_with_the_only_cache_stays_until_that_is_copied_or_it_is_dead_and_rem
             (Health::Up, Duty::Draining, is_needed),
             (Health::Away(9999), Duty::Draining, is_needed),
             (Health::Away(60), Duty::Leaving, is_needed),
-            (Health::Away(9999), Duty::Leaving, false),
+            (Health::Away(9999), Duty::Leaving, is_needed),
         ];
         for (health, duty, stays) in steps {
             // The newcomer has stopped copying, for lack of room or of its lender.

@@ -7,7 +7,9 @@ use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
 use hearth_core::wire::ProblemCode;
-use hearth_replica::catalog::{Amendment, Catalog, Duty, Health, NodeInfo, Policy, is_at_rest};
+use hearth_replica::catalog::{
+    Amendment, Catalog, Change, Duty, Health, NodeInfo, Policy, is_at_rest,
+};
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -66,6 +68,9 @@ pub(in crate::ops) struct Member {
     pub(in crate::ops) awaits: BTreeSet<NodeId>,
     /// The shards that it has or is getting.
     pub(in crate::ops) shards: usize,
+    /// How many of those it keeps only until their bodies are copied.
+    #[serde(default)]
+    pub(in crate::ops) lends: usize,
     pub(in crate::ops) leads: usize,
     /// Their edits a second, over the last minutes.
     pub(in crate::ops) load: u64,
@@ -97,6 +102,7 @@ pub(crate) fn actions() -> Router<Admin> {
         .route("/cluster/node", post(change_node))
         .route("/cluster/adopt", post(adopt))
         .route("/cluster/drained", post(drained))
+        .route("/cluster/forsake", post(forsake))
         .route("/cluster/erased", post(erased))
         .route("/cluster/policy", post(change_policy))
 }
@@ -153,6 +159,10 @@ fn member(census: &Census, node: NodeId) -> Member {
         erasing: census.erasing.get(&node).cloned().unwrap_or_default(),
         stands_in: catalog.has_only_copies() && outlook.stand_ins.contains(&node),
         awaits: census.awaits.get(&node).cloned().unwrap_or_default(),
+        lends: held
+            .clone()
+            .filter(|it| catalog.lenders(*it.0).contains(&node))
+            .count(),
         shards: held.count(),
         leads: census.leaders.values().filter(|it| it.1 == node).count(),
         load: loads.sum(),
@@ -220,6 +230,26 @@ async fn drained(State(Admin { steward, .. }): State<Admin>, Json(node): Json<u1
         return Json(is_drained && away_s > 0 && steward.bodies.is_away(node).await);
     }
     Json(is_drained && steward.bodies.dismiss(node, catalog.revision()).await)
+}
+
+/// Gives up the bodies that have not been copied from a node, if it is leaving and away.
+async fn forsake(
+    State(Admin { node, steward, .. }): State<Admin>,
+    Json(lender): Json<u16>,
+) -> Json<()> {
+    let (catalog, lender) = (node.catalog(), NodeId(lender));
+    if catalog.duty(lender) == Some(Duty::Leaving) && steward.bodies.is_away(lender).await {
+        for (&shard, placement) in catalog.placements() {
+            let (mut placement, mut lenders) = (placement.clone(), catalog.lenders(shard).to_vec());
+            if lenders.contains(&lender) {
+                lenders.retain(|it| *it != lender);
+                placement.version += 1;
+                tracing::warn!(%shard, %lender, "giving up the bodies that only an absent node may have");
+                node.change_catalog(Change::Move(shard, placement, lenders));
+            }
+        }
+    }
+    Json(())
 }
 
 /// Whether a node that has just been removed says that it has erased its secrets.

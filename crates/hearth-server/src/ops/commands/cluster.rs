@@ -21,6 +21,8 @@ use crate::ops::orders::OrderArgs;
 use crate::ops::replaced::{Fate, FateArg};
 
 const POLL: Duration = Duration::from_millis(300);
+const ONLY_COPIES: &str = " It is away, and may have the only copies of some texts and files. Start it, or \
+    give those up with `hearth cluster remove --without-texts`.";
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Command {
@@ -119,6 +121,9 @@ pub(crate) struct Removal {
     /// Keeps the signing key and the admin token, since no thief can have had the node or its disk.
     #[arg(long)]
     keep_secrets: bool,
+    /// Gives up the texts and files that only the node has, if it is away.
+    #[arg(long, conflicts_with = "no_wait")]
+    without_texts: bool,
     #[command(flatten)]
     fate: FateArg,
     #[command(flatten)]
@@ -165,7 +170,9 @@ impl Command {
                 )?;
                 writeln!(out, "  hearth server --config {}", path.display())?;
             }
-            Self::Drain { emptying, admin } => drop(emptying.run(&admin, Duty::Draining, out)?),
+            Self::Drain { emptying, admin } => {
+                emptying.run(&admin, Duty::Draining, false, out)?;
+            }
             Self::Remove(removal) => removal.run(out)?,
             Self::Undrain { node, admin } => assign(&admin, node, Duty::Serving)?,
             Self::Adopt { node, admin } => {
@@ -229,7 +236,9 @@ impl Removal {
              or add --keep-secrets if no thief can have had it"
         );
         let ending = match is_listed {
-            true => self.emptying.run(&self.record.node, Duty::Leaving, out)?,
+            true => self
+                .emptying
+                .run(&self.record.node, Duty::Leaving, self.without_texts, out)?,
             false => Ending::Unseen,
         };
         if ending == Ending::Stays {
@@ -260,7 +269,13 @@ enum Ending {
 }
 
 impl Emptying {
-    fn run(&self, args: &AdminArgs, duty: Duty, out: &mut impl Write) -> Result<Ending> {
+    fn run(
+        &self,
+        args: &AdminArgs,
+        duty: Duty,
+        without_texts: bool,
+        out: &mut impl Write,
+    ) -> Result<Ending> {
         let (node, admin) = (self.node, args.client()?);
         let before: Overview = admin.get("/cluster")?;
         ensure!(
@@ -293,7 +308,12 @@ impl Emptying {
                 return Ok(Ending::Stays);
             }
             let (shards, others) = (member.shards, troubles(&overview));
-            let news = format!("Node {node} has {shards} shard(s) left. {others}");
+            let mut news = format!("Node {node} has {shards} shard(s) left. {others}");
+            match (was_away && member.lends > 0, without_texts) {
+                (true, true) => admin.post::<()>("/cluster/forsake", &node)?,
+                (true, false) => news += ONLY_COPIES,
+                (false, _) => {}
+            }
             if news != said {
                 writeln!(out, "{news}")?;
                 said = news;
