@@ -7,18 +7,37 @@
 //!
 //! A node is away only if no node has a link to it. One that is merely quiet, or that only others can
 //! reach, is running.
+//!
+//! A node whose erasing has come to a stop is removed all the same, and the operator is told.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use hearth_replica::NodeId;
 use hearth_replica::catalog::Duty;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::{Bodies, detour};
 use crate::node::Request;
+
+/// A node answers after this long, and goes on erasing.
+const ANSWER_WAIT: Duration = Duration::from_secs(5);
+/// Erasing has come to a stop if it has got no further for this long. One file is a few MiB.
+const STANDSTILL: Duration = Duration::from_secs(20);
+
+/// How a node's erasing of all its bodies is getting on.
+#[derive(Default)]
+pub(super) struct Erasure {
+    /// So that a hung disk ties up only one thread.
+    turn: Arc<tokio::sync::Mutex<()>>,
+    /// Until it is done: the fewest bodies and spent files that have been left, and since when.
+    least: Mutex<Option<((u64, u64), Instant)>>,
+}
 
 /// Tells a node that holds no shard any more to erase its bodies.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -60,15 +79,42 @@ impl Bodies {
     }
 
     pub(super) async fn leave(self: Arc<Self>, Leave { revision }: Leave) -> bool {
+        let turn = self.erasure.turn.clone().lock_owned();
         let erase = move || {
             // The order may be late, and this node have shards again. If it still holds, it is repeated.
             if self.node.catalog().revision() > revision {
                 return false;
             }
             self.left_at.fetch_max(revision, SeqCst);
-            self.erase_all().map_err(|error| self.fail(error)) == Ok(true)
+            (self.erasure.least.lock()).get_or_insert((self.left_to_erase(), Instant::now()));
+            let is_erased = self.erase_all().map_err(|error| self.fail(error)) == Ok(true);
+            self.erasure.least.lock().take_if(|_| is_erased);
+            is_erased
         };
-        tokio::task::spawn_blocking(erase).await.unwrap_or(false)
+        let in_turn = async {
+            let turn = turn.await;
+            tokio::task::spawn_blocking(move || (erase(), turn).0).await
+        };
+        matches!(timeout(ANSWER_WAIT, in_turn).await, Ok(Ok(true)))
+    }
+
+    fn left_to_erase(&self) -> (u64, u64) {
+        let [texts, parts] = self.usage();
+        (
+            texts.bodies + parts.bodies,
+            texts.spent_files + parts.spent_files,
+        )
+    }
+
+    /// Whether the node was told to erase its bodies, and its disk hangs or refuses.
+    pub(super) fn is_erasure_stuck(&self) -> bool {
+        let (left, has_left) = (self.left_to_erase(), self.has_left());
+        let mut least = self.erasure.least.lock();
+        least.take_if(|_| !has_left);
+        if least.is_some_and(|it| left < it.0) {
+            *least = Some((left, Instant::now()));
+        }
+        least.is_some_and(|it| it.1.elapsed() >= STANDSTILL)
     }
 
     /// Whether the node was told to erase its bodies, and has not been given another duty since. It

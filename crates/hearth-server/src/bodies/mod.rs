@@ -123,6 +123,7 @@ pub(crate) struct Bodies {
     purges_done: watch::Sender<[usize; 2]>,
     /// The catalog's revision at which the node was last told to erase its bodies, or 0.
     left_at: AtomicU64,
+    erasure: leaving::Erasure,
     /// What it takes to start a new ward's tasks from any thread.
     tasks: (Weak<Self>, Handle),
     /// The connections that have offered their members' bodies.
@@ -150,6 +151,7 @@ impl Bodies {
             parts: BodyCache::new(parts).with_file_limit(descriptors / 8),
             epoch,
             left_at: AtomicU64::new(0),
+            erasure: Default::default(),
             transit: Transit::default(),
             wards: RwLock::default(),
             unwritten: Default::default(),

@@ -27,6 +27,9 @@ pub(crate) struct Erasing {
     pub(crate) copy_on_write: Option<String>,
     /// The files that could not be overwritten so far.
     pub(crate) unerased_files: u64,
+    /// Whether it was told to erase all its bodies, and gets no further with that.
+    #[serde(default)]
+    pub(crate) is_stuck: bool,
 }
 
 impl Erasing {
@@ -45,7 +48,11 @@ impl Erasing {
                 self.unerased_files
             )
         });
-        copies.into_iter().chain(fails)
+        let stuck = "cannot erase its texts, since its disk hangs or fails. Destroy that disk.";
+        copies
+            .into_iter()
+            .chain(fails)
+            .chain(self.is_stuck.then(|| stuck.into()))
     }
 }
 
@@ -72,6 +79,7 @@ impl Bodies {
         Erasing {
             copy_on_write: self.copy_on_write.map(Into::into),
             unerased_files: self.usage().iter().map(|it| it.unerased_files).sum(),
+            is_stuck: self.is_erasure_stuck(),
         }
     }
 }
@@ -88,6 +96,7 @@ mod tests {
                 Erasing {
                     copy_on_write,
                     unerased_files,
+                    is_stuck: false,
                 }
                 .warnings(),
             )

@@ -45,6 +45,8 @@ pub struct Usage {
     pub bodies: u64,
     /// The bodies that it has evicted, also before the start.
     pub evicted: u64,
+    /// The files that it has given up, and that wait to be overwritten.
+    pub spent_files: u64,
     /// The files that may hold erased bodies, since overwriting them has failed so far.
     pub unerased_files: u64,
 }
@@ -116,6 +118,7 @@ impl BodyCache {
             size_bytes: all.size_bytes + one.size_bytes,
             bodies: all.bodies + one.bodies,
             evicted: all.evicted + one.evicted,
+            spent_files: all.spent_files + one.spent_files,
             unerased_files: all.unerased_files + one.unerased_files,
         };
         let shelves = self.shelves.read();

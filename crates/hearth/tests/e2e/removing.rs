@@ -229,3 +229,32 @@ fn both_are_replaced_too_if_the_node_goes_away_while_it_is_being_emptied() {
         look(&dev, "node-1", "/status")["leastSerial"].as_u64() > serial.as_u64()
     });
 }
+
+#[test]
+fn a_node_whose_disk_hangs_is_removed_and_its_secrets_are_replaced() {
+    let mut dev = Dev::start();
+    dev.preload("node-3", include_str!("hung_disk.c"), "-DMARK=\"hung\"");
+    dev.stop("node-3");
+    dev.restart("node-3");
+    let (member, _) = dev.members();
+    member.post(&member.found_with(&[]), "on a disk that hangs");
+    let is_cached = |dev: &Dev| {
+        !dev.files_holding("node-3", "on a disk that hangs")
+            .is_empty()
+    };
+    eventually("it is cached", || is_cached(&dev));
+    let credentials = join(&mut dev);
+    start_fourth(&mut dev, &credentials);
+    fs::write(dev.dir().join("node-3/data/bodies/hung"), "").unwrap();
+    let serial = look(&dev, "node-1", "/status")["serial"].as_u64();
+    let ran = dev.operate("node-1", &["remove", "3"]);
+    assert!(
+        ran.code == 0 && ran.out.contains("Node 3 is removed"),
+        "{ran:?}"
+    );
+    assert!(look(&dev, "node-1", "/status")["leastSerial"].as_u64() > serial);
+    assert!(
+        ran.out.to_lowercase().contains("destroy") && is_cached(&dev),
+        "{ran:?}"
+    );
+}

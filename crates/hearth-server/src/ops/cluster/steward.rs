@@ -112,7 +112,8 @@ impl Steward {
             let leaving = catalog.with_duty(Duty::Leaving);
             let ready = Vec::from_iter(leaving.filter(|it| catalog.check(&removal(*it)).is_ok()));
             for node in ready {
-                if self.bodies.dismiss(node, catalog.revision()).await {
+                let is_stuck = census.erasing.get(&node).is_some_and(|it| it.is_stuck);
+                if is_stuck || self.bodies.dismiss(node, catalog.revision()).await {
                     changes.push(Change::Amend(catalog.revision(), removal(node)));
                     break;
                 }

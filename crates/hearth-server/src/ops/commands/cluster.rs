@@ -248,7 +248,10 @@ impl Removal {
             writeln!(out, "The cluster does not list node {node}.")?;
         }
         let cluster = serde_json::from_value(admin.get::<Value>("/status")?["cluster"].take())?;
-        let done = format!("Node {node} is removed. Erase its folder.");
+        let mut done = format!("Node {node} is removed. Erase its folder.");
+        if ending == Ending::Unseen {
+            done += " It has not said that it erased its texts and secrets, so destroy its disk if you cannot.";
+        }
         (self.record).give(&admin, Order::RemoveNode(cluster, node), &done)?;
         let has_erased = ending == Ending::Left;
         match keeps_secrets {
@@ -312,7 +315,11 @@ impl Emptying {
             match (was_away && member.lends > 0, without_texts) {
                 (true, true) => admin.post::<()>("/cluster/forsake", &node)?,
                 (true, false) => news += ONLY_COPIES,
+                (false, _) if shards == 0 && !was_away => news += " It has yet to erase its texts.",
                 (false, _) => {}
+            }
+            for warning in member.erasing.warnings() {
+                news += &format!("\nNode {node} {warning}");
             }
             if news != said {
                 writeln!(out, "{news}")?;

@@ -445,6 +445,7 @@ impl Shelf {
             size_bytes: segments().map(|it| it.len() as u64).sum(),
             bodies: state.index.len() as u64,
             evicted,
+            spent_files: state.spent.len() as u64,
             unerased_files: (state.stuck.len() + segments().filter(|it| it.has_tail).count())
                 as u64,
         }
