@@ -12,6 +12,7 @@ pub(crate) mod going_on;
 pub(crate) mod moved;
 mod orders;
 pub(crate) mod recovery;
+mod removals;
 mod replaced;
 
 /// Nodes or shards, as the operator is told them.

@@ -258,3 +258,26 @@ fn a_node_whose_disk_hangs_is_removed_and_its_secrets_are_replaced() {
         "{ran:?}"
     );
 }
+
+#[test]
+fn a_removal_that_is_cut_short_fails_the_status_until_a_command_has_finished_it() {
+    let mut dev = Dev::start();
+    join(&mut dev);
+    let stolen = steal_token(&dev);
+    // With no authority it ends just where the cluster's own part does.
+    let [authority, offline] = ["authority", "offline"].map(|it| dev.dir().join(it));
+    fs::rename(&authority, &offline).unwrap();
+    assert_ne!(dev.operate("node-1", &["remove", "4"]).code, 0);
+    let status = dev.operate("node-1", &["status"]);
+    assert!(
+        status.code != 0 && status.err.contains("remove 4"),
+        "{status:?}"
+    );
+    fs::rename(&offline, &authority).unwrap();
+    dev.order(
+        "node-1",
+        &["replace-key", "--authority", authority.to_str().unwrap()],
+    );
+    dev.order("node-1", &["status"]);
+    assert_refused(&dev, &stolen);
+}

@@ -19,10 +19,11 @@ use crate::node::signing::Spread;
 use crate::node::trust;
 use crate::ops::cluster::numbers;
 use crate::ops::orders::{self, OrderArgs};
+use crate::ops::removals::Removals;
 use crate::ops::replaced::{self, Fate, Note, Replacements};
 
 /// Why the key is replaced, and what goes with it.
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 pub(crate) struct Replacement {
     /// Also gives every node a new admin token.
     #[arg(long)]
@@ -95,7 +96,14 @@ impl Replacement {
 /// The command `hearth cluster replace-key`.
 pub(crate) fn replace_key(record: &OrderArgs, terms: &Replacement) -> Result<()> {
     let authority = record.authority.as_deref().context("give --authority")?;
-    replace(record, record.node.client()?, authority, terms)
+    let client = record.node.client()?;
+    let removals = Removals::load(record, &client)?;
+    let terms = Replacement {
+        with_token: terms.with_token || removals.unfinished().is_some(),
+        ..terms.clone()
+    };
+    replace(record, client, authority, &terms)?;
+    removals.finish()
 }
 
 /// Replaces the key, since whoever ran `node` may have a copy. The token goes too, unless the node

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use hearth_replica::NodeId;
 use hearth_replica::catalog::{Duty, Order};
@@ -18,6 +18,7 @@ use crate::ops::cluster::admin::{Member, NodeChange, Overview, PolicyChange};
 use crate::ops::cluster::{Addresses, Token};
 use crate::ops::commands::TlsArgs;
 use crate::ops::orders::OrderArgs;
+use crate::ops::removals::Removals;
 use crate::ops::replaced::{Fate, FateArg};
 
 const POLL: Duration = Duration::from_millis(300);
@@ -29,7 +30,7 @@ pub(crate) enum Command {
     /// Shows the nodes, and how the shards stand.
     Status {
         #[command(flatten)]
-        admin: AdminArgs,
+        record: OrderArgs,
     },
     /// Prints a token with which one new node can join.
     Token {
@@ -144,7 +145,18 @@ impl Command {
     pub(crate) fn run(self) -> Result<()> {
         let out = &mut crate::ops::output::Output;
         match self {
-            Self::Status { admin } => show(&admin.client()?.get("/cluster")?, out)?,
+            Self::Status { record } => {
+                let client = record.node.client()?;
+                show(&client.get("/cluster")?, out)?;
+                // Whoever only looks may be unable to read the authority.
+                let removals = Removals::load(&record, &client).ok();
+                if let Some(node) = removals.and_then(|it| it.unfinished()) {
+                    bail!(
+                        "the removal of node {node} was cut short, so the signing key and the admin \
+                         token that it had are still valid; run `hearth cluster remove {node}` again"
+                    );
+                }
+            }
             Self::Token {
                 authority,
                 valid: valid_s,
@@ -235,6 +247,8 @@ impl Removal {
             "the secrets of node {node} can be replaced only once it is removed. Leave out --no-wait, \
              or add --keep-secrets if no thief can have had it"
         );
+        let mut removals = Removals::load(&self.record, &admin)?;
+        removals.set(node, !keeps_secrets)?;
         let ending = match is_listed {
             true => self
                 .emptying
@@ -253,11 +267,18 @@ impl Removal {
             done += " It has not said that it erased its texts and secrets, so destroy its disk if you cannot.";
         }
         (self.record).give(&admin, Order::RemoveNode(cluster, node), &done)?;
-        let has_erased = ending == Ending::Left;
-        match keeps_secrets {
-            true => secrets::deal_after_removal(&self.record, fate),
-            false => secrets::replace_after_removal(&self.record, node, has_erased, fate),
+        // An earlier removal that was cut short is finished too.
+        match (removals.unfinished(), keeps_secrets) {
+            (None, true) => secrets::deal_after_removal(&self.record, fate)?,
+            (None, false) => {
+                secrets::replace_after_removal(&self.record, node, ending == Ending::Left, fate)?
+            }
+            (Some(earlier), _) => {
+                secrets::replace_after_removal(&self.record, earlier, false, fate)?
+            }
         }
+        removals.set(node, false)?;
+        removals.finish()
     }
 }
 

@@ -266,7 +266,7 @@ pub(crate) fn set_aside(path: &Path, host: PublicKey) -> Result<PathBuf> {
 }
 
 /// Makes the folder of a file of the record.
-fn make_room(path: &Path) -> Result<()> {
+pub(super) fn make_room(path: &Path) -> Result<()> {
     let mut folder = DirBuilder::new();
     (folder.recursive(true).mode(0o700))
         .create(files::folder_of(path)?)
