@@ -15,6 +15,7 @@ const X264: &[u8] = b"\xdc\x45\xe9\xbd\xe6\xd9\x48\xb7\x96\x2c\xd8\x20\xd9\x23\x
 const END: u8 = 0x80;
 /// What a unit has after two zeros, wherever they could begin a start code.
 const ESCAPE: u8 = 3;
+const START_CODE: &[u8] = &[0, 0, 1];
 
 /// How frames are coded.
 #[derive(Clone, Copy, PartialEq)]
@@ -26,6 +27,9 @@ pub(super) enum Coding {
     /// Each is a row of units of H.264 or H.265, after lengths of so many bytes.
     Avc(usize),
     Hevc(usize),
+    /// The same after start codes, as a browser records them.
+    AvcStream,
+    HevcStream,
 }
 
 impl Coding {
@@ -68,6 +72,17 @@ impl Coding {
                     self.clean_unit(rest.split_off_mut(..length)?)?;
                 }
             }
+            Self::AvcStream | Self::HevcStream => {
+                let starts = Vec::from_iter(memchr::memmem::find_iter(&frame, START_CODE));
+                let mut rest = &mut frame[..];
+                for &start in starts.iter().rev() {
+                    let unit = &mut rest.split_off_mut(start..)?[START_CODE.len()..];
+                    // Zeros may stand before a start code, and no unit ends with one.
+                    let length = unit.iter().rposition(|it| *it != 0).map_or(0, |at| at + 1);
+                    self.clean_unit(&mut unit[..length])?;
+                }
+                rest.iter().all(|it| *it == 0).then_some(())?;
+            }
         }
         Some(frame)
     }
@@ -77,7 +92,7 @@ impl Coding {
             return Some(());
         };
         let (filler, content): (&[u8], _) = match self {
-            Self::Avc(_) => match first & 31 {
+            Self::Avc(_) | Self::AvcStream => match first & 31 {
                 6 => return clean_messages(unit.get_mut(1..)?),
                 // Pictures, settings and boundaries, and Dolby Vision's layers.
                 1..=11 | 13..=15 | 19..=21 | 28 | 30 => return Some(()),

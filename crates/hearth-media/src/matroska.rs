@@ -148,6 +148,8 @@ impl Cleaning<'_> {
         }
         let coding = match str::from_utf8(field(CODEC)?).ok()?.trim_end_matches('\0') {
             _ if field(PACKING).is_some() => return None,
+            "V_MPEG4/ISO/AVC" if field(SETTINGS).is_none() => Coding::AvcStream,
+            "V_MPEGH/ISO/HEVC" if field(SETTINGS).is_none() => Coding::HevcStream,
             "V_MPEG4/ISO/AVC" => field(SETTINGS).and_then(Coding::avc)?,
             "V_MPEGH/ISO/HEVC" => field(SETTINGS).and_then(Coding::hevc)?,
             codec if CLOSED.contains(&codec) || codec == "A_VORBIS" => Coding::Closed,

@@ -322,3 +322,15 @@ fn what_is_no_picture_stays_as_it_is() {
         assert_eq!(clean(other.as_bytes()).unwrap(), other);
     }
 }
+
+#[test]
+fn a_browsers_recording_keeps_its_frames_and_loses_the_messages_among_them() {
+    let film = sample("browser.webm");
+    let frame = find(&film, b"\0\0\0\x01\x65").unwrap();
+    assert_eq!(clean(&film).unwrap()[frame..], film[frame..]);
+    let message = [b"\0\0\0\x01\x06\x05\x08", PLACE, b"\x80\0\0\0\x01\x65"].concat();
+    let noted = [&film[..frame], &message, &film[frame + message.len()..]].concat();
+    let (cleaned, after) = (clean(&noted).unwrap(), frame + message.len() - 5);
+    assert_eq!(find(&cleaned, PLACE), None);
+    assert_eq!(cleaned[after..], noted[after..]);
+}

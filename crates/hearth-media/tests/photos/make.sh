@@ -36,3 +36,4 @@ for film in porch.mp4 porch.{logged,live}.mp4 porch.mov porch.webm; do
   ffprobe -v error -show_entries packet=codec_type,size,pos -of csv=p=0 "$film" |
     grep -E '^(video|audio)' >"$film.csv"
 done
+# porch.browser.webm is two seconds of a canvas, from Chromium's MediaRecorder with video/webm;codecs=h264.
