@@ -9,10 +9,10 @@ use parking_lot::MutexGuard;
 use super::state::Segment;
 use super::{BATCH, Shelf, key};
 use crate::bodies::closed::Closed;
+use crate::bodies::evicted;
 use crate::bodies::index::Row;
 use crate::bodies::segment::{self, Contents, LENGTH_BYTES, Record, SEGMENT_BYTES};
 use crate::bodies::spent::{self, PAGE_BYTES};
-use crate::bodies::{debts, evicted};
 use crate::disk::File;
 
 /// Linux caches a longer write as one larger page, and goes through all of it for each erasure.
@@ -34,13 +34,19 @@ impl Shelf {
         for number in self.numbers_of(|it| it.has_tail && has_erased) {
             self.lose(number)?;
         }
-        let mut state = self.state.lock();
-        if state.unread.is_empty() && mem::take(&mut state.has_debts) {
-            drop(state);
-            // If it stays or comes back, it only erases again.
-            self.disk.remove(debts::NAME).ok();
-        }
+        self.remove_paid_debts();
         Ok(())
+    }
+
+    /// Every erasure from the files that were read must be durable.
+    pub(super) fn remove_paid_debts(&self) {
+        let mut state = self.state.lock();
+        let paid = (state.unread.is_empty()).then(|| mem::take(&mut state.debt_files));
+        drop(state);
+        for name in paid.into_iter().flatten() {
+            // If it stays or comes back, it only erases the same again.
+            self.disk.remove(&name).ok();
+        }
     }
 
     /// Makes a file's erasures durable. If that fails, it may be only for want of room for the newest
@@ -209,8 +215,9 @@ impl Shelf {
                 ..
             } in batch.iter().rev()
             {
+                let is_owed = state.erased_unread.get(&key(post)) > Some(&number);
                 match state.index.place(key(post)) {
-                    _ if state.erased_unread.contains(&key(post)) => state.erased.push(place),
+                    _ if is_owed => state.erased.push(place),
                     Some(later) => state.erased.extend((later != place).then_some(place)),
                     None => {
                         let stamp = state.accounts.stamp(label);

@@ -79,13 +79,14 @@ pub(super) fn key(post: &EditId) -> u64 {
 impl Shelf {
     pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let (mut state, mut evicted) = (State::default(), Evicted::default());
+        let mut debts = Vec::new();
         for name in disk.list()? {
             match (segment::number_of(&name), spent::number_of(&name)) {
                 // Numbers start again long before they could overflow a place.
                 (Some(number), _) if number < Place::SEGMENTS / 2 => state.unread.push(number),
                 (_, Some(number)) if number < Place::SEGMENTS / 2 => state.spent.push(number),
-                (None, None) if name == debts::NAME => {
-                    (state.erased_unread, state.has_debts) = (debts::read(&*disk)?, true);
+                (None, None) if name == debts::UNBOUND || debts::bound_of(&name).is_some() => {
+                    debts.push((debts::bound_of(&name), name));
                 }
                 (None, None) if name == evicted::NAME => evicted = Evicted::read(&*disk),
                 (None, None) if name == evicted::NEW_NAME => {}
@@ -99,12 +100,27 @@ impl Shelf {
         state.unread.sort_unstable();
         let last = state.unread.iter().chain(&state.spent).max();
         state.newest = last.map_or(0, |last| last + 1);
+        for (bound, mut name) in debts {
+            let bound = bound.unwrap_or(state.newest);
+            for key in debts::read(&*disk, &name)? {
+                let highest = state.erased_unread.entry(key).or_default();
+                *highest = bound.max(*highest);
+            }
+            let bounded = debts::name(bound);
+            if !disk.list()?.contains(&bounded) && disk.rename(&name, &bounded).is_ok() {
+                name = bounded;
+            }
+            state.newest = state.newest.max(bound);
+            state.debt_files.insert(name);
+        }
+        let owed_below = state.erased_unread.values().max().copied().unwrap_or(0);
         let is_short = |number: &u32| {
             let size_bytes = (disk.open(&number.to_string())).and_then(|file| file.size_bytes());
             number + 1 == state.newest && size_bytes.is_ok_and(|size| size < SHORT_FILE_BYTES)
         };
-        let newest = state.unread.last().copied();
+        let newest = state.unread.last().copied().filter(|it| *it >= owed_below);
         let short = newest.filter(|it| state.unread.len() >= MANY_FILES && is_short(it));
+        state.debt_bound = short.unwrap_or(state.newest);
         let shelf = Self {
             disk,
             state: Mutex::new(state),
@@ -182,9 +198,9 @@ impl Shelf {
                 state.zero(place);
             }
             if !state.unread.is_empty() {
-                state.erased_unread.insert(key(&id));
+                let bound = state.debt_bound;
+                state.erased_unread.insert(key(&id), bound);
                 state.new_debts.push(key(&id));
-                state.has_debts = true;
             }
         }
         if state.recent.len() == REMEMBERED_ERASURES {
@@ -325,8 +341,12 @@ impl Shelf {
     pub fn secure(&self) -> io::Result<()> {
         let mut unsynced = self.files.lock();
         let keys = mem::take(&mut self.state.lock().new_debts);
-        if !keys.is_empty() && debts::add(&*self.disk, &keys).is_err() {
-            while self.read_newest_unread(&mut unsynced)? {}
+        if !keys.is_empty() {
+            let name = debts::name(self.state.lock().debt_bound);
+            self.state.lock().debt_files.insert(name.clone());
+            if debts::add(&*self.disk, &name, &keys).is_err() {
+                while self.read_newest_unread(&mut unsynced)? {}
+            }
         }
         self.sync_erasures(&mut unsynced)
     }
@@ -403,6 +423,7 @@ impl Shelf {
             spent: mem::take(&mut state.spent),
             stuck: mem::take(&mut state.stuck),
             accounts: mem::take(&mut state.accounts),
+            debt_files: mem::take(&mut state.debt_files),
             ..State::default()
         };
         drop(state);
@@ -415,7 +436,7 @@ impl Shelf {
             self.give_up(number)?;
         }
         self.disk.sync()?;
-        self.disk.remove(debts::NAME).ok();
+        self.remove_paid_debts();
         Ok(())
     }
 

@@ -39,11 +39,13 @@ pub(super) struct State {
     pub(super) moving: HashMap<Place, Place>,
     /// Whether anything was erased since erasures were last made durable.
     pub(super) has_erased: bool,
-    /// The keys erased while there are unread files.
-    pub(super) erased_unread: HashSet<u64>,
-    /// Those of them that are not yet in the file of debts, and whether there may be such a file.
+    /// The keys erased while there are unread files, each with the bound of its [debt](crate::bodies::debts).
+    pub(super) erased_unread: HashMap<u64, u32>,
+    /// Those of them that are not yet in a file of debts, and the bound of this run's.
     pub(super) new_debts: Vec<u64>,
-    pub(super) has_debts: bool,
+    pub(super) debt_bound: u32,
+    /// The files of debts that there may be.
+    pub(super) debt_files: HashSet<String>,
     /// See [`super::Shelf::take_damage`].
     pub(super) is_damaged: bool,
     /// See [`super::Shelf::losses`].

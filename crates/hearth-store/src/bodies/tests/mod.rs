@@ -466,3 +466,43 @@ fn a_body_counts_as_synced_only_after_a_sync_of_this_run_and_an_extent_shows_a_s
     disk.open("0/0").unwrap().truncate(10).unwrap();
     assert!(!shelf.covers(&extent));
 }
+
+#[test]
+fn an_erasure_that_is_owed_to_old_files_spares_the_version_that_came_after_it() {
+    for (seed, files) in (0..40).zip([5, 9].into_iter().cycle()) {
+        let (mut rng, disk) = (StdRng::seed_from_u64(seed), MemoryDisk::default());
+        for number in 0..files {
+            let (_cache, shelf) = open(&disk);
+            shelf.store(label(), &post(number), format!("<old {number}>").as_bytes());
+            assert!(shelf.sync().unwrap());
+        }
+        for (number, text) in [(0, "<second>"), (1, "<new 1>"), (0, "<new 0>")] {
+            let (cache, shelf) = open(&disk);
+            shelf.erase(&post(number));
+            shelf.store(label(), &post(number), text.as_bytes());
+            assert!(shelf.sync().unwrap());
+            shelf.secure().unwrap();
+            assert!(!shelf.is_indexed());
+            std::mem::forget(cache);
+            disk.lose_power(&mut rng);
+        }
+        let (_cache, shelf) = open(&disk);
+        shelf.settle().unwrap();
+        assert_eq!(shelf.get(&post(0)).as_deref(), Some(&b"<new 0>"[..]));
+        assert_eq!(shelf.get(&post(1)).as_deref(), Some(&b"<new 1>"[..]));
+        let is_held = |text: &str| holds(&raw(&disk), text.as_bytes());
+        assert!(!["<old 0>", "<old 1>", "<second>"].into_iter().any(is_held));
+        assert!(!disk.paths().iter().any(|it| it.contains("erased")));
+    }
+}
+
+#[test]
+fn the_erasures_that_format_6_still_owed_are_made() {
+    let disk = MemoryDisk::default();
+    open(&disk).1.store(label(), &post(1), b"retracted");
+    let key = super::shelf::key(&post(1));
+    super::debts::add(&*disk.folder("0").unwrap(), "erased", &[key]).unwrap();
+    open(&disk).1.settle().unwrap();
+    assert!(!holds(&raw(&disk), b"retracted"));
+    assert_eq!(disk.paths().len(), 1);
+}
