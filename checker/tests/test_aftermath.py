@@ -462,15 +462,33 @@ def a_seal_waits_for_someone_who_is_away(record: Record) -> None:
 @breaks("readers")
 def ending_a_seal_releases_a_returned_text(record: Record) -> None:
     stay_away(record, "ann")
-    record.reopened, record.waived = 115, 125
+    record.reopened, record.waived = {"g": 115}, {"g": 125}
     see(record, "eve", "secret")
 
 
 @breaks()
 def waiving_releases_a_returned_text(record: Record) -> None:
     stay_away(record, "ann")
-    record.reopened, record.waived = 112, 115
+    record.reopened, record.waived = {"g": 112}, {"g": 115}
     see(record, "eve", "secret")
+
+
+@breaks("readers")
+def waiving_in_another_group_releases_a_returned_text(record: Record) -> None:
+    waiving_releases_a_returned_text(record)
+    record.waived = {"other": 115, "g": 125}
+
+
+@breaks()
+def a_new_post_is_read_once_the_seal_is_ended(record: Record) -> None:
+    a_new_post_is_read_while_only_an_absent_moderator_knows_better(record)
+    record.reopened = {"g": 155}
+
+
+@breaks("readers")
+def a_new_post_is_read_once_another_groups_seal_is_ended(record: Record) -> None:
+    a_new_post_is_read_while_only_an_absent_moderator_knows_better(record)
+    record.reopened = {"other": 155}
 
 
 @breaks("audits")

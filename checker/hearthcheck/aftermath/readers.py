@@ -1,10 +1,11 @@
 """Nobody reads a text that the proof of a member who is back denies them."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from math import inf
 
 from .facts import Facts
-from .record import Edit, Sight
+from .record import Edit, Record, Sight
 
 
 def check_readers(facts: Facts) -> Iterator[str]:
@@ -21,6 +22,14 @@ def check_readers(facts: Facts) -> Iterator[str]:
                     + "".join(f"\n  despite {facts.describe(denial)}" for denial in denials)
                 )
     yield from leaks.values()
+
+
+def count_given_up(record: Record) -> int:
+    """The readings that are allowed only because the operator ended a seal, or gave a waiver."""
+    if not record.reopened:
+        return 0
+    unaided = replace(record, reopened={}, waived={})
+    return len(list(check_readers(Facts(unaided)))) - len(list(check_readers(Facts(record))))
 
 
 class Reading:
@@ -74,10 +83,10 @@ class Reading:
         # rest by waiving it. Until then a seal keeps every moderator's, whoever is away.
         record, known = facts.record, facts.known_from(denial, sight.era)
         is_away = denial.id not in facts.final or sight.sent < known
-        if is_away and sight.received > (record.waived or inf):
+        if is_away and sight.received > record.waived.get(post.group, inf):
             return False
         is_new = facts.first.get(post.id, (record.era, 0))[0] == record.era
-        is_reopened = is_away and is_new and sight.received > (record.reopened or inf)
+        is_reopened = is_away and is_new and sight.received > record.reopened.get(post.group, inf)
         is_moderators = denial.action not in ("leave", "revoke_key")
         if is_moderators and denial.device not in facts.revoked and not is_reopened:
             return True

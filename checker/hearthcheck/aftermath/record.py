@@ -148,10 +148,10 @@ class Record:
     audits: list[Audit] = field(default_factory=list)
     ending: Ending = field(default_factory=Ending)
     seals: list[Seal] = field(default_factory=list)
-    reopened: float | None = None
-    """When the operator first ended seals."""
-    waived: float | None = None
-    """When the operator first began to waive what they waited for."""
+    reopened: dict[str, float] = field(default_factory=dict)
+    """When the operator first ended each group's seal."""
+    waived: dict[str, float] = field(default_factory=dict)
+    """When the operator first began to waive what each group waited for."""
     unanswered: list[Edit] = field(default_factory=list)
     """The writes that got no reply, and so no id. Their servers may have accepted them."""
 

@@ -52,11 +52,13 @@ class Warden:
         if not seals:
             return False
         self.record.seals += seals
-        self.record.reopened = self.record.reopened or time()
+        for seal in seals:
+            self.record.reopened.setdefault(seal.group, time())
         await self.host.cluster.operate("unseal", "--all")
         await asyncio.sleep(ENDED_S)
-        self.record.waived = self.record.waived or time()
         for seal in await self._look():
+            self.record.reopened.setdefault(seal.group, time())
+            self.record.waived.setdefault(seal.group, time())
             waivers = [f"--waive={name}" for name in seal.names]
             with suppress(Stuck):  # It may have been met just now. If not, it is seen again.
                 await self.host.cluster.operate("unseal", seal.group, *waivers)

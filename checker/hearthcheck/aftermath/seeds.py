@@ -12,6 +12,7 @@ from time import monotonic
 
 from .checks import is_unproved_copy, judge, undone
 from .facts import Facts
+from .readers import count_given_up
 from .record import Record
 from .story import live_through
 
@@ -47,7 +48,8 @@ def summary(record: Record) -> str:
     return (
         f"{kinds}; {len(facts.edits)} edits, {moved} lost or renumbered; "
         f"{len(absent - {'stranger'})} absent; {len(record.sights)} sights of texts; "
-        f"{excused} unproved copies excused"
+        f"excused: {excused} unproved copies (guarantees.md), "
+        f"{count_given_up(record)} readings that the operator allowed (disasters.md)"
     )
 
 

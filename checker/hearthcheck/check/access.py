@@ -10,6 +10,8 @@ from .report import Promise
 
 Span = tuple[int, float]
 """The entry that gave a right, and the one that ended it."""
+OFFER_FIELDS = {"seq", "stale", "epoch", "bodies", "parts"}
+"""All that the reply to someone who has gone may have."""
 
 
 class Access:
@@ -20,11 +22,13 @@ class Access:
         self._spans: dict[tuple[str | None, bytes | None], list[Span]] = {}
         self._pinned_at: dict[bytes, int] = {}
         """The first entry that pins each CID."""
+        self._written: set[tuple[str, bytes]] = set()
         for entry in facts.log:
             if edit := facts.edits.get(entry.id):
                 _, fields = choice(edit.action)
                 if "content" in fields:
                     self._pinned_at.setdefault(fields["content"]["cid"].value, entry.seq)
+                    self._written.add((entry.author, fields["content"]["cid"].value))
 
     def spans(self, author: str | None, key: bytes | None) -> list[Span]:
         if (author, key) not in self._spans:
@@ -81,7 +85,7 @@ class Access:
                 self.check_refused(call, call.received, call.error)
 
     def check_offer(self, call: Call, output: Map) -> None:
-        """It needs a key that is not revoked, and is told no reasons."""
+        """It needs a key that is not revoked, and gets only what it wrote, with no reasons."""
         known, revocation = self.facts.at_least(call.sent), {"revokeKey": {"key": call.key}}
         is_public = any(known < end for _, end in self.spans(None, None))
         is_revoked = any(
@@ -90,7 +94,11 @@ class Access:
         )
         asked = {ref["uri"] for ref in call.input.get("refs", [])}
         is_own = all(body["uri"] in asked for body in output.get("bodies", []))
-        right = is_public or (is_own and not (is_revoked or output.get("absent")))
+        versions = [cid_of(body["bytes"]) for body in output.get("bodies", [])]
+        versions += [call.input["post"]["cid"]] if output.get("parts") else []
+        is_own &= all((call.author, cid.value) in self._written for cid in versions)
+        tells_more = any(output[key] for key in output.keys() - OFFER_FIELDS)
+        right = is_public or (is_own and not (is_revoked or tells_more))
         self.facts.expect(Promise.PRIVACY, right, "{} gave a leaver {}", describe(call), output)
         self.facts.report.seen["offers by leavers"] += 1
 
