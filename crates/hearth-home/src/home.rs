@@ -97,6 +97,9 @@ impl Home {
         for (group, uri) in db.read(retractions::all).await? {
             link.erase(group, uri);
         }
+        for (group, seq) in db.read(crate::store::witnessed::owed).await? {
+            link.unfetched.entry(group).or_default().insert(seq);
+        }
         for signed in db.read(attestations::newest).await? {
             link.client().remember(&signed);
         }

@@ -357,6 +357,9 @@ impl Lane {
             Sealer::Device(device) => {
                 let first = queue.cursor - queue.base;
                 let founds = queue.edits[first].topic == Topic::Founding;
+                // A witness can bring back only a run that holds nothing but retractions.
+                let retracts = |edit: &Pending| matches!(edit.topic, Topic::Retraction(_));
+                let is_witnessed = retracts(&queue.edits[first]);
                 let rules = queue.edits[first].rules.max(known_rules);
                 let unchaining = (gate(&queue.edits[first]) == Some(Gate::Unchained))
                     .then(|| Box::new(Grounds::unchain(device, queue.edits[first].draft.id)));
@@ -369,6 +372,7 @@ impl Lane {
                     edit.state == State::Ready
                         && (is_first || gate(edit).is_none_or(|it| it == Gate::Open))
                         && founds == (edit.topic == Topic::Founding)
+                        && is_witnessed == retracts(edit)
                         && rules == edit.rules.max(known_rules)
                         && edit_bytes <= RUN_EDIT_BYTES
                         && body_bytes <= RUN_BODY_BYTES

@@ -95,6 +95,8 @@ pub(crate) enum Note {
     /// No member here may see a group any more.
     ViewLost(GroupId),
     Retracted(GroupId, PostUri),
+    /// The runs of these retractions are to be fetched.
+    ToWitness(GroupId, Vec<Seq>),
     Swept(GroupId, Did, Swept),
     Revoked(Did, PublicKey),
     /// Someone who does not live here revoked a device.
@@ -293,12 +295,12 @@ impl Link {
 impl Batch {
     /// The part that takes next to no room, and the rest. What would have been replaced is erased.
     fn split(&self) -> (Self, Self) {
-        let is_parcel = |note: &&Note| matches!(note, Note::Parcel(..));
+        let needs_room = |note: &&Note| matches!(note, Note::Parcel(..) | Note::ToWitness(..));
         let bare = self.notes.iter().filter_map(|note| match note {
             Note::Parcel(id, _) => Some(Note::Parcel(*id, None)),
             // Other people decide how many closings there are, so the host is asked for them again.
             Note::Readers(log, found, _) => Some(Note::Unlisted(*log, found.seq, 0)),
-            Note::Listed(..) => None,
+            Note::Listed(..) | Note::ToWitness(..) => None,
             note => Some(note.clone()),
         });
         let lost = (self.views.iter().filter(|it| it.1.erases)).map(|it| Note::ViewLost(it.0));
@@ -307,7 +309,7 @@ impl Batch {
             ..Self::default()
         };
         let rest = Self {
-            notes: self.notes.iter().filter(is_parcel).cloned().collect(),
+            notes: self.notes.iter().filter(needs_room).cloned().collect(),
             views: self.views.clone(),
             retractions: self.retractions.clone(),
         };
@@ -377,6 +379,7 @@ impl Batch {
                 Note::Revised(edit, post) => uploads::take_over(db, *edit, *post)?,
                 Note::ViewLost(group) => views::erase(db, *group)?,
                 Note::Retracted(group, uri) => sending.push(retract(db, *group, *uri)?),
+                Note::ToWitness(group, seqs) => witnessed::owe(db, *group, seqs)?,
                 Note::Swept(group, member, swept) => sweeps::put(db, *group, member, *swept)?,
                 Note::Revoked(member, key) => {
                     members::note_enforced(db, member, *key)?;

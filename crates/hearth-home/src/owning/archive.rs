@@ -26,7 +26,7 @@ use crate::store::{attestations, closings, offers, returning};
 use crate::store::{guesses, members, records, retractions, settings};
 use crate::views::{CONFIRM_PATIENCE, text_of};
 use crate::writes::Prepared;
-use hearth_core::{Attestation, PublicKey, Signed};
+use hearth_core::{Attestation, Grounds, PublicKey, Signed};
 use std::collections::{BTreeSet, HashSet};
 
 /// A page of an export ends with the edit that takes it past this size.
@@ -95,10 +95,17 @@ impl Home {
                     }
                 }
             }
-            while let Some((at, stored)) = edits::next(db, &did, place)? {
+            while let Some((at, mut stored)) = edits::next(db, &did, place)? {
                 if bytes >= PAGE_BYTES {
                     let next = Some(place);
                     return Ok(Archive { items, next });
+                }
+                // An export has no proofs, so after a loss a rejected edit is not sent, and must not be waited for.
+                if let Some(after) = stored.edit.after.filter(|_| stored.seq().is_some())
+                    && stored.key == device.key.public()
+                    && edits::get(db, after)?.is_some_and(|it| !it.stands())
+                {
+                    stored.unchaining = Some(Grounds::unchaining(&device, stored.id()));
                 }
                 let item = whole_item(db, stored.unchainable_by(&device), false)?;
                 (place, bytes) = (at, bytes + item.bytes());

@@ -3,6 +3,8 @@
 //! Each personal server signs with a device key that it made itself, so no secret ever travels: a
 //! new server shows its public key, and gets back the root key's signature over it.
 
+use std::collections::BTreeSet;
+
 use futures_util::{StreamExt, stream};
 use hearth_core::format::run::grant_claim;
 use hearth_core::wire::ProblemCode;
@@ -133,13 +135,26 @@ impl Home {
         self.db.read(list).await
     }
 
-    /// Whether a device of the member's is revoked. Each of their groups is asked, since a revocation
-    /// that this server missed may have reached only one.
-    pub(crate) async fn is_revoked(&self, member: &Member, key: PublicKey) -> Result<bool, Error> {
-        let (did, known) = (member.did, self.devices(member).await?.devices);
-        if known.iter().any(|it| it.key == key && it.revoked) {
-            return Ok(true);
+    /// The same, once the host has been asked about the revocations that it is not known to enforce.
+    pub(crate) async fn list_devices(&self, member: &Member) -> Result<Devices, Error> {
+        for key in self.devices(member).await?.pending {
+            if self.link.lock().trouble().is_none() {
+                self.host_says_revoked(member, key).await?;
+            }
         }
+        self.devices(member).await
+    }
+
+    /// Whether a device of the member's is revoked, as far as this server or the host knows.
+    pub(crate) async fn is_revoked(&self, member: &Member, key: PublicKey) -> Result<bool, Error> {
+        let did = member.did;
+        let known = self.db.read(move |db| members::is_revoked(db, &did, key));
+        Ok(known.await? || self.host_says_revoked(member, key).await?)
+    }
+
+    /// Each of the member's groups is asked, since a revocation may have reached only one.
+    async fn host_says_revoked(&self, member: &Member, key: PublicKey) -> Result<bool, Error> {
+        let did = member.did;
         let mut joined = self.link.lock().memberships(&did);
         joined.retain(|it| it.standing == Some(Standing::Active));
         let revoked = stream::iter(joined)
@@ -158,8 +173,14 @@ impl Home {
     pub(crate) async fn find_devices(&self, member: &Member) -> Result<Devices, Error> {
         let (did, mut traces, mut searched) = (member.did, Traces::default(), Ok(()));
         let memberships = self.link.lock().memberships(&did);
-        for membership in memberships {
-            let group = membership.group;
+        let listed = self.groups_at_host(member, usize::MAX).await;
+        if listed.is_none() {
+            searched = Err(Error::Unavailable(
+                "the host cannot list your groups now; try again later".into(),
+            ));
+        }
+        let known = memberships.iter().map(|it| it.group);
+        for group in BTreeSet::from_iter(known.chain(listed.unwrap_or_default())) {
             traces.reached = 0;
             if let Err(problem) = self.search(member, group, true, &mut traces).await
                 && problem.error == ProblemCode::Unavailable

@@ -74,26 +74,30 @@ impl Home {
         {
             return Some(Vec::new());
         }
+        self.groups_at_host(member, 1).await
+    }
+
+    /// The member's groups as the host lists them: all, or at least `enough`. It is `None` while the host cannot tell.
+    pub(super) async fn groups_at_host(
+        &self,
+        member: &Member,
+        enough: usize,
+    ) -> Option<Vec<GroupId>> {
         self.link.lock().trouble().is_none().then_some(())?;
-        let own = ListGroups {
+        let mut own = ListGroups {
             own: true,
             ..ListGroups::default()
         };
-        let mut found = self
-            .find_groups(member, FindGroups(own.clone()))
-            .await
-            .ok()?;
-        let mut is_partial = found.stale;
-        while found.groups.is_empty() && found.cursor.is_some() {
-            let rest = ListGroups {
-                cursor: found.cursor,
-                ..own.clone()
-            };
-            found = self.find_groups(member, FindGroups(rest)).await.ok()?;
-            is_partial |= found.stale;
+        let (mut groups, mut is_partial) = (Vec::new(), false);
+        loop {
+            let found = self.find_groups(member, FindGroups(own.clone()));
+            let found = found.await.ok()?;
+            groups.extend(found.groups.iter().map(|it| it.group));
+            (own.cursor, is_partial) = (found.cursor, is_partial || found.stale);
+            if own.cursor.is_none() || groups.len() >= enough {
+                return (!is_partial || groups.len() >= enough).then_some(groups);
+            }
         }
-        let groups = Vec::from_iter(found.groups.iter().map(|it| it.group));
-        (!is_partial || !groups.is_empty()).then_some(groups)
     }
 
     /// What keeps the member's revoked devices out of a group that they now join or found.

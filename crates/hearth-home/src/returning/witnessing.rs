@@ -22,7 +22,7 @@ use hearth_core::{
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
-use crate::connection::Link;
+use crate::connection::{Link, Note};
 use crate::home::Home;
 use crate::store::returning;
 use crate::store::witnessed::{self, Testimony};
@@ -58,11 +58,12 @@ impl Link {
     }
 
     /// Has the runs of these retractions fetched, if anyone here is in their group.
-    pub(crate) fn take_to_witness(&mut self, group: GroupId, seqs: Vec<Seq>) {
+    pub(crate) fn take_to_witness(&mut self, group: GroupId, mut seqs: Vec<Seq>) {
         if !seqs.is_empty() && self.member_in(group).is_some() {
             let waiting = self.unfetched.entry(group).or_default();
-            let room = UNFETCHED.saturating_sub(waiting.len());
-            waiting.extend(seqs.into_iter().take(room));
+            seqs.truncate(UNFETCHED.saturating_sub(waiting.len()));
+            waiting.extend(&seqs);
+            self.note(Note::ToWitness(group, seqs));
         }
     }
 }
@@ -315,10 +316,11 @@ impl Home {
                 None => last,
             };
             let runs = self.testified(&device, (group, epoch), log).await?;
-            (self
-                .db
-                .write(move |db| witnessed::add(db, group, epoch, &runs)))
-            .await?;
+            let store = move |db: &_| {
+                witnessed::add(db, group, epoch, &runs)?;
+                witnessed::fetched(db, group, first, reached)
+            };
+            self.db.write(store).await?;
             let mut link = self.link.lock();
             (link.unfetched.entry(group).or_default()).retain(|it| !(first..=reached).contains(it));
         }

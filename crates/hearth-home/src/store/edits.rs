@@ -221,7 +221,14 @@ impl Stored {
     pub(crate) fn took_effect(&self) -> bool {
         match self.fate {
             Fate::Decided(Verdict::Rejected(why)) => {
-                self.edit.action.class() == Class::Withdrawal && HOLDING.contains(&why.reason)
+                match (&self.edit.action, why.reason) {
+                    // The one bars a rejected post, and the other rests on a revocation that can be lost.
+                    (Action::Retract { .. }, Reason::DependencyRejected)
+                    | (Action::RevokeKey { .. }, Reason::NoChange) => true,
+                    (action, reason) => {
+                        action.class() == Class::Withdrawal && HOLDING.contains(&reason)
+                    }
+                }
             }
             _ => self.seq().is_some(),
         }
@@ -232,9 +239,6 @@ impl Stored {
     pub(crate) fn is_reliable(&self, this: PublicKey) -> bool {
         let holds = match self.fate {
             Fate::Pending => self.key == this,
-            Fate::Decided(Verdict::Rejected(why)) if why.reason == Reason::DependencyRejected => {
-                true
-            }
             _ => self.took_effect(),
         };
         holds && matches!(self.edit.action, Action::Retract { .. })
@@ -345,9 +349,12 @@ fn set_fate(db: &Connection, id: EditId, fate: &Fate, hearsay: bool) -> Result<(
 
 /// Makes every edit that [took effect](Stored::took_effect) pending again.
 pub(super) fn reopen(db: &Connection) -> Result<(), Error> {
-    let sql = "UPDATE edits SET seq = NULL, reason = NULL, cause = NULL, hearsay = 0
-               WHERE seq IS NOT NULL OR withdraws AND reason IN (?, ?, ?)";
-    execute(db, sql, HOLDING.map(|it| it as u8)).map(drop)
+    let reopen = "UPDATE edits SET seq = NULL, reason = NULL, cause = NULL, hearsay = 0";
+    let rejected = select(db, "WHERE withdraws AND reason NOT NULL", [])?;
+    for stored in rejected.iter().filter(|it| it.took_effect()) {
+        execute(db, &format!("{reopen} WHERE id = ?"), [stored.id().0])?;
+    }
+    execute(db, &format!("{reopen} WHERE seq NOT NULL"), []).map(drop)
 }
 
 /// The edit with this id.

@@ -3,7 +3,7 @@
 use hearth_core::{Did, EditId, GroupId, PostUri};
 use rusqlite::{Connection, Params};
 
-use super::{did, execute, rows};
+use super::{did, execute, rows, uploads};
 use crate::Error;
 
 /// A post is struck off once the host has given no word on it this often: its group is gone, this
@@ -29,13 +29,15 @@ pub(crate) fn begin(db: &Connection, epoch: u32) -> Result<(), Error> {
     }
     execute(db, "DELETE FROM offers", [])?;
     list(db, "post NOT NULL", [])?;
+    uploads::add_recovered(db, "true", [])?;
     execute(db, "REPLACE INTO settings VALUES ('offered', ?)", [epoch]).map(drop)
 }
 
 /// Lists all of a member's posts in a group.
 pub(crate) fn add_all(db: &Connection, group: GroupId, owner: &Did) -> Result<(), Error> {
     let which = "post NOT NULL AND author = ? AND grp = ?";
-    list(db, which, (owner.as_str(), group.0))
+    list(db, which, (owner.as_str(), group.0))?;
+    uploads::add_recovered(db, "owner = ? AND +grp = ?", (owner.as_str(), group.0))
 }
 
 fn list(db: &Connection, which: &str, params: impl Params) -> Result<(), Error> {

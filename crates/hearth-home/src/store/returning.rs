@@ -30,6 +30,7 @@ pub(crate) fn reopen_all(db: &Connection) -> Result<(), Error> {
     let sql = "INSERT OR IGNORE INTO unreported SELECT member, grp FROM memberships
                WHERE standing IS NOT NULL UNION SELECT author, grp FROM returns";
     execute(db, sql, [])?;
+    execute(db, "UPDATE devices SET enforced = 0", [])?;
     edits::reopen(db)
 }
 

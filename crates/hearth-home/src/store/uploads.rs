@@ -1,7 +1,7 @@
 //! The edits whose attachments the host's caches have yet to get.
 
 use hearth_core::{Did, EditId, GroupId};
-use rusqlite::Connection;
+use rusqlite::{Connection, Params};
 
 use super::{execute, rows};
 use crate::Error;
@@ -15,6 +15,20 @@ pub(crate) struct Upload {
 
 pub(crate) fn add(db: &Connection, id: EditId) -> Result<(), Error> {
     execute(db, "INSERT OR IGNORE INTO uploads (id) VALUES (?)", [id.0]).map(drop)
+}
+
+/// Owes the texts and files of some recovered records, which have no edit to be [offered](super::offers) by.
+pub(super) fn add_recovered(
+    db: &Connection,
+    which: &str,
+    params: impl Params,
+) -> Result<(), Error> {
+    let sql = format!(
+        "INSERT INTO uploads (id) SELECT made_by FROM records INDEXED BY recovered_records
+         WHERE {which} AND made_by NOT NULL AND NOT uncached AND NOT EXISTS (SELECT 1 FROM edits WHERE id = made_by)
+         ON CONFLICT DO UPDATE SET renewals = renewals + 1"
+    );
+    execute(db, &sql, params).map(drop)
 }
 
 /// Strikes an upload off, unless the caches may have lost it again since it was read.

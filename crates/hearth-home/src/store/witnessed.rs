@@ -1,6 +1,6 @@
 //! The signed runs of other members' retractions, which this server [carries back](crate::link) after a loss.
 
-use hearth_core::{Attestation, Blob, EditId, GroupId, Signed, cbor};
+use hearth_core::{Attestation, Blob, EditId, GroupId, Seq, Signed, cbor};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,25 @@ pub(crate) struct Testimony {
     pub(crate) attestations: Vec<Signed<Attestation>>,
     /// The posts that it retracted before they were saved.
     pub(crate) overtaken: Vec<EditId>,
+}
+
+/// Notes entries whose runs are to be fetched.
+pub(crate) fn owe(db: &Connection, group: GroupId, seqs: &[Seq]) -> Result<(), Error> {
+    let sql = "INSERT OR IGNORE INTO unfetched VALUES (?, ?)";
+    (seqs.iter()).try_for_each(|seq| execute(db, sql, (group.0, seq)).map(drop))
+}
+
+/// All of those.
+pub(crate) fn owed(db: &Connection) -> Result<Vec<(GroupId, Seq)>, Error> {
+    rows(db, "SELECT grp, seq FROM unfetched", [], |row| {
+        Ok((GroupId(row.get(0)?), row.get(1)?))
+    })
+}
+
+/// The entries from `first` to `last` have been fetched.
+pub(crate) fn fetched(db: &Connection, group: GroupId, first: Seq, last: Seq) -> Result<(), Error> {
+    let sql = "DELETE FROM unfetched WHERE grp = ? AND seq BETWEEN ? AND ?";
+    execute(db, sql, (group.0, first, last)).map(drop)
 }
 
 /// Adds runs that are saved in `epoch`, each under its first edit's id.
@@ -100,7 +119,11 @@ pub(crate) fn renew(db: &Connection, ids: &[EditId], epoch: u32) -> Result<(), E
 
 /// Drops a group's runs, if no member here has to do with it any more.
 pub(crate) fn forget(db: &Connection, group: GroupId) -> Result<(), Error> {
-    let sql = "DELETE FROM witnessed WHERE grp = ?1
-               AND NOT EXISTS (SELECT 1 FROM memberships WHERE grp = ?1)";
-    execute(db, sql, [group.0]).map(drop)
+    for table in ["witnessed", "unfetched"] {
+        let sql = format!(
+            "DELETE FROM {table} WHERE grp = ?1 AND NOT EXISTS (SELECT 1 FROM memberships WHERE grp = ?1)"
+        );
+        execute(db, &sql, [group.0])?;
+    }
+    Ok(())
 }

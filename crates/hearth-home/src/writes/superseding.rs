@@ -1,13 +1,13 @@
 //! An edit that is sent again comes last in the log, so it must not undo one that was written after it.
 
-use hearth_core::{Action, Did, EditId, text};
+use hearth_core::{Action, Did, EditId, Reason, Verdict, text};
 
 use super::rebasing::Base;
 use super::resending::objects;
 use crate::Error;
 use crate::home::Home;
 use crate::members::Member;
-use crate::store::edits::{self, Stored};
+use crate::store::edits::{self, Fate, Stored};
 use crate::store::resends;
 
 /// Something that the last edit to set it decides.
@@ -141,16 +141,17 @@ impl Home {
 
 /// The edits that stand, of the same setting as `rejected`, and that were first written after it.
 ///
-/// What was simply saved from another device is left out. That may be the winner of a conflict,
+/// After a conflict, what was simply saved from another device is left out. That may be the winner,
 /// and sending the loser again is how a member overrules it.
 fn rivals(db: &rusqlite::Connection, rejected: Stored) -> Result<Vec<Stored>, Error> {
     let Some(setting) = Setting::stored(db, &rejected)? else {
         return Ok(Vec::new());
     };
+    let has_lost = matches!(rejected.fate, Fate::Decided(Verdict::Rejected(why)) if why.reason == Reason::Conflict);
     let first = resends::earliest(db, rejected)?;
     let mut found = Vec::new();
     let later = resends::written_after(db, &first)?.into_iter();
-    for stored in later.filter(|it| it.key == first.key || it.resent.is_some()) {
+    for stored in later.filter(|it| !has_lost || it.key == first.key || it.resent.is_some()) {
         let is_first =
             || Ok::<_, Error>(resends::earliest(db, stored.clone())?.id() == stored.id());
         if Setting::stored(db, &stored)?.as_ref() == Some(&setting) && is_first()? {

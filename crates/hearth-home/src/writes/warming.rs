@@ -8,7 +8,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_core::wire::call::{Absent, BodyRef, GetBodies, GetParts, KeepTexts, Keeping, OwnText};
+use hearth_core::wire::call::{
+    Absent, BodyRef, GetBodies, GetParts, GetVerdicts, KeepTexts, Keeping, OwnText,
+};
 use hearth_core::{Cid, EditId, GroupId, PostUri, Record, Seq};
 use tokio::time::Instant;
 
@@ -115,6 +117,7 @@ impl Home {
             match self.word_on(&member, version, post.uri).await {
                 Some(Keeping::Needless) => return Ok(true),
                 Some(Keeping::Stored) if parts.is_empty() => return Ok(true),
+                None if self.is_lost_for_good(&member, version).await? => return Ok(true),
                 _ => {}
             }
         }
@@ -125,6 +128,25 @@ impl Home {
             // The host takes parts only with their record, though it may not show that for now.
             (false, false) => Ok(has_parts),
         }
+    }
+
+    /// Whether the host has lost the edit of a recovered record. This server cannot send it again.
+    async fn is_lost_for_good(&self, member: &Member, version: Version) -> Result<bool, Error> {
+        if self
+            .db
+            .read(move |db| edits::exists(db, version.id))
+            .await?
+        {
+            return Ok(false);
+        }
+        let question = GetVerdicts {
+            group: version.group,
+            ids: vec![version.id],
+            runs: Vec::new(),
+            signed: false,
+        };
+        let found = self.call(&member.device, question).await;
+        Ok(found.is_ok_and(|it| !it.stale && it.verdicts.is_empty()))
     }
 
     async fn word_on(&self, member: &Member, version: Version, uri: PostUri) -> Option<Keeping> {

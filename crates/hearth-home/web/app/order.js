@@ -1,9 +1,12 @@
 // Keeps a press in its place among the posts that this tab has yet to hand to its server. Once the
 // server has an edit, the outbox keeps the order.
 
-import { call } from "./api.js";
+import { call, Unanswered } from "./api.js";
 import { toast } from "./notices.js";
 import { connection } from "./socket.js";
+import { confirmLeavingIf, onDiscarding } from "./tray.js";
+
+export const RETRY_MS = 500;
 
 /** The changes that need not wait for a post, as in the outbox. */
 const WITHDRAWALS = ["retract", "abandon"];
@@ -19,14 +22,23 @@ let pressed = Promise.resolve();
 /** How many writes wait. Only a withdrawal passes one, since it may be what a later one undoes. */
 let waitingWrites = 0;
 
-/** Gives a post its place: what it waits for, and what to call when it no longer waits. */
+/** The presses that shut someone out, until the server has them. @type {Set<Promise<unknown>>} */
+let closings = new Set();
+
+export function handleClosings() {
+  confirmLeavingIf(() => closings.size > 0);
+  onDiscarding(() => (closings = new Set()));
+}
+
+/** Gives a post its place: whether it may go, once that is known, and what to call when it has left. */
 export function takePlace() {
   let leave = () => {};
   const place = new Promise((resolve) => {
     leave = () => resolve(unsent.delete(place));
   });
   unsent.add(place);
-  return { after: pressed, leave };
+  const taken = Promise.allSettled([pressed, ...closings]);
+  return { mayGo: taken.then((all) => all.every((it) => it.status === "fulfilled")), leave };
 }
 
 /**
@@ -35,7 +47,8 @@ export function takePlace() {
  * @param {unknown} input
  */
 export function callInOrder(method, input) {
-  const [isAll, ask] = [method === "retract-all", () => call(method, input)];
+  const isAll = method === "retract-all";
+  const ask = () => (closes(method, input) ? writeClosing(input) : call(method, input));
   const isBehind = unsent.size > 0 || waitingWrites > 0;
   if (!isBehind || !connection() || !(isAll || waits(method, input))) return ask();
   // The posts that are up come down at once, and those on their way as they arrive.
@@ -54,9 +67,50 @@ export function callInOrder(method, input) {
  */
 function waits(method, input) {
   if (method !== "write") return false;
-  const { change } = /** @type {{ change: Record<string, Record<string, unknown>> }} */ (input);
-  const [[kind, fields]] = Object.entries(change);
+  const [kind, fields] = changeOf(input);
   if (waitingWrites > 0) return !WITHDRAWALS.includes(kind);
   const loosens = kind !== "react" && fields.on === false;
   return fields.public !== false && (loosens || !PASSING.includes(kind));
+}
+
+/** @param {unknown} input */
+function changeOf(input) {
+  const { change } = /** @type {{ change: Record<string, Record<string, unknown>> }} */ (input);
+  return Object.entries(change)[0];
+}
+
+/**
+ * Whether a call shuts someone out.
+ * @param {string} method
+ * @param {unknown} input
+ */
+function closes(method, input) {
+  if (method !== "write") return false;
+  const [kind, fields] = changeOf(input);
+  const putsOut = ["ban", "ban_and_hide", "remove"].includes(kind) && fields.on !== false;
+  return putsOut || fields.public === false;
+}
+
+/**
+ * Offers such a write until the server answers. The posts that are written meanwhile wait for that.
+ * @param {unknown} input
+ */
+async function writeClosing(input) {
+  const [keyed, ours] = [Object.assign({ once: crypto.randomUUID() }, input), closings];
+  const offer = async () => {
+    for (let tries = 0; ; tries++) {
+      try {
+        return await call("write", keyed);
+      } catch (error) {
+        if (!(error instanceof Unanswered)) throw error;
+        if (tries === 0)
+          toast("Your personal server did not answer. Keep this page open.", "pending");
+        await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+        if (ours !== closings) throw error;
+      }
+    }
+  };
+  const taken = offer();
+  ours.add(taken);
+  return taken.finally(() => ours.delete(taken));
 }

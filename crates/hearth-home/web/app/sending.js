@@ -8,7 +8,7 @@ import { changeDraft, draftOf } from "./drafts.js";
 import { encode } from "./files.js";
 import { ask } from "./live.js";
 import { toast } from "./notices.js";
-import { takePlace } from "./order.js";
+import { handleClosings, RETRY_MS, takePlace } from "./order.js";
 import { connection } from "./socket.js";
 import { confirmLeavingIf, fillTray, onDiscarding } from "./tray.js";
 
@@ -24,13 +24,13 @@ import { confirmLeavingIf, fillTray, onDiscarding } from "./tray.js";
  */
 
 const LATE_MS = 400;
-const RETRY_MS = 500;
 
 /** @type {Unsent[]} */
 let queue = [];
 let isSending = false;
 
 export function handleSending() {
+  handleClosings();
   confirmLeavingIf(() => queue.length > 0);
   onDiscarding(() => queue.splice(0));
 }
@@ -71,8 +71,14 @@ async function sendAll() {
 
 /** @param {Unsent} post */
 async function offer(post) {
-  await post.place.after;
+  const mayGo = await post.place.mayGo;
   if (!queue.includes(post)) return;
+  if (!mayGo) {
+    post.place.mayGo = Promise.resolve(true);
+    throw new Error(
+      "This was not sent, since what you did before it to shut someone out has failed.",
+    );
+  }
   if (!connection()) throw new Unanswered();
   const { draft, form, once } = post;
   change(post, { isOffered: true });

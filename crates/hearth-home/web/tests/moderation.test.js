@@ -204,3 +204,24 @@ test("handing the group to a member who is timed out ends the timeout, and says 
   await birch.say("mine now");
   await birch.until("mine now", "saved");
 });
+
+test("a ban that a frozen server missed is offered again, ahead of the post after it", async () => {
+  const { group, ash, birch } = await together("--open");
+  await choose(ash, "Birch");
+  await ash.press("Ban");
+  await ash.page.locator("#confirm-yes").waitFor();
+  process.kill(dev.process("home-a").pid, "SIGSTOP");
+  try {
+    await ash.page.locator("#confirm-yes").click();
+  } finally {
+    await dev.goOnline("home-a");
+  }
+  await ash.page.keyboard.press("Escape");
+  await ash.page.locator("#side").getByText("general").click();
+  await ash.say("the new door code");
+  await birch.page.locator(".empty", { hasText: "You are banned" }).waitFor();
+  await ash.until("the new door code", "saved");
+  const { edits } = await dev.a.run("outbox");
+  const last = edits.filter((/** @type {{ group: string }} */ it) => it.group === group).slice(-2);
+  assert.deepEqual([last[0].action, last[1].action], ["ban", "post"]);
+});

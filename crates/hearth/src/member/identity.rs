@@ -203,7 +203,8 @@ impl Command {
                         unreached,
                     })?;
                     Ok(match are_enforced(session, deadline, |it| *it == key) {
-                        Ok(true) => code,
+                        // A group that the member never joined rejects it, and keeps the device out all the same.
+                        Ok(true) if code != exit_code(Status::Pending) => ExitCode::SUCCESS,
                         _ => exit_code(Status::Pending),
                     })
                 };

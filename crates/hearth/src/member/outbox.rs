@@ -107,8 +107,11 @@ impl Session {
 
     fn flush(&self) -> Result<ExitCode> {
         let is_synced = super::peers::catch_up(self)?;
-        let (status, limit, began) = (Some(Status::Pending), None, Instant::now());
-        let mut code = self.report_all(self.home.call(&ListOutbox { status, limit })?.edits)?;
+        let (mut open, limit, began) = (Vec::new(), None, Instant::now());
+        for status in [Status::Pending, Status::Lost].map(Some) {
+            open.extend(self.home.call(&ListOutbox { status, limit })?.edits);
+        }
+        let mut code = self.report_all(open)?;
         let enforced = super::identity::are_enforced(self, began + self.wait, |_| true);
         if !(is_synced && enforced.unwrap_or(false)) {
             code = exit_code(Status::Pending);

@@ -61,6 +61,7 @@ mod removing;
 mod replacing;
 mod resending;
 mod residents;
+mod restored;
 mod restoring;
 mod retracted;
 mod returning;

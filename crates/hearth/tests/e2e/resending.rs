@@ -400,3 +400,21 @@ fn what_was_lost_with_such_a_copy_goes_to_the_one_that_is_shown() {
         dev.until_erased(name, text);
     }
 }
+
+#[test]
+fn a_rejected_revision_is_not_sent_over_a_later_one_from_another_device() {
+    let mut dev = Dev::start();
+    let (a, owner) = dev.members();
+    let group = &owner.found_with(&[&a]);
+    let uri = &a.post(group, "at five");
+    owner.ok(&["timeout", group, &a.did(), "1h"]);
+    let old = a.expect(crate::harness::REJECTED, &["revise", uri, "at six"]);
+    owner.ok(&["timeout", group, &a.did(), "0"]);
+    let phone = dev.add_paired(&a, "phone");
+    phone.ok(&["revise", uri, "cancelled"]);
+    phone.add_peer(&a);
+    assert!(
+        a.fails(&["resend", &old.text("id")])
+            .contains("changed this again")
+    );
+}
