@@ -89,12 +89,13 @@ fn perform(machine: &Machine, task: Task) {
 
 fn apply(machine: &Machine, index: u64) {
     let command = Command::encode(1, 9, true, SAMPLE.runs.iter().map(|run| &run[..]));
+    perform(machine, Task::Apply { index, command });
     perform(
         machine,
-        Task::Apply {
+        Task::Show {
             index,
-            command,
             token: None,
+            is_agreed: true,
         },
     );
     perform(

@@ -11,4 +11,4 @@
 
 - **Tests.** The simulator's `stories/forks.rs`, with three replicas and five.
 - **Cost.** One round trip, and up to a heartbeat, before a snapshot or a dismissal. Two bytes in each replica's record, and a value of up to 256 terms for each shard.
-- **Left.** A fork that is over 256 terms old, or older than the upgrade, does not halt the shard. The copy is then set aside.
+- **Left.** A fork that is over 256 terms old, or older than the upgrade, did not halt the shard. [A later fix](old-fork-goes-unnoticed.md) remembers more terms.

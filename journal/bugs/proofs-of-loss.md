@@ -16,5 +16,5 @@
   of its group, may have its first runs put off by 50 ms. One proof now stops the whole host until `recover`.
 - **Not chosen.** Holding everybody's writes to the group while a proof is checked. Any reader that is ahead of a follower could then hold up a group, and edits that
   pass meanwhile are no worse than those that came a moment sooner.
-- **Left.** A view's or checkpoint's root is not compared if that takes reading over 65,536 entries. A relay passes a proof on after up to 50 ms, so a backlog through it
+- **Left.** A root that needs over 65,536 entries was not compared, until [a later fix](old-fork-goes-unnoticed.md). A relay passes a proof on after up to 50 ms, so a backlog through it
   can pass first, and is then caught as differing.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hearth_core::Hash;
 use hearth_replica::ShardId;
-use hearth_replica::consensus::{Report, Task};
+use hearth_replica::consensus::{Mark, Report, Task};
 use hearth_store::disk::Disk;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -107,7 +107,22 @@ impl Machine for Tally {
     }
 
     fn run(&mut self, shard: ShardId, task: Task) -> anyhow::Result<()> {
+        if let Task::Apply { index, .. } | Task::Checkpoint { index, .. } | Task::Sum { index } =
+            task
+        {
+            let mark = Mark {
+                index,
+                hash: Hash([0; 32]),
+                is_partial: false,
+            };
+            self.reports.push((shard, Report::Reached(mark)));
+        }
         match task {
+            Task::Show {
+                index,
+                is_agreed: true,
+                ..
+            } => self.reports.push((shard, Report::Shown(index))),
             Task::Apply { index, .. } => self.reports.push((shard, Report::Applied(index))),
             Task::Checkpoint { index, term } => {
                 self.stores
@@ -117,7 +132,7 @@ impl Machine for Tally {
                 self.stores.push_back((shard, (0, 0), Report::Discarded))
             }
             Task::Weigh => self.reports.push((shard, Report::Weighed(self.gain_bytes))),
-            Task::Read(_) | Task::Reopen => {}
+            Task::Read(_) | Task::Reopen | Task::Show { .. } | Task::Sum { .. } => {}
             Task::EndExport { export } => drop(self.exports.remove(&export)),
             Task::Export { export, .. } => {
                 let flushed = self.flushed.get(&shard).copied().unwrap_or_default();

@@ -185,13 +185,14 @@ fn apply(args: &Args, machine: &Machine, mut commands: impl Read) -> Result<(usi
             commands.read_exact(&mut command)?;
             index += 1;
             if !command.is_empty() {
-                let (command, token) = (command.into(), None);
+                let (command, token, is_agreed) = (command.into(), None, true);
+                machine.run(shard, Task::Apply { index, command })?;
                 if let Outcome::Applied(applied) = machine.run(
                     shard,
-                    Task::Apply {
+                    Task::Show {
                         index,
-                        command,
                         token,
+                        is_agreed,
                     },
                 )? {
                     largest = largest.or(applied.groups.first().map(|group| group.0));

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hearth_core::Hash;
 use hearth_store::{ShardId, wal};
+use serde::{Deserialize, Serialize};
 
 use super::Packet;
 use crate::NodeId;
@@ -31,17 +33,33 @@ pub struct Output {
 /// Indexes rise, but have gaps. At a restart, tasks begin again after the last flushed index.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Task {
-    /// Apply a committed command, and report [`Report::Applied`] for it or for a later one.
+    /// Apply a committed command, but let nobody see its results. Report [`Report::Reached`] for
+    /// it, and [`Report::Applied`] for it or for a later one.
     Apply {
         /// Its place in the shard's log.
         index: u64,
         /// The bytes that were proposed.
         command: Bytes,
-        /// Set on the node that proposed it, which should answer the proposal.
+    },
+    /// Stop hiding the results up to here. Each command gets one, after its [`Report::Reached`], so
+    /// this may pass tasks of any other kind.
+    Show {
+        /// The place of a command or a checkpoint.
+        index: u64,
+        /// Set on the node that proposed the command, which should answer the proposal.
         token: Option<Token>,
+        /// If a majority has the same results, report [`Report::Shown`]. Otherwise they are to be
+        /// stored unchecked, and nothing may be read or told until a later index is agreed.
+        is_agreed: bool,
+    },
+    /// Report [`Report::Reached`] for a state that has had no command since it was opened.
+    Sum {
+        /// Its flushed index.
+        index: u64,
     },
     /// Freeze the state, make it durable together with `index` in one atomic step, in the
     /// background, and then report [`Report::Flushed`]. All replicas get the same checkpoints.
+    /// Report [`Report::Reached`] at once.
     Checkpoint {
         /// Its place in the shard's log.
         index: u64,
@@ -93,11 +111,26 @@ pub enum Task {
     },
 }
 
+/// The results that a replica has reached, by one place in its log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The place of a command or a checkpoint.
+    pub index: u64,
+    /// A hash of every answer and entry up to there.
+    pub hash: Hash,
+    /// Whether a group is stopped for want of its rows, so that its runs are left undecided.
+    pub is_partial: bool,
+}
+
 /// What the machine says about one shard. A shard's reports must arrive in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Report {
     /// Commands up to this index are applied, which makes room for more.
     Applied(u64),
+    /// These are the results so far.
+    Reached(Mark),
+    /// Readers see all up to this index.
+    Shown(u64),
     /// The checkpoint at this index is durable.
     Flushed(u64),
     /// The answer to [`Task::Export`].
@@ -207,9 +240,9 @@ impl Route {
 /// How far a replica's state has come, as indexes of its log. A replica with no vote has one too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Horizon {
-    /// The machine has applied all up to here.
+    /// The machine has applied all up to here, and shows it.
     pub applied: u64,
-    /// All up to here is known to be committed.
+    /// All up to here is known to be committed, and can be expected to show.
     pub committed: u64,
     /// Where the leader's log ended when it last said, if there is a leader.
     pub leader_last: Option<u64>,
@@ -261,6 +294,8 @@ pub struct ReplicaStatus {
     pub votes: bool,
     /// Whether the voters are as the placement says, with none being added or swapped.
     pub settled: bool,
-    /// The version of that placement.
+    /// Whether it waits because replicas decided a command differently, with no majority either way.
+    pub disputed: bool,
+    /// The version of its placement.
     pub placement_version: u64,
 }

@@ -105,6 +105,7 @@ impl Keeper {
                 let next = accepted.then_some(number + 1);
                 Some(Report::Imported { next })
             }
+            Task::Show { .. } | Task::Sum { .. } => None,
             Task::Weigh => Some(Report::Weighed(0)),
             Task::Reopen => Some(Report::Reopened(None)),
             Task::Discard | Task::MakeRoom | Task::SetAside { .. } => {

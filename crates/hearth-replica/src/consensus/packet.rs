@@ -8,6 +8,7 @@ use hearth_store::wal::Item;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
+use super::Mark;
 use super::log::{self, Position, kind};
 use super::members::{Members, ReplicaId};
 use super::neighbours::Interest;
@@ -81,6 +82,7 @@ impl Message {
             Self::Shard(_, Body::Chunk(chunk)) => {
                 256 + chunk.lineage.size_bytes() + chunk.bytes.len()
             }
+            Self::Shard(_, Body::Results(results)) => size_of_val(&results.marks[..]),
             Self::Shard(..) => 0,
             Self::Catalog(changes) => 64 * changes.len(),
         }
@@ -136,6 +138,7 @@ pub(super) enum Body {
         index: u64,
         found: Option<u64>,
     },
+    Results(Results),
 }
 
 impl Body {
@@ -144,6 +147,7 @@ impl Body {
         match self {
             Self::Raft(RaftMessage { term, .. })
             | Self::Notice(Notice { term, .. })
+            | Self::Results(Results { term, .. })
             | Self::Resigned(term)
             | Self::Read { term, .. }
             | Self::Confirmed { term, .. }
@@ -156,6 +160,22 @@ impl Body {
             _ => None,
         }
     }
+}
+
+/// What a replica says of the results that it has reached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Results {
+    /// Only its epoch matters, since all of an epoch's replicas apply one log.
+    pub(super) term: u64,
+    pub(super) marks: Vec<Mark>,
+    /// It knows that a majority shares its marks up to this index.
+    pub(super) agreed: u64,
+    /// It remembers no mark before this index.
+    pub(super) oldest: u64,
+    /// Whether it has yet to reach what it agreed to before a restart, and so counts for no majority.
+    pub(super) abstains: bool,
+    /// The index at which it wants the receiver's mark.
+    pub(super) asks: Option<u64>,
 }
 
 /// A leader's line in its node's heartbeat. It needs no answer while all is well.

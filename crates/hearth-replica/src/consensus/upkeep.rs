@@ -124,13 +124,15 @@ impl Consensus {
         (peers.filter_map(|it| it.trip.queued_ms(self.host.now_ms))).min()
     }
 
-    /// Whether the disk is short of room, or has stopped taking the log, commands or a checkpoint.
+    /// Whether the disk is short of room, or has stopped taking the log, commands or a checkpoint,
+    /// or results are disputed.
     /// The node may then follow its leaders, but is no part of any majority to count on.
     pub fn is_held_up(&self) -> bool {
         let host = &self.host;
         let is_stuck = |replica: &Replica| {
             replica.machine_stuck_ms(host.now_ms) >= MACHINE_STALL_MS
                 || replica.ailment() == Some(Ailment::Stalled)
+                || replica.is_disputed()
         };
         host.is_disk_full() || is_hung(host) || self.replicas.values().any(is_stuck)
     }

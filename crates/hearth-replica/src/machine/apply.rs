@@ -90,3 +90,10 @@ pub(super) fn apply(
     applied.strangers = command.admission.strangers - admission.strangers;
     Ok(applied)
 }
+
+/// Adds all that anyone could be told of a command to the shard's sum of results.
+pub(super) fn sum_up(shard: &Shard, applied: &Applied) {
+    let answers = postcard::to_stdvec(&applied.answers).expect("answers encode");
+    let entries = applied.groups.iter().map(|(_, entries)| entries.bytes());
+    shard.add_results(&Vec::from_iter(entries.chain([&answers[..]])));
+}

@@ -62,8 +62,10 @@ pub trait Listener: Send + Sync {
 pub enum Outcome {
     /// Nothing that the driver need act on.
     Done,
-    /// A command was applied.
+    /// A majority has applied a command with these results, and readers see them.
     Applied(Applied),
+    /// A command's results are about to be stored unchecked. Nobody may be told of them.
+    Unchecked(Applied),
     /// A confirmed read can be answered now.
     Read(Token),
     /// There is something for [`Machine::work`](super::Machine::work) to do.

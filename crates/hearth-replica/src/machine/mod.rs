@@ -2,7 +2,7 @@
 //!
 //! It does the [`Task`]s that consensus gives out, knows nothing of Raft, and has no thread of its
 //! own. [`Machine::run`] does what is quick, and leaves what waits for the disk to whoever calls
-//! [`Machine::work`]. Any thread may read.
+//! [`Machine::work`]. Any thread may read, and sees only what consensus has had [shown](Task::Show).
 
 mod apply;
 mod command;
@@ -62,7 +62,7 @@ impl Machine {
         for id in Import::unfinished(&store)? {
             worker.imports.insert(id, (Import::new(&store, id), 0));
         }
-        let replica = |(id, shard)| (id, Arc::new(Mutex::new(Replica::new(id, shard))));
+        let replica = |(id, shard)| (id, Arc::new(Mutex::new(Replica::found(id, shard))));
         Ok(Self {
             store,
             budget,
@@ -111,7 +111,7 @@ impl Machine {
         let replica = self.replica(id);
         let shard = replica.lock().shard.clone();
         let token = match task {
-            Task::Apply { token, .. } => token,
+            Task::Show { token, .. } => token,
             Task::Read(token) => Some(token),
             _ => None,
         };
@@ -134,21 +134,34 @@ impl Machine {
         pause: Pause,
     ) -> Result<Outcome, Error> {
         let job = match task {
-            Task::Apply {
-                index,
-                command,
-                token,
-            } => {
+            Task::Apply { index, command } => {
+                shard.hide_command(index);
                 // A short log's posts are mostly in memory.
                 let is_long = shard.log_bytes() >= self.budget.cache_bytes as u64 / 8;
                 let applied = apply::apply(shard, &command, is_long.then_some(helper), pause)?;
+                apply::sum_up(shard, &applied);
                 let mut replica = replica.lock();
                 replica.unreported = Some(index);
+                replica.hidden.push_back((index, applied));
+                replica.report_reached(index, &*self.listener);
                 // Otherwise a flush is waiting, and the one that ends the pressure reports this.
                 if !self.is_under_pressure() {
                     replica.report_applied(&*self.listener);
                 }
-                return Ok(Outcome::Applied(Applied { token, ..applied }));
+                return Ok(Outcome::Done);
+            }
+            Task::Show {
+                index,
+                token,
+                is_agreed,
+            } => {
+                return Ok(replica
+                    .lock()
+                    .show((index, is_agreed), token, &*self.listener));
+            }
+            Task::Sum { index } => {
+                replica.lock().report_reached(index, &*self.listener);
+                return Ok(Outcome::Done);
             }
             Task::Read(token) => {
                 return shard
@@ -158,6 +171,7 @@ impl Machine {
             Task::Checkpoint { index, term } => {
                 let flush = shard.freeze(index, epoch_of(term), term)?;
                 self.frozen_bytes.fetch_add(flush.size_bytes(), SeqCst);
+                replica.lock().report_reached(index, &*self.listener);
                 Job::Flush(flush)
             }
             Task::Export { export, number } => Job::Export { export, number },
@@ -186,9 +200,14 @@ impl Machine {
         Ok(Outcome::Queued)
     }
 
-    /// A reader of a group's state as this node has it, which may be behind.
+    /// A reader of a group's state as far as this node knows it to be agreed, which may be behind.
     pub fn group(&self, shard: ShardId, group: GroupId) -> Result<GroupReader, Error> {
         self.replica(shard).lock().shard.group(group)
+    }
+
+    /// A reader that also sees what no majority has confirmed. No client may be told what it reads.
+    pub fn unagreed_group(&self, shard: ShardId, group: GroupId) -> Result<GroupReader, Error> {
+        self.shard(shard).unagreed_group(group)
     }
 
     /// The groups that this node's state of a shard has.
@@ -197,11 +216,12 @@ impl Machine {
     }
 
     /// The digests of each shard's newest checkpoints, oldest first, for peers to compare. A copy
-    /// that is known to be damaged has none.
+    /// that is known to be damaged, or has stored results unchecked, has none.
     pub fn digests(&self) -> BTreeMap<ShardId, Vec<Digest>> {
         let digests = |(id, replica): (_, Arc<Mutex<Replica>>)| {
             let replica = replica.lock();
-            let is_sound = replica.shard.flaw().or(replica.shard.damage()).is_none();
+            let is_sound = replica.shard.flaw().or(replica.shard.damage()).is_none()
+                && replica.shard.is_readable();
             (
                 id,
                 replica

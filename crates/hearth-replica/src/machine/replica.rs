@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use hearth_store::state::Shard;
 
-use super::{Digest, Listener};
+use super::{Applied, Digest, Listener, Outcome};
 use crate::ShardId;
-use crate::consensus::Report;
+use crate::consensus::{Mark, Report, Token};
 
 /// How many checkpoints' digests are kept, so that replicas a little apart have one in common.
 const DIGESTS: usize = 8;
@@ -18,6 +18,8 @@ pub(super) struct Replica {
     pub(super) shard: Arc<Shard>,
     /// The newest applied index, while it has not been reported.
     pub(super) unreported: Option<u64>,
+    /// What each hidden command did, by its index.
+    pub(super) hidden: VecDeque<(u64, Applied)>,
     /// The newest digests, oldest first.
     pub(super) digests: VecDeque<Digest>,
     reported_damage: bool,
@@ -32,6 +34,7 @@ impl Replica {
             id,
             shard: Arc::new(shard),
             unreported: None,
+            hidden: VecDeque::new(),
             digests: VecDeque::new(),
             reported_damage: false,
             reported_flaw: false,
@@ -39,6 +42,40 @@ impl Replica {
         };
         replica.note_digest();
         replica
+    }
+
+    /// A copy from this node's own files, which may hold results that were never agreed.
+    pub(super) fn found(id: ShardId, shard: Shard) -> Self {
+        shard.hide_stored();
+        Self::new(id, shard)
+    }
+
+    /// Reports the results so far, as those up to `index`.
+    pub(super) fn report_reached(&self, index: u64, listener: &dyn Listener) {
+        let mark = Mark {
+            index,
+            hash: self.shard.results(),
+            is_partial: self.shard.has_stopped_groups(),
+        };
+        listener.report(self.id, Report::Reached(mark));
+    }
+
+    /// The only way by which a command's results leave the machine.
+    pub(super) fn show(
+        &mut self,
+        (index, is_agreed): (u64, bool),
+        token: Option<Token>,
+        listener: &dyn Listener,
+    ) -> Outcome {
+        self.shard.show(index, is_agreed);
+        if is_agreed {
+            listener.report(self.id, Report::Shown(index));
+        }
+        match self.hidden.pop_front_if(|(at, _)| *at == index) {
+            Some((_, applied)) if is_agreed => Outcome::Applied(Applied { token, ..applied }),
+            Some((_, applied)) => Outcome::Unchecked(applied),
+            None => token.map_or(Outcome::Done, Outcome::Refused),
+        }
     }
 
     /// Remembers the digest of the newest stored checkpoint.

@@ -12,14 +12,14 @@ use crate::consensus::Report;
 const IDLE_UPKEEPS: u32 = 600;
 
 impl Machine {
-    /// A snapshot of a shard's newest flush, if this node has one. It waits for the slow work that
-    /// is under way.
+    /// A snapshot of a shard's newest flush, if this node has one that is agreed. It waits for the
+    /// slow work that is under way.
     pub fn snapshot(&self, id: ShardId) -> Option<Export> {
         let _no_flush = self.worker.lock();
         let replica = self.replicas.read().get(&id).cloned()?;
         let shard = replica.lock().shard.clone();
         // Before its first flush a shard has no files, and reading them would count as a flaw.
-        (shard.head().index > 0).then(|| Export::new(shard))
+        (shard.head().index > 0 && shard.is_readable()).then(|| Export::new(shard))
     }
 
     pub(super) fn export(
@@ -117,7 +117,8 @@ impl Machine {
 
     pub(super) fn reopen(&self, worker: &mut Worker, id: ShardId) -> Result<(), Error> {
         let is_mended = std::mem::take(&mut self.replica(id).lock().is_mended);
-        let reopened = is_mended.then(|| self.replace(worker, id, |old| self.store.reopen(old)));
+        let reopen = |old: &Shard| self.store.reopen(old).inspect(Shard::hide_stored);
+        let reopened = is_mended.then(|| self.replace(worker, id, reopen));
         let index = match reopened {
             Some(Ok(())) => Some(self.shard(id).head().index),
             Some(Err(error @ Error::Io(_))) if !error.is_disk_full() => return Err(error),

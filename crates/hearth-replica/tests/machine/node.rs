@@ -27,7 +27,18 @@ pub(crate) struct Reports(Mutex<Vec<Report>>);
 
 impl Listener for Reports {
     fn report(&self, _: ShardId, report: Report) {
-        self.0.lock().push(report);
+        if !matches!(report, Report::Reached(_) | Report::Shown(_)) {
+            self.0.lock().push(report);
+        }
+    }
+}
+
+/// Says that a majority has the same results up to `index`.
+pub(crate) fn agreed(index: u64) -> Task {
+    Task::Show {
+        index,
+        token: None,
+        is_agreed: true,
     }
 }
 
@@ -60,6 +71,7 @@ impl Node {
             .flushed()
             .get(&SHARD)
             .map_or(0, |index| *index as usize / 2);
+        machine.run(SHARD, agreed(2 * applied as u64)).unwrap();
         Self {
             machine,
             disk,
@@ -77,19 +89,10 @@ impl Node {
     }
 
     pub(crate) fn apply(&self, index: u64, command: Bytes) -> Applied {
-        let token = None;
-        match self
-            .machine
-            .run(
-                SHARD,
-                Task::Apply {
-                    index,
-                    command,
-                    token,
-                },
-            )
-            .unwrap()
-        {
+        self.machine
+            .run(SHARD, Task::Apply { index, command })
+            .unwrap();
+        match self.machine.run(SHARD, agreed(index)).unwrap() {
             Outcome::Applied(applied) => applied,
             outcome => panic!("{outcome:?}"),
         }
@@ -133,6 +136,9 @@ impl Node {
         self.work()?;
         let reports = self.reports().into_iter().rev();
         let answer = reports.min_by_key(|report| matches!(report, Report::Flawed(_)));
+        if let Some(Report::Reopened(Some(index))) = answer {
+            self.machine.run(SHARD, agreed(index))?;
+        }
         Ok(answer.expect("a report"))
     }
 

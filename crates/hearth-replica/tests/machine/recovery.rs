@@ -55,12 +55,8 @@ fn shards_that_are_never_idle_keep_their_layers_near_the_budget() {
     model.grow(1);
     for round in 0..30 {
         for shard in (0..SHARDS).map(ShardId) {
-            let (index, command, token) = (2 * round + 1, model.commands[0].0.clone(), None);
-            let apply = Task::Apply {
-                index,
-                command,
-                token,
-            };
+            let (index, command) = (2 * round + 1, model.commands[0].0.clone());
+            let apply = Task::Apply { index, command };
             let (index, term) = (index + 1, 1);
             for task in [apply, Task::Checkpoint { index, term }] {
                 node.machine.run(shard, task).unwrap();

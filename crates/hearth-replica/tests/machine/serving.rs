@@ -14,7 +14,7 @@ use hearth_replica::machine::{Ahead, Budget, Command, Outcome};
 use rand::Rng;
 
 use crate::model::Model;
-use crate::node::{Node, SHARD, TIGHT};
+use crate::node::{Node, SHARD, TIGHT, agreed};
 
 #[test]
 fn a_long_command_pauses_for_other_shards_and_decides_the_same() {
@@ -25,16 +25,19 @@ fn a_long_command_pauses_for_other_shards_and_decides_the_same() {
     let apply = |step: usize| Task::Apply {
         index: 2 * step as u64 + 1,
         command: model.commands[step].0.clone(),
-        token: None,
     };
     let (other, mut pauses) = (hearth_replica::ShardId(0), 0);
     let mut pause = || {
-        let outcome = node.machine.run(other, apply(0)).unwrap();
+        node.machine.run(other, apply(0)).unwrap();
+        let outcome = node.machine.run(other, agreed(1)).unwrap();
         assert!(matches!(outcome, Outcome::Applied(it) if !it.answers.is_empty()));
         pauses += 1;
     };
     let (task, answers) = (apply(node.applied), &model.commands[node.applied].1);
-    let outcome = node.machine.run_helped(SHARD, task, &|_| {}, &mut pause);
+    node.machine
+        .run_helped(SHARD, task, &|_| {}, &mut pause)
+        .unwrap();
+    let outcome = node.machine.run(SHARD, agreed(2 * node.applied as u64 + 1));
     assert!(matches!(outcome, Ok(Outcome::Applied(it)) if it.answers == *answers));
     assert_eq!(pauses, 9);
 }
@@ -85,16 +88,12 @@ fn what_was_read_ahead_is_never_used_once_a_later_flush_has_changed_it() {
             }
         };
         let (command, answers) = model.commands[step].clone();
-        let (index, token) = (2 * step as u64 + 1, None);
-        let task = Task::Apply {
-            index,
-            command,
-            token,
-        };
-        let outcome = node
-            .machine
+        let index = 2 * step as u64 + 1;
+        let task = Task::Apply { index, command };
+        node.machine
             .run_helped(SHARD, task, &helper, &mut || {})
             .unwrap();
+        let outcome = node.machine.run(SHARD, agreed(index)).unwrap();
         assert!(matches!(outcome, Outcome::Applied(it) if it.answers == answers));
         let index = index + 1;
         node.machine
@@ -287,7 +286,6 @@ fn rules_from_a_newer_program_stop_the_node() {
     let task = Task::Apply {
         index: 1,
         command: command.into(),
-        token: None,
     };
     let error = Node::new(TIGHT).machine.run(SHARD, task).unwrap_err();
     assert!(error.to_string().contains("upgrade this node"));

@@ -7,17 +7,14 @@ use hearth_replica::machine::{Command, Outcome};
 use crate::damage::{file, flip};
 use crate::mending::mend;
 use crate::model::Model;
-use crate::node::{Node, SHARD, TIGHT};
+use crate::node::{Node, SHARD, TIGHT, agreed};
 use crate::snapshots::copy;
 
 fn try_apply(node: &Node, command: bytes::Bytes) -> Outcome {
-    let (index, token) = (2 * node.applied as u64 + 1, None);
-    let task = Task::Apply {
-        index,
-        command,
-        token,
-    };
-    node.machine.run(SHARD, task).unwrap()
+    let index = 2 * node.applied as u64 + 1;
+    let task = Task::Apply { index, command };
+    node.machine.run(SHARD, task).unwrap();
+    node.machine.run(SHARD, agreed(index)).unwrap()
 }
 
 /// A history, a node that has gone through it with a bad block this many tenths into its first layer, and a

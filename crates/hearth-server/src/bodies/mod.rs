@@ -326,6 +326,10 @@ impl Observer for Bodies {
         }
     }
 
+    fn replayed(&self, shard: ShardId, applied: &Applied) {
+        self.applied(shard, applied);
+    }
+
     fn intake(&self, shard: ShardId, _: &Applied) -> Option<Intake> {
         let voters = self.node.voters_of(shard);
         Some(Intake { voters })

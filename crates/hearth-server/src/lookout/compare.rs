@@ -11,9 +11,6 @@ use hearth_store::Error;
 
 use super::milestones::Milestones;
 
-/// The most entries that are read for one statement. Past that, only its number is compared.
-const MAX_ENTRIES: Seq = 1 << 16;
-
 /// Whether `group`'s log reaches as far as `statement`, and agrees with it. This may read the disk.
 pub(super) fn is_borne_out(group: &GroupReader, statement: &Statement) -> Result<bool, Error> {
     if group.head()? < statement.reach().2 {
@@ -37,9 +34,7 @@ pub(super) fn is_dear(statement: &Statement) -> bool {
 
 fn has_frame(group: &GroupReader, header: &FrameHeader) -> Result<bool, Error> {
     let after = header.first.saturating_sub(1);
-    let Some(parts) = read(group, after, header.last)? else {
-        return Ok(true);
-    };
+    let parts = read(group, after, header.last)?;
     let entries = parts.iter().flat_map(Entries::outgoing);
     Ok(Frame::hashes_of(entries) == header.sections)
 }
@@ -48,13 +43,10 @@ fn has_frame(group: &GroupReader, header: &FrameHeader) -> Result<bool, Error> {
 pub(crate) fn has_root(group: &GroupReader, seq: Seq, root: Hash) -> Result<bool, Error> {
     static MILESTONES: LazyLock<Milestones> = LazyLock::new(Milestones::new);
     let head = group.view(&[], &[])?.log;
-    if seq - head.clone().shared_with(seq).seq() > MAX_ENTRIES {
-        return Ok(true);
-    }
     let leaves = |after| {
-        let parts = read(group, after, seq)?.unwrap_or_default();
-        let entries = parts.iter().flat_map(Entries::iter);
-        Ok(entries.map(|(_, bytes)| LogTree::leaf(bytes)).collect())
+        let (_, entries) = group.log(after, (seq - after) as usize)?;
+        let leaves = entries.iter().map(|(_, bytes)| LogTree::leaf(bytes));
+        Ok(leaves.collect())
     };
     MILESTONES.has_root(&head, seq, root, leaves)
 }
@@ -68,11 +60,8 @@ fn has_verdicts(group: &GroupReader, attestation: &Attestation) -> Result<bool, 
     }))
 }
 
-/// The entries after `after` up to `last`, unless they are too many.
-fn read(group: &GroupReader, mut after: Seq, last: Seq) -> Result<Option<Vec<Entries>>, Error> {
-    if last.saturating_sub(after) > MAX_ENTRIES {
-        return Ok(None);
-    }
+/// The entries after `after` up to `last`.
+fn read(group: &GroupReader, mut after: Seq, last: Seq) -> Result<Vec<Entries>, Error> {
     let mut parts = Vec::new();
     while after < last {
         let (_, entries) = group.log(after, (last - after) as usize)?;
@@ -82,5 +71,5 @@ fn read(group: &GroupReader, mut after: Seq, last: Seq) -> Result<Option<Vec<Ent
         after = newest.seq;
         parts.push(entries);
     }
-    Ok(Some(parts))
+    Ok(parts)
 }

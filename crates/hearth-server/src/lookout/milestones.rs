@@ -1,6 +1,6 @@
 //! A log's root at an earlier number, without reading the same entries for every client that shows one.
 //!
-//! The head's tree has only a few large subtrees, so that root may need tens of thousands of entries. The trees
+//! The head's tree has only a few large subtrees, so that root may need most of the log. The trees
 //! on the way are kept. Each is filed under the root of the head's subtrees that cover it, which names its entries
 //! whatever the group or epoch. So a log that has been replaced finds none of the old one's.
 
@@ -8,8 +8,10 @@ use hearth_core::proof::LogTree;
 use hearth_core::{Hash, Seq};
 use quick_cache::sync::Cache;
 
-/// Entries between two trees that are kept.
+/// Entries between two trees that are kept, near the number that was asked about.
 const STEP: Seq = 128;
+/// And further from it than this, so that a long log does not push out the trees of all others.
+const STRIDE: Seq = 1 << 16;
 /// How many are kept, of about 400 bytes each.
 const KEPT: usize = 16 << 10;
 
@@ -20,7 +22,7 @@ impl Milestones {
         Self(Cache::new(KEPT))
     }
 
-    /// Whether the log whose tree is `head` had this root at `seq`. `leaves` reads those after a number, up to `seq`.
+    /// Whether the log whose tree is `head` had this root at `seq`. `leaves` reads the next after a number, up to `seq`.
     pub(super) fn has_root<E>(
         &self,
         head: &LogTree,
@@ -38,17 +40,17 @@ impl Milestones {
         let nearest = steps.find_map(|it| self.0.get(&(name, it * STEP)));
         // A "no" halts the host, so that is never said on the cache's word.
         for mut tree in nearest.into_iter().chain([shared]) {
-            let mut passed = Vec::new();
-            for leaf in leaves(tree.seq())? {
-                tree.push_leaf(leaf);
-                passed.extend(
-                    (tree.seq() % STEP == 0 && tree.seq() <= covered).then(|| tree.clone()),
-                );
+            let mut after = None;
+            while tree.seq() < seq && after.replace(tree.seq()) != Some(tree.seq()) {
+                for leaf in leaves(tree.seq())? {
+                    tree.push_leaf(leaf);
+                    let (at, is_near) = (tree.seq(), tree.seq() + STRIDE > seq);
+                    if at % if is_near { STEP } else { STRIDE } == 0 && at <= covered {
+                        self.0.insert((name, at), tree.clone());
+                    }
+                }
             }
             if tree.root() == root {
-                passed
-                    .into_iter()
-                    .for_each(|it| self.0.insert((name, it.seq()), it));
                 return Ok(true);
             }
         }

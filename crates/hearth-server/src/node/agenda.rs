@@ -8,6 +8,7 @@
 //! group. So the shard with the most live commands waiting gets as much as all the turns together.
 //!
 //! A command of backlog takes milliseconds, so other shards' live commands also pass it while it runs.
+//! Results that are agreed take no time to show, and pass everything.
 
 use std::collections::VecDeque;
 
@@ -34,6 +35,8 @@ type Place = (ShardId, u64);
 
 #[derive(Default)]
 pub(super) struct Agenda {
+    /// The tasks that show results.
+    results: VecDeque<Work>,
     shards: HashMap<ShardId, Tasks>,
     /// The shards that have a live task, in turn, each with the number of its last.
     live: VecDeque<Place>,
@@ -56,6 +59,9 @@ struct Tasks {
 
 impl Agenda {
     pub(super) fn push(&mut self, work: Work) {
+        if matches!(work.task, Task::Show { .. }) {
+            return self.results.push_back(work);
+        }
         let is_live_command = is_live_command(&work);
         let is_live = is_live_command || matches!(work.task, Task::Read(_));
         let tasks = self.shards.entry(work.shard).or_default();
@@ -73,6 +79,9 @@ impl Agenda {
 
     /// The next task, and whether it is live or stands in the way of one that is.
     pub(super) fn pop(&mut self) -> Option<(Work, bool)> {
+        if let Some(work) = self.results.pop_front() {
+            return Some((work, true));
+        }
         let is_live = self.is_live_next();
         let hottest = self.hottest().filter(|_| is_live);
         let line = if is_live { &self.live } else { &self.patient };
@@ -90,6 +99,9 @@ impl Agenda {
 
     /// The next task that should not wait for a command of backlog, which is running in `busy`.
     pub(super) fn pop_past(&mut self, busy: ShardId) -> Option<Work> {
+        if self.has_results() {
+            return self.results.pop_front();
+        }
         let may_pass = |(shard, _): &&Place| {
             let tasks = &self.shards[shard];
             let is_quick =
@@ -124,12 +136,16 @@ impl Agenda {
         (commands >= HOT_COMMANDS).then_some(shard)
     }
 
-    pub(super) fn is_live_next(&self) -> bool {
+    pub(super) fn has_results(&self) -> bool {
+        !self.results.is_empty()
+    }
+
+    fn is_live_next(&self) -> bool {
         !self.live.is_empty() && self.live_lead_bytes < LIVE_LEAD_BYTES
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.live.is_empty() && self.patient.is_empty()
+        self.live.is_empty() && self.patient.is_empty() && self.results.is_empty()
     }
 }
 
@@ -155,7 +171,6 @@ mod tests {
             let task = Task::Apply {
                 index,
                 command: Command::encode(0, 0, live, [&vec![0; size_bytes][..]]),
-                token: None,
             };
             agenda.push(Work {
                 shard: ShardId(shard),

@@ -1,9 +1,11 @@
 //! The threads that run the machine: some apply commands, and one does its background work.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, TryRecvError};
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use hearth_core::GroupId;
 use hearth_replica::ShardId;
 use hearth_replica::consensus::Task;
@@ -18,10 +20,6 @@ use super::proposal::{Addition, Fate, Replies};
 use super::strangers::Strangers;
 use crate::node::attest;
 
-/// While there is more to apply, answers to backlog are gathered for this long.
-const GATHER: Duration = Duration::from_millis(3);
-/// Consensus is woken to hand out more after commands of this size.
-const REPORT_BYTES: usize = 1 << 20;
 /// Fewer cold posts than this are not worth waking a thread to read ahead.
 const AHEAD_POSTS: usize = 4;
 /// How often the background thread sees to the machine's upkeep.
@@ -35,13 +33,14 @@ pub(super) struct Applier {
     pub(super) background: SyncSender<()>,
     /// Takes cold posts to the thread that reads ahead.
     pub(super) ahead: SyncSender<Arc<Ahead>>,
+    /// How long each shard's last command waited to be applied.
+    pub(super) queued: RefCell<HashMap<ShardId, Duration>>,
 }
 
 impl Applier {
     /// Does the work that consensus hands out, until consensus stops.
     pub(super) fn run(&self, work: Receiver<Vec<Work>>) -> anyhow::Result<()> {
         let (mut agenda, mut replies) = (Agenda::default(), Replies::default());
-        let (mut replied, mut unreported_bytes) = (Instant::now(), 0);
         let mut gauge = Gauge::new(&self.node.pressure);
         loop {
             let arrived = match agenda.is_empty() {
@@ -63,11 +62,8 @@ impl Applier {
             let Some((next, was_live)) = agenda.pop() else {
                 continue;
             };
-            if let Task::Apply { command, .. } = &next.task {
-                unreported_bytes += command.len();
-                if was_live {
-                    self.node.spare.note_live();
-                }
+            if was_live && matches!(next.task, Task::Apply { .. }) {
+                self.node.spare.note_live();
             }
             let (shard, gives_way, mut passed) = (next.shard, !is_live_command(&next), Ok(()));
             self.perform(next, &mut replies, &mut || {
@@ -79,14 +75,8 @@ impl Applier {
             passed?;
             gauge.note_task(now);
 
-            let ends_live = was_live && !agenda.is_live_next();
-            if ends_live || agenda.is_empty() || now - replied > GATHER {
+            if !agenda.has_results() {
                 replies.send(&self.node.peers);
-                replied = now;
-            }
-            if unreported_bytes >= REPORT_BYTES {
-                self.herald.wake_consensus();
-                unreported_bytes = 0;
             }
         }
     }
@@ -95,10 +85,14 @@ impl Applier {
     fn let_pass(&self, agenda: &mut Agenda, busy: ShardId) -> anyhow::Result<()> {
         let mut replies = Replies::default();
         while let Some(next) = agenda.pop_past(busy) {
-            self.node.spare.note_live();
+            if matches!(next.task, Task::Apply { .. }) {
+                self.node.spare.note_live();
+            }
             self.perform(next, &mut replies, &mut || {})?;
+            if !agenda.has_results() {
+                replies.send(&self.node.peers);
+            }
         }
-        replies.send(&self.node.peers);
         Ok(())
     }
 
@@ -109,7 +103,9 @@ impl Applier {
             waiter,
             handed_out,
         } = work;
-        let queued = handed_out.elapsed();
+        if matches!(task, Task::Apply { .. }) {
+            self.queued.borrow_mut().insert(shard, handed_out.elapsed());
+        }
         let helper = |ahead: &Arc<Ahead>| {
             if ahead.post_count() >= AHEAD_POSTS {
                 self.ahead.try_send(ahead.clone()).ok();
@@ -127,12 +123,17 @@ impl Applier {
                     let added =
                         groups.filter_map(|(id, entries)| self.addition(shard, *id, entries));
                     let added = added.collect();
+                    let queued = *self.queued.borrow_mut().entry(shard).or_default();
                     let intake = self.herald.intake(shard, &applied);
                     replies.push(
                         origin,
                         Fate::Applied(applied.answers, queued, added, intake),
                     );
                 }
+            }
+            (Outcome::Unchecked(applied), None) => {
+                self.herald
+                    .announce(|observer| observer.replayed(shard, &applied));
             }
             (Outcome::Read(_), Some(Waiter::Read(reader))) => {
                 self.herald.announce(|observer| observer.confirmed(shard));

@@ -186,7 +186,7 @@ impl Driver {
             let grant = self.strangers.grant(shard, size_bytes);
             // A run that this copy could not apply is left empty, and so gets no answers.
             let dead_ends = self.node.machine.dead_ends(shard);
-            let open = |group| self.node.machine.group(shard, group).ok();
+            let open = |group| self.node.machine.unagreed_group(shard, group).ok();
             let is_stopped = |run: &[u8]| dead_ends.as_ref().is_some_and(|it| it.stop(run, open));
             let command = Command::encode_in(
                 self.consensus.catalog().epoch() as u32,
@@ -271,7 +271,7 @@ impl Driver {
         let handed_out = Instant::now().into_std();
         for (shard, task) in tasks {
             let token = match task {
-                Task::Apply { token, .. } => token,
+                Task::Show { token, .. } => token,
                 Task::Read(token) => Some(token),
                 _ => None,
             };

@@ -35,7 +35,7 @@ impl Herald {
     }
 
     /// Has consensus take the reports now.
-    pub(super) fn wake_consensus(&self) {
+    fn wake_consensus(&self) {
         self.inputs.send(Input::Reported).ok();
     }
 
@@ -59,8 +59,8 @@ impl Herald {
 
 impl Listener for Herald {
     fn report(&self, shard: ShardId, report: Report) {
-        // Each command is reported, and that is seldom worth waking a thread for.
-        let can_wait = matches!(report, Report::Applied(_));
+        // No answer waits for these, so they are seldom worth waking a thread for.
+        let can_wait = matches!(report, Report::Applied(_) | Report::Shown(_));
         self.reports.lock().push((shard, report));
         if !can_wait {
             self.wake_consensus();

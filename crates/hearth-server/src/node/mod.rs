@@ -85,8 +85,11 @@ pub(crate) fn descriptors() -> u64 {
 /// Hears of changes to this node's state. Its methods hold up the thread that calls them.
 #[expect(unused_variables, reason = "by default, nothing is done")]
 pub trait Observer: Send + Sync {
-    /// A command was applied, and readers of the machine can see its entries.
+    /// A majority has applied a command with these results, and readers of the machine see them.
     fn applied(&self, shard: ShardId, applied: &Applied) {}
+    /// In place of that, a replica that is catching up stores results that it cannot check yet.
+    /// Nobody may be told of them, but what they withdraw must not outlast them.
+    fn replayed(&self, shard: ShardId, applied: &Applied) {}
     /// What this node has of the texts of a command that it proposed, and has just applied.
     fn intake(&self, shard: ShardId, applied: &Applied) -> Option<proposal::Intake> {
         None

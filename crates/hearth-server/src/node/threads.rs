@@ -179,6 +179,7 @@ impl Opened {
                 strangers: strangers.clone(),
                 background: background.clone(),
                 ahead: ahead.clone(),
+                queued: Default::default(),
             };
             threads.spawn("apply", Priority::Working, move |_| {
                 applier.run(waiting_work)

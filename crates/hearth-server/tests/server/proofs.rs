@@ -87,6 +87,23 @@ async fn every_kind_of_proof_counts_though_new_edits_have_passed_its_number() {
 }
 
 #[tokio::test]
+async fn a_root_counts_however_much_of_the_log_it_takes_to_compare() {
+    let (cluster, owner) = (Cluster::start(1).await, Member::new());
+    let [group] = found(&cluster, &owner).await;
+    let mut client = cluster.connect(1).await;
+    for _ in 0..(1 << 17) / 1024 {
+        client.save(&owner.backlog(group, 16, 64)).await;
+    }
+    let signed = view_of(&cluster, 1, group).await.header;
+    let mut other = signed.unverified().unwrap();
+    // The head's tree shares no subtree with this one.
+    other.seq = 100_000;
+    let other = Signed::new(&other, &key_with_serial(&cluster, signed.serial()));
+    client.send(ClientMessage::Seen(other.into())).await;
+    until_halted(&cluster, 1, &[group]).await;
+}
+
+#[tokio::test]
 async fn proofs_of_what_the_host_still_has_halt_nothing_on_any_node() {
     let (cluster, owner) = (Cluster::start(5).await, Member::new());
     let [group, last] = found(&cluster, &owner).await;

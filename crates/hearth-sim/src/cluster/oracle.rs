@@ -154,20 +154,23 @@ impl Oracle {
     ) {
         let cursor = self.cursor(node, shard);
         let (index, command) = match task {
-            Task::Apply {
+            Task::Apply { index, command } => (*index, Some(command.clone())),
+            Task::Show {
                 index,
-                command,
-                token,
+                token: Some(token),
+                ..
             } => {
-                if let Some(token) = token {
-                    let request = self.answer(*token, Outcome::At(*index));
-                    let is_its = matches!(request, Request::Proposal(sent) if sent == command);
-                    assert!(
-                        is_its,
-                        "node {node} answered a proposal with another's outcome"
-                    );
-                }
-                (*index, Some(command.clone()))
+                let (request, place) = (self.answer(*token, Outcome::At(*index)), (shard, *index));
+                let given_up = self.given_up.iter().filter(|it| it.0 == place);
+                let mut steps = given_up.map(|it| &it.1).chain(self.log.get(&place));
+                let is_its = match request {
+                    Request::Proposal(sent) => steps.any(|it| it.1.as_ref() == Some(&sent)),
+                    _ => false,
+                };
+                return assert!(
+                    is_its,
+                    "node {node} answered a proposal with another's outcome"
+                );
             }
             Task::Checkpoint { index, .. } => (*index, None),
             Task::Read(token) => {
@@ -192,6 +195,8 @@ impl Oracle {
             Task::Import { .. }
             | Task::Export { .. }
             | Task::EndExport { .. }
+            | Task::Show { .. }
+            | Task::Sum { .. }
             | Task::Reopen
             | Task::Weigh => {
                 return;

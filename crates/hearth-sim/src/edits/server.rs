@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hearth_replica::ShardId;
 use hearth_replica::consensus::{Report, Task};
 use hearth_replica::machine::{self, Applied, Budget, Listener, Outcome};
@@ -19,7 +20,13 @@ const LAYERS: [usize; 4] = [0, 8, 32, usize::MAX];
 
 /// A node's machine, and what its commands have done since that was last collected.
 pub struct Server {
-    pub(super) machine: machine::Machine,
+    /// Set it to have the machine decide as a bug would make it: what it applies is this function
+    /// of each command.
+    pub bend: Option<fn(&Bytes) -> Bytes>,
+    /// The commands up to this index are left as they are.
+    pub bend_after: u64,
+    /// The machine.
+    pub machine: machine::Machine,
     pub(super) applied: Vec<Applied>,
     reports: Arc<Reports>,
     steps: u64,
@@ -47,6 +54,8 @@ impl crate::Machine for Server {
         let flushed = machine.flushed();
         Ok((
             Self {
+                bend: None,
+                bend_after: 0,
                 machine,
                 applied: Vec::new(),
                 reports,
@@ -60,12 +69,17 @@ impl crate::Machine for Server {
         self.machine.terms()
     }
 
-    fn run(&mut self, shard: ShardId, task: Task) -> anyhow::Result<()> {
-        if let Outcome::Applied(applied) =
-            self.machine
-                .run_helped(shard, task, &|ahead| ahead.read(), &mut || {})?
+    fn run(&mut self, shard: ShardId, mut task: Task) -> anyhow::Result<()> {
+        if let (Task::Apply { index, command }, Some(bend)) = (&mut task, self.bend)
+            && *index > self.bend_after
         {
-            self.applied.push(applied);
+            *command = bend(command);
+        }
+        match (self.machine).run_helped(shard, task, &|ahead| ahead.read(), &mut || {})? {
+            Outcome::Applied(applied) => self.applied.push(applied),
+            // Nobody is told of these, but a sound machine's belong to the one log too.
+            Outcome::Unchecked(applied) if self.bend.is_none() => self.applied.push(applied),
+            _ => {}
         }
         Ok(())
     }

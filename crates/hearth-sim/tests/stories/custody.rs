@@ -191,9 +191,10 @@ fn a_full_laggard_beside_a_flaw() -> Cluster {
 }
 
 #[test]
-fn an_old_state_is_kept_while_the_catalog_catches_up_and_so_frees_room() {
+fn an_old_state_is_kept_beside_a_flaw_until_there_is_room_for_its_snapshot() {
     let mut cluster = a_full_laggard_beside_a_flaw();
-    for _ in 0..5_000 {
+    for ms in 0..5_000 {
+        cluster.set_free_bytes(C, (ms < 2_500).then_some(10_000));
         cluster.wait(1);
         assert!(cluster.applied(C, SHARD) > 0);
     }
@@ -223,7 +224,11 @@ fn an_old_state_is_kept_if_its_snapshot_would_not_fit_without_it_either() {
     cluster.set_free_bytes(C, Some(10_000));
     cluster.start(C);
     cluster.machine(C).unwrap().gain_bytes = 10_000;
-    cluster.wait(5_000);
+    // What its write-ahead log frees meanwhile is taken from it.
+    for _ in 0..5_000 {
+        cluster.set_free_bytes(C, Some(10_000));
+        cluster.wait(1);
+    }
     assert!(cluster.applied(C, SHARD) > 0);
     converge(&mut cluster);
 }

@@ -70,6 +70,22 @@ fn a_fork_that_the_leader_has_compacted_halts_the_shard() {
 }
 
 #[test]
+fn a_fork_that_is_hundreds_of_terms_old_halts_the_shard() {
+    let cluster = &mut cluster(3);
+    let index = the_others_go_on_without_what_a_has(cluster);
+    let mut last_index = 0;
+    for _ in 0..300 {
+        let leader = leader(cluster, C, SHARD).unwrap();
+        cluster.kill(leader);
+        cluster.start(leader);
+        last_index = write(cluster, C);
+    }
+    write_until_all_have_compacted(cluster, last_index);
+    cluster.start(A);
+    assert_halted_and_kept(cluster, index);
+}
+
+#[test]
 fn the_true_copy_of_a_forked_shard_is_kept_though_the_shard_has_moved() {
     let cluster = &mut cluster(3);
     let index = the_others_go_on_without_what_a_has(cluster);

@@ -1,6 +1,7 @@
 //! Short stories of real nodes under virtual time. The cluster's oracle checks every step of each,
 //! so a story that ends converged has lost, moved and invented nothing.
 
+mod agreement;
 mod catalog;
 mod clocks;
 mod custody;

@@ -50,6 +50,11 @@ impl Entries {
         self.entries.is_empty()
     }
 
+    /// All their encodings, one after another.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// The length of all their encodings.
     pub fn size_bytes(&self) -> usize {
         self.bytes.len()

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use hearth_core::page::{Mark, Member, Reactor, SealStep, Wrapper};
 use hearth_core::rules::{Author, Barred, Decided, Ledger, MemoKey, Tombstone, reset, seal};
 use hearth_core::{Blob, Did, EditId, Entry, OpenRun, Page, PageKey, PublicKey, Seq, Signature};
@@ -12,6 +13,7 @@ use super::group::{Group, Held, Slot};
 use super::rows::AuthorRow;
 use super::shard::Admission;
 use super::space::Space;
+use super::veil::Before;
 use crate::Error;
 use crate::log::Entries;
 use crate::log::block::{Device, DeviceNo};
@@ -134,6 +136,18 @@ impl Desk<'_> {
         &mut slot.row
     }
 
+    /// Keeps what readers saw under `key`, if this is a hidden command's first write to it.
+    fn keep<K: std::hash::Hash + Eq, V>(
+        &mut self,
+        rows: fn(&mut Before) -> &mut HashMap<K, V>,
+        key: K,
+        seen: V,
+    ) {
+        if let Some(before) = self.group.hidden.back_mut() {
+            rows(before).entry(key).or_insert(seen);
+        }
+    }
+
     /// A page, and the list of those that have changed.
     #[inline]
     fn held(&mut self, key: PageKey) -> Result<(&mut Held, &mut Vec<PageKey>), Error> {
@@ -241,6 +255,12 @@ impl Ledger for Desk<'_> {
             PageKey::Timeline(..) => size_of::<Wrapper>(),
             _ => CHANGE_BYTES,
         };
+        let is_kept =
+            |it: &Before| matches!(key, PageKey::Timeline(..)) || it.pages.contains_key(&key);
+        if !self.group.hidden.back().is_none_or(is_kept) {
+            let page = self.held(key)?.0.share();
+            self.keep(|it| &mut it.pages, key, page);
+        }
         let (held, dirty_pages) = self.held(key)?;
         if let Held::Shared(_) = held {
             *held = Held::Changed(held.take());
@@ -258,15 +278,19 @@ impl Ledger for Desk<'_> {
     }
 
     fn put_decided(&mut self, id: EditId, decided: Decided) {
+        self.keep(|it| &mut it.verdicts, id, None);
         self.group.verdicts.push(id, decided);
     }
 
     fn overrule(&mut self, id: EditId, decided: Decided) {
+        self.keep(|it| &mut it.verdicts, id, self.group.decided(&id));
         self.group.recalled.remove(&id);
         self.group.verdicts.overrule(id, decided);
     }
 
     fn put_memo(&mut self, key: MemoKey, row: Blob) {
+        let seen = self.group.memos.peek(&key).cloned();
+        self.keep(|it| &mut it.memos, key, seen);
         let held = Some(row.clone());
         self.group.young_bytes += memo_bytes(&held);
         self.group.memos.insert(key, held);
@@ -274,10 +298,16 @@ impl Ledger for Desk<'_> {
     }
 
     fn put_author(&mut self, did: Did, author: Author) {
-        self.author_mut(did).author = author;
+        let member = author.member;
+        let seen = std::mem::replace(&mut self.author_mut(did).author, author).member;
+        if seen != member {
+            self.keep(|it| &mut it.members, did, seen);
+        }
     }
 
     fn put_tombstone(&mut self, did: Did, barred: Barred, tombstone: Tombstone) {
+        let seen = self.group.tombstones.peek(&(did, barred)).is_some();
+        self.keep(|it| &mut it.tombstones, (did, barred), seen);
         self.group.young_bytes += Cache::<(Did, Barred), Tombstone>::ROW_BYTES;
         self.group.tombstones.insert((did, barred), tombstone);
         self.group.changes.tombstones.push((did, barred, tombstone));

@@ -29,6 +29,7 @@ pub struct Flush {
     pub(super) term: u64,
     pub(super) progress: Progress,
     pub(super) stops: Vec<u8>,
+    pub(super) results: Hash,
     pub(super) groups: Vec<FrozenGroup>,
     pub(super) size_bytes: usize,
 }
@@ -104,7 +105,7 @@ impl Flush {
             epoch: self.epoch,
             term: self.term,
         };
-        let note = [&codec::encode(&head)[..], &self.stops].concat();
+        let note = [&codec::encode(&head)[..], &self.stops, &self.results.0].concat();
         space.add(writer.layer.finish(note)?)?;
         Ok(head)
     }

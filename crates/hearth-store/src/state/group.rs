@@ -16,6 +16,7 @@ use super::desk::size_bytes;
 use super::keys::GroupNo;
 use super::rows::{AuthorRow, GroupRow};
 use super::sheaf::{Sheaf, Sheaves};
+use super::veil::Before;
 use crate::codec::{self, Put};
 use crate::log::block::{Block, Device, DeviceNo, OpenBlock};
 
@@ -81,6 +82,8 @@ pub(super) struct Group {
     pub(super) open: OpenBlock,
     /// The last entry that a stored flush holds.
     pub(super) flushed_seq: Seq,
+    /// What each hidden command has overwritten, oldest first.
+    pub(super) hidden: VecDeque<Before>,
     /// What has changed since the last checkpoint.
     pub(super) changes: Changes,
     pub(super) dirty_pages: Vec<PageKey>,
@@ -177,6 +180,7 @@ impl Group {
             memos: Cache::default(),
             unflushed: VecDeque::new(),
             open: OpenBlock::default(),
+            hidden: VecDeque::new(),
             changes: Changes::default(),
             dirty_pages: Vec::new(),
             dirty_authors: Vec::new(),

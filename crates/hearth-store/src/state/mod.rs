@@ -35,6 +35,7 @@ mod stopped;
 mod store;
 mod stored;
 mod transfer;
+mod veil;
 mod verdicts;
 
 pub use self::ahead::Ahead;

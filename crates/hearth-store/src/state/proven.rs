@@ -1,4 +1,4 @@
-//! Reading a group as of its newest durable checkpoint, with proofs. This takes no lock, and each
+//! Reading a group as of its newest durable checkpoint, with proofs. Each
 //! page is checked against the root before it leaves.
 
 use std::borrow::Cow;
@@ -32,6 +32,7 @@ impl GroupReader {
     pub fn checkpoint(&self, epoch: u32) -> Result<Option<Checkpoint>, Error> {
         let space = &self.shard.space;
         let row = space.read(|| space.group(&space.rows(), &self.id))?;
+        self.check_agreed()?;
         Ok(row.map(|row| row.checkpoint(self.id, epoch)))
     }
 
@@ -79,6 +80,7 @@ impl GroupReader {
                 proof: witness.nodes.into_values().map(Blob::from).collect(),
             }))
         })?;
+        self.check_agreed()?;
         proven.ok_or(Error::Damaged("a page that was once lost has no proof"))
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A read takes the shard's lock just long enough to copy what memory has, and the stack of
 //! layers. What memory lacks at that moment is current in those, so the disk is read with
-//! no lock held, and the whole answer is still as of one number.
+//! no lock held, and the whole answer is still as of one number. It sees no command that is still
+//! [hidden](super::veil).
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -15,11 +16,11 @@ use hearth_core::{
     Standing,
 };
 
-use super::group::{Group, Held};
 use super::proven::asked_for;
 use super::rows::GroupRow;
 use super::shard::Shard;
 use super::stored::Stored;
+use super::veil::Seen;
 use crate::Error;
 use crate::log::Entries;
 use crate::log::block::Block;
@@ -32,6 +33,7 @@ const READ_BYTES: usize = 2 << 20;
 pub struct GroupReader {
     pub(super) shard: Arc<Shard>,
     pub(super) id: GroupId,
+    sees_hidden: bool,
 }
 
 /// Pages as of the end of a log.
@@ -57,16 +59,37 @@ pub struct Post {
 impl Shard {
     /// A reader of one of this shard's groups.
     pub fn group(self: &Arc<Self>, id: GroupId) -> Result<GroupReader, Error> {
+        let reader = GroupReader {
+            sees_hidden: false,
+            ..self.unagreed_group(id)?
+        };
+        reader.check_agreed().map(|()| reader)
+    }
+
+    /// The same, but it sees hidden commands too. Nothing that it reads may be told to a client.
+    pub fn unagreed_group(self: &Arc<Self>, id: GroupId) -> Result<GroupReader, Error> {
         self.space.check()?;
         if self.space.stops.has(&id) {
             return Err(Error::Damaged("the group needs rows that no node has"));
         }
         let shard = self.clone();
-        Ok(GroupReader { shard, id })
+        Ok(GroupReader {
+            shard,
+            id,
+            sees_hidden: true,
+        })
     }
 }
 
 impl GroupReader {
+    /// Fails unless all that is stored is agreed. Call it after taking the rows that will be read.
+    pub(super) fn check_agreed(&self) -> Result<(), Error> {
+        match self.sees_hidden || self.shard.is_readable() {
+            true => Ok(()),
+            false => Err(Error::Damaged("no majority has confirmed this copy yet")),
+        }
+    }
+
     /// The number of the last entry.
     pub fn head(&self) -> Result<Seq, Error> {
         Ok(self.read(|_| (), |_, _, _| Ok(()))?.0)
@@ -74,7 +97,7 @@ impl GroupReader {
 
     /// Pages as they are now, and the number that they are as of.
     pub fn pages(&self, keys: &[PageKey]) -> Result<(Seq, Vec<Arc<Page>>), Error> {
-        let (seq, mut pages) = self.rows(keys, held_page, load_page)?;
+        let (seq, mut pages) = self.rows(keys, |group, key| group.page(key), load_page)?;
         (keys.iter().zip(&mut pages)).try_for_each(|(key, page)| self.fill_in(*key, page))?;
         Ok((seq, pages))
     }
@@ -86,9 +109,9 @@ impl GroupReader {
         let counts = self.pages(&counts)?.1;
         let counts = counts.iter().map(|page| page.count().unwrap_or(0));
         let keys = asked_for(keys, newest.iter().copied().zip(counts));
-        let held = |group: &Group| {
-            let pages = keys.iter().map(|key| held_page(group, key));
-            (group.log.clone(), pages.collect::<Vec<_>>())
+        let held = |group: Seen| {
+            let pages = keys.iter().map(|key| group.page(key));
+            (group.log().clone(), pages.collect::<Vec<_>>())
         };
         let (_, found) = self.read(held, |stored, _, held| {
             let (log, held) = match held {
@@ -109,7 +132,7 @@ impl GroupReader {
 
     /// The verdicts on edits, and the number that they are as of.
     pub fn decided(&self, ids: &[EditId]) -> Result<(Seq, Vec<Option<Decided>>), Error> {
-        let held = |group: &Group, id: &_| group.decided(id).map(Some);
+        let held = |group: Seen, id: &_| group.decided(id).map(Some);
         self.rows(ids, held, |stored, id| {
             stored.map_or(Ok(None), |stored| stored.decided(id))
         })
@@ -157,10 +180,7 @@ impl GroupReader {
             return Ok((seq, false));
         };
         let (page, barred) = (PageKey::member(number), Barred::Key(key));
-        let held = |group: &Group| {
-            let revoked = group.tombstones.peek(&(*did, barred)).is_some();
-            (group.pages.peek(&page).map(Held::share), revoked)
-        };
+        let held = |group: Seen| (group.page(&page), group.has_tombstone(&(*did, barred)));
         let (seq, is_member) = self.read(held, |stored, _, held| {
             let (cached, revoked) = held.unwrap_or_default();
             let page = cached.map_or_else(|| stored.page(page), Ok)?;
@@ -179,7 +199,7 @@ impl GroupReader {
 
     /// Whether `did` has set this bar in this group.
     pub fn is_barred(&self, did: &Did, barred: Barred) -> Result<bool, Error> {
-        let held = |group: &Group| group.tombstones.peek(&(*did, barred)).is_some();
+        let held = |group: Seen| group.has_tombstone(&(*did, barred));
         let (_, revoked) = self.read(held, |stored, _, held| {
             Ok(held.unwrap_or(false) || stored.tombstone(did, &barred)?.is_some())
         })?;
@@ -191,9 +211,9 @@ impl GroupReader {
         let mut entries = Vec::with_capacity(seqs.len());
         while let Some(&first) = seqs.first() {
             let mut reached = first;
-            self.blocks(&(first..=first), |stored, blocks| {
+            self.blocks(&(first..=first), |stored, blocks, head| {
                 for block in blocks {
-                    let wanted = |seq| seqs.binary_search(&seq).is_ok();
+                    let wanted = |seq| seq <= head && seqs.binary_search(&seq).is_ok();
                     block.entries(stored, wanted, |entry| entries.push(entry))?;
                     reached = block.last;
                 }
@@ -207,7 +227,7 @@ impl GroupReader {
     /// Whether anyone may read the group, and the number that this is as of. No page is copied.
     pub fn is_public(&self) -> Result<(Seq, bool), Error> {
         let of = |page: &Page| page.core().is_some_and(|core| core.profile.public);
-        let held = |group: &Group| group.pages.peek(&PageKey::Core).map(|it| of(it.page()));
+        let held = |group: Seen| group.core().map(of);
         let (seq, public) = self.read(held, |stored, _, held| {
             let load = || Ok(of(&*stored.page(PageKey::Core)?));
             held.ok().flatten().map_or_else(load, Ok)
@@ -217,7 +237,7 @@ impl GroupReader {
 
     /// What the rules remember under a name.
     pub fn memo<M: Memo>(&self, name: &M) -> Result<Option<M::Value>, Error> {
-        let held = |group: &Group, key: &_| group.memos.peek(key).cloned();
+        let held = |group: Seen, key: &_| group.memo(key);
         let load = |stored: Option<&Stored>, key: &_| stored.map_or(Ok(None), |it| it.memo(*key));
         let (_, rows) = self.rows(&[name.key()], held, load)?;
         Ok(rows[0].as_ref().map(|row| M::decode(row)))
@@ -227,12 +247,12 @@ impl GroupReader {
     pub fn log(&self, after: Seq, limit: usize) -> Result<(Seq, Entries), Error> {
         let range = after.saturating_add(1)..=after.saturating_add(limit as Seq);
         let mut entries = Entries::default();
-        let head = self.blocks(&range, |stored, blocks| {
+        let head = self.blocks(&range, |stored, blocks, head| {
             let last = blocks.last().map_or(after, |block| block.last);
             entries.reserve(limit.min((last - after) as usize));
             for block in blocks {
                 let take = |entry| _ = entries.push(entry);
-                block.entries(stored, |seq| range.contains(&seq), take)?;
+                block.entries(stored, |seq| seq <= head && range.contains(&seq), take)?;
             }
             Ok(())
         })?;
@@ -246,7 +266,8 @@ impl GroupReader {
         while covered < last {
             let range = covered + 1..=last;
             covered = last;
-            self.blocks(&range, |stored, blocks| {
+            self.blocks(&range, |stored, blocks, head| {
+                let range = *range.start()..=last.min(head);
                 for block in blocks {
                     block.evidence(self.id, stored, &range, &mut runs)?;
                     covered = block.last;
@@ -258,8 +279,7 @@ impl GroupReader {
     }
 
     fn member_as_of(&self, did: &Did) -> Result<(Seq, Option<MemberNo>), Error> {
-        let held =
-            |group: &Group, did: &_| group.authors.peek(did).map(|slot| slot.row.author.member);
+        let held = |group: Seen, did: &_| group.member(did);
         let load = |stored: Option<&Stored>, did: &_| {
             stored.map_or(Ok(None), |stored| Ok(stored.author(did)?.author.member))
         };
@@ -268,16 +288,17 @@ impl GroupReader {
     }
 
     /// Gives `take` consecutive blocks from the one that holds the start of `range`, and returns
-    /// the head.
+    /// the head. It is given that too, since the last block may go on with hidden entries.
     fn blocks(
         &self,
         range: &RangeInclusive<Seq>,
-        take: impl FnOnce(&Stored, &[Block]) -> Result<(), Error>,
+        take: impl FnOnce(&Stored, &[Block], Seq) -> Result<(), Error>,
     ) -> Result<Seq, Error> {
         let (first, last) = (*range.start(), *range.end());
-        let held = |group: &Group| {
+        let held = |seen: Seen| {
+            let (group, last) = (seen.group, last.min(seen.log().seq()));
             let mut blocks = Vec::new();
-            if first <= group.log.seq() && last > group.flushed_seq {
+            if first <= last && last > group.flushed_seq {
                 let start = group.unflushed.partition_point(|block| block.last < first);
                 let closed = group.unflushed.range(start..).cloned();
                 let open = std::iter::once_with(|| group.open.copy()).flatten();
@@ -305,7 +326,7 @@ impl GroupReader {
             if blocks.last().is_none_or(|block| block.last == flushed) {
                 blocks.extend(unflushed);
             }
-            take(stored, &blocks)
+            take(stored, &blocks, head)
         })?;
         Ok(head)
     }
@@ -314,7 +335,7 @@ impl GroupReader {
     fn rows<K, V>(
         &self,
         keys: &[K],
-        held: impl Fn(&Group, &K) -> Option<V>,
+        held: impl Fn(Seen, &K) -> Option<V>,
         load: impl Fn(Option<&Stored>, &K) -> Result<V, Error>,
     ) -> Result<(Seq, Vec<V>), Error> {
         let fill = |stored: Option<&Stored>, held: Option<Vec<Option<V>>>| {
@@ -322,7 +343,7 @@ impl GroupReader {
             let row = |key| held.next().flatten().map_or_else(|| load(stored, key), Ok);
             keys.iter().map(row).collect::<Result<Vec<_>, _>>()
         };
-        let held = |group: &Group| keys.iter().map(|key| held(group, key)).collect();
+        let held = |group: Seen| keys.iter().map(|key| held(group, key)).collect();
         let (seq, rows) = self.read(held, |stored, _, held| fill(Some(stored), held.ok()))?;
         Ok((seq, rows.map_or_else(|| fill(None, None), Ok)?))
     }
@@ -331,18 +352,21 @@ impl GroupReader {
     /// exists: with the head, and the copy or else the stored row.
     fn read<H, T>(
         &self,
-        copy: impl FnOnce(&Group) -> H,
+        copy: impl FnOnce(Seen) -> H,
         finish: impl FnOnce(&Stored, Seq, Result<H, GroupRow>) -> Result<T, Error>,
     ) -> Result<(Seq, Option<T>), Error> {
         let space = &self.shard.space;
-        space.read(|| {
+        let found = space.read(|| {
             let live = self.shard.live.lock();
             space.check()?;
             let group = live.groups.get(&self.id);
-            let held = group.map(|group| (group.number, group.log.seq(), Ok(copy(group))));
+            let sees_hidden = self.sees_hidden;
+            let seen = group.map(|group| Seen { group, sees_hidden });
+            let held = seen.map(|it| (it.group.number, it.log().seq(), Ok(copy(it))));
             let rows = space.rows();
             drop(live);
             let (number, seq, held) = match held {
+                Some((_, 0, _)) => return Ok((0, None)),
                 Some(held) => held,
                 None => match space.group(&rows, &self.id)? {
                     Some(row) => (row.number, row.log.seq(), Err(row)),
@@ -353,12 +377,9 @@ impl GroupReader {
                 seq,
                 Some(finish(&Stored::new(space, rows, number), seq, held)?),
             ))
-        })
+        })?;
+        self.check_agreed().map(|()| found)
     }
-}
-
-fn held_page(group: &Group, key: &PageKey) -> Option<Arc<Page>> {
-    group.pages.peek(key).map(Held::share)
 }
 
 fn load_page(stored: Option<&Stored>, &key: &PageKey) -> Result<Arc<Page>, Error> {

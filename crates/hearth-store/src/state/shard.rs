@@ -17,6 +17,7 @@ use super::rows::{GroupRow, Head, Progress};
 use super::sheaf::Sheaf;
 use super::space::Space;
 use super::stamp::Stamp;
+use super::veil::{Before, Veil};
 use crate::Error;
 use crate::log::Entries;
 
@@ -34,7 +35,8 @@ pub(super) struct Live {
     changed: Vec<GroupId>,
     /// About how much memory those changes take.
     changed_bytes: usize,
-    progress: Progress,
+    pub(super) progress: Progress,
+    pub(super) veil: Veil,
     /// How many flushes have been frozen since the shard was opened.
     freezes: u64,
     /// How many of those are stored.
@@ -63,6 +65,7 @@ impl Shard {
             changed: Vec::new(),
             changed_bytes: 0,
             progress: head.progress,
+            veil: Veil::default(),
             freezes: 0,
             flushes: 0,
             head,
@@ -128,6 +131,7 @@ impl Shard {
         let live = &mut *self.live.lock();
         self.space.check()?;
         live.freezes += 1;
+        live.unveil(self);
         let freeze = |id| {
             live.groups
                 .get_mut(&id)
@@ -141,6 +145,7 @@ impl Shard {
             term,
             progress: live.progress,
             stops: self.space.stops.encode(),
+            results: self.results(),
             groups: live.changed.drain(..).map(freeze).collect(),
             size_bytes: std::mem::take(&mut live.changed_bytes),
         })
@@ -203,6 +208,16 @@ impl Live {
                 room.insert(Box::new(Group::new(row)))
             }
         };
+        if let Some(command) = self.veil.command
+            && group.hidden.back().is_none_or(|it| it.command != command)
+        {
+            self.veil.touched.push_back((command, run.group));
+            group.hidden.push_back(Before {
+                command,
+                log: group.log.clone(),
+                ..Before::default()
+            });
+        }
         let (head, young_bytes) = (group.log.seq(), group.young_bytes);
         entries.reserve(run.edits.len());
         let mut desk = Desk {

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicIsize;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use hearth_core::{Did, GroupId, Page, PageKey};
+use hearth_core::{Did, GroupId, Hash, Page, PageKey};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
@@ -81,6 +81,8 @@ pub(super) struct Space {
     /// The pages that applying [goes on without](super::lost_pages).
     pub(super) lost_pages: OnceLock<Vec<(GroupNo, PageKey)>>,
     pub(super) stops: Stops,
+    /// The sum of all commands' results.
+    pub(super) results: Mutex<Hash>,
     /// The group whose edit or flush could not go on.
     pub(super) culprit: OnceLock<GroupId>,
 }
@@ -101,6 +103,7 @@ impl Space {
             is_written_off: Mutex::default(),
             lost_pages: OnceLock::new(),
             stops: Stops::default(),
+            results: Mutex::new(Hash([0; 32])),
             culprit: OnceLock::new(),
         }
     }
@@ -125,7 +128,9 @@ impl Space {
             }
         }
         let (head, stops) = Head::decode(&rows.0.last().ok_or(MISSING)?.note)?;
-        self.stops.decode(stops)?;
+        // Formats up to 6 end before the sum.
+        let results = self.stops.decode(stops)?.try_into();
+        *self.results.lock() = Hash(results.unwrap_or_default());
         let log = BlockFile::open(disk, log)?;
         if head.index != index || log.size_bytes()? < head.log.size_bytes {
             return Err(Error::Damaged("the log's file is too short"));

@@ -78,22 +78,20 @@ impl Noted {
 }
 
 impl Stops {
-    /// What follows the head in a layer's note. That is nothing unless a group was ever stopped.
+    /// What follows the head in a layer's note.
     pub(super) fn encode(&self) -> Vec<u8> {
-        let noted = self.noted.lock();
-        match noted.detours {
-            0 => Vec::new(),
-            _ => codec::encode(&*noted),
-        }
+        codec::encode(&*self.noted.lock())
     }
 
-    pub(super) fn decode(&self, bytes: &[u8]) -> Result<(), Error> {
-        if !bytes.is_empty() {
-            let noted: Noted = codec::decode(bytes)?;
-            self.has_any.store(!noted.groups.is_empty(), SeqCst);
-            *self.noted.lock() = noted;
+    /// Gives the rest of the note. Formats up to 6 have nothing here unless a group was stopped.
+    pub(super) fn decode<'a>(&self, bytes: &'a [u8]) -> Result<&'a [u8], Error> {
+        if bytes.is_empty() {
+            return Ok(bytes);
         }
-        Ok(())
+        let (noted, rest): (Noted, _) = codec::decode_first(bytes)?;
+        self.has_any.store(!noted.groups.is_empty(), SeqCst);
+        *self.noted.lock() = noted;
+        Ok(rest)
     }
 
     pub(super) fn detours(&self) -> u64 {
@@ -106,6 +104,11 @@ impl Stops {
 }
 
 impl Shard {
+    /// Whether any group is stopped.
+    pub fn has_stopped_groups(&self) -> bool {
+        self.space.stops.has_any.load(SeqCst)
+    }
+
     /// Has this copy, which was just opened on the files of `old`, stop the groups that `old` had stopped, and
     /// the one whose bad rows ended it. Says whether there was such a one.
     pub(super) fn stop_groups(&self, old: &Self) -> Result<bool, Error> {

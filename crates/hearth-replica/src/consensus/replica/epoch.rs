@@ -94,11 +94,16 @@ impl Replica {
         })
     }
 
-    /// The commands past the commit index, which are always in memory.
+    /// The commands past the commit index, which are always in memory, and those in memory that
+    /// wait behind results that are not agreed.
     pub(in crate::consensus) fn uncommitted(&self) -> Vec<Bytes> {
         let log = self.log();
         let is_command = |at: &u64| log.stub(*at).is_some_and(|it| it.kind == kind::COMMAND);
-        let indexes = (self.raft.raft_log.committed + 1..=log.last()).filter(is_command);
+        let last_due = match self.agreement.is_stuck {
+            true => self.feed.given_index,
+            false => self.raft.raft_log.committed,
+        };
+        let indexes = (last_due + 1..=log.last()).filter(is_command);
         indexes.filter_map(|at| log.content(at).cloned()).collect()
     }
 
@@ -136,6 +141,7 @@ impl Replica {
             }
         }
         self.may_be_forked &= source.node != host.node;
+        self.agreement.tally.forget();
         self.renew(host, true);
     }
 

@@ -64,7 +64,7 @@ impl Replica {
 
     fn start_export(&mut self, host: &mut Host, to: NodeId, transfer: u64) {
         self.end_exports(host, |_, (peer, _)| peer == to);
-        if self.ailment().is_some() {
+        if self.ailment().is_some() || !self.may_export(host, to) {
             return host.send(to, self.shard, Body::NoChunk(transfer));
         }
         if self.log().base().task_index == 0 && self.feed.flushed_index == 0 {

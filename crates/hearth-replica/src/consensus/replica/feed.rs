@@ -87,6 +87,7 @@ impl Feed {
 
 impl Replica {
     pub(super) fn feed_machine(&mut self, host: &mut Host) {
+        self.advance_agreement(host);
         if self.fetch.is_some() || self.custody != Custody::Whole {
             return;
         }
@@ -104,14 +105,18 @@ impl Replica {
             if stub.kind == kind::CHECKPOINT {
                 if self.feed.checkpoint_index > self.feed.flushed_index
                     || !host.can_flush(self.shard)
+                    || !self.conclude(host)
                 {
                     return;
                 }
                 (self.feed.checkpoint_index, self.feed.checkpoint_ms) = (index, host.now_ms);
                 let term = stub.term;
                 (host.output.tasks).push((self.shard, Task::Checkpoint { index, term }));
+                if self.needs_agreement() {
+                    self.note_checkpoint(host, index);
+                }
             } else if stub.kind == kind::COMMAND {
-                if room_bytes == 0 {
+                if room_bytes == 0 || self.agreement.is_full() && !self.conclude(host) {
                     return;
                 }
                 let Some(command) = self.log().content(index).cloned() else {
@@ -124,15 +129,11 @@ impl Replica {
                     self.feed.waiting_since_ms = host.now_ms;
                 }
                 self.feed.unapplied.push_back((index, size_bytes));
-                let token = self.proposals.take(host, index);
-                host.output.tasks.push((
-                    self.shard,
-                    Task::Apply {
-                        index,
-                        command,
-                        token,
-                    },
-                ));
+                match self.needs_agreement() {
+                    true => self.agreement.note_command(index),
+                    false => _ = self.proposals.take(host, index),
+                }
+                (host.output.tasks).push((self.shard, Task::Apply { index, command }));
             }
             self.feed.given_index = index;
         }
@@ -153,9 +154,14 @@ impl Replica {
             false => self.election.leader_last,
         };
         let has_said = self.leader().is_some() && leader_last > 0;
+        let applied = (feed.unapplied.front()).map_or(feed.given_index, |(at, _)| at - 1);
+        let applied = applied.min(self.agreement.hidden_after().unwrap_or(applied));
         (self.custody == Custody::Whole && self.fetch.is_none()).then(|| Horizon {
-            applied: (feed.unapplied.front()).map_or(feed.given_index, |(at, _)| at - 1),
-            committed,
+            applied,
+            committed: match self.agreement.is_stuck {
+                true => applied,
+                false => committed,
+            },
             leader_last: has_said.then_some(leader_last.max(committed)),
         })
     }

@@ -13,8 +13,8 @@ use crate::consensus::host::Host;
 use crate::consensus::packet::Body;
 use crate::consensus::writer::key;
 
-/// The most compacted terms that are remembered.
-const MAX_TERMS: usize = 256;
+/// The most compacted terms that are remembered, at about 6 bytes each. Only a term with items counts.
+const MAX_TERMS: usize = 1 << 14;
 
 /// The first known index and the term of each of the last runs of compacted items.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

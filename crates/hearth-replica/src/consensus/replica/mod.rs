@@ -11,6 +11,7 @@
 //!   appends do not, but it counts itself towards a majority only for what it has synced.
 //! - An item takes effect, as a command or a membership, only when committed and synced here.
 
+mod agreement;
 mod custody;
 mod election;
 mod epoch;
@@ -26,6 +27,7 @@ mod proposals;
 mod reads;
 mod resume;
 mod saved;
+mod tally;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -40,6 +42,7 @@ use super::members::{Members, ReplicaId};
 use super::packet::{Body, RaftMessage};
 use super::{ReplicaStatus, Report, Route};
 use crate::NodeId;
+use agreement::Agreement;
 use custody::{Custody, Spare};
 pub(super) use lineage::Lineage;
 pub(super) use saved::Floor;
@@ -85,6 +88,8 @@ pub(super) struct Replica {
     saved_vote: (u64, u64),
     /// The commit index that was.
     saved_commit: u64,
+    /// And the agreed index.
+    saved_agreed: u64,
     must_save: bool,
     /// The job that makes that term and vote durable.
     vote_job: u64,
@@ -98,6 +103,7 @@ pub(super) struct Replica {
     proposals: proposals::Proposals,
     feed: feed::Feed,
     pace: pace::Pace,
+    agreement: Agreement,
     reads: reads::Reads,
     fetch: Option<fetch::Fetch>,
     exports: BTreeMap<NodeId, export::Export>,
@@ -136,6 +142,10 @@ impl Replica {
             commit: saved.commit,
             ..HardState::default()
         });
+        let agreement = match shard {
+            ShardId::CATALOG => Agreement::default(),
+            _ => Agreement::found(flushed, saved.agreed.unwrap_or(flushed), saved.promise),
+        };
         let mut replica = Self {
             shard,
             raft,
@@ -152,6 +162,7 @@ impl Replica {
             caught_up: false,
             saved_vote: (saved.term, saved.vote),
             saved_commit: saved.commit,
+            saved_agreed: agreement.tally.agreed,
             must_save: false,
             vote_job: 0,
             write_job: 0,
@@ -161,6 +172,7 @@ impl Replica {
             proposals: proposals::Proposals::default(),
             feed: feed::Feed::new(flushed, base_index),
             pace: pace::Pace::default(),
+            agreement,
             reads: reads::Reads::default(),
             fetch: None,
             exports: BTreeMap::new(),
@@ -243,6 +255,7 @@ impl Replica {
             Body::Read { read, term, id } => self.on_read(from, read, term, id),
             Body::Confirmed { read, term, index } => self.on_confirmed(from, read, term, index),
             Body::Fetch { transfer, number } => self.on_fetch(host, from, transfer, number),
+            Body::Results(results) => self.on_results(host, from, &results),
             Body::Chunk(chunk) => self.on_chunk(host, *chunk),
             Body::NoChunk(transfer) => self.on_no_chunk(transfer),
             Body::Survey { round, vote } => self.on_survey(host, from, round, vote),
@@ -256,6 +269,8 @@ impl Replica {
     pub(super) fn report(&mut self, host: &mut Host, report: Report) {
         match report {
             Report::Applied(index) => self.feed.on_applied(host, index),
+            Report::Reached(mark) => self.agreement.tally.reach(mark),
+            Report::Shown(index) => self.agreement.shown = index,
             Report::Flushed(index) => self.feed.flushed_index = self.feed.flushed_index.max(index),
             Report::Exported {
                 export,
@@ -315,6 +330,7 @@ impl Replica {
         self.drop_unreadable(host);
         self.watch_leader(host);
         self.beat_as_leader(host);
+        self.beat_agreement(host);
         self.beat_reads(host);
         self.beat_fetch(host);
         self.end_exports(host, export::Export::is_abandoned);
@@ -429,6 +445,7 @@ impl Replica {
             leader: self.leader(),
             answers: host.vouched
                 && self.caught_up
+                && self.agreement.is_readable()
                 && self.custody == Custody::Whole
                 && self.is_in_epoch(host)
                 && self.fetch.is_none(),
@@ -462,6 +479,7 @@ impl Replica {
                     .iter()
                     .any(|id| placed.contains(&id.node())),
             voters,
+            disputed: self.agreement.is_disputed,
             placement_version: members.placement.version,
         }
     }

@@ -3,7 +3,7 @@
 //! A replica gathers each poll's reads into a batch and asks the leader. The leader notes its
 //! commit index *after* the request arrives, and then hears from a majority that it still leads.
 //! So that index covers everything acknowledged before the batch, and before every earlier batch.
-//! The reads are answered once the machine has been given that much.
+//! The reads are answered once the machine has been told to show that much.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -78,6 +78,9 @@ impl Replica {
         if !self.route(host).answers && self.shard != ShardId::CATALOG {
             return Err(self.redirection(host));
         }
+        if self.agreement.is_disputed {
+            return Err(Refusal::NoMajority);
+        }
         if self.reads.count >= MAX_READS {
             return Err(Refusal::Busy);
         }
@@ -129,10 +132,10 @@ impl Replica {
         self.finish_rounds(host);
 
         let given_index = self.feed.given_index;
-        while let Some(batch) = self
-            .reads
-            .pop_if(|b| b.index.is_some_and(|at| at <= given_index))
-        {
+        while let Some(batch) = self.reads.pop_if(|b| {
+            b.index
+                .is_some_and(|at| at <= given_index && self.agreement.covers(at))
+        }) {
             let tasks = batch
                 .tokens
                 .into_iter()

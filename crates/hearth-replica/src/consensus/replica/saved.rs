@@ -6,11 +6,11 @@ use hearth_store::wal::{Change, Items, Load, Stub, Wal};
 use serde::{Deserialize, Serialize};
 
 use super::{Custody, Replica};
-use crate::consensus::Failure;
 use crate::consensus::host::Host;
 use crate::consensus::log::{Log, Position, kind};
 use crate::consensus::members::{Members, ReplicaId};
 use crate::consensus::writer::{decode, encode, key};
+use crate::consensus::{Failure, Mark};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Saved {
@@ -26,9 +26,19 @@ pub(super) struct Saved {
     /// Formats up to 3 end before this field.
     pub(super) may_be_forked: bool,
     is_contradicted: bool,
+    /// The index up to which a majority had this replica's results. It may lag. Formats up to 6 end
+    /// before it, and whatever they flushed counts as agreed.
+    pub(super) agreed: Option<u64>,
+    /// Those results.
+    pub(super) promise: Option<Mark>,
 }
 
 impl Saved {
+    /// A value of an earlier format lacks the last fields, and takes zeros for them.
+    fn decode(value: &[u8]) -> Option<Self> {
+        decode(&[value, &[0; 4]].concat())
+    }
+
     pub(super) fn blank(id: ReplicaId) -> Self {
         Self {
             id,
@@ -40,6 +50,8 @@ impl Saved {
             incoming: None,
             may_be_forked: false,
             is_contradicted: false,
+            agreed: None,
+            promise: None,
         }
     }
 }
@@ -67,7 +79,7 @@ impl Replica {
         (first_index, stubs): &mut (u64, Vec<Stub>),
         floor: Floor,
     ) -> Option<u64> {
-        let mut saved = decode::<Saved>(&[&value[..], &[0; 2]].concat())?;
+        let mut saved = Saved::decode(value)?;
         // So it is with any log that has been begun anew since, of which the floor says nothing.
         let is_whole = match stubs.is_empty() {
             true => saved.base.index >= floor.last_index,
@@ -106,10 +118,13 @@ impl Replica {
             incoming: incoming.or(earlier.map(|(_, at)| at)).cloned(),
             may_be_forked: self.may_be_forked,
             is_contradicted: self.custody == Custody::Contradicted,
+            agreed: Some(self.agreement.tally.agreed),
+            promise: self.agreement.tally.next_promise(),
         };
         self.write_job = host.writer.put(self.shard.0.into(), &saved);
         self.saved_vote = (saved.term, saved.vote);
         self.saved_commit = saved.commit;
+        self.saved_agreed = self.agreement.tally.agreed;
         self.must_save = false;
     }
 
@@ -139,8 +154,7 @@ impl Replica {
         (first_index, mut stubs): (u64, Vec<Stub>),
         flushed: u64,
     ) -> Result<Option<Self>, Failure> {
-        // A value of an earlier format lacks the last fields, and takes these zeros for them.
-        let Ok(mut saved) = postcard::from_bytes::<Saved>(&[value, &[0; 2]].concat()) else {
+        let Some(mut saved) = Saved::decode(value) else {
             return Ok(None);
         };
         if !stubs.is_empty() && first_index != saved.base.index + 1 {

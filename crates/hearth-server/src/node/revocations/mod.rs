@@ -99,7 +99,9 @@ impl Revocations {
             let groups = machine.groups(shard);
             is_whole &= groups.is_ok();
             for group in groups.unwrap_or_default() {
-                let found = machine.group(shard, group).and_then(|it| revoked_in(&it));
+                let found = machine
+                    .unagreed_group(shard, group)
+                    .and_then(|it| revoked_in(&it));
                 is_whole &= found.map(|devices| self.list.add(devices)).is_ok();
             }
         }
@@ -221,6 +223,10 @@ impl Observer for Lister {
     fn applied(&self, _: ShardId, applied: &Applied) {
         let entries = applied.groups.iter().flat_map(|(_, it)| it.entries());
         (self.0.revocations.list).add(entries.filter_map(revoked_by));
+    }
+
+    fn replayed(&self, shard: ShardId, applied: &Applied) {
+        self.applied(shard, applied);
     }
 
     fn before_flush(&self, _: ShardId) -> io::Result<()> {

@@ -84,5 +84,6 @@ fn replica(status: &ReplicaStatus) -> Value {
         "voters": status.voters,
         "votes": status.votes,
         "settled": status.settled,
+        "disputed": status.disputed,
     })
 }

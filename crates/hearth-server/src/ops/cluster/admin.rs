@@ -36,6 +36,9 @@ pub(crate) struct Overview {
     /// How many of those are given up.
     #[serde(default)]
     pub(in crate::ops) given_up: usize,
+    /// The shards that wait because their replicas' results differ.
+    #[serde(default)]
+    pub(in crate::ops) disputed: usize,
     pub(in crate::ops) moving: usize,
     /// The shards that have fewer voters up than the policy asks for.
     pub(in crate::ops) short: usize,
@@ -126,6 +129,7 @@ pub(crate) async fn overview(State(Admin { node, steward, .. }): State<Admin>) -
         shards,
         leaderless: shards - census.leaders.len(),
         given_up: shards - census.living(),
+        disputed: census.disputed.len(),
         moving: census.leaders.len() - census.settled(),
         short: voters_up.filter(|up| *up < policy.replicas).count(),
         lacks_proof_key: node.credentials.keyring.file().lacks_proof_keys(),

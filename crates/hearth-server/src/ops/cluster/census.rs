@@ -38,6 +38,8 @@ pub(super) struct Answer {
     erasing: Erasing,
     /// The absent nodes without which it does not vote.
     awaits: BTreeSet<NodeId>,
+    /// The shards that wait because their replicas' results differ.
+    disputed: Vec<ShardId>,
     led: Vec<Led>,
     /// The shards whose bodies it is still copying.
     unfilled: BTreeSet<ShardId>,
@@ -72,6 +74,7 @@ pub(super) struct Census {
     pub(super) outlook: Outlook,
     pub(super) erasing: BTreeMap<NodeId, Erasing>,
     pub(super) awaits: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    pub(super) disputed: BTreeSet<ShardId>,
     /// Each shard's term and leader.
     pub(super) leaders: BTreeMap<ShardId, (u64, NodeId)>,
     /// The highest number that a node has had, or that a token is good for.
@@ -100,6 +103,8 @@ impl Steward {
     pub(super) async fn answer(self: Arc<Self>) -> Answer {
         let node = &self.node;
         let status = node.status().await;
+        let disputed = status.replicas.iter().filter(|(_, it)| it.disputed);
+        let disputed = disputed.map(|(shard, _)| *shard).collect();
         let replicas = status.replicas.into_iter();
         let led = replicas.filter(|(shard, _)| node.route(*shard).leader == Some(node.id()));
         let led = led.map(|(shard, status)| Led {
@@ -123,6 +128,7 @@ impl Steward {
             has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
             erasing: self.bodies.erasing(),
             awaits: status.awaits,
+            disputed,
             led: led.collect(),
             moves: moves_in(&catalog),
             unfilled: self.bodies.unfilled(),
@@ -173,6 +179,7 @@ impl Steward {
             outlook: Outlook::default(),
             erasing: BTreeMap::new(),
             awaits: BTreeMap::new(),
+            disputed: BTreeSet::new(),
             leaders: BTreeMap::new(),
             stranded,
             last_node: catalog.last_node(),
@@ -221,6 +228,7 @@ impl Census {
     fn add(&mut self, node: NodeId, answer: Answer) -> Health {
         self.erasing.insert(node, answer.erasing);
         self.awaits.insert(node, answer.awaits);
+        self.disputed.extend(answer.disputed);
         for led in answer.led {
             let is_newest = (self.leaders.get(&led.shard)).is_none_or(|it| it.0 < led.term);
             if is_newest && let Some(placement) = self.catalog.placements().get(&led.shard) {

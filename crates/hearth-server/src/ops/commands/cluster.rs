@@ -355,6 +355,10 @@ fn troubles(overview: &Overview) -> String {
     let counts = [
         (overview.leaderless - overview.given_up, "without a leader"),
         (overview.given_up, "given up"),
+        (
+            overview.disputed,
+            "waiting, since their replicas disagree and no version has a majority",
+        ),
         (overview.short, "short of replicas"),
         (overview.moving, "moving"),
     ];

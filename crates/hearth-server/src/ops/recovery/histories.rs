@@ -128,7 +128,7 @@ async fn account(node: Arc<Node>, shard: ShardId) -> Option<Account> {
 }
 
 fn tip(node: &Node, shard: ShardId, group: GroupId) -> Option<Tip> {
-    let reader = node.machine().group(shard, group).ok()?;
+    let reader = node.machine().unagreed_group(shard, group).ok()?;
     let log = reader.view(&[], &[]).ok()?.log;
     Some(Tip {
         group,
@@ -144,7 +144,7 @@ fn entry_hash(reader: &GroupReader, seq: Seq) -> Option<Hash> {
 }
 
 fn goes_on_from(node: &Node, shard: ShardId, tip: &Tip) -> Option<bool> {
-    let reader = node.machine().group(shard, tip.group).ok()?;
+    let reader = node.machine().unagreed_group(shard, tip.group).ok()?;
     let entries = || tip.entry.zip(entry_hash(&reader, tip.seq));
     Some(
         reader.head().ok()? >= tip.seq

@@ -1,0 +1,210 @@
+//! Comparing the results that a shard's replicas have reached.
+//!
+//! A [`Mark`] sums up every result so far. So replicas that have the same mark at one index had the
+//! same at each before it, and any message may be lost.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::NodeId;
+use crate::consensus::Mark;
+use crate::consensus::members::Members;
+use crate::consensus::packet::Results;
+
+/// How many of its own marks a replica remembers, and of each peer's.
+const MARKS: usize = 4096;
+
+/// What a replica's mark counts for, least first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Weight {
+    /// Nothing, as it has yet to reach what it agreed to before it restarted.
+    Abstains,
+    Vote,
+    /// A majority is known to have reached it.
+    Agreed,
+}
+
+/// One replica's marks, and what it has heard of the others'.
+#[derive(Default)]
+pub(super) struct Tally {
+    /// Up to this index a majority has this replica's results.
+    pub(super) agreed: u64,
+    /// What was agreed before a restart, until it is reached again.
+    pub(super) promise: Option<Mark>,
+    own: VecDeque<Mark>,
+    peers: BTreeMap<NodeId, Peer>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// Its marks past `agreed`.
+    marks: BTreeMap<u64, (Mark, Weight)>,
+    /// It remembers none before this index.
+    oldest: u64,
+}
+
+impl Tally {
+    pub(super) fn new(agreed: u64, promise: Option<Mark>) -> Self {
+        Self {
+            agreed,
+            promise,
+            ..Self::default()
+        }
+    }
+
+    /// The index of its newest mark.
+    pub(super) fn reached(&self) -> u64 {
+        self.own.back().map_or(0, |mark| mark.index)
+    }
+
+    fn own_up_to(&self, index: u64) -> Option<Mark> {
+        let count = self.own.partition_point(|mark| mark.index <= index);
+        self.own.get(count.checked_sub(1)?).copied()
+    }
+
+    fn own_at(&self, index: u64) -> Option<Mark> {
+        self.own_up_to(index).filter(|mark| mark.index == index)
+    }
+
+    /// What a replay after a restart must reach. One with a stopped group may rightly differ.
+    pub(super) fn next_promise(&self) -> Option<Mark> {
+        (self.promise).or(self.own_up_to(self.agreed).filter(|it| !it.is_partial))
+    }
+
+    pub(super) fn reach(&mut self, mark: Mark) {
+        self.promise.take_if(|_| mark.is_partial);
+        if self.own.len() == MARKS {
+            self.own.pop_front();
+        }
+        self.own.push_back(mark);
+    }
+
+    /// What to tell a peer, with the mark at the index that it has `asked` about.
+    pub(super) fn tell(&self, term: u64, asked: Option<u64>, asks: bool) -> Option<Results> {
+        let marks = [
+            self.own_up_to(self.agreed),
+            asked.and_then(|index| self.own_at(index)),
+            self.own.back().copied(),
+        ];
+        let mut marks = Vec::from_iter(marks.into_iter().flatten());
+        marks.dedup();
+        Some(Results {
+            term,
+            marks,
+            agreed: self.agreed,
+            oldest: self.own.front()?.index,
+            abstains: self.promise.is_some(),
+            asks: asks.then(|| self.reached()),
+        })
+    }
+
+    pub(super) fn hear(&mut self, from: NodeId, results: &Results) {
+        let peer = self.peers.entry(from).or_default();
+        // It has restarted or was mended, and may no longer have the results that it told of.
+        if results.oldest < peer.oldest {
+            peer.marks.clear();
+        }
+        peer.oldest = results.oldest;
+        for &mark in results.marks.iter().filter(|it| it.index > self.agreed) {
+            let weight = match results.abstains {
+                _ if mark.index <= results.agreed => Weight::Agreed,
+                true => Weight::Abstains,
+                false => Weight::Vote,
+            };
+            if peer.marks.len() == MARKS {
+                peer.marks.pop_last();
+            }
+            peer.marks.insert(mark.index, (mark, weight));
+        }
+    }
+
+    /// Drops all that was said of another epoch's log.
+    pub(super) fn forget(&mut self) {
+        self.promise = None;
+        self.peers.clear();
+    }
+
+    /// Each mark of a peer's that this replica has one beside: its own, the peer's, and its weight.
+    fn pairs<'a>(
+        &'a self,
+        peer: &'a Peer,
+    ) -> impl DoubleEndedIterator<Item = (Mark, Mark, Weight)> + 'a {
+        let marks = peer.marks.range(..=self.reached());
+        marks.filter_map(|(index, &(theirs, weight))| Some((self.own_at(*index)?, theirs, weight)))
+    }
+
+    /// The last index at which `node` is known to have the same mark, of at least this weight.
+    fn shared(&self, node: NodeId, least: Weight) -> u64 {
+        let is_shared = |(own, theirs, weight): &(Mark, Mark, _)| own == theirs && *weight >= least;
+        let last = (self.peers.get(&node)).and_then(|peer| self.pairs(peer).rfind(is_shared));
+        last.map_or(0, |(own, ..)| own.index)
+    }
+
+    /// Moves `agreed` on as far as the marks allow. This replica is on the node `here`.
+    pub(super) fn count(&mut self, here: NodeId, members: &Members) {
+        if self.reached() <= self.agreed {
+            return;
+        }
+        let own = self.promise.and_then(|it| self.own_at(it.index));
+        let kept = own.filter(|_| own == self.promise).map(|it| it.index);
+        let vouched = (self.peers.keys()).map(|node| self.shared(*node, Weight::Agreed));
+        self.agreed = vouched.chain(kept).fold(self.agreed, u64::max);
+        self.promise.take_if(|it| it.index <= self.agreed);
+
+        let vote = |node| match node == here {
+            true => self.promise.map_or(self.reached(), |_| 0),
+            false => self.shared(node, Weight::Vote),
+        };
+        let votes = members.all_voters().map(|id| vote(id.node()));
+        let carried = votes.filter(|index| members.has_majority(|id| vote(id.node()) >= *index));
+        self.agreed = carried.fold(self.agreed, u64::max);
+        for peer in self.peers.values_mut() {
+            (peer.marks.extract_if(..=self.agreed, |_, _| true)).for_each(drop);
+        }
+    }
+
+    fn conflicts(&self) -> impl Iterator<Item = (Mark, Mark, Weight)> {
+        let pairs = self.peers.values().flat_map(|peer| self.pairs(peer));
+        pairs.filter(|(own, theirs, _)| own != theirs)
+    }
+
+    /// Whether its replay has missed what it had agreed to.
+    fn has_strayed(&self) -> bool {
+        self.promise.is_some_and(|it| it.index <= self.reached())
+    }
+
+    /// Whether a result that is not yet agreed is known to differ from another.
+    pub(super) fn is_disputed(&self) -> bool {
+        self.has_strayed() || self.conflicts().next().is_some()
+    }
+
+    /// Whether this copy must give way. One with a stopped group does so to any without, and
+    /// prevails over such a one only if that `has_waited`, so that it can first be mended from it.
+    pub(super) fn is_outvoted(&self, has_waited: bool) -> bool {
+        self.conflicts().any(
+            |(own, theirs, weight)| match (own.is_partial, theirs.is_partial) {
+                (true, false) => true,
+                (false, true) => weight == Weight::Agreed && has_waited,
+                _ => weight == Weight::Agreed,
+            },
+        )
+    }
+
+    /// Whether every voter now has other results than were once agreed.
+    pub(super) fn is_promise_lost(&self, here: NodeId, members: &Members) -> bool {
+        let has_too = |index, node| node == here || self.shared(node, Weight::Abstains) >= index;
+        let have_all = |it: Mark| members.all_voters().all(|id| has_too(it.index, id.node()));
+        self.has_strayed() && self.promise.is_some_and(have_all)
+    }
+
+    /// Whether its newest mark may have to be checked by a later one, as a peer has forgotten it.
+    pub(super) fn must_go_further(&self) -> bool {
+        self.promise.is_some_and(|it| it.index > self.reached())
+            || self.peers.values().any(|it| it.oldest > self.reached())
+    }
+
+    /// Whether a peer knows of a majority for a later mark than its newest.
+    pub(super) fn is_behind(&self) -> bool {
+        let mut marks = (self.peers.values()).flat_map(|it| it.marks.range(self.reached() + 1..));
+        marks.any(|(_, it)| it.1 == Weight::Agreed)
+    }
+}

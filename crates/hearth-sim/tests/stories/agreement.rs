@@ -1,0 +1,256 @@
+//! Real machines and clients, of which some machines decide wrongly. The workload's ledger checks
+//! that every verdict, frame and view belongs to one log.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use hearth_core::{GroupId, Hash, Seq};
+use hearth_replica::NodeId;
+use hearth_replica::consensus::{Refusal, ReplicaStatus};
+use hearth_replica::machine::Command;
+use hearth_sim::{Cluster, Edits, Outcome, Server, Settings, Workload};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::{A, B, C, SHARD};
+
+type Bend = fn(&Bytes) -> Bytes;
+
+/// Gives the right numbers, but other entries.
+fn misdate(bytes: &Bytes) -> Bytes {
+    let command = Command::decode(bytes).unwrap();
+    let late_ms = command.admission.stamp.floor_ms + 3_600_000;
+    Command::encode(late_ms, u16::MAX, true, command.runs())
+}
+
+/// Decides only some runs, and so gives those other numbers.
+fn overlook(bytes: &Bytes) -> Bytes {
+    let command = Command::decode(bytes).unwrap();
+    let runs = command.runs().filter(|run| Hash::of(&[run]).0[0] >= 128);
+    Command::encode(command.admission.stamp, u16::MAX, true, runs)
+}
+
+struct Story {
+    cluster: Cluster<Server>,
+    edits: Edits,
+    /// The root of each log that any node has let a reader see.
+    served: BTreeMap<(GroupId, Seq), Hash>,
+}
+
+impl Story {
+    fn new(nodes: u16, checkpoint_ms: u64) -> Self {
+        let mut settings = Settings::small(nodes);
+        settings.shards = 1;
+        settings.config.checkpoint_ms = checkpoint_ms;
+        settings.config.checkpoint_bytes = usize::MAX;
+        let mut cluster = Cluster::new(settings, 1);
+        let mut story = Self {
+            edits: Edits::new(&mut cluster, StdRng::seed_from_u64(1)),
+            cluster,
+            served: BTreeMap::new(),
+        };
+        story.pass(2_000);
+        assert_eq!(story.cluster.view(A).unwrap().route(SHARD).leader, Some(A));
+        story
+    }
+
+    fn bend(&mut self, id: NodeId, bend: Option<Bend>) {
+        self.cluster.machine(id).unwrap().bend = bend;
+    }
+
+    fn restart(&mut self, id: NodeId, bend: Option<Bend>) {
+        self.cluster.kill(id);
+        self.cluster.start(id);
+        self.bend(id, bend);
+    }
+
+    fn status(&self, id: NodeId) -> ReplicaStatus {
+        self.cluster.view(id).unwrap().status()[&SHARD].clone()
+    }
+
+    /// Lets time pass under load, while reading every machine, even one that should not be asked.
+    fn pass(&mut self, for_ms: u64) {
+        for _ in 0..for_ms {
+            self.edits.step(&mut self.cluster, true);
+            self.cluster.step();
+            self.cluster
+                .running()
+                .into_iter()
+                .for_each(|id| self.read(id));
+        }
+    }
+
+    fn read(&mut self, id: NodeId) {
+        let machine = &self.cluster.machine_of(id).unwrap().machine;
+        for &group in self.cluster.view(id).unwrap().catalog().groups().keys() {
+            let Ok(reader) = machine.group(SHARD, group) else {
+                continue;
+            };
+            let log = reader.view(&[], &[]).unwrap().log;
+            let stored = reader
+                .checkpoint(1)
+                .unwrap()
+                .map(|it| (it.seq, it.log_root));
+            for (seq, root) in stored.into_iter().chain([(log.seq(), log.root())]) {
+                let first = self.served.entry((group, seq)).or_insert(root);
+                assert_eq!(*first, root, "two logs were served as of {seq}");
+            }
+        }
+    }
+
+    fn until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) {
+        let since_ms = self.cluster.now_ms();
+        while !holds(self) {
+            assert!(self.cluster.now_ms() - since_ms < 60_000, "never: {what}");
+            self.pass(1);
+        }
+    }
+
+    fn until_it_stops_answering(&mut self, id: NodeId) {
+        self.until("the odd one stops answering", |it| {
+            !it.cluster.view(id).unwrap().route(SHARD).answers
+        });
+    }
+
+    /// Checks that nothing new is served for a while, though members write.
+    fn stands_still(&mut self) {
+        let served = self.served.len();
+        self.pass(3_000);
+        assert_eq!(self.served.len(), served);
+    }
+
+    /// Every edit gets its verdict, and every replica and view ends the same.
+    fn end(mut self) {
+        self.cluster.wait_until("all agree", |cluster| {
+            self.edits.step(cluster, false);
+            self.edits.is_done(cluster) && cluster.has_converged()
+        });
+        assert!(self.cluster.summary().snapshots > 0, "a copy was mended");
+        let machine = &self.cluster.machine_of(A).unwrap().machine;
+        for (&(group, seq), root) in &self.served {
+            let (_, entries) = machine
+                .group(SHARD, group)
+                .unwrap()
+                .log(0, seq as usize)
+                .unwrap();
+            let mut log = hearth_core::proof::LogTree::default();
+            entries.iter().for_each(|(_, bytes)| log.push(bytes));
+            assert_eq!(log.root(), *root, "what was served as of {seq} is lost");
+        }
+    }
+}
+
+#[test]
+fn a_leader_or_follower_that_decides_wrongly_tells_nobody_and_is_mended() {
+    for (nodes, odd, bend) in [
+        (3, A, misdate as Bend),
+        (3, B, overlook),
+        (5, A, overlook),
+        (5, B, misdate),
+    ] {
+        let mut story = Story::new(nodes, 300);
+        story.bend(odd, Some(bend));
+        story.until_it_stops_answering(odd);
+        story.bend(odd, None);
+        story.pass(1_000);
+        story.end();
+    }
+}
+
+#[test]
+fn two_that_differ_wait_for_the_third_with_stale_reads_even_after_a_restart() {
+    for (odd, bend) in [(A, overlook as Bend), (B, misdate)] {
+        let mut story = Story::new(3, 300);
+        story.cluster.kill(C);
+        let last_index = story.status(A).last_index;
+        story.bend(odd, Some(bend));
+        story.cluster.machine(odd).unwrap().bend_after = last_index;
+        for _ in 0..2 {
+            story.until("both say so", |it| {
+                let answers = |id| it.cluster.view(id).unwrap().route(SHARD).answers;
+                [A, B]
+                    .iter()
+                    .all(|&id| it.status(id).disputed && answers(id))
+            });
+            story.stands_still();
+            for id in [A, B] {
+                let token = story.cluster.read(id, SHARD).unwrap();
+                story.pass(10);
+                let refused = Outcome::Refused(Refusal::NoMajority);
+                assert_eq!(story.cluster.outcome(token), Some(refused));
+            }
+            story.restart(odd, Some(bend));
+            story.cluster.machine(odd).unwrap().bend_after = last_index;
+        }
+        story.until("it differs again", |it| it.status(odd).disputed);
+        story.bend(odd, None);
+        story.cluster.start(C);
+        story.pass(3_000);
+        story.end();
+    }
+}
+
+#[test]
+fn one_that_stores_wrong_results_while_far_behind_never_serves_them() {
+    let mut story = Story::new(3, 300);
+    let flushed = story.status(C).flushed_index;
+    story.cluster.kill(C);
+    story.pass(1_500);
+    // They forget the marks that the third would be checked by.
+    story.restart(A, None);
+    story.restart(B, None);
+    story.cluster.start(C);
+    story.bend(C, Some(misdate));
+    let committed = story.status(C).last_index.max(flushed);
+    story.until("it stores", |it| it.status(C).flushed_index > committed + 1);
+    story.cluster.isolate(C);
+    // It decides rightly from here on, but from a wrong state.
+    story.restart(C, Some(Bytes::clone));
+    story.pass(4_000);
+    assert!(!story.cluster.view(C).unwrap().route(SHARD).answers);
+    assert!(
+        story
+            .cluster
+            .machine_of(C)
+            .unwrap()
+            .machine
+            .snapshot(SHARD)
+            .is_none()
+    );
+    story.cluster.heal();
+    story.end();
+}
+
+#[test]
+fn two_that_replay_wrongly_after_a_restart_do_not_outvote_what_was_told() {
+    let mut story = Story::new(3, 30_000);
+    story.cluster.isolate(A);
+    for id in [B, C] {
+        story.restart(id, Some(misdate));
+    }
+    story.until("they say so", |it| {
+        it.status(B).disputed && it.status(C).disputed
+    });
+    story.stands_still();
+    for id in [B, C] {
+        story.bend(id, None);
+    }
+    story.cluster.heal();
+    story.end();
+}
+
+#[test]
+fn a_shard_halts_if_no_replica_can_reach_again_what_was_told() {
+    let mut story = Story::new(3, 30_000);
+    for id in [A, B, C] {
+        story.restart(id, Some(misdate));
+    }
+    story.stands_still();
+    for id in [A, B, C] {
+        assert_eq!(story.cluster.view(id).unwrap().route(SHARD).leader, None);
+    }
+    story.cluster.start_epoch(A);
+    story
+        .cluster
+        .wait_until("it is recovered", Cluster::has_converged);
+}
