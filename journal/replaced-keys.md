@@ -37,9 +37,9 @@ A fact in each shard's log would be finer: a wrong "safe" would open only the sh
 - After a disaster that goes back before a thief's removal, his forgeries and the true proofs of that time have the same bytes. The lost edits of that time are checked as new ones.
 - A plain `replace-key`, and then a restore of an older backup, used to need no flag. The command now asks.
 - A node that returns from an absence signs with the old key until a peer has given it the new one. Such a proof is past the note. It matters only if its owner leaves before renewing it, and the disaster goes back to just between the two.
-  It has the same bytes as the removed thief's forgery, which must not count. It is an expected failure, whose test signs that proof itself. None of these cures was built:
+  It has the same bytes as the removed thief's forgery, which must not count. A form of the first of these cures [was built later](bugs/returning-node-signs-with-old-key.md):
 
-  | Cure | Why not yet |
+  | Cure | Its drawback |
   |---|---|
   | Take no note if a node was away, so that every later disaster asks | It is three lines, but the thief is then back after a wrong "safe", however new the backup. |
   | Sign no proof until the node has compared keys with a peer | A run that waited through a partition is saved as the link opens. Its owner would leave with no proof, and lose the same edit. |

@@ -188,7 +188,7 @@ impl KeyFile {
 /// What a node has of the keys, in a form that gives no secret away.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct KeyDigest {
-    version: Hash,
+    pub(crate) version: Hash,
     shares: u8,
 }
 

@@ -135,6 +135,17 @@ pub(crate) async fn until_shared(node: &Node) -> bool {
     timeout(SHARE_WAIT, shared).await.is_ok()
 }
 
+/// The serial of the node's key, if every node says that it has that on its disk.
+pub(crate) async fn common_serial(node: &Node) -> Option<u32> {
+    let (file, catalog) = (node.credentials.keyring.file(), node.catalog());
+    let has_it = async |peer| {
+        let reply = node.peers().ask(peer, &WhichKeys).await;
+        matches!(reply, Ok((Some(theirs), _)) if theirs.version == file.digest().version)
+    };
+    let answers = join_all(catalog.nodes().keys().copied().map(has_it)).await;
+    (!answers.contains(&false)).then_some(file.warrant.serial)
+}
+
 /// What became of a key that the operator gave.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Spread {

@@ -19,7 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::credentials::signing::KeyFile;
 use crate::files;
+use crate::ops::admin::AdminClient;
 use crate::ops::backup::Reach;
+use crate::ops::orders::OrderArgs;
 
 /// The extension of the operator's notes of replacements.
 pub(crate) const NOTE: &str = "replaced";
@@ -52,6 +54,9 @@ pub(crate) struct Note {
     pub(crate) terms: Vec<(ShardId, u64)>,
     /// Whether the operator has already said what was exposed.
     pub(crate) is_answered: bool,
+    /// Whether a node missed the new key, and so may sign for later edits with the old one.
+    #[serde(default)]
+    pub(crate) is_open: bool,
 }
 
 /// The operator's notes, by the serial of the new key. A lost or damaged note costs only a question.
@@ -83,6 +88,19 @@ impl Replacements {
             .collect()
     }
 
+    /// Takes the last note anew if it is open, and every node has that key by now.
+    pub(crate) fn close(record: &OrderArgs, client: &AdminClient) -> Result<()> {
+        let paths = record.of_host(client, NOTE)?;
+        if let Some((serial, mut note)) = Self::load(&paths).0.pop_last()
+            && note.is_open
+            && client.get::<Option<u32>>("/signing-key/common")? == Some(serial)
+        {
+            ((note.reach, note.terms), note.is_open) = (client.get("/reach")?, false);
+            Self::add(&paths, serial, note)?;
+        }
+        Ok(())
+    }
+
     /// Has the operator asked again, since nothing says what they answered.
     pub(crate) fn forget_answers(&mut self) {
         self.0.values_mut().for_each(|it| it.is_answered = false);
@@ -109,7 +127,7 @@ impl Replacements {
             // Shards only grow, so a later replacement's note can stand in for a lost one.
             let mut since = self.0.range(keys.end..);
             let rules = |it: Given| matches!(it.order, Order::LostProofs { until, .. } if until == keys.end);
-            if since.any(|(_, it)| !falls_short(it)) || book.iter().any(rules) {
+            if since.any(|(_, it)| !it.is_open && !falls_short(it)) || book.iter().any(rules) {
                 continue;
             }
             let is_answered = self.0.get(&keys.end).is_some_and(|it| it.is_answered);

@@ -10,9 +10,8 @@ use hearth_core::{
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::disasters::restore;
 use crate::false_peers::Lies;
-use crate::harness::{Cli, Dev, Fields, HEARTH, MockPeer, NODES, Question, agent, eventually};
+use crate::harness::{Cli, Dev, Fields, MockPeer, Question, agent, eventually};
 use crate::proofs::restore_with;
 
 /// The key in a node's credentials.
@@ -92,16 +91,8 @@ fn everything_goes_on_under_a_new_signing_key() {
     assert_eq!(a.ok(&["audit", &export])["serial"], old);
 
     // The backup is older than the key, and readers would refuse the one that it knew.
-    NODES.iter().for_each(|node| dev.kill(node));
-    let host_key = dev.dir().join("authority/host.key");
-    assert_eq!(restore(&dev, backup.as_ref(), &host_key), "");
-    for node in NODES {
-        let config = format!(
-            "--config={}/restored/{node}/config.toml",
-            dev.dir().display()
-        );
-        dev.run(node, [HEARTH, "server", &config].map(Into::into).into());
-    }
+    assert!(restore_with(&mut dev, &[]).contains("--replaced-keys"));
+    assert_eq!(restore_with(&mut dev, &["--replaced-keys=stolen"]), "");
     a.post(group, "restored");
     eventually("the relay's reader has it", || {
         c.texts(group).contains(&"restored".into())

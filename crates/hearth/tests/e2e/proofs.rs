@@ -460,7 +460,6 @@ fn a_recovery_from_before_a_replacement_asks_whether_the_old_key_is_safe() {
 
 /// The second post gets the proof that the third node would sign in its first moment back.
 #[test]
-#[should_panic = "known issue"]
 fn a_proof_by_a_node_that_has_yet_to_hear_of_a_replacement_counts() {
     let mut dev = Dev::start();
     let old = key_in_memory(&dev);
@@ -471,8 +470,22 @@ fn a_proof_by_a_node_that_has_yet_to_hear_of_a_replacement_counts() {
     });
     let absent = Absent::new(&mut dev, |dev| dev.restart("node-3"));
     sign_proof_again(&absent.author, &absent.posts[1], &old);
+    assert!(restore_with(&mut dev, &[]).contains(QUESTION));
     assert_eq!(restore_with(&mut dev, &[SAFE]), "");
-    let [renewed, early] = absent.returns(&mut dev);
-    assert!(renewed);
-    assert!(early, "known issue");
+    absent.assert_returns(&mut dev, [true; 2]);
+}
+
+#[test]
+fn a_backup_that_finds_the_new_key_on_every_node_needs_no_old_one() {
+    let mut dev = Dev::start();
+    dev.kill("node-3");
+    replace_key(&dev);
+    dev.restart("node-3");
+    let warrant = key_of(&dev, "node-1").warrant();
+    eventually("it has the key", || {
+        key_of(&dev, "node-3").warrant() == warrant
+    });
+    dev.until_ready("node-3");
+    dev.back_up_host();
+    assert_eq!(restore_with(&mut dev, &[]), "");
 }

@@ -226,12 +226,23 @@ fn a_reader_who_saw_a_retraction_and_cannot_bring_it_back_shows_no_text() {
 
 #[test]
 fn a_witness_brings_back_the_retraction_of_a_device_that_was_revoked_since() {
-    bring_back_a_revoked_devices_retraction(|_, _| {});
+    bring_back_a_revoked_devices_retraction("stolen", |_, _| {});
+}
+
+#[test]
+fn a_witness_that_missed_a_replacement_brings_back_a_retraction_by_the_old_key() {
+    bring_back_a_revoked_devices_retraction("safe", |dev, witness| {
+        eventually("it has a proof", || {
+            !witnessed_serials(dev, witness).is_empty()
+        });
+        dev.signal("home-b", rustix::process::Signal::STOP);
+        replace_key(dev);
+    });
 }
 
 #[test]
 fn a_witness_has_its_retractions_attested_again_under_a_new_signing_key() {
-    bring_back_a_revoked_devices_retraction(|dev, witness| {
+    bring_back_a_revoked_devices_retraction("stolen", |dev, witness| {
         let mut old = Vec::new();
         eventually("it has a proof", || {
             old = witnessed_serials(dev, witness);
@@ -262,8 +273,8 @@ fn witnessed_serials(dev: &Dev, witness: &Cli) -> Vec<u32> {
     all.map(|it| it.serial()).collect()
 }
 
-/// `meanwhile` comes between the witnessing and the loss.
-fn bring_back_a_revoked_devices_retraction(meanwhile: fn(&Dev, &Cli)) {
+/// `meanwhile` comes between the witnessing and the loss. `fate` is the operator's word on replaced keys.
+fn bring_back_a_revoked_devices_retraction(fate: &str, meanwhile: fn(&Dev, &Cli)) {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
     let group = &b.found_with(&[&a]);
@@ -278,7 +289,8 @@ fn bring_back_a_revoked_devices_retraction(meanwhile: fn(&Dev, &Cli)) {
     dev.kill("phone");
     meanwhile(&dev, &b);
     dev.kill("home-b");
-    assert_eq!(restore_with(&mut dev, &["--replaced-keys=stolen"]), "");
+    let fate = format!("--replaced-keys={fate}");
+    assert_eq!(restore_with(&mut dev, &[&fate]), "");
     dev.restart("home-a");
     dev.until_noticed("home-a");
     a.ok(&["device", "revoke", key]);

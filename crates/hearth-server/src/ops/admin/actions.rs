@@ -145,6 +145,13 @@ pub(super) async fn succession(
     }))
 }
 
+pub(super) async fn common_serial(
+    State(Admin { node, .. }): State<Admin>,
+) -> Result<Json<Option<u32>>, Failure> {
+    confirm_catalog(&node).await?;
+    Ok(Json(signing::common_serial(&node).await))
+}
+
 /// What a new key was made to follow.
 #[derive(Deserialize)]
 pub(super) struct Predecessor {

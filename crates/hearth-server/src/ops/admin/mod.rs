@@ -96,6 +96,7 @@ impl AdminListener {
                 "/signing-key",
                 get(actions::succession).post(actions::signing_key),
             )
+            .route("/signing-key/common", get(actions::common_serial))
             .route("/ids/{short}", get(short_id::expand))
             .route("/seals", post(seals::list))
             .route("/seals/end", post(seals::end))

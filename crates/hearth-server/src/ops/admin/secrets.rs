@@ -247,6 +247,7 @@ fn replace(
         reach,
         terms: shards_terms,
         is_answered: terms.is_answered(),
+        is_open: !spread.away.is_empty() || !spread.failed.is_empty(),
     };
     if let Err(error) = Replacements::add(&record.of_host(&client, replaced::NOTE)?, serial, note) {
         eprintln!("warning: {error:#}");

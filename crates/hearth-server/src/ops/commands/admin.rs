@@ -22,7 +22,7 @@ use crate::ops::commands::InitArgs;
 use crate::ops::orders::OrderArgs;
 use crate::ops::orders::trials::EarlierRestores;
 use crate::ops::recovery::command::RecoverArgs;
-use crate::ops::replaced::FateArg;
+use crate::ops::replaced::{FateArg, Replacements};
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Command {
@@ -178,6 +178,9 @@ fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
     let client = record.node.client()?;
     if let Err(error) = record.note_reached(&client, 0) {
         tracing::debug!("cannot note the serial and the epoch: {error:#}");
+    }
+    if let Err(error) = Replacements::close(record, &client) {
+        tracing::debug!("cannot note that every node has the signing key: {error:#}");
     }
     // The nodes would not keep their snapshots while a long file is read.
     let saved = backup::Older::read(file)
