@@ -398,7 +398,11 @@ impl<'a> Board<'a> {
             }
         }
         // Two at a time, as an even number of replicas survives no more faults than one fewer.
+        // A node that is being emptied leaves first, or there might be none left to take its place.
         while nodes.len() < wanted
+            && nodes
+                .iter()
+                .all(|it| self.catalog.duty(*it) == Some(Duty::Serving))
             && let Some(first) = self.recruit(&nodes, voters)
             && let Some(second) = self.recruit(&[&nodes[..], &[first]].concat(), voters)
         {

@@ -422,6 +422,25 @@ fn busy_shards_part_ways_and_then_stay_while_their_load_wavers() {
 }
 
 #[test]
+fn more_replicas_do_not_keep_a_node_that_is_leaving() {
+    let mut world = World::new(&[""; 5], 3);
+    amend(
+        &mut world.catalog,
+        Amendment::Assign(NodeId(5), Duty::Leaving),
+    )
+    .unwrap();
+    let mut policy = world.catalog.policy();
+    policy.replicas = 5;
+    amend(&mut world.catalog, Amendment::Adopt(policy)).unwrap();
+    for progress in world.outlook.shards.values_mut() {
+        progress.settled = false;
+    }
+    world.start_moves();
+    world.settle();
+    assert_eq!(world.held(NodeId(5)), 0);
+}
+
+#[test]
 fn fewer_replicas_keep_the_nodes_that_stay() {
     let mut world = World::new(&[""; 3], 3);
     let mut policy = world.catalog.policy();
