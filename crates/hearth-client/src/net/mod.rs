@@ -8,6 +8,7 @@ mod network;
 pub(crate) mod peer;
 mod pem;
 mod race;
+mod roots;
 mod vetting;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -18,6 +19,7 @@ pub use self::connection::Connection;
 pub use self::network::{Dial, Network, Stream, Tcp, Watched, WebSocket};
 pub use self::pem::certificates_in;
 pub use self::race::{addresses_of, first_to_answer};
+pub use self::roots::SystemRoots;
 pub use self::vetting::Vetting;
 
 /// Milliseconds on a clock that never falls and counts time asleep, so that a laptop's views are

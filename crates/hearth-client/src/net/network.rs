@@ -3,8 +3,8 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
 
 use futures_util::future::BoxFuture;
@@ -20,6 +20,7 @@ use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore};
 use tokio_websockets::{ClientBuilder, Limits, WebSocketStream};
 
 use super::buffered::Buffered;
+use super::roots::SystemRoots;
 use super::{Address, Vetting, addresses_of, first_to_answer};
 use crate::silence::Ear;
 
@@ -230,9 +231,9 @@ impl Network {
         place: Address,
         how: &Dialling,
     ) -> io::Result<WebSocket> {
-        static SYSTEM: LazyLock<TlsConnector> = LazyLock::new(|| {
+        static SYSTEM: SystemRoots<TlsConnector> = SystemRoots::new(|all| {
             let mut roots = RootCertStore::empty();
-            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+            roots.add_parsable_certificates(all);
             connector(roots)
         });
         let ear = Ear::default();
@@ -241,7 +242,7 @@ impl Network {
         let (mut sessions, mut is_direct) = (None, false);
         let stream: Box<dyn Stream> = if address.tls {
             let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
-            let tls = self.tls.as_ref().map_or_else(|| &*SYSTEM, |(_, tls)| tls);
+            let tls = &(self.tls.as_ref()).map_or_else(|| SYSTEM.get(), |(_, tls)| tls.clone());
             let (stream, early) =
                 Box::pin(shake_hands(tls, name, Buffered::new(heard), how)).await?;
             let (_, tls) = stream.get_ref();

@@ -2,11 +2,11 @@
 //! fence, and no redirect is followed.
 
 use std::io::ErrorKind;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::http::Uri;
-use hearth_client::{Address, Dial};
+use hearth_client::{Address, Dial, SystemRoots};
 use hearth_core::Invalid;
 use tokio::sync::Semaphore;
 use ureq::Agent;
@@ -30,8 +30,7 @@ const KEPT_SECONDS: u32 = 24 * 3600;
 
 /// Each request takes a thread.
 static UNDER_WAY: Semaphore = Semaphore::const_new(64);
-static TLS: LazyLock<TlsConfig> = LazyLock::new(|| {
-    let roots = rustls_native_certs::load_native_certs().certs;
+static TLS: SystemRoots<TlsConfig> = SystemRoots::new(|roots| {
     TlsConfig::builder()
         .root_certs(
             roots
@@ -85,7 +84,7 @@ pub(super) async fn deliver(
         let config = Agent::config_builder()
             .proxy(None)
             .max_redirects(0)
-            .tls_config(TLS.clone());
+            .tls_config(TLS.get());
         let config = config
             .http_status_as_error(false)
             .timeout_global(Some(PATIENCE))
