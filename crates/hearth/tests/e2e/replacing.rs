@@ -1,11 +1,13 @@
 //! A replacement of the secrets leaves the operator with the right ones, however it ends.
 
-use std::fs;
-use std::io::Write;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::{fs, thread};
 
-use crate::harness::{Cli, Dev, eventually, slow_link};
+use crate::harness::{Cli, Dev, eventually};
 use crate::host_keys::key_of;
 use crate::removing::start_empty_fourth;
 
@@ -18,13 +20,13 @@ fn start() -> Dev {
     dev
 }
 
-/// `replace-key` with that copy, over a link with this round trip.
-fn replace_key(dev: &Dev, round_trip: Duration) -> Command {
-    let admin = dev.process("node-1").admin.as_ref().unwrap();
-    let admin = format!(
-        "--admin=http://{}",
-        slow_link(admin.parse().unwrap(), round_trip)
-    );
+/// `replace-key` with that copy.
+fn replace_key(dev: &Dev) -> Command {
+    replace_key_at(dev, dev.process("node-1").admin.as_ref().unwrap())
+}
+
+fn replace_key_at(dev: &Dev, address: &str) -> Command {
+    let admin = format!("--admin=http://{address}");
     let mut command = Cli::new(dev.dir()).command(&["cluster", "replace-key", &admin]);
     command.args(["--authority=authority", "--token-file=admin.token"]);
     command.current_dir(dev.dir());
@@ -45,27 +47,59 @@ fn a_removal_saves_the_key_in_the_authority_that_it_found_by_itself() {
     assert_has_the_nodes(&dev, "authority", "signing.key");
 }
 
-#[test]
-fn one_that_is_killed_once_the_nodes_have_the_token_can_be_run_again() {
-    let dev = start();
-    let before = key_of(&dev, "node-1").warrant();
-    let mut command = replace_key(&dev, Duration::from_secs(1));
+/// Kills `replace-key --with-token` as the node answers its request number `step`. Says whether it came that far.
+fn kill_at(dev: &Dev, step: usize) -> bool {
+    let node = dev.process("node-1").admin.clone().unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut command = replace_key_at(dev, &listener.local_addr().unwrap().to_string());
+    let answers = Arc::new(AtomicUsize::new(0));
+    let counted = answers.clone();
+    thread::spawn(move || {
+        for mut near in listener.incoming().flatten() {
+            let (mut far, counted) = (TcpStream::connect(&node).unwrap(), counted.clone());
+            let (mut from, mut to) = (near.try_clone().unwrap(), far.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut from, &mut to));
+            thread::spawn(move || {
+                let mut bytes = [0; 1 << 16];
+                while let Ok(size @ 1..) = far.read(&mut bytes) {
+                    let begins = usize::from(bytes[..size].starts_with(b"HTTP/"));
+                    if counted.fetch_add(begins, SeqCst) + begins < step {
+                        near.write_all(&bytes[..size]).ok();
+                    }
+                }
+            });
+        }
+    });
     let mut running = command.arg("--with-token").spawn().unwrap();
-    eventually("the key arrives", || {
-        key_of(&dev, "node-1").warrant() != before
+    let is_held = || answers.load(SeqCst) >= step;
+    eventually("it is held, or done", || {
+        is_held() || running.try_wait().unwrap().is_some()
     });
     running.kill().and_then(|()| running.wait()).unwrap();
-    let again = replace_key(&dev, Duration::ZERO).output().unwrap();
-    assert!(again.status.success(), "{again:?}");
-    assert_has_the_nodes(&dev, ".", "admin.token");
-    assert_has_the_nodes(&dev, "authority", "signing.key");
+    is_held()
+}
+
+#[test]
+fn one_that_is_killed_at_any_step_can_be_run_again() {
+    let (dev, mut step) = (start(), 1);
+    while kill_at(&dev, step) {
+        let again = replace_key(&dev).output().unwrap();
+        assert!(again.status.success(), "after step {step}: {again:?}");
+        assert_has_the_nodes(&dev, ".", "admin.token");
+        assert_has_the_nodes(&dev, "authority", "signing.key");
+        let serial = key_of(&dev, "node-1").warrant().serial.to_string();
+        let orders = fs::read_to_string(dev.dir().join("authority/orders.json"));
+        assert!(orders.unwrap().contains(&serial));
+        step += 1;
+    }
+    assert!(step > 5);
 }
 
 #[test]
 fn one_that_another_has_overtaken_fails() {
     let dev = start();
     dev.back_up("authority");
-    let mut command = replace_key(&dev, Duration::ZERO);
+    let mut command = replace_key(&dev);
     // It stops here, once it has asked for the present key and before it has made the next.
     let gate = dev.dir().join("authority/last-node");
     fs::remove_file(&gate).ok();
@@ -95,7 +129,7 @@ fn one_that_another_has_overtaken_fails() {
 fn one_that_cannot_print_fails_only_after_its_work() {
     let dev = start();
     let before = key_of(&dev, "node-1").warrant();
-    let mut command = replace_key(&dev, Duration::ZERO);
+    let mut command = replace_key(&dev);
     let full = || fs::File::options().write(true).open("/dev/full").unwrap();
     command.arg("--with-token").stdout(full()).stderr(full());
     assert!(!command.status().unwrap().success());
