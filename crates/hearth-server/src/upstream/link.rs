@@ -17,7 +17,7 @@ use hearth_core::wire::{
     Located, Pass, Poll, Probe, Problem, ProblemCode, Reply, Request, ServerMessage, Unfollow,
     WatchRevoked,
 };
-use hearth_core::{Frame, GroupId, Seq};
+use hearth_core::{Frame, GroupId, Seq, limits};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -188,6 +188,11 @@ impl Link {
             Asker::Operator => Some(self.operator.clone()),
         };
         let request = |token| ClientMessage::Call(Request { token, call, pass }.into());
+        // It may have grown since it came, and the server would close the link on all who share it.
+        if request.clone()(u64::MAX).encode().len() > limits::CLIENT_MESSAGE_BYTES {
+            let why = "this call is too long to be passed on; split it";
+            return Err(ProblemCode::InvalidRequest.because(why));
+        }
         match self.ask(request, self.call_wait()).await {
             Some(ServerMessage::Reply(response)) => match response.reply {
                 Reply::Problem(problem) => Err(problem),

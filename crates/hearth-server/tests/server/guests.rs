@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hearth_core::wire::call::{GetGroup, Method};
+use hearth_core::wire::call::{GetGroup, GetVerdicts, Method};
 use hearth_core::wire::{
     Beat, Carried, ClientMessage, Hold, Outcome, ProblemCode, Reply, Request, ServerMessage,
     Submission, Submit,
@@ -211,6 +211,36 @@ async fn the_longest_message_and_a_forged_run_harm_no_other_guest() {
     let outcomes = writer.outcomes(2).await;
     assert!(outcomes.iter().all(|it| matches!(it, Outcome::Refused(_))));
     assert_eq!(other.save(&owner.posts(group, 1)).await, [4]);
+}
+
+#[tokio::test]
+async fn the_longest_call_does_not_cut_a_relays_link() {
+    let (cluster, _, _, group) = founded(1).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let mut client = connect(relay.address()).await;
+    let message = |size_bytes| {
+        let get = GetVerdicts {
+            group: group.id,
+            ids: Vec::new(),
+            runs: vec![vec![0; size_bytes].into()],
+            signed: false,
+        };
+        let (token, call, pass) = (0, get.into_call(), None);
+        ClientMessage::Call(Request { token, call, pass }.into())
+    };
+    let longest = (1 << 19) + limits::CLIENT_MESSAGE_BYTES - message(1 << 19).encode().len();
+    // By the last, the relay's own token takes two bytes.
+    for size_bytes in [1; 30].into_iter().chain([longest]) {
+        client.send(message(size_bytes)).await;
+        let reply = loop {
+            if let ServerMessage::Reply(it) = client.receive().await.expect("still open") {
+                break it.reply;
+            }
+        };
+        let is_refused =
+            matches!(&reply, Reply::Problem(it) if it.error == ProblemCode::InvalidRequest);
+        assert!(size_bytes < longest || is_refused, "{reply:?}");
+    }
 }
 
 #[tokio::test]
