@@ -16,6 +16,7 @@ In 7 of 12 runs the near nodes still refused her after 20 s, and in most of thos
 Four owners stay connected through a restore, and all read five times a second. In 6 of 57 runs a fresh read called some posts `unavailable` after the last owner was back. None did so later than 0.2 s after that.
 Two things are meant to take that long, and we did not tell them apart. A node remembers a miss for 250 ms, so that a crowd cannot multiply searches. And an owner gives out nothing until its disk has heard of the new epoch, and so of which bodies to withhold.
 The first sighting is older than the cache that follows the log, and did not say how long it lasted. We changed nothing.
+A reader could wait out a remembered miss and search again. That would hold nearly every call for a page with an absent owner for 250 ms, in the relays' few places for calls, so it was not built.
 
 ## Seeds 71164 and 33142
 
