@@ -97,6 +97,7 @@ impl Replacement {
 pub(crate) fn replace_key(record: &OrderArgs, terms: &Replacement) -> Result<()> {
     let authority = record.authority.as_deref().context("give --authority")?;
     let client = record.node.client()?;
+    host_key(&client, authority)?;
     let removals = Removals::load(record, &client)?;
     let terms = Replacement {
         with_token: terms.with_token || removals.unfinished().is_some(),
@@ -182,22 +183,28 @@ fn spread_with_new_token(
     Ok(spread)
 }
 
-fn replace(
-    record: &OrderArgs,
-    mut client: AdminClient,
-    authority: &Path,
-    terms: &Replacement,
-) -> Result<()> {
+/// The host key in `authority`, which must be that of the node's host.
+fn host_key(client: &AdminClient, authority: &Path) -> Result<HostKey> {
     let host = HostKey::load(&authority.join(HOST_KEY))?;
-    // Of two commands at once, the second goes on from the first one's key.
-    let turn = File::open(authority.join(HOST_KEY))?;
-    turn.lock()?;
     let status: Value = client.get("/status")?;
     ensure!(
         status["host"] == host.key().public().to_string(),
         "{} is another cluster's authority",
         authority.display()
     );
+    Ok(host)
+}
+
+fn replace(
+    record: &OrderArgs,
+    mut client: AdminClient,
+    authority: &Path,
+    terms: &Replacement,
+) -> Result<()> {
+    let host = host_key(&client, authority)?;
+    // Of two commands at once, the second goes on from the first one's key.
+    let turn = File::open(authority.join(HOST_KEY))?;
+    turn.lock()?;
     let mut succession: Succession = client.get("/signing-key")?;
     ensure!(
         succession.serial != Warrant::TRIAL_SERIAL,
