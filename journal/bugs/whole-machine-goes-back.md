@@ -13,3 +13,4 @@
 - **Not chosen.** Keeping the identity, and waiting until enough peers have compared their memory of the node. A leader stores that memory only with its next write, so one that loses power just after a commit
   would confirm an image that lacks it. `the_last_holder_of_a_write_prevails_though_it_remembers_nothing_against_the_others` shows that case.
 - **Left.** Images of every replica that had an edit look like a power cut, and an image with its memory looks like a pause. Only a counter off those machines could tell. `docs/storage.md` lists both.
+  An image from before the host had a second node is of the first kind: it holds no trace of any other (`image-from-before-growth-goes-on`). It is listed too.

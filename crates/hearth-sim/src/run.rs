@@ -141,6 +141,7 @@ fn endure<W: Workload>(
         let mut ready_ms = 0;
         cluster.wait_until("the cluster recovers under load", |cluster| {
             workload.step(cluster, true);
+            cluster.go_on_beside_empty_disks();
             ready_ms = if cluster.is_ready() { ready_ms + 1 } else { 0 };
             ready_ms >= CALM_MS
         });

@@ -15,7 +15,7 @@ use super::neighbours::Interest;
 use super::replica::Lineage;
 use super::trips::Timing;
 use super::witness::Testimony;
-use crate::catalog;
+use crate::{NodeId, catalog};
 
 /// No honest term or index comes near this, and sums of smaller ones cannot overflow.
 pub(super) const MAX_NUMBER: u64 = 1 << 62;
@@ -119,11 +119,10 @@ pub(super) enum Body {
     /// The snapshot with this transfer number is gone.
     NoChunk(u64),
     /// Asks a replica of a leaderless shard for its claim, and perhaps for its vote in a term.
-    Survey {
-        round: u64,
-        vote: Option<(u64, ReplicaId)>,
-    },
+    Survey(Question),
+    /// The answer. A node that is not the `asker` passes it on.
     Claim {
+        asker: NodeId,
         round: u64,
         claim: Claim,
     },
@@ -153,10 +152,10 @@ impl Body {
             | Self::Confirmed { term, .. }
             | Self::AskTerm { term, .. }
             | Self::TermAt { term, .. }
-            | Self::Survey {
+            | Self::Survey(Question {
                 vote: Some((term, _)),
                 ..
-            } => Some(*term),
+            }) => Some(*term),
             _ => None,
         }
     }
@@ -242,6 +241,25 @@ pub(super) struct Claim {
     pub(super) former: Vec<ReplicaId>,
     /// Whether that is in doubt, as its folder is a copy that may be old.
     pub(super) is_copy: bool,
+    /// Whether it is in doubt because its machine has rebooted, and so may be an image.
+    pub(super) has_rebooted: bool,
+    /// Whether its disk is known to be old, and may have gone on alone.
+    pub(super) may_be_forked: bool,
+    /// Whether it knows nothing, as it was started on an empty folder.
+    pub(super) is_empty: bool,
+    pub(super) ailment: Option<Ailment>,
+    pub(super) fitness: Fitness,
+    /// Whether its disk hangs, so that it can cast no vote. `last` is then its last synced item.
+    pub(super) is_hung: bool,
+}
+
+/// What a survey asks of one replica. Any other node that gets it passes it on, round a broken link.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Question {
+    pub(super) asker: NodeId,
+    pub(super) asked: NodeId,
+    pub(super) round: u64,
+    pub(super) vote: Option<(u64, ReplicaId)>,
 }
 
 /// One of Raft's own messages. The fields mean what they do in the `raft` crate.

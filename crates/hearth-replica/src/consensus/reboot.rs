@@ -7,16 +7,23 @@
 //!
 //! So a shard waits while it needs such a node for a majority, and another is away: those two may have
 //! saved something that only the absent one still has. The operator can accept that risk.
+//!
+//! A replica that votes alone has nobody to compare logs with. But its disk may be from before the shard
+//! moved or grew, so the node waits until every other has spoken, and could have shown it to be old.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_store::ShardId;
 
 use super::Consensus;
+use super::replica::Replica;
+use super::upkeep::VOUCH_MS;
+use super::writer::key;
 use crate::NodeId;
+use crate::catalog::Duty;
 
 impl Consensus {
-    /// Has each replica give up its identity, unless no other node could know better.
+    /// Has each replica give up its identity, unless it votes alone.
     pub(super) fn doubt_disk(&mut self) {
         let mut is_any = false;
         for replica in self.replicas.values_mut() {
@@ -32,10 +39,55 @@ impl Consensus {
         }
     }
 
-    /// The shards in which this node has yet to get its vote back, and the absent nodes that each waits for.
+    /// Stores whether the disk has yet to be confirmed.
+    pub(super) fn set_rebooted(&mut self, has_rebooted: bool) {
+        (self.record.has_rebooted, self.host.has_rebooted) = (has_rebooted, has_rebooted);
+        self.host.writer.put(key::NODE, &self.record);
+    }
+
+    pub(super) fn note_if_confirmed(&mut self) {
+        let host = &self.host;
+        if host.has_rebooted
+            && host.vouched
+            && !self.replicas.values().any(Replica::has_former_vote)
+        {
+            self.set_rebooted(false);
+        }
+    }
+
+    /// The shards that would go on from this disk alone, though it has yet to be confirmed.
+    fn lone_shards(&self) -> impl Iterator<Item = ShardId> {
+        let is_lone =
+            |it: &Replica| self.host.has_rebooted && it.is_alone(&self.host) && it.may_have_vote();
+        (self.replicas.iter()).filter_map(move |(shard, it)| is_lone(it).then_some(*shard))
+    }
+
+    /// The nodes that may have been given those since, and have yet to speak.
+    fn unheard_nodes(&self) -> BTreeSet<NodeId> {
+        let listed = self.catalog().nodes().keys().copied();
+        (listed.chain(self.record.witness.peers()))
+            .filter(|it| {
+                !self.witnesses.contains(it) && self.catalog().duty(*it) != Some(Duty::Removed)
+            })
+            .collect()
+    }
+
+    /// Whether the node must hear more of the others before its replicas take part.
+    pub(super) fn awaits_witnesses(&mut self) -> bool {
+        let heard = self.unheard_nodes().into_iter();
+        (self.witnesses).extend(heard.filter(|it| self.host.is_present(*it)));
+        self.lone_shards().next().is_some() && !self.unheard_nodes().is_empty()
+    }
+
+    /// The shards in which this node has yet to get its vote back, and the nodes that each waits for.
     pub fn awaited(&self) -> BTreeMap<ShardId, BTreeSet<NodeId>> {
-        let all = (self.replicas.iter()).map(|(shard, it)| (*shard, it.awaited(&self.host)));
-        all.filter(|(_, nodes)| !nodes.is_empty()).collect()
+        let host = &self.host;
+        let shared = (self.replicas.iter()).map(|(shard, it)| (*shard, it.awaited(host)));
+        let lone = self.lone_shards().filter(|_| !host.vouched);
+        let all = shared.chain(lone.map(|shard| (shard, self.unheard_nodes())));
+        let has_waited = host.vouched || host.now_ms > VOUCH_MS;
+        all.filter(|(_, nodes)| has_waited && !nodes.is_empty())
+            .collect()
     }
 
     /// All of those nodes.
@@ -44,11 +96,15 @@ impl Consensus {
     }
 
     /// Takes the operator's word that these shards may go on without hearing from these nodes. It
-    /// holds for each shard until that has a leader.
+    /// lapses within seconds for a shard that cannot.
     pub fn excuse(&mut self, absent: &BTreeMap<ShardId, BTreeSet<NodeId>>) {
         for (shard, nodes) in absent {
+            if self.lone_shards().any(|it| it == *shard) && self.unheard_nodes().is_subset(nodes) {
+                self.witnesses.extend(nodes);
+            }
             if let Some(replica) = self.replicas.get_mut(shard) {
-                replica.excuse(nodes);
+                replica.excuse(&self.host, nodes);
+                self.touched.insert(*shard);
             }
         }
     }
@@ -60,7 +116,7 @@ impl Consensus {
             tracing::warn!(
                 "some shards take no writes until these nodes are back: {}. This node cannot tell \
                  a reboot from an old image of its machine, and only they may know better. If they \
-                 cannot be started, see `hearth cluster go-on`",
+                 cannot be started on their own data folders, see `hearth cluster go-on`",
                 Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ")
             );
         }

@@ -19,7 +19,7 @@ const FREEZE_MS: u64 = 150;
 /// A node crawls while this many such freezes lie within this time.
 const CRAWL: (usize, u64) = (3, 2_000);
 /// After a start, the peers that the node remembers get this long to show that its disk is old.
-const VOUCH_MS: u64 = 3_000;
+pub(super) const VOUCH_MS: u64 = 3_000;
 /// So long does a node wait that has heard from none. Its disk may be from before it had any.
 const ALONE_MS: u64 = 500;
 /// A disk that takes this long over one job is stalled.
@@ -149,10 +149,10 @@ impl Consensus {
 
     /// Lets the replicas take part, once every peer that may know better has spoken or is away.
     pub(super) fn vouch_if_due(&mut self) {
-        let host = &mut self.host;
-        if host.vouched {
+        if self.host.vouched || self.awaits_witnesses() {
             return;
         }
+        let host = &mut self.host;
         let has_spoken = |peer: NodeId| host.is_present(peer);
         let is_excused = |peer| host.catalog.duty(peer) == Some(Duty::Removed);
         let have_all_spoken = (self.record.witness.peers())
@@ -191,6 +191,7 @@ impl Consensus {
         self.trim_log();
         self.claim_folder();
         self.tell_of_awaited();
+        self.note_if_confirmed();
         if self.record.is_copy && self.lacks_nothing() {
             // No shard counts on an identity from before the copy any more.
             self.accept_move();

@@ -118,7 +118,7 @@ impl GoOnArgs {
         ensure!(
             self.accept_loss,
             "after a reboot, these shards wait: {shards}. The safe remedy is to start these nodes: \
-             {nodes}.\nIf no running node's machine or disk was put back from an image, going on \
+             {nodes}, each on its own data folder.\nIf no running node's machine or disk was put back from an image, going on \
              without them loses nothing. If one was, every edit that it has since saved with them \
              alone is lost, their numbers are given again, and the host halts when that comes out.\n\
              To go on, add --accept-loss. If in doubt, use `hearth cluster recover`, after which \

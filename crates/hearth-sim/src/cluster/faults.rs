@@ -1,10 +1,11 @@
 //! All that can be done to a node, its disk and its links.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
-use hearth_replica::NodeId;
 use hearth_replica::consensus::Consensus;
+use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::{Disk, File, MemoryDisk};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -228,8 +229,27 @@ impl<M: Machine> Cluster<M> {
         let running = self.running();
         let views = running.iter().filter_map(|id| self.view(*id));
         let awaited = views.flat_map(Consensus::awaited).collect();
-        for id in running {
-            self.consensus(id).expect("it runs").excuse(&awaited);
+        self.excuse(&awaited);
+    }
+
+    /// The same once a second, but only for the waits for nodes that were started on empty disks.
+    pub(crate) fn go_on_beside_empty_disks(&mut self) {
+        if self.now_ms().is_multiple_of(1_000) {
+            let views = self.running().into_iter().filter_map(|id| self.view(id));
+            let is_empty = |shard, id: &NodeId| {
+                let status = self.view(*id).and_then(|it| it.status().remove(&shard));
+                status.is_some_and(|it| it.last_index == 0)
+            };
+            let awaited = views.flat_map(Consensus::awaited);
+            let awaited = awaited.filter(|(shard, ids)| ids.iter().all(|id| is_empty(*shard, id)));
+            self.excuse(&awaited.collect());
+        }
+    }
+
+    /// Gives that word for waits that were seen earlier.
+    pub fn excuse(&mut self, awaited: &BTreeMap<ShardId, BTreeSet<NodeId>>) {
+        for id in self.running() {
+            self.consensus(id).expect("it runs").excuse(awaited);
         }
     }
 

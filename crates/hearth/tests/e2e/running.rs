@@ -91,7 +91,10 @@ fn a_rolling_restart_loses_nothing_and_the_logs_hold_no_secret() {
     b.post(group, "confidential too");
     assert!(sum("live_wait_seconds_count") > before);
     assert!(sum("entries_total") > 0 && sum("log_write_seconds_count") > 0);
-    assert_eq!((sum("linked_nodes"), sum("ready")), (6, 3));
+    // No node is ready in the instant in which a shard is handed back to the last that was restarted.
+    eventually("all are linked and ready", || {
+        (sum("linked_nodes"), sum("ready")) == (6, 3)
+    });
 
     dev.order("node-1", &["resume", group]);
     assert!(dev.files_holding("logs", "confidential").is_empty());

@@ -38,6 +38,8 @@ const ABSTAIN_MS: u64 = 15_000;
 pub(super) struct Election {
     /// It does not campaign before this, unless there has been a leader since.
     abstains_until_ms: u64,
+    /// Whether that is to leave time for a survey, which no news of its peers makes needless.
+    awaits_survey: bool,
     /// When the leader was last heard from.
     pub(super) heard_ms: u64,
     /// The index of its last item, as it last said.
@@ -91,7 +93,8 @@ impl Replica {
         }
     }
 
-    pub(super) fn abstain(&mut self, host: &Host) {
+    pub(super) fn abstain(&mut self, host: &Host, awaits_survey: bool) {
+        self.election.awaits_survey = awaits_survey;
         self.election.abstains_until_ms = host.now_ms + ABSTAIN_MS;
     }
 
@@ -107,6 +110,7 @@ impl Replica {
 
     /// Acts on the news that `peer` has closed its link, restarted or gone silent.
     pub(in crate::consensus) fn on_peer_gone(&mut self, host: &mut Host, peer: NodeId) {
+        self.void_word_for(peer);
         match self.is_leading() {
             true => self.probe(peer),
             false => self.drop_leader(host, peer),
@@ -185,7 +189,9 @@ impl Replica {
         host.vouched
             && self.takes_part(host)
             && (self.election.abstains_until_ms <= host.now_ms
-                || !self.lacks_state() && self.hears_fit_majority(host))
+                || !self.election.awaits_survey
+                    && !self.lacks_state()
+                    && self.hears_fit_majority(host))
             && !(self.lacks_state() && self.is_only_copy(host))
             && self.members.votes(self.id())
             && self.fetch.is_none()

@@ -174,7 +174,9 @@ impl Replica {
         // It can give no snapshot to a voter that lags, and so cannot let in a replica that has
         // state and no vote yet. Only a survey can, and that needs a shard with no leader.
         let stuck_beats = self.lead.as_ref().map_or(0, |lead| lead.stuck_beats);
-        let gives_way = self.lacks_state() && stuck_beats >= GIVE_WAY_BEATS
+        let needs_survey = stuck_beats >= STUCK_BEATS && self.cannot_swap_in(host);
+        let gives_way = needs_survey
+            || self.lacks_state() && stuck_beats >= GIVE_WAY_BEATS
             || stuck_beats >= STUCK_BEATS && self.might_others_commit(host);
         let is_too_slow = self.judge_line(host);
         let is_there = |id: ReplicaId| host.is_present(id.node()) && !self.is_given_up(id);
@@ -183,9 +185,13 @@ impl Replica {
                 host.send(peer, self.shard, Body::Resigned(self.raft.term));
             }
             if gives_way {
-                self.abstain(host);
+                self.abstain(host, needs_survey);
             }
-            return self.step_down();
+            self.step_down();
+            if needs_survey {
+                self.begin_survey(host);
+            }
+            return;
         }
         for peer in host.peers.linked(|tie| tie.is_due) {
             let need = self.assess(host, peer);
@@ -212,6 +218,15 @@ impl Replica {
         let might_help = |id: ReplicaId| takes_items(id) || !host.is_present(id.node());
         !self.hears_fit_majority(host)
             && (self.members).has_majority(|id| id != self.id() && might_help(id))
+    }
+
+    /// Whether the fit nodes are a majority only with some that have given up their votes. The swap that
+    /// would give those back cannot then be committed.
+    fn cannot_swap_in(&self, host: &Host) -> bool {
+        let is_fit = |id: ReplicaId| host.peers.fitness(id.node(), host.now_ms) > Fitness::Unfit;
+        self.hears_fit_majority(host)
+            && !(self.members)
+                .has_majority(|id| id == self.id() || is_fit(id) && !self.is_given_up(id))
     }
 
     /// Whether this replica could commit as leader, for all that its peers say of themselves.

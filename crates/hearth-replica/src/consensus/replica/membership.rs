@@ -4,6 +4,8 @@
 //! present identity as a learner. When that has caught up, joint consensus swaps it in for the
 //! identity or node that it replaces. The shard's own log holds all the state, so any later leader
 //! goes on from where this one stopped.
+//!
+//! A move can take hours, so a voter's new identity does not wait for one, even if its node is leaving.
 
 use raft::Raft;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
@@ -115,8 +117,11 @@ impl Replica {
 
         let placement = self.placement(host);
         let identity = |node| self.identity_on(node);
-        let wanted = wanted_nodes(self.shard, placement, &host.catalog).into_iter();
+        let mut wanted = wanted_nodes(self.shard, placement, &host.catalog);
+        let voting = now.voters.iter().map(|id| id.node());
+        wanted.extend(Vec::from_iter(voting.filter(|it| !wanted.contains(it))));
         let mut learners: Vec<_> = wanted
+            .into_iter()
             .filter_map(identity)
             .filter(|id| !now.votes(*id))
             .collect();
@@ -134,18 +139,17 @@ impl Replica {
             !self.is_gathering(host) || can_catch_up || voter_on(node).is_some()
         };
         let awaited = placement.nodes.iter().filter(is_awaited);
-        let mut voters: Vec<_> = awaited.map(voter_on).collect::<Option<_>>()?;
-        if voters.len() * 2 <= placement.nodes.len() {
-            return None;
-        }
         // Those who stay must be able to go on without those who leave.
         let is_able = |id: &&ReplicaId| is_ready(id) && self.is_sound(host, **id);
-        let leaves = |old: &ReplicaId| voters.iter().all(|id| id.node() != old.node());
-        if now.voters.iter().any(leaves)
-            && voters.iter().filter(is_able).count() * 2 <= voters.len()
-        {
-            return None;
-        }
+        let could_go_on = |voters: &Vec<ReplicaId>| {
+            let leaves = |old: &ReplicaId| voters.iter().all(|id| id.node() != old.node());
+            voters.len() * 2 > placement.nodes.len()
+                && (!now.voters.iter().any(leaves)
+                    || voters.iter().filter(is_able).count() * 2 > voters.len())
+        };
+        let placed: Option<Vec<_>> = awaited.map(voter_on).collect();
+        let renewed = || now.voters.iter().map(|id| voter_on(&id.node())).collect();
+        let mut voters = placed.filter(could_go_on).or_else(renewed)?;
         voters.sort();
         learners.retain(|id| !voters.contains(id));
         (voters != now.voters && !voters.is_empty()).then(|| next(&voters, &now.voters, learners))

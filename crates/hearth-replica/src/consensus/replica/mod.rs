@@ -258,8 +258,12 @@ impl Replica {
             Body::Results(results) => self.on_results(host, from, &results),
             Body::Chunk(chunk) => self.on_chunk(host, *chunk),
             Body::NoChunk(transfer) => self.on_no_chunk(transfer),
-            Body::Survey { round, vote } => self.on_survey(host, from, round, vote),
-            Body::Claim { round, claim } => self.survey.record(from, round, claim),
+            Body::Survey(question) => self.on_survey(host, from, question),
+            Body::Claim {
+                asker,
+                round,
+                claim,
+            } => self.on_claim(host, from, asker, round, claim),
             Body::AskTerm { term, index } => self.on_ask_term(host, from, term, index),
             Body::TermAt { term, index, found } => self.on_term_at(host, term, index, found),
         }

@@ -9,8 +9,11 @@
 //! most advanced log. There are never two leaders in a term: the voters are on the same nodes as
 //! before, a node has one live identity, and so any two majorities still share a vote.
 //!
-//! The operator may excuse a minority that is away. Those nodes count as having lost data, and keep
-//! their place among the voters.
+//! So the claims of all are needed, but the votes of only a majority. A node whose disk hangs gives just
+//! its claim, and one behind a broken link is asked by way of the others.
+//!
+//! A node on an empty folder can no more confirm a rebooted one than a node that is away. The operator
+//! may excuse a minority of those. They count as having lost data, and keep their place among the voters.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,13 +22,13 @@ use hearth_store::ShardId;
 use raft::StateRole;
 use rand::Rng;
 
-use super::{Replica, Saved};
+use super::{Replica, Saved, is_hung};
 use crate::NodeId;
 use crate::catalog::Placement;
 use crate::consensus::host::Host;
 use crate::consensus::log::{Log, Position, kind};
 use crate::consensus::members::{Members, ReplicaId};
-use crate::consensus::packet::{Body, Claim, MAX_NUMBER};
+use crate::consensus::packet::{Body, Claim, Fitness, MAX_NUMBER, Question};
 use crate::consensus::start::AFTER_COPIES;
 use crate::consensus::term::{epoch_of, first_of};
 use crate::consensus::trips::delay_ms;
@@ -35,6 +38,8 @@ use crate::consensus::writer::encode;
 const SURVEY_MS: u64 = 1_000;
 /// While a majority has kept its identities, it gets this long to elect a leader by itself.
 const PATIENCE_MS: u64 = 10_000;
+/// The operator's word lapses this long after it was last given. The command repeats it while it runs.
+const WORD_MS: u64 = 3_000;
 
 #[derive(Default)]
 pub(super) struct Survey {
@@ -43,6 +48,9 @@ pub(super) struct Survey {
     warned: Option<bool>,
     /// The nodes that the operator lets it go on without, while they are away.
     excused: BTreeSet<NodeId>,
+    excused_until_ms: u64,
+    /// The nodes that the last full round could not do without, and that ran on empty folders.
+    empty: BTreeSet<NodeId>,
 }
 
 struct Round {
@@ -53,8 +61,10 @@ struct Round {
     extra_ms: u64,
     /// The term in which votes are asked for, in the second round.
     term: Option<u64>,
-    claims: BTreeMap<NodeId, Claim>,
+    claims: Claims,
 }
+
+type Claims = BTreeMap<NodeId, Claim>;
 
 impl Survey {
     pub(super) fn is_open(&self) -> bool {
@@ -67,13 +77,12 @@ impl Survey {
             .is_some_and(|round| round.term.is_some())
     }
 
-    pub(super) fn record(&mut self, from: NodeId, number: u64, claim: Claim) {
+    fn record(&mut self, number: u64, claim: Claim) {
         if let Some(round) = self.round.as_mut().filter(|round| round.number == number)
-            && claim.id.node() == from
             && claim.id.0 != 0
             && claim.term < MAX_NUMBER
         {
-            round.claims.insert(from, claim);
+            round.claims.insert(claim.id.node(), claim);
         }
     }
 }
@@ -161,29 +170,53 @@ impl Replica {
         self.voting_nodes() == BTreeSet::from([host.node])
     }
 
-    /// The nodes that must answer a survey. They are a majority in every membership that counts.
-    fn surveyed_nodes(&self, host: &Host) -> BTreeSet<NodeId> {
+    /// Whether the nodes that pass `counts` are a majority in every one of those.
+    fn are_enough(&self, counts: impl Fn(NodeId) -> bool) -> bool {
         let all = self.voting_nodes();
-        let mut rest = all.clone();
-        rest.retain(|node| host.is_present(*node) || !self.survey.excused.contains(node));
-        let are_enough = rest.len() * 2 > all.len()
-            && (self.possible_members()).all(|it| it.has_majority(|id| rest.contains(&id.node())));
-        if are_enough { rest } else { all }
+        all.iter().filter(|it| counts(**it)).count() * 2 > all.len()
+            && (self.possible_members()).all(|it| it.has_majority(|id| counts(id.node())))
     }
 
-    /// The absent nodes that keep this replica from the vote that it gave up with nothing known to be lost.
+    /// The nodes that must answer a survey. They are always enough.
+    fn surveyed_nodes(&self, host: &Host) -> BTreeSet<NodeId> {
+        let must = |node| host.is_present(node) || !self.survey.excused.contains(&node);
+        let mut nodes = self.voting_nodes();
+        if self.are_enough(must) {
+            nodes.retain(|node| must(*node));
+        }
+        nodes
+    }
+
+    /// Whether the shard may still count on an identity that was given up with nothing known to be lost.
+    pub(in crate::consensus) fn has_former_vote(&self) -> bool {
+        (self.possible_members()).any(|members| self.former.iter().any(|id| members.votes(*id)))
+    }
+
+    /// The nodes that keep this replica from having that vote back, since they are absent or empty.
     pub(in crate::consensus) fn awaited(&self, host: &Host) -> BTreeSet<NodeId> {
-        let had_vote = |members: &Members| self.former.iter().any(|id| members.votes(*id));
-        let waits = host.vouched
-            && self.vacant_ms(host) >= SURVEY_MS
-            && self.possible_members().any(had_vote);
+        let waits = self.vacant_ms(host) >= SURVEY_MS && self.has_former_vote();
         let nodes = waits.then(|| self.voting_nodes()).into_iter().flatten();
-        nodes.filter(|node| !host.is_present(*node)).collect()
+        let is_lacking =
+            |node: &NodeId| !host.is_present(*node) || self.survey.empty.contains(node);
+        nodes.filter(is_lacking).collect()
     }
 
-    pub(in crate::consensus) fn excuse(&mut self, nodes: &BTreeSet<NodeId>) {
-        if self.leader().is_none() {
-            self.survey.excused.extend(nodes);
+    /// The word vouches only for the other nodes as they run now, so it is void unless those are enough.
+    pub(in crate::consensus) fn excuse(&mut self, host: &Host, nodes: &BTreeSet<NodeId>) {
+        let is_covered = |node: &NodeId| nodes.contains(node) || host.is_present(*node);
+        if self.leader().is_none()
+            && self.voting_nodes().iter().all(is_covered)
+            && self.are_enough(|node| !nodes.contains(&node) || self.survey.empty.contains(&node))
+        {
+            self.survey.excused.clone_from(nodes);
+            self.survey.excused_until_ms = host.now_ms + WORD_MS;
+        }
+    }
+
+    /// A node that the word has vouched for may come back as an image.
+    pub(super) fn void_word_for(&mut self, peer: NodeId) {
+        if !self.survey.excused.contains(&peer) && self.voting_nodes().contains(&peer) {
+            self.survey.excused.clear();
         }
     }
 
@@ -206,56 +239,109 @@ impl Replica {
                 self.survey.round = None;
             }
         }
+        if host.now_ms >= self.survey.excused_until_ms {
+            self.survey.excused.clear();
+        }
         if self.vacant_ms(host) >= SURVEY_MS && !self.survey.is_open() && host.vouched {
-            let nodes = self.surveyed_nodes(host);
-            if nodes.contains(&host.node) && nodes.iter().all(|node| host.is_present(*node)) {
-                self.open_round(host, None);
-            }
+            self.begin_survey(host);
         }
     }
 
-    fn open_round(&mut self, host: &mut Host, term: Option<u64>) {
+    /// Only a replica that hears a majority itself could lead.
+    pub(super) fn begin_survey(&mut self, host: &mut Host) {
+        if self.voting_nodes().contains(&host.node) && self.are_enough(|it| host.is_present(it)) {
+            self.open_round(host, None, BTreeMap::new());
+        }
+    }
+
+    /// The nodes whose `claims` are given already are not asked.
+    fn open_round(&mut self, host: &mut Host, term: Option<u64>, claims: Claims) {
         let (round, vote) = (host.serial(), term.map(|term| (term, self.id())));
-        for node in self.voting_nodes() {
-            host.send_after(
-                self.vote_job,
-                node,
-                self.shard,
-                Body::Survey { round, vote },
-            );
+        let (asker, nodes) = (host.node, self.voting_nodes());
+        for &asked in nodes.iter().filter(|it| !claims.contains_key(it)) {
+            let question = Question {
+                asker,
+                asked,
+                round,
+                vote,
+            };
+            for &way in nodes.iter().filter(|it| **it != asker) {
+                if way == asked || !host.is_present(asked) && host.is_present(way) {
+                    host.send_after(self.vote_job, way, self.shard, Body::Survey(question));
+                }
+            }
         }
         self.survey.round = Some(Round {
             number: round,
             since_ms: host.now_ms,
             extra_ms: term.map_or(0, |_| host.rng.random_range(0..SURVEY_MS)),
             term,
-            claims: BTreeMap::new(),
+            claims,
         });
     }
 
-    pub(super) fn on_survey(
-        &mut self,
-        host: &mut Host,
-        from: NodeId,
-        round: u64,
-        vote: Option<(u64, ReplicaId)>,
-    ) {
-        if self.leader().is_some() || self.fetch.is_some() {
+    pub(super) fn on_survey(&mut self, host: &mut Host, from: NodeId, question: Question) {
+        let Question {
+            asker,
+            asked,
+            round,
+            vote,
+        } = question;
+        if asked != host.node && from == asker {
+            host.send(asked, self.shard, Body::Survey(question));
+        }
+        if asked != host.node || self.leader().is_some() || self.fetch.is_some() {
             return;
         }
-        if let Some((term, candidate)) = vote
+        // Another election would cut short the survey of a leader that has just given way for it.
+        if self.vacant_ms(host) < SURVEY_MS / 2 && !self.hears_only_fit_voters(host) {
+            self.await_election(host);
+        }
+        if let Some((term, candidate)) = vote.filter(|_| !is_hung(host))
             && (self.raft.term + 1..MAX_NUMBER).contains(&term)
         {
             self.vote(term, candidate);
             self.settle(host);
         }
         let claim = self.claim(host);
-        host.send_after(
-            self.write_job,
-            from,
-            self.shard,
-            Body::Claim { round, claim },
-        );
+        let answer = Body::Claim {
+            asker,
+            round,
+            claim,
+        };
+        match is_hung(host) {
+            true => host.send(from, self.shard, answer),
+            false => host.send_after(self.write_job, from, self.shard, answer),
+        }
+    }
+
+    fn hears_only_fit_voters(&self, host: &Host) -> bool {
+        let is_fit =
+            |node| node == host.node || host.peers.fitness(node, host.now_ms) > Fitness::Unfit;
+        (self.voting_nodes().into_iter()).all(|node| is_fit(node) || !host.is_present(node))
+    }
+
+    pub(super) fn on_claim(
+        &mut self,
+        host: &mut Host,
+        from: NodeId,
+        asker: NodeId,
+        round: u64,
+        claim: Claim,
+    ) {
+        if asker == host.node {
+            self.survey.record(round, claim);
+        } else if from == claim.id.node() {
+            host.send(
+                asker,
+                self.shard,
+                Body::Claim {
+                    asker,
+                    round,
+                    claim,
+                },
+            );
+        }
     }
 
     pub(super) fn vote(&mut self, term: u64, candidate: ReplicaId) {
@@ -264,13 +350,23 @@ impl Replica {
     }
 
     fn claim(&self, host: &Host) -> Claim {
+        // It has acknowledged nothing past what is synced.
+        let synced = self.raft.raft_log.persisted;
+        let synced = (self.log().term_at(synced)).map(|term| (term, synced));
+        let last = (self.raft.raft_log.last_term(), self.log().last());
         Claim {
             id: self.id(),
             term: self.raft.term,
             vote: self.raft.vote,
-            last: (self.raft.raft_log.last_term(), self.log().last()),
+            last: synced.filter(|_| is_hung(host)).unwrap_or(last),
             former: self.former.clone(),
             is_copy: host.is_copy,
+            has_rebooted: host.has_rebooted,
+            may_be_forked: self.may_be_forked,
+            is_empty: host.began_empty && last.1 == 0 && self.ailment().is_none(),
+            ailment: self.ailment(),
+            fitness: host.fitness,
+            is_hung: is_hung(host),
         }
     }
 
@@ -294,21 +390,28 @@ impl Replica {
         let (Some(claims), term) = (claims, round.term) else {
             return;
         };
-        if !host.writer.is_synced(self.write_job) || !self.should_resume(host, &claims) {
+        let (outdated, claims): (BTreeMap<_, _>, _) =
+            claims.into_iter().partition(|it| self.is_outdated(&it.1));
+        if !host.writer.is_synced(self.write_job) || !self.should_resume(host, &claims, &outdated) {
             return;
         }
+        let has_voted = |claim: &Claim| {
+            !claim.is_hung && (Some(claim.term), claim.vote) == (term, self.raft.id)
+        };
+        let has_won = claims
+            .values()
+            .all(|it| has_voted(it) || it.is_hung && it.id != self.id())
+            && self.are_enough(|node| claims.get(&node).is_some_and(has_voted));
         match term {
-            None => {
-                let term = claims.values().fold(0, |term, claim| claim.term.max(term)) + 1;
+            None if self.are_enough(|node| claims.get(&node).is_some_and(|it| !it.is_hung)) => {
+                let term = (claims.values().chain(outdated.values()))
+                    .fold(0, |term, claim| claim.term.max(term))
+                    + 1;
                 self.vote(term, self.id());
                 self.settle(host);
-                self.open_round(host, Some(term));
+                self.open_round(host, Some(term), outdated);
             }
-            Some(term)
-                if claims
-                    .values()
-                    .all(|c| (c.term, c.vote) == (term, self.raft.id)) =>
-            {
+            Some(_) if has_won => {
                 tracing::warn!(shard = %self.shard, "resuming from the most advanced log");
                 let newest_on = |node: NodeId| {
                     let on = |it: &Members| it.all_voters().find(|id| id.node() == node);
@@ -321,40 +424,78 @@ impl Replica {
                 let placement = newest.map(|members| members.placement.clone());
                 self.impose(host, voters, placement.unwrap_or_default());
             }
-            Some(_) => {}
+            _ => {}
         }
     }
 
-    fn should_resume(&mut self, host: &Host, claims: &BTreeMap<NodeId, Claim>) -> bool {
+    /// Whether another's claim is of an old disk with a history of its own, which the next leader will set
+    /// aside. That node has lost its data, and its terms say nothing of how far this log has come.
+    fn is_outdated(&self, claim: &Claim) -> bool {
+        let newest = self.log().memberships().next_back();
+        let epoch = newest
+            .and_then(|(index, _)| self.log().term_at(index))
+            .map_or(0, epoch_of);
+        claim.id != self.id()
+            && (claim.may_be_forked && epoch_of(claim.term) == epoch
+                || claim.term > 0 && epoch_of(claim.term) < epoch)
+    }
+
+    fn should_resume(&mut self, host: &Host, claims: &Claims, outdated: &Claims) -> bool {
         let is_live = |id: ReplicaId| claims.get(&id.node()).is_some_and(|claim| claim.id == id);
-        let is_stuck = !self.members.has_majority(is_live)
-            || self.vacant_ms(host) >= PATIENCE_MS && !self.members.all_voters().all(is_live);
-        let ailment = |node: NodeId| match node == host.node {
-            true => self.ailment(),
-            false => host.ailment(node, self.shard),
+        let is_fit = |id: ReplicaId| {
+            claims
+                .get(&id.node())
+                .is_some_and(|it| it.fitness > Fitness::Unfit)
         };
-        let most_advanced =
-            (claims.iter()).max_by_key(|(node, claim)| (claim.last, Reverse(ailment(**node))));
+        let is_stuck = !self.members.has_majority(is_live)
+            || !self.members.all_voters().all(is_live)
+                && (self.vacant_ms(host) >= PATIENCE_MS
+                    || !self.members.has_majority(|id| is_live(id) && is_fit(id)));
+        // A leader that has just given way is the only one to survey so soon, so it wins a tie.
+        let is_first = self.vacant_ms(host) < SURVEY_MS;
+        let most_advanced = (claims.iter()).max_by_key(|(_, it)| {
+            (
+                it.last,
+                !it.is_hung,
+                Reverse(it.ailment),
+                it.fitness > Fitness::Unfit,
+                is_first && it.id == self.id(),
+            )
+        });
         // Only a recovery can choose between the logs of two epochs.
         let is_alike = |claim: &Claim| claim.term == 0 || epoch_of(claim.term) == self.epoch();
         let is_stuck = is_stuck && self.is_in_epoch(host) && claims.values().all(is_alike);
+        // What this log lacks could only have been committed by a half of its newest membership.
+        let is_whole_if = |is_trusted: &dyn Fn(&Claim) -> bool| {
+            let has_lost = |id: &&ReplicaId| {
+                let holds = |it: &Claim| it.former.contains(id) && is_trusted(it);
+                !(is_live(**id) || claims.get(&id.node()).is_some_and(holds))
+            };
+            let has_kept =
+                |half: &[ReplicaId]| half.iter().filter(has_lost).count() * 2 <= half.len();
+            let newest = self.possible_members().last();
+            newest.is_some_and(|it| has_kept(&it.voters) && has_kept(&it.outgoing))
+        };
+        let [is_whole, rests_on_copies] = [is_whole_if(&|it| !it.is_copy), is_whole_if(&|_| true)];
+        let mut silent = self.voting_nodes();
+        silent.retain(|node| !outdated.contains_key(node));
+        silent.retain(|node| {
+            claims
+                .get(node)
+                .is_none_or(|it| it.is_empty && !self.possible_members().any(|m| m.votes(it.id)))
+        });
+        let excused = &self.survey.excused;
+        let is_vouched_for =
+            |it: &Claim| silent.is_subset(excused) && !excused.contains(&it.id.node());
+        let is_confirmed = silent.is_empty()
+            || is_whole_if(&|it| !it.is_copy && (!it.has_rebooted || is_vouched_for(it)));
+        silent.retain(|node| is_stuck && is_whole && !is_confirmed && claims.contains_key(node));
+        self.survey.empty = silent;
         if !is_stuck || most_advanced.is_none_or(|(node, _)| *node != host.node) {
             return false;
         }
-        let has_kept = |half: &[ReplicaId], trusts_copies: bool| {
-            let has_lost = |id: &&ReplicaId| {
-                let holds = |it: &Claim| it.former.contains(id) && (trusts_copies || !it.is_copy);
-                !(is_live(**id) || claims.get(&id.node()).is_some_and(holds))
-            };
-            half.iter().filter(has_lost).count() * 2 <= half.len()
-        };
-        // What this log lacks could only have been committed by a half of its newest membership.
-        let newest = self.possible_members().last();
-        let [is_whole, rests_on_copies] = [false, true].map(|trusts| {
-            newest.is_some_and(|m| has_kept(&m.voters, trusts) && has_kept(&m.outgoing, trusts))
-        });
         if is_whole {
-            return true;
+            return is_confirmed;
         }
         if self.survey.warned.replace(rests_on_copies) == Some(rests_on_copies) {
             return false;

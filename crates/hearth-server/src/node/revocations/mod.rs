@@ -35,9 +35,10 @@ pub(crate) use self::screening::Screened;
 use self::sharing::Hearing;
 use super::{Node, Observer};
 
-/// The file in the data folder. Each line is a DID and a key.
+/// The file in the data folder. Each line is a DID, a key and a checksum of those. Formats up to 6 had none.
 const FILE: &str = "revoked-devices";
-/// A line that says that those before it hold all that the node's state had.
+/// A line that says that those before it hold all that the node's state had. It counts only while
+/// every other line is sound.
 const WHOLE: &str = "whole";
 /// How many entries of a log are searched at a time.
 const READ_ENTRIES: usize = 8192;
@@ -59,7 +60,7 @@ pub(crate) struct Revocations {
 }
 
 impl Revocations {
-    /// Reads the list in the folder `data`. A torn line is passed over, and comes again.
+    /// Reads the list in the folder `data`. A torn or damaged line is passed over, and comes again.
     pub(super) fn open(data: &Path, secret: Hash) -> io::Result<Self> {
         let path = data.join(FILE);
         let bytes = match fs::read(&path) {
@@ -75,15 +76,25 @@ impl Revocations {
         };
         let text = String::from_utf8_lossy(&bytes);
         let is_other = |line: &&str| !line.is_empty() && parse(line).is_none();
+        let others = HashSet::<_>::from_iter(text.lines().filter(is_other));
+        if others
+            .iter()
+            .any(|it| *it != WHOLE && parse_unchecked(it).is_none())
+        {
+            tracing::warn!("{FILE} has a torn or damaged line; searching the groups again");
+        }
         let this = Self {
-            was_whole: text.lines().rfind(is_other) == Some(WHOLE),
+            was_whole: others == HashSet::from([WHOLE]),
             path,
             order: rand::random(),
             list: Arc::new(RevokedList::new(secret)),
             hearing: Hearing::default(),
             stored: 0.into(),
         };
-        let read = this.list.add(text.lines().filter_map(parse));
+        let read = this.list.add(
+            text.lines()
+                .filter_map(|it| parse(it).or_else(|| parse_unchecked(it))),
+        );
         *this.stored.lock() = read.len();
         Ok(this)
     }
@@ -106,9 +117,24 @@ impl Revocations {
             }
         }
         // On a full disk the list holds from memory, and the next start searches again.
-        if is_whole && self.store().is_ok() {
-            self.append(&format!("\n{WHOLE}")).ok();
+        self.rewrite(is_whole).ok();
+    }
+
+    /// Puts a file with all of the list in the place of the one there is.
+    fn rewrite(&self, is_whole: bool) -> io::Result<()> {
+        let (mut stored, mut count) = (self.stored.lock(), 0);
+        let mut draft = crate::files::sole_draft_of(&self.path).map_err(io::Error::other)?;
+        while count < self.list.count() {
+            let part = self.list.part_after(count);
+            draft.write_all(lines_of(&part).as_bytes())?;
+            count += part.len();
         }
+        if is_whole {
+            write!(draft, "\n{WHOLE}")?;
+        }
+        crate::files::keep(draft, &self.path)?;
+        *stored = count;
+        Ok(())
     }
 
     /// Whether `did` is known to have revoked `key`.
@@ -124,18 +150,15 @@ impl Revocations {
         let mut stored = self.stored.lock();
         while *stored < self.list.count() {
             let new = self.list.part_after(*stored);
-            // Each begins its own line, since the last one may be torn.
-            let lines = String::from_iter(new.iter().map(|(did, key)| format!("\n{did} {key}")));
-            self.append(&lines)?;
+            self.append(&lines_of(&new))?;
             *stored += new.len();
         }
         Ok(())
     }
 
-    /// Begins the file anew if it no longer has all that was stored in it. A crash meanwhile leaves one
-    /// that does not pass for whole.
+    /// Writes the file anew if it no longer has all that was stored in it.
     fn scrub(&self) -> io::Result<()> {
-        let mut stored = self.stored.lock();
+        let stored = self.stored.lock();
         let bytes = match fs::read(&self.path) {
             Err(error) if hearth_store::is_unreadable(&error) => None,
             read => Some(read?),
@@ -151,10 +174,8 @@ impl Revocations {
             return Ok(());
         }
         tracing::error!("{FILE} is damaged; writing it again");
-        fs::remove_file(&self.path)?;
-        *stored = 0;
         drop(stored);
-        self.store()
+        self.rewrite(false)
     }
 
     fn append(&self, lines: &str) -> io::Result<()> {
@@ -175,7 +196,23 @@ impl Revocations {
     }
 }
 
+/// Each begins its own line, since the file's last one may be torn.
+fn lines_of(devices: &[Revoked]) -> String {
+    let texts = devices.iter().map(|(did, key)| format!("{did} {key}"));
+    String::from_iter(texts.map(|text| format!("\n{text} {}", checksum(&text))))
+}
+
+fn checksum(text: &str) -> String {
+    let [a, b, c, d, ..] = Hash::of(&[text.as_bytes()]).0;
+    format!("{:08x}", u32::from_be_bytes([a, b, c, d]))
+}
+
 fn parse(line: &str) -> Option<Revoked> {
+    let (text, sum) = line.rsplit_once(' ')?;
+    parse_unchecked(text).filter(|_| sum == checksum(text))
+}
+
+fn parse_unchecked(line: &str) -> Option<Revoked> {
     let (did, key) = line.split_once(' ')?;
     Some((did.parse().ok()?, key.parse().ok()?))
 }
@@ -281,6 +318,31 @@ mod tests {
         list.store().unwrap();
         let list = Revocations::open(folder.path(), SECRET).unwrap();
         assert_eq!(list.list.part_after(0), [first, last]);
+    }
+
+    #[test]
+    fn no_flipped_bit_leaves_a_file_that_passes_for_whole_and_lacks_a_device() {
+        let folder = tempfile::tempdir().unwrap();
+        let devices = [1, 2].map(|member| device(member, 0));
+        let open = || Revocations::open(folder.path(), SECRET).unwrap();
+        let list = open();
+        list.list.add([devices[0]]);
+        list.rewrite(true).unwrap();
+        list.list.add([devices[1]]);
+        list.store().unwrap();
+        assert!(open().was_whole);
+        let sound = fs::read(&list.path).unwrap();
+        for bit in 0..8 * sound.len() {
+            let mut bytes = sound.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let file = OpenOptions::new().write(true).open(&list.path);
+            file.unwrap().write_all(&bytes).unwrap();
+            let read = open();
+            assert!(
+                !read.was_whole || read.list.part_after(0) == devices,
+                "{bit}"
+            );
+        }
     }
 
     #[test]

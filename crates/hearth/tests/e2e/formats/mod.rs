@@ -269,12 +269,10 @@ fn the_devices_that_a_releases_groups_revoked_are_listed_for_the_whole_host() {
     for (mut dev, expected) in releases() {
         dev.add_lone_node(NODE);
         let path = dev.process(NODE).dir.join("data/revoked-devices");
-        let was_listed = path.exists();
         dev.start_node();
         let list = fs::read_to_string(path).unwrap();
-        let (searched, added) = list.split_once("whole").expect("the search is noted");
-        // A release that kept the list made its search before any device was revoked.
-        let listed = if was_listed { added } else { searched };
+        let line = list.strip_suffix("whole").expect("the search is noted");
+        let (listed, _checksum) = line.rsplit_once(' ').unwrap();
         let revoked = dev.entries(&expected.public).into_iter();
         let revoked = Vec::from_iter(revoked.filter_map(|entry| match entry.effect {
             Effect::RevokeKey { key } => Some(format!("{} {key}", entry.author)),
