@@ -94,7 +94,7 @@ fn a_node_with_a_flipped_bit_in_its_write_ahead_log_makes_no_majority_with_those
 ) {
     forget(replicas, |scene, node, _| {
         // Damage that a checkpoint stands for would cost nothing.
-        files::flip_last_bit(&write_ahead_log(scene, node))
+        files::flip_last_synced_frame(&write_ahead_log(scene, node))
     });
 }
 

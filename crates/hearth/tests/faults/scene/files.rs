@@ -123,8 +123,15 @@ pub(crate) fn flip_bit(path: &Path) {
     flip_bit_at(path, used_bytes(path) / 2);
 }
 
-pub(crate) fn flip_last_bit(path: &Path) {
-    flip_bit_at(path, used_bytes(path) - 1);
+/// Flips a bit in the last synced frame of a log's first segment. A kill may have left one more after that,
+/// so the last two are both hit.
+pub(crate) fn flip_last_synced_frame(path: &Path) {
+    let (bytes, mut starts, mut at) = (fs::read(path).unwrap(), Vec::new(), 0);
+    while let Some(header) = bytes.get(at..at + 20).filter(|it| it[..8] != [0; 8]) {
+        starts.push(at as u64);
+        at += header.len() + u32::from_le_bytes(header[8..12].try_into().unwrap()) as usize;
+    }
+    (starts.iter().rev().take(2)).for_each(|start| flip_bit_at(path, start + 20));
 }
 
 fn flip_bit_at(path: &Path, offset: u64) {
