@@ -213,6 +213,7 @@ impl Passes {
         }
     }
 
+    #[expect(clippy::indexing_slicing, reason = "the sizes are fixed")]
     fn stamp(&self) -> Stamp {
         let node = match &self.orders {
             Orders::Node(node) => node,
@@ -353,6 +354,7 @@ impl Passes {
     }
 }
 
+#[expect(clippy::expect_used, reason = "the sizes are fixed")]
 fn count_in(stamp: &Stamp) -> u32 {
     u32::from_be_bytes(*stamp.first_chunk().expect("4 of 20 bytes"))
 }

@@ -113,6 +113,7 @@ impl<W> Lines<W> {
 
     /// The next work that has a thread, which then counts as running. While `is_resting`, the classes
     /// that rest keep to their own.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn begin(&mut self, is_resting: bool) -> Option<(Class, W)> {
         let running = SHARES.iter().zip(self.running);
         let in_common = running
@@ -152,6 +153,7 @@ impl Scheduler {
     }
 
     /// Does `work` in its turn, if that comes within `patience`. Work that has begun is always finished.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(crate) async fn run<T: Send + 'static>(
         self: &Arc<Self>,
         class: Class,
@@ -182,6 +184,7 @@ impl Scheduler {
     }
 
     /// Notes that a piece is done, and says how long its thread is to pause.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn rest_after(&self, class: Class) -> Option<Duration> {
         let spare = self
             .spare
@@ -200,6 +203,7 @@ impl Scheduler {
     }
 
     /// A thread goes straight on to the next piece, so a long line costs no wake-ups.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn work_from(&self, first: (Class, Piece)) {
         let mut next = Some(first);
         while let Some((class, piece)) = next {

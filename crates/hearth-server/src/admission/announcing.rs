@@ -57,7 +57,7 @@ impl Announcements {
 }
 
 fn revoked_by(ticket: &Ticket, outcome: &Outcome) -> impl Iterator<Item = Revoked> {
-    let is_saved = move |place: usize| matches!(outcome, Outcome::Answers(all) if matches!(all[place], Answer::Saved(_)));
+    let is_saved = move |place: usize| matches!(outcome, Outcome::Answers(all) if matches!(all.get(place), Some(Answer::Saved(_))));
     let saved = ticket.revokes.iter().filter(move |it| is_saved(it.0));
     saved.map(|it| it.1)
 }

@@ -65,6 +65,7 @@ pub struct Load {
 
 impl Budget {
     /// Counts `size` as unanswered, here and in the sender's `own` count, if there is room.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn take(&self, class: Class, size: Size, own: &mut Size) -> bool {
         let (limit_bytes, used) = (CLASS_BYTES[class as usize], &self.bytes[class as usize]);
         let has_little = own.edits < LITTLE.edits && own.bytes < LITTLE.bytes;
@@ -91,6 +92,7 @@ impl Budget {
     }
 
     /// Whether a class holds more than its budget.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn is_overdrawn(&self, class: Class) -> bool {
         self.bytes[class as usize].load(Relaxed) > CLASS_BYTES[class as usize]
     }
@@ -99,6 +101,7 @@ impl Budget {
         self.refused.fetch_add(1, Relaxed);
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn release(&self, class: Class, size: Size, own: &mut Size) {
         *own -= size;
         self.bytes[class as usize].fetch_sub(size.bytes, Relaxed);
@@ -114,6 +117,7 @@ impl Budget {
 
     /// The credit of a sender with `unanswered` backlog edits, of which `aside` wait for a pace, and
     /// with `turn_edits` left of its turn.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn credit_in_turn(&self, unanswered: usize, aside: usize, turn_edits: usize) -> u32 {
         let (backlog, credit) = (Class::Backlog as usize, self.credit() as usize);
         let credit = match turn_edits {

@@ -85,6 +85,7 @@ impl Checker {
         runs.zip(batched).map(verdict).collect()
     }
 
+    #[expect(clippy::expect_used, reason = "the sizes are fixed")]
     fn grant_of(&self, run: &Run) -> Grant {
         let sig = run.grant.as_ref().map_or(&[][..], |sig| &sig.0);
         let author = run.author.as_str().as_bytes();

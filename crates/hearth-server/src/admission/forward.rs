@@ -157,17 +157,20 @@ impl<'a> Forwarder<'a> {
     }
 
     /// How many more edits may be sent now. Ask only when some are waiting.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn room(&mut self, tempo: Tempo) -> usize {
         self.windows[tempo as usize].room(self.node.pressure.beats())
     }
 
     /// How many edits may be on their way in all.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn window_edits(&self, tempo: Tempo) -> usize {
         self.windows[tempo as usize].edits
     }
 
     /// The shards that may be sent no more live edits, with a room of nothing for each. Without
     /// this, a slow shard would be sent more for being slow.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn live_rooms(&mut self) -> HashMap<ShardId, usize> {
         let window = &mut self.windows[Tempo::Live as usize];
         let full = self.overdue.iter().filter(|it| *it.1 >= window.edits);
@@ -200,6 +203,7 @@ impl<'a> Forwarder<'a> {
     }
 
     /// Makes a batch for each shard, and sends them.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn forward(
         &mut self,
         tempo: Tempo,
@@ -270,6 +274,7 @@ impl<'a> Forwarder<'a> {
     }
 
     /// Takes a node's word on a batch. Returns the batch's tempo.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn settle(
         &mut self,
         from: NodeId,
@@ -320,6 +325,7 @@ impl<'a> Forwarder<'a> {
         Some(tempo)
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn send_from(&mut self, first_id: u64, now: Instant, courier: &mut Courier) {
         let mut parcels: BTreeMap<NodeId, Vec<Proposal>> = BTreeMap::new();
         let (mut given_up, mut sent_edits) = (Vec::new(), 0);
@@ -438,6 +444,7 @@ impl<'a> Forwarder<'a> {
         }
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn answer(
         &mut self,
         id: u64,

@@ -125,6 +125,7 @@ impl<'a> Foundings<'a> {
         placed
     }
 
+    #[expect(clippy::indexing_slicing, reason = "no run is empty")]
     fn check(&self, ticket: &Ticket, trust: Option<Trust>) -> Result<(), Problem> {
         let open = Run::open(&ticket.submission.run)?;
         let (author, ours) = (open.run.author, self.node.host());

@@ -77,6 +77,7 @@ pub(super) struct Gate<'a> {
 }
 
 impl<'a> Gate<'a> {
+    #[expect(clippy::indexing_slicing, reason = "there is one for each gate")]
     pub(super) fn new(admission: &'a Arc<Admission>, number: usize) -> Self {
         Self {
             admission,
@@ -94,6 +95,7 @@ impl<'a> Gate<'a> {
         }
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn run(mut self) {
         let start = Instant::now();
         let (mut review_at, mut expire_at) = (start, start);
@@ -184,6 +186,7 @@ impl<'a> Gate<'a> {
         self.can_send(Tempo::Live) || self.can_send(Tempo::Backlog)
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn can_send(&mut self, tempo: Tempo) -> bool {
         let has_next = match tempo {
             Tempo::Live => !self.live.is_empty(),
@@ -236,6 +239,7 @@ impl<'a> Gate<'a> {
         );
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn expire(&mut self, now: Instant) {
         let is_over = |ticket: &Ticket| {
             let most = match ticket.is_orphan() {
@@ -262,6 +266,7 @@ impl<'a> Gate<'a> {
         self.check_and_forward(tempo, round);
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn take_live(&mut self) -> Vec<(ShardId, Ticket)> {
         let catalog = self.admission.node.catalog();
         let room_edits = self.forwarder.room(Tempo::Live).min(ROUND.edits);
@@ -283,6 +288,7 @@ impl<'a> Gate<'a> {
     }
 
     /// Takes a command's worth from one pile after another, until there are enough runs to check together.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn take_backlog(&mut self, now: Instant) -> Vec<(ShardId, Ticket)> {
         let Admission { node, pacer, .. } = &**self.admission;
         let (catalog, mut ahead) = (node.catalog(), pacer.ahead(now));
@@ -340,6 +346,7 @@ impl<'a> Gate<'a> {
     }
 
     /// Lets senders in from the lobby until some long backlog may go.
+    #[expect(clippy::indexing_slicing, reason = "no sender waits with no run")]
     fn admit(
         &mut self,
         has_room: impl Fn(Key) -> bool,

@@ -109,6 +109,7 @@ impl Lobby {
     }
 
     /// Starts the next sender's turn, and gives the runs that it had waiting.
+    #[expect(clippy::indexing_slicing, reason = "no sender waits with no run")]
     pub(super) fn admit(&mut self) -> Option<Vec<Ticket>> {
         loop {
             let sender = self.attended.pop_front().or_else(|| self.next_sender())?;
@@ -137,6 +138,7 @@ impl Lobby {
     }
 
     /// Takes out all the runs of each sender whose wait is over.
+    #[expect(clippy::indexing_slicing, reason = "no sender waits with no run")]
     pub(super) fn expire(&mut self, is_over: impl Fn(&Ticket) -> bool) -> Vec<Ticket> {
         let late = (self.waiting).extract_if(|_, tickets| is_over(&tickets[0]));
         late.flat_map(|(_, tickets)| tickets).collect()

@@ -80,6 +80,7 @@ pub struct Admission {
 }
 
 impl Admission {
+    #[expect(clippy::indexing_slicing, reason = "there is one for each gate")]
     pub(crate) fn new(
         node: &Arc<Node>,
         bodies: Arc<Bodies>,

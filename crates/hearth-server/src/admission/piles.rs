@@ -94,6 +94,7 @@ impl Piles {
 
     /// The next pile that has anything to send. A run counts only if its group `is_open`, and a long backlog if that `is_due`.
     /// During a `storm`, that is the time.
+    #[expect(clippy::indexing_slicing, reason = "every key in the order has a line")]
     pub(super) fn next(
         &mut self,
         has_room: impl Fn(Key) -> bool,

@@ -98,6 +98,8 @@ impl<K: Copy + Eq + Hash, L: Line> Turns<K, L> {
     }
 
     /// The next ticket, passing over the lines that are not open. They lose their turn.
+    #[expect(clippy::unreachable, reason = "every key in the order has a line")]
+    #[expect(clippy::indexing_slicing, reason = "every key in the order has a line")]
     fn pop_open(&mut self, is_open: &impl Fn(K) -> bool) -> Option<Ticket> {
         let mut passed_over = 0;
         while passed_over < self.order.len() {
@@ -139,6 +141,10 @@ impl<K: Copy + Eq + Hash, L: Line> Line for Turns<K, L> {
         self.order.is_empty()
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same list"
+    )]
     fn expire(&mut self, is_over: &impl Fn(&Ticket) -> bool, expired: &mut Vec<Ticket>) {
         let earlier = expired.len();
         self.lines.retain(|_, (_, line)| {

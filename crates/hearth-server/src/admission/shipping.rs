@@ -82,6 +82,7 @@ pub(super) fn must_wait(ticket: &Ticket, outcome: &Outcome) -> bool {
 
 impl Admission {
     /// Gets the texts of an answer that must wait onto disks, and then hands it back to its gate.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each gate")]
     pub(super) async fn secure(self: Arc<Self>, gate: usize, mut decided: Decided) {
         let (ticket, outcome, proof) = &mut decided;
         if let Some(mut shipped) = ticket.shipped.take() {

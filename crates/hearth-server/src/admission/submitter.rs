@@ -84,6 +84,7 @@ impl Submitter {
         Answers { runs, credit }
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn submit(&mut self, Submit { runs, epoch }: Submit) {
         let (mut tickets, mut refusals) = (Vec::with_capacity(runs.len()), Vec::new());
         let now = Instant::now();
@@ -120,6 +121,7 @@ impl Submitter {
         self.inbox().add_tickets(tickets);
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is one for each gate")]
     fn inbox(&self) -> &Inbox {
         let inboxes = &self.admission.inboxes;
         &inboxes[self.sender.id as usize % inboxes.len()]
@@ -138,6 +140,7 @@ impl Submitter {
     }
 
     /// Only a sender whose backlog waits for a turn is told, since it loses least by moving.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn advise(&mut self) {
         if self.advice == Advice::None
             && self.sender.turn_edits.load(Ordering::Relaxed) == 0
@@ -194,6 +197,7 @@ impl Submitter {
     }
 
     /// Only the start of a backlog can be short, so short runs never overtake their sender's own.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn mark_short(&mut self, tickets: &mut [Ticket]) {
         let is_backlog = |ticket: &&mut Ticket| ticket.class == Class::Backlog;
         let backlog = tickets.iter_mut().filter(is_backlog);

@@ -173,6 +173,7 @@ impl Sender {
     }
 
     /// How many backlog edits it may have unanswered now.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn credit(&self) -> u32 {
         let mailbox = self.mailbox.lock();
         let unanswered = mailbox.unanswered[Class::Backlog as usize].edits;
@@ -182,6 +183,7 @@ impl Sender {
 
     /// Whether any of its queued retractions and moderation is going at this tempo, and is unanswered. The two
     /// tempos pass each other, so no more of those may go at the other meanwhile.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn is_going_at(&self, tempo: Tempo) -> bool {
         Arc::strong_count(&self.ways[tempo as usize]) > 1
     }
@@ -228,6 +230,7 @@ pub(super) struct Ticket {
 
 impl Ticket {
     /// It has left its pile, for good, and is to go at this tempo.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn go_at(&mut self, tempo: Tempo) {
         if self.class == Class::UrgentBacklog {
             self.way = Some(self.sender.ways[tempo as usize].clone());
@@ -326,6 +329,7 @@ impl Courier {
 
     /// Notes that a ticket will wait for its group's pace, which may take minutes. It uses no credit
     /// meanwhile, so that it holds up none of its sender's other groups.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn set_aside(&mut self, ticket: &mut Ticket) {
         ticket.is_aside = true;
         let mut mailbox = ticket.sender.mailbox.lock();
@@ -347,6 +351,7 @@ impl Courier {
         self.answer_with(ticket, outcome, None);
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn answer_with(
         &mut self,
         mut ticket: Ticket,

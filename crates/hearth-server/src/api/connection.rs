@@ -270,6 +270,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
     }
 
     /// Gives `true` if the socket has room and the parts may have more.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     fn write(&mut self, cx: &mut Context) -> Result<bool, End> {
         for part in &mut self.parts {
             if let Poll::Ready(problem) = part.poll_end(cx) {

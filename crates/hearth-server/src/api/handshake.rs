@@ -69,6 +69,7 @@ impl Handshakes {
     }
 
     /// Answers one caller, whose greeting is to name the proxies in `approach`.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) async fn shake(
         &self,
         mut stream: Metered,

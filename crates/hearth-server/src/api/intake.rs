@@ -174,6 +174,10 @@ pub(super) struct Metered {
 }
 
 impl AsyncRead for Metered {
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same list"
+    )]
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context,

@@ -8,9 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use axum::body::{Body, to_bytes};
 use axum::extract::Request;
-use axum::http::{HeaderValue, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::{FutureExt, TryFutureExt};
@@ -196,7 +196,9 @@ async fn charge_reply(request: Request, next: Next) -> Response {
     let account = place.and_then(|place| Some(place.as_ref()?.account.clone()));
     let (head, body) = next.run(request).await.into_parts();
     let bytes = to_bytes(body, usize::MAX).await;
-    let bytes = bytes.expect("every method's reply is in memory");
+    let Ok(bytes) = bytes else {
+        return StatusCode::INTERNAL_SERVER_ERROR.into_response();
+    };
     let charge = account.unwrap_or_default().charge(bytes.len());
     Response::from_parts(head, Body::from(guarded(bytes, charge)))
 }

@@ -86,6 +86,7 @@ impl Ledger {
         }
     }
 
+    #[expect(clippy::expect_used, reason = "it was just seen")]
     fn evict(&mut self) {
         let now = Instant::now();
         let cost = |(bytes, tab): &(usize, Arc<Tab>)| {

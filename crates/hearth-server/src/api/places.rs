@@ -30,6 +30,7 @@ pub struct Limits {
 }
 
 impl Default for Limits {
+    #[expect(clippy::expect_used, reason = "it does not depend on any input")]
     fn default() -> Self {
         // A caller from one of these is likely to be a load balancer, with many clients behind it.
         let private = [

@@ -134,6 +134,7 @@ impl Bodies {
     }
 
     /// What cannot be read holds up no other entry.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn compare_readable(&self, ward: &Ward, group: GroupId, seqs: &[Seq], found: &mut Findings) {
         let Some(posts) = self.touched_by(ward.shard, group, seqs) else {
             return match seqs.split_at(seqs.len() / 2) {

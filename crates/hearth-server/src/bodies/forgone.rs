@@ -24,6 +24,7 @@ pub(super) struct Pile {
 }
 
 impl Pile {
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn is_evicted(self, ward: &Ward, group: GroupId, seq: Seq) -> bool {
         let label = Label::new(&group, &self.owner, seq);
         ward.shelves()[usize::from(self.has_parts)].is_evicted(label, false)
@@ -56,6 +57,7 @@ impl Forgone {
     }
 
     /// Notes the evictions of the groups that have been asked about in full, and has their holes looked at.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn take_over(&mut self, ward: &Ward) {
         self.0.retain(|&(round, group), piles| {
             let Some(mut marks) = ward.marks_in(round) else {

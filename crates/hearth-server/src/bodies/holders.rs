@@ -107,8 +107,9 @@ impl Holders {
         }
         let mut asked = self.keepers(group, wanted);
         for offers in offers.chunk_by(|a, b| a.pass.author == b.pass.author) {
-            let theirs = |it: &Offer| (it.holder.clone(), by_owner[&it.pass.author].clone());
-            asked.extend(offers.iter().take(ASKED_HOLDERS).map(theirs));
+            let theirs =
+                |it: &Offer| Some((it.holder.clone(), by_owner.get(&it.pass.author)?.clone()));
+            asked.extend(offers.iter().take(ASKED_HOLDERS).filter_map(theirs));
         }
         let mut replies = FuturesUnordered::new();
         for (holder, wanted) in &asked {

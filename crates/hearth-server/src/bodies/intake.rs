@@ -77,6 +77,7 @@ impl Bodies {
         self.try_refill(origin, bodies) == Some(true)
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn try_refill(&self, origin: Origin, bodies: &[(Shown, Blob)]) -> Option<bool> {
         let (ward, group) = (self.ward(origin.shard)?, origin.group);
         let tickets = ward.shelves().map(|shelf| shelf.ticket());

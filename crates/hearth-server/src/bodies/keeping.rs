@@ -33,6 +33,10 @@ struct Taking {
 
 impl Bodies {
     /// What becomes of the first of `owner`'s `texts`, or of all. This replica must just have been confirmed.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub(crate) async fn keep(
         self: &Arc<Self>,
         origin: Origin,
@@ -106,6 +110,10 @@ impl Bodies {
 
     /// Marks the owed texts that replicas may not keep, and cuts `states` off after the last that is
     /// to be taken in. This may read the disk.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list; a read gives one result for each key"
+    )]
     fn judge(
         &self,
         origin: Origin,

@@ -129,6 +129,7 @@ impl Bodies {
     }
 
     /// Those of `wanted` that are cached here, unless that cannot be told now.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn held(&self, origin: Origin, wanted: &[Shown]) -> Option<Vec<(Shown, Body)>> {
         let size_bytes: usize = wanted.iter().map(|it| it.size as usize).sum();
         let is_sure = || self.is_in(origin.epoch) && self.is_indexed(origin.shard);

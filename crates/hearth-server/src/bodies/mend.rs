@@ -297,6 +297,7 @@ impl Mender {
     }
 
     /// Caches those of `lacking` that wait here in transit, or that any fellow has.
+    #[expect(clippy::indexing_slicing, reason = "it was just seen")]
     async fn borrow(
         &mut self,
         round: u64,

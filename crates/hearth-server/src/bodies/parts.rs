@@ -10,6 +10,7 @@ use super::Shown;
 
 /// What the part at `place` among a post's is cached as. It follows from the post alone, so all can
 /// be erased without reading the record.
+#[expect(clippy::expect_used, reason = "the sizes are fixed")]
 pub(super) fn part_id(post: &EditId, place: u8) -> EditId {
     let (mut id, spread) = (
         *post,

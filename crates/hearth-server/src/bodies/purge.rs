@@ -43,6 +43,10 @@ impl Bodies {
         false
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a read gives one result for each key"
+    )]
     pub(super) async fn has_post(self: Arc<Self>, HasPost(group, post): HasPost) -> Option<bool> {
         let shard = self.node.shard_of(&group)?;
         self.confirm(shard).await?;
@@ -64,6 +68,7 @@ impl Bodies {
     }
 
     /// Clears the cache of records, or else that of parts.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn erase_purged(&self, has_parts: bool) -> io::Result<()> {
         let (catalog, number) = (self.node.catalog(), usize::from(has_parts));
         let (purged, cache) = (&catalog.orders().purged, [&self.cache, &self.parts][number]);

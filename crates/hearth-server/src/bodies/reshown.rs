@@ -103,6 +103,7 @@ impl Bodies {
 }
 
 /// The posts that the newest acts of moderation have shown again.
+#[expect(clippy::indexing_slicing, reason = "the start is within the length")]
 fn unhidden(group: &GroupReader, head: Seq) -> Option<HashSet<EditId>> {
     let (_, last_index) = PageKey::audit_numbers(head);
     let indexes = Vec::from_iter((0..=last_index).map(PageKey::AuditIndex));

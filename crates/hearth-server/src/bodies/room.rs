@@ -57,6 +57,7 @@ impl Limits {
     }
 
     /// The bytes that texts may take, and that attachments may.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn allowed(&self, both @ [texts, parts]: [Survey; 2]) -> [u64; 2] {
         let room = |bytes: u64| (bytes - bytes / RESERVE_PART).saturating_sub(RESERVE_BYTES);
         let [text_bytes, part_bytes] = both.map(|it| it.usage.size_bytes);
@@ -134,6 +135,7 @@ impl Bodies {
     }
 
     /// Makes holes of the evicted records, or else parts, of each shelf that has evicted any since the last time.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn fetch_back(&self, cache: usize) -> io::Result<()> {
         for ward in self.wards() {
             let shelf = ward.shelves()[cache];
@@ -166,6 +168,10 @@ impl Bodies {
     }
 
     /// A group's pinned posts. This may read the disk.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a read gives one result for each key"
+    )]
     pub(super) fn pinned_in(&self, shard: ShardId, group: GroupId) -> Option<Vec<EditId>> {
         let group = self.node.machine().group(shard, group).ok()?;
         let (_, pages) = group.pages(&[PageKey::Core]).ok()?;

@@ -151,6 +151,7 @@ impl Bodies {
     }
 
     /// It waits a little for a shelf that is full, or for the mark of an unhiding to be stored.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     async fn queue(
         self: &Arc<Self>,
         line: Line<'_>,

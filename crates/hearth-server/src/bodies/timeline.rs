@@ -7,6 +7,10 @@ use hearth_replica::machine::{Error, GroupReader};
 use crate::door::Version;
 
 /// How many posts each channel has.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "a read gives one result for each key"
+)]
 pub(super) fn counts(group: &GroupReader) -> Result<Vec<u32>, Error> {
     let (_, pages) = group.pages(&[PageKey::Core])?;
     let channels = pages[0].core().map_or(0, |core| core.channels.len());
@@ -23,6 +27,10 @@ pub(super) fn pages(counts: Vec<u32>) -> impl Iterator<Item = PostAt> {
 }
 
 /// Each post on the page that begins at `first`, with its current version.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "a read gives one result for each key"
+)]
 pub(super) fn posts(group: &GroupReader, first: PostAt) -> Result<Vec<(EditId, Version)>, Error> {
     let (_, rows) = group.pages(&[PageKey::timeline(first), PageKey::marks(first)])?;
     let places = (first.index..).map(|index| PostAt { index, ..first });

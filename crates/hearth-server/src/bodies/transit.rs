@@ -169,6 +169,7 @@ fn pinned(run: &OpenRun, attached: &AttachedBody) -> Option<Shown> {
 
 impl Shipment {
     /// Adds the texts that came with a genuine run, and gives those that the replicas are to keep.
+    #[expect(clippy::expect_used, reason = "plain data always encodes")]
     pub(crate) fn add(
         &mut self,
         shard: ShardId,

@@ -243,6 +243,7 @@ impl Bodies {
 
     /// Syncs the records, or else the parts. Says whether that shelf's losses are still `losses`.
     /// All who wait for their turn share the next sync.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) async fn sync(&self, ward: &Ward, has_parts: bool, losses: u64) -> bool {
         let (number, asked) = (usize::from(has_parts), Instant::now());
         let (shelf, last) = (ward.shelves()[number].clone(), ward.synced[number].clone());

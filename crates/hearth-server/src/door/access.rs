@@ -63,6 +63,10 @@ pub(crate) fn check(group: &GroupReader, asker: &Asker, stale: bool) -> Result<(
     judge(group, asker).map_err(|refusal| if stale { unconfirmed() } else { refusal })
 }
 
+#[expect(
+    clippy::indexing_slicing,
+    reason = "a read gives one result for each key"
+)]
 fn judge(group: &GroupReader, asker: &Asker) -> Result<(), Problem> {
     let (_, pages) = group.pages(&[PageKey::Core]).map_err(unreadable)?;
     let public = pages[0].core().is_some_and(|core| core.is_public());
@@ -94,6 +98,10 @@ fn judge(group: &GroupReader, asker: &Asker) -> Result<(), Problem> {
 
 /// The row of the member whose pass this is, and the entry that it is as of. A stranger and a
 /// revoked key have none.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "a read gives one result for each key"
+)]
 pub(crate) fn own_row(group: &GroupReader, pass: &Pass) -> Result<Option<(Seq, Member)>, Problem> {
     let is_revoked = group.is_revoked(&pass.author, pass.key);
     let is_revoked = is_revoked.map_err(unreadable)?;

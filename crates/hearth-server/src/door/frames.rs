@@ -24,6 +24,10 @@ impl Door<'_> {
     /// A post's state is dearer to read than its body, and the cache changes with the log. But
     /// entries can be read a moment before the cache has seen them. So it is taken at its word that a
     /// post stands only for a frame that `leads` its feed, which has then passed on no later retraction.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub(crate) fn attach(&self, entries: Entries, leads: bool) -> Unsealed {
         if !self.stock.is_caught_up() {
             return Unsealed::bare(entries);

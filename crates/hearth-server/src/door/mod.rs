@@ -118,6 +118,10 @@ impl<'a> Door<'a> {
 
     /// Those of `wanted` that are here and may still be kept, unless the state cannot be read. They
     /// are for another node, whose own door judges whether a reader may have them.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a read gives one result for each key"
+    )]
     pub(crate) fn lend(&self, wanted: &[Shown]) -> Option<Vec<(Shown, Body)>> {
         // Most are not here either, and an old post's state is dearer to read than its body.
         let none = Fetched::default();

@@ -47,6 +47,10 @@ struct Search<'a> {
 
 impl Door<'_> {
     /// The answer to `call`, unless `asker` may not have it. The replica may be `stale`.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub(crate) fn answer(
         &self,
         call: &Call,

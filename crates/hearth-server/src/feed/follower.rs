@@ -246,7 +246,7 @@ impl Follower {
         let contents = match (&*state, &self.shut_out) {
             (_, Some(problem)) | (State::Closed(problem), _) => return Err(problem.clone()),
             (State::Open(contents), _) => contents,
-            (State::Opening, _) => unreachable!("the reader was let in after the feed opened"),
+            (State::Opening, _) => return Ok(Step::Wait),
         };
         let buffer = &contents.buffer;
         let member = self.pass.as_ref().map(|pass| &pass.author);

@@ -116,6 +116,7 @@ impl Polls {
         })
     }
 
+    #[expect(clippy::expect_used, reason = "only this task takes it")]
     async fn run(self) {
         sleep(GATHER).await;
         let _turn = self.turn.lock().await;
@@ -194,6 +195,10 @@ impl Round {
 }
 
 /// The head of each of one source's feeds, as far as a majority confirms them after this call.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "a source is listed with its first feed"
+)]
 async fn heads_of(supplied: &Supplied) -> Option<Vec<Option<Confirmed>>> {
     match &supplied[0].1 {
         Supplier::Here(first) => first.confirmed_head().await.map(|Confirmed { epoch, .. }| {

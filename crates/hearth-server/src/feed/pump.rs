@@ -143,6 +143,7 @@ impl<P: Into<Problem>> From<P> for Halt {
 }
 
 impl Pump<'_> {
+    #[expect(clippy::indexing_slicing, reason = "a place has an upstream")]
     async fn supply(&mut self, opening: Errand) -> Result<Infallible, Problem> {
         let group = self.feed.group;
         let (source, call) = (&self.reads.source, || GetGroup { group }.into_call());
@@ -388,6 +389,10 @@ impl Pump<'_> {
     }
 
     /// Adds what is new and lets go of what is old, in one step, so that readers wake once.
+    #[expect(
+        clippy::unreachable,
+        reason = "a feed is open while its pump has a supplier"
+    )]
     fn publish(
         &mut self,
         frames: Vec<Cleared<Frame>>,

@@ -15,6 +15,7 @@ const MOST_ENTRIES: Seq = 16 << 10;
 #[derive(Default)]
 pub(super) struct Pushed(Mutex<VecDeque<Entries>>);
 
+#[expect(clippy::indexing_slicing, reason = "no empty entries are pushed")]
 fn first_of(entries: &Entries) -> Seq {
     entries.entries()[0].seq
 }

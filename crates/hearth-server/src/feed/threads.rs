@@ -24,6 +24,7 @@ impl SendThreads {
         Ok(Self(Some(runtime)))
     }
 
+    #[expect(clippy::expect_used, reason = "it is there until dropped")]
     pub(crate) fn handle(&self) -> &Handle {
         self.0.as_ref().expect("there until dropped").handle()
     }

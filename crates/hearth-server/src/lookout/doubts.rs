@@ -27,6 +27,10 @@ impl Doubts {
 }
 
 impl Drop for Doubt {
+    #[expect(
+        clippy::expect_used,
+        reason = "each doubt is counted until it is dropped"
+    )]
     fn drop(&mut self) {
         let mut all = self.0.0.lock();
         let (open, _) = all.get_mut(&self.1).expect("it was raised");

@@ -53,6 +53,10 @@ struct Moment {
 }
 
 impl Moment {
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a read gives one result for each key"
+    )]
     fn page(&self, key: PageKey) -> Option<&Page> {
         let place = self.keys.iter().position(|held| *held == key)?;
         Some(&self.pages[place])
@@ -132,6 +136,10 @@ impl Answerer<'_> {
         Ok(Moment { seq, keys, pages })
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a read gives one result for each key"
+    )]
     fn core(&self) -> Result<Group, Problem> {
         let Moment { seq, pages, .. } = self.moment(vec![PageKey::Core])?;
         Ok(Group {
@@ -205,6 +213,10 @@ impl Answerer<'_> {
 
     /// The posts that are asked for, and their pages, as of one number. Which pages those are
     /// depends on the count, so it is read again with them until it has not moved past them.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a read gives one result for each key"
+    )]
     fn timeline(&self, get: &GetPosts) -> Result<(Moment, Range<u32>), Problem> {
         let channel = get.channel;
         self.check_channel(channel)?;
@@ -248,6 +260,10 @@ impl Answerer<'_> {
         }
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a read gives one result for each key"
+    )]
     fn check_channel(&self, channel: ChannelNo) -> Result<(), Problem> {
         let moment = self.moment(vec![PageKey::Core])?;
         let channels = moment.pages[0].core().map_or(0, |core| core.channels.len());

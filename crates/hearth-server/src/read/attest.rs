@@ -23,6 +23,7 @@ use crate::pass::Asker;
 const CLOSINGS: usize = 256;
 
 /// Unwraps the runs of the edits that were taken back, and returns their precedents.
+#[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
 pub(super) fn take_precedents(evidence: &mut [Blob]) -> Result<Vec<EditPrecedent>, Invalid> {
     let mut precedents = Vec::new();
     for bytes in evidence {
@@ -74,6 +75,10 @@ impl Answerer<'_> {
     }
 
     /// Whether the seal waits for this device, or would once a member's run had made it.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a read gives one result for each key"
+    )]
     fn wants_report(&self, pass: &Pass) -> Result<bool, Error> {
         if self.epoch <= 1 {
             return Ok(false);

@@ -160,6 +160,10 @@ impl Digest {
     }
 
     /// Carries a summary that ends within this digest on, up to entry `until` or until it is full.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub(crate) fn extend(&self, summary: &mut Summary, interest: &Interest, until: Seq) {
         let after = summary.last;
         summary.last = self.head.min(until).max(after);

@@ -55,6 +55,7 @@ impl Errands {
     }
 
     /// Waits for a place.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) async fn begin(&self, purpose: Purpose) -> Errand {
         let place = self.places[purpose as usize].clone().acquire_owned().await;
         Errand {

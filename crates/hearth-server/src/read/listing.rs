@@ -28,6 +28,10 @@ const AT_ONCE: usize = 16;
 /// How long it goes on, so that shards without a majority cannot hold it up.
 const PATIENCE: Duration = Duration::from_secs(2);
 
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the bound was counted on the same list"
+)]
 pub(super) async fn groups(
     replicas: &Arc<Replicas>,
     list: &ListGroups,
@@ -91,6 +95,7 @@ pub(super) async fn groups(
     found
 }
 
+#[expect(clippy::expect_used, reason = "the sizes are fixed")]
 fn place(id: &GroupId) -> u32 {
     u32::from_be_bytes(*id.0.first_chunk().expect("4 of 20 bytes"))
 }
@@ -119,6 +124,7 @@ async fn read_own(
     }
 }
 
+#[expect(clippy::expect_used, reason = "only a listing names no group")]
 async fn ask<M: Method>(
     replicas: &Arc<Replicas>,
     input: M,

@@ -177,6 +177,7 @@ impl Source {
     }
 
     /// The same for a call that came earlier.
+    #[expect(clippy::expect_used, reason = "only a listing names no group")]
     pub(super) async fn call_since(
         &self,
         call: Call,
@@ -243,6 +244,10 @@ impl Source {
 }
 
 /// The answer of the first upstream that has one.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the places come from the same list"
+)]
 async fn ask_in_turn<T, F: Future<Output = Result<T, Problem>>>(
     upstreams: &[Arc<Upstream>],
     ask: impl Fn(Arc<Upstream>) -> F,
@@ -260,5 +265,8 @@ async fn ask_in_turn<T, F: Future<Output = Result<T, Problem>>>(
         }
         upstream.fault();
     }
-    Err(failure.expect("a place has an upstream"))
+    Err(failure.unwrap_or_else(|| {
+        hearth_core::wire::ProblemCode::Unavailable
+            .because("no server holds this group; try again soon")
+    }))
 }

@@ -32,6 +32,7 @@ impl Telling {
     }
 
     /// Gives `message` back, or else holds it and gives the first of what must go before it.
+    #[expect(clippy::expect_used, reason = "it was just seen")]
     pub(super) fn before(&mut self, message: Outgoing) -> Outgoing {
         self.held = Some((message, self.list.count()));
         self.next().expect("one is held")

@@ -63,6 +63,7 @@ impl Guest {
         self.inbox.is_closed()
     }
 
+    #[expect(clippy::expect_used, reason = "it was just seen")]
     pub(crate) fn poll_flush(&mut self, cx: &mut Context) {
         while let Some(first) = self.unsent.front() {
             let (size_bytes, room) = (MESSAGE_BYTES + first.len(), &self.link.guests_room);

@@ -84,6 +84,7 @@ struct Waiting {
 
 impl Link {
     /// Takes over `socket`, vouches with `operator`, and keeps `revoked` as full as the server's list.
+    #[expect(clippy::expect_used, reason = "it does not depend on any input")]
     pub(super) fn start(
         socket: WebSocket,
         operator: Pass,

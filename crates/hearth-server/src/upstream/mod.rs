@@ -217,6 +217,7 @@ impl Upstream {
     }
 
     /// The shared connection for `lane`.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(crate) async fn link(&self, lane: Lane) -> Result<Arc<Link>, Problem> {
         let mut slot = self.lanes[lane as usize].lock().await;
         match &mut *slot {

@@ -59,6 +59,7 @@ impl Routes {
     }
 
     /// The same for reading `group`. The best of all keeps its place if it holds the group.
+    #[expect(clippy::indexing_slicing, reason = "a place has an upstream")]
     pub(crate) fn to(self: &Arc<Self>, group: GroupId) -> Vec<Arc<Upstream>> {
         let (mut upstreams, nodes) = (self.to_any(), self.holders(group));
         let best = upstreams[0].clone();
@@ -81,6 +82,7 @@ impl Routes {
     }
 
     /// Whether `upstream` lacks `group`, and the one to use for it has it.
+    #[expect(clippy::indexing_slicing, reason = "a place has an upstream")]
     pub(crate) fn has_nearer(self: &Arc<Self>, group: GroupId, upstream: &Upstream) -> bool {
         let nodes = self.holders(group);
         let holds = |upstream: &Upstream| upstream.place_among(&nodes).is_some();
@@ -118,6 +120,7 @@ impl Routes {
         known.nodes.clone()
     }
 
+    #[expect(clippy::indexing_slicing, reason = "a place has an upstream")]
     async fn ask(self: Arc<Self>, group: GroupId, _place: OwnedSemaphorePermit) -> Option<()> {
         let link = self.to_any()[0].link(Lane::Calls).await.ok()?;
         let located = link.locate(group).await?;

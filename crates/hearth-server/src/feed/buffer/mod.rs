@@ -121,6 +121,7 @@ impl Buffer {
     }
 
     /// Adds the next frame that was prepared.
+    #[expect(clippy::expect_used, reason = "it was just seen")]
     pub(super) fn push(&mut self, frame: SharedFrame, entries: &[Incoming]) {
         let frame = Arc::new(frame);
         self.size_bytes += frame.size_bytes;
@@ -167,6 +168,10 @@ impl Buffer {
         }
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the frames reach from the base to the head"
+    )]
     fn drop_bodies(&mut self, post: &EditId) {
         for (channel, seq, _) in self.bodies.remove(post).unwrap_or_default() {
             let holder = self.frames.partition_point(|held| held.frame.last < seq);
@@ -176,6 +181,7 @@ impl Buffer {
 
     /// Lets go of frames that are old, or that take the buffer past `most_bytes`. The newest stays
     /// until it is old, so that readers who keep up never go to the log.
+    #[expect(clippy::expect_used, reason = "it was just seen")]
     pub(super) fn trim(&mut self, most_bytes: usize, now: Instant) {
         if now.duration_since(self.reviewed) >= KEEP / 5 {
             self.reviewed = now;
@@ -224,6 +230,10 @@ impl Buffer {
     }
 
     /// The next frame for a cursor that is not below the base.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the frames reach from the base to the head"
+    )]
     pub(super) fn after(&self, cursor: Seq) -> Option<&Arc<SharedFrame>> {
         debug_assert!(cursor >= self.base);
         if cursor >= self.head {

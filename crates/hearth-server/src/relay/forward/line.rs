@@ -76,6 +76,7 @@ impl Line {
         })
     }
 
+    #[expect(clippy::indexing_slicing, reason = "the index is a remainder")]
     fn enter(&self, group: Option<GroupId>) -> BoxFuture<'static, Permits> {
         let own = self.groups[self.hasher.hash_one(group) as usize % GROUP_LINES].clone();
         let all = self.all.clone();

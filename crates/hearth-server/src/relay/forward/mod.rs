@@ -102,6 +102,10 @@ impl Forwarder {
     }
 
     /// Gives back a message that other parts should see too.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the home is made first, and a seat is used as soon as it is found"
+    )]
     fn take(&mut self, message: ClientMessage) -> Result<Option<ClientMessage>, Problem> {
         match message {
             ClientMessage::Ping(beat) => return Ok(self.ping(beat)),
@@ -160,6 +164,10 @@ impl Forwarder {
     }
 
     /// Only the relay can judge a pass's age, since it knows when the client connected.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the home is made first, and a seat is used as soon as it is found"
+    )]
     fn hold(&mut self, hold: Hold) -> Result<(), Problem> {
         let check = || hold.passes.iter().try_for_each(|it| self.caller.verify(it));
         match hold.passes.len() {
@@ -171,6 +179,10 @@ impl Forwarder {
         Ok(())
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the home is made first, and a seat is used as soon as it is found"
+    )]
     fn submit(&mut self, Submit { runs, epoch }: Submit) -> Result<(), Problem> {
         let flights = Vec::from_iter(runs.into_iter().map(|run| Flight::new(run, epoch)));
         let bulk = || flights.iter().filter(|it| it.kind.is_bulk());
@@ -212,6 +224,10 @@ impl Forwarder {
         (self.said).push_back(ServerMessage::Answers(Answers { runs, credit }));
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the home is made first, and a seat is used as soon as it is found"
+    )]
     fn route(&mut self, flight: Flight, open_by: Option<Instant>) -> Result<(), Problem> {
         let (kind, home) = (flight.kind, &self.seats[0]);
         // A live edit may have to follow the backlog, so the node must see that it has one sender.
@@ -274,6 +290,10 @@ impl Forwarder {
     }
 
     /// Gives up a seat, and sends elsewhere all that it had unanswered.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the home is made first, and a seat is used as soon as it is found"
+    )]
     fn leave(&mut self, place: usize, group: Option<GroupId>) -> Result<(), Problem> {
         let old = self.seats.remove(place);
         let open_by = old.carrier.link.ended()?;
@@ -291,6 +311,10 @@ impl Forwarder {
     }
 
     /// Sends the backlog that waited, if its turn has come.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the home is made first, and a seat is used as soon as it is found"
+    )]
     fn let_on(&mut self, cx: &mut Context) {
         let (flights, home) = (self.turn.poll(cx, self.credit), &mut self.seats[0]);
         flights.into_iter().for_each(|flight| home.add(flight));
@@ -343,6 +367,10 @@ impl Forwarder {
     }
 
     /// Takes in what came to a seat. Gives it back if the client is to have it as it is.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the home is made first, and a seat is used as soon as it is found"
+    )]
     fn hear(&mut self, place: usize, bytes: Bytes) -> Result<Option<Bytes>, Problem> {
         let (sets_credit, seat) = (
             place == 0 || !self.seats[0].has_backlog(),

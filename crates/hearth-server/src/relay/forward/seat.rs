@@ -109,6 +109,7 @@ impl Seat {
     }
 
     /// The unanswered bytes in the class of `flight`.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn class_bytes(&self, flight: &Flight) -> usize {
         self.class_bytes[flight.kind.class()]
     }
@@ -123,12 +124,13 @@ impl Seat {
             return;
         }
         let shown = std::mem::replace(self.shown.entry(group).or_default(), proofs.len());
-        for seen in &proofs[shown..] {
+        for seen in proofs.iter().skip(shown) {
             self.guest.send(&ClientMessage::Seen(seen.clone()));
         }
     }
 
     /// It goes with the next [`Seat::send_runs`].
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn add(&mut self, flight: Flight) {
         *self.kinds.entry(flight.kind).or_default() += 1;
         self.class_bytes[flight.kind.class()] += flight.size_bytes;
@@ -159,6 +161,7 @@ impl Seat {
         self.guest.send(message);
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn answered(&mut self, answers: &[Answered]) {
         for answered in answers {
             if matches!(answered.outcome, Outcome::Retry(it) if it.why == Wait::NoMajority) {
