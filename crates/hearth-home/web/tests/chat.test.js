@@ -66,7 +66,8 @@ test("attachments are previewed and downloaded, and go with their post", async (
   await birch.page.locator(".file", { hasText: "notes.bin" }).click();
   assert.ok(readFileSync(await (await saving).path()).equals(notes.buffer));
   await birch.press("page.png");
-  await birch.dialog.locator("img").waitFor();
+  const height = () => birch.dialog.locator("img").evaluate((it) => it.clientHeight);
+  await eventually("the viewer is larger than the thumbnail", async () => (await height()) > 300);
 
   await ash.use("two files", "More");
   await ash.confirm("Retract");

@@ -31,7 +31,7 @@ test("a report reaches the moderators' queue, and neither the log nor other memb
   const { home, group, invite } = await openHouse("hall");
   const troll = await home.housemate("troll");
   await troll.run("join", await invite());
-  await troll.run("post", group, "general", "cheap watches");
+  const { uri } = await troll.run("post", group, "general", "cheap watches");
   const { tab: wren } = await signUp(await invite(), "Wren");
   const { seq } = await home.run("group", "show", group);
   await wren.post("cheap watches").locator(".text").tap();
@@ -54,6 +54,8 @@ test("a report reaches the moderators' queue, and neither the log nor other memb
     return (await fetch("/api/close-report", { method: "POST", headers, body })).status;
   }, request);
   assert.equal(status, 403);
+  await troll.run("revise", uri, "good morning");
+  await olive.sees("Its author has revised it");
   await olive.press("Hide the post");
   await olive.sees("Hidden by a moderator");
   await olive.press("Close the report");

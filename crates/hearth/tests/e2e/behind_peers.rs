@@ -135,6 +135,7 @@ fn a_carrier_takes_a_post_that_was_written_before_a_pending_change_to_private() 
     let (a, b) = dev.members();
     let group = &a.found_with(&[&b]);
     a.fresh(&["members", group]);
+    b.fresh(&["members", group]);
     dev.go_offline("home-a");
     a.queue(&["post", group, "general", "hello"]);
     a.queue(&["group", "set", group, "--public", "false"]);
@@ -186,6 +187,7 @@ fn a_carrier_who_is_behind_is_given_no_text_while_a_full_disk_keeps_the_change_t
     let group = &a.found_with(&[&b]);
     let (author, carrier) = (a.root(), b.device());
     a.fresh(&["members", group]);
+    b.fresh(&["members", group]);
     dev.go_offline("home-a");
     dev.go_offline("home-b");
     let private = a.queue(&["group", "set", group, "--public", "false"]);

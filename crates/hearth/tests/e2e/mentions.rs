@@ -86,3 +86,17 @@ fn a_new_page_finds_a_mention_whose_text_the_view_does_not_hold() {
     writer.flush();
     watching(&dev.add_paired(&a, "phone"), group)(1);
 }
+
+#[test]
+fn many_posts_of_ones_own_leave_no_later_post_unread() {
+    let mut dev = Dev::start();
+    let (a, b) = (dev.add_home("ann"), dev.members().1);
+    let group = &a.found_with(&[&b]);
+    a.queue_posts(group, 30);
+    a.ok(&["flush"]);
+    b.post(group, "an answer");
+    a.texts(group);
+    let (mut tab, place) = (Tab::open(&a), format!("group={group}"));
+    eventually("it is shown", || tab.look(&place).1.contains("an answer"));
+    assert!(!tab.look(&place).1.contains("First unread"));
+}

@@ -298,3 +298,56 @@ fn no_crash_takes_back_what_a_list_of_groups_or_a_page_has_shown() {
         dev.go_online("bob");
     }
 }
+
+#[test]
+fn among_popular_posts_a_page_keeps_its_quotes_and_paging_back_skips_nothing() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let mut writer = Writer::new(&dev, &a, group);
+    let mut members = Vec::new();
+    for _ in 0..45 {
+        members = Vec::from_iter((0..1024).map(|_| writer.join()));
+        writer.flush();
+        a.ok(&[
+            "ban",
+            group,
+            &members[500].author.to_string(),
+            "--hide-posts",
+        ]);
+    }
+    let post =
+        |writer: &mut Writer, n, parent| writer.post(&members[0], &format!("post {n}."), parent);
+    let popular = Vec::from_iter((0..50).map(|n| post(&mut writer, n, None)));
+    (50..150).for_each(|n| _ = post(&mut writer, n, None));
+    (150..)
+        .zip(&popular)
+        .for_each(|(n, it)| _ = post(&mut writer, n, Some(*it)));
+    writer.flush();
+    for fan in &members[..34] {
+        popular
+            .iter()
+            .for_each(|it| _ = writer.write(fan, thumb(*it)));
+    }
+    writer.flush();
+
+    let reader = dev.add_home("reader");
+    reader.ok(&["join", group]);
+    let (mut tab, mut from, mut seen) = (Tab::open(&reader), Some(String::new()), String::new());
+    while let Some(start) = from.take() {
+        let (place, mut html) = (format!("group={group}{start}"), String::new());
+        eventually("the page settles", || {
+            html = tab.look(&place).1;
+            let has_quotes =
+                !start.is_empty() || (0..50).all(|n| html.contains(&format!("post {n}.")));
+            has_quotes && !html.contains("Loading") && (0..5).all(|_| tab.look(&place).1 == html)
+        });
+        let older = html
+            .split_once("data-older=\"")
+            .and_then(|it| it.1.split_once('"'));
+        from = older.map(|it| format!("&from={}", it.0));
+        seen += &html;
+    }
+    let is_skipped = |it: &&EditId| !seen.contains(&format!("id=\"main-{it}\""));
+    assert_eq!(popular.iter().filter(is_skipped).count(), 0);
+}

@@ -97,6 +97,31 @@ impl Group<'_> {
         self.show(held).await
     }
 
+    /// The same for quotes. They show no reactions, so the many pages that count those are not asked for.
+    pub(in crate::web) async fn quoted(
+        &self,
+        places: impl IntoIterator<Item = PostAt>,
+    ) -> Result<Vec<Shown>, Error> {
+        let held = |at: PostAt| {
+            self.load(&[PageKey::timeline(at), PageKey::marks(at)]);
+            let (post, content) = self.view(|view| {
+                let (wrapper, mark) = view.marked(at)?;
+                Some((view.post(at)?, wrapper.showable(mark, view.core()?)))
+            })?;
+            let mut link = self.look.home.link.lock();
+            let is_missing = post.status == PostStatus::Unavailable
+                && !link.client().is_barred(self.id, &post.uri);
+            let is_sought = content
+                .filter(|_| is_missing)
+                .is_some_and(|it| link.client().seek(self.id, 0, &[(post.uri, it)]) == [false]);
+            let is_coming = is_sought && link.trouble().is_none();
+            self.look.note_loading(is_coming);
+            Some((at.channel, post, is_coming))
+        };
+        self.show(places.into_iter().filter_map(held).collect())
+            .await
+    }
+
     pub(super) fn held(&self, channel: ChannelNo, indexes: Range<u32>) -> Vec<Held> {
         let (before, limit) = (Some(indexes.end), indexes.len() as u32);
         let mut link = self.look.home.link.lock();

@@ -41,7 +41,7 @@ const PAGES: usize = 512;
 const LACKING_PAGES: usize = 96;
 
 /// So many posts at a channel's end are read by seeing that end.
-const GLANCE: u32 = 20;
+const GLANCE: usize = 20;
 
 type Channel = (GroupId, ChannelNo);
 
@@ -165,7 +165,16 @@ impl Reading {
         if visited.contains(&stay.passed) {
             stay.passed = visited.end;
         }
-        let is_near = count.saturating_sub(stay.passed) <= GLANCE;
+        // The member's own posts, and the replies that they have read in threads, need no going through.
+        let is_new = |&index: &u32| {
+            let at = PostAt {
+                channel: channel.1,
+                index,
+            };
+            !state.replies.contains(&(channel, epoch, index))
+                && wrapper(view, at).is_none_or(|it| it.owner != self.did)
+        };
+        let is_near = (stay.passed..count).filter(is_new).nth(GLANCE).is_none();
         stay.keeps_up = at_end && (stay.keeps_up || is_near);
         let skipped = (!stay.keeps_up && !is_near).then_some(mark.unwrap_or(0));
         stay.first_new = skipped.or(stay.first_new);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use hearth_core::page::Channel;
-use hearth_core::{Action, ChannelNo, Permission, PostAt};
+use hearth_core::{Action, ChannelNo, PageKey, Permission, PostAt};
 use maud::{Markup, html};
 
 use super::{Pane, composer, thread};
@@ -91,7 +91,7 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
         .filter(|&index| index < first);
     let earlier = earlier.collect::<BTreeSet<_>>().into_iter();
     let earlier = group
-        .posts_at(earlier.map(|index| PostAt {
+        .quoted(earlier.map(|index| PostAt {
             channel: number,
             index,
         }))
@@ -102,7 +102,7 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
     };
 
     let posts = Posts::new(group, "main", &unshown);
-    let older = (first == window.start && first > 0).then(|| first.saturating_sub(step));
+    let older = (first == window.start && first > 0).then(|| older(group, number, first, step));
     let newer = (!at_end).then_some(window.start + step);
     let is_short = step < STEP / 3;
     let content = html! {
@@ -147,11 +147,9 @@ fn window(place: &Place, count: u32, room_for: impl Fn(&Range<u32>) -> u32) -> (
     let last = count.saturating_sub(STEP)..count;
     let newest = count - room_for(&last).min(count);
     let beginning_at = |start: u32| {
-        let mut window = start..count.min(start.saturating_add(WINDOW));
-        while room_for(&window) < window.len() as u32 {
-            window.end = start + room_for(&window);
-        }
-        window
+        let ends = Vec::from_iter(start..=count.min(start.saturating_add(WINDOW)));
+        let fitting = ends.partition_point(|&end| room_for(&(start..end)) >= end - start);
+        start..ends[fitting - 1]
     };
     let start = place.start().or(around.map(|at| at.saturating_sub(STEP)));
     let mut window = beginning_at(start.unwrap_or(newest).min(newest));
@@ -165,6 +163,17 @@ fn window(place: &Place, count: u32, room_for: impl Fn(&Range<u32>) -> u32) -> (
         STEP
     };
     (window, step.clamp(1, STEP))
+}
+
+/// Where the window before the post `first` begins: up to `step` earlier, as long as it still reaches that post.
+fn older(group: &Group, channel: ChannelNo, first: u32, step: u32) -> u32 {
+    let before = first.saturating_sub(step)..first;
+    let ends = [before.start, first - 1].map(|index| PostAt { channel, index });
+    group.load(
+        ends.map(|at| [PageKey::timeline(at), PageKey::marks(at)])
+            .as_flattened(),
+    );
+    first - group.room_for(channel, &before)
 }
 
 /// Leads to the first of the `unread` posts, and to the first that mentions the member.

@@ -45,6 +45,9 @@ fn report(group: &Group, it: &Complaint, shown: Option<&Shown>) -> Markup {
                 Some(shown) => div { (excerpt(group, shown, html! {})) },
                 None => p.muted { "The post cannot be shown now." },
             }
+            @if shown.is_some_and(|it| it.post.revised && it.stands()) {
+                p.muted { "Its author has revised it, so the reporter may have seen another text." }
+            }
             div.row.end {
                 @if let Some(shown) = shown.filter(|it| it.stands()) {
                     (Call::write(group.id, Change::Hide { post: shown.post.uri, on: true }).button("button small danger", "Hide the post"))
