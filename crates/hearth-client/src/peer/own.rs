@@ -76,7 +76,11 @@ impl<L: Line> Session<L> {
         // The archive changes its index in place only while nobody holds it.
         drop(index);
         // Verdicts come before new edits, which the peer may have written knowing of them.
-        news.sort_by_key(|(stamp, bare)| (stamp.urgency().0, !*bare));
+        // But a retraction comes before the mark that its post is erased, which without it could never be undone.
+        let is_new_withdrawal = |stamp: &Stamp, bare: bool| stamp.has(Stamp::WITHDRAWS) && !bare;
+        news.sort_by_key(|(stamp, bare)| {
+            (stamp.urgency().0, !is_new_withdrawal(stamp, *bare), !*bare)
+        });
         let mut taken = 0;
         // What takes something back comes by itself, so that a full disk can take it.
         let kind = |(stamp, bare): &(Stamp, bool)| (stamp.urgency().0, *bare);

@@ -98,6 +98,8 @@ pub(crate) enum Note {
     /// The runs of these retractions are to be fetched.
     ToWitness(GroupId, Vec<Seq>),
     Swept(GroupId, Did, Swept),
+    /// This revocation is being sent, so the retractions that its key signed wait for its verdict.
+    Revoking(EditId),
     Revoked(Did, PublicKey),
     /// Someone who does not live here revoked a device.
     PeerRevoked(Did, PublicKey),
@@ -360,7 +362,19 @@ impl Batch {
                 Note::Reported(group, author) => returning::reported(db, *group, author)?,
                 Note::Survived(group, id) => closings::survived(db, *group, *id)?,
                 Note::Returned(id) => returning::remove(db, *id)?,
-                Note::Settled(id, fate) => sending.extend(settle(db, *id, fate, &mut doubted)?),
+                Note::Settled(id, fate) => {
+                    sending.extend(settle(db, *id, fate, &mut doubted)?);
+                    sending.extend(
+                        edits::behind_revocation(db, *id)?
+                            .into_iter()
+                            .map(Sending::Hold),
+                    );
+                }
+                Note::Revoking(id) => sending.extend(
+                    edits::behind_revocation(db, *id)?
+                        .into_iter()
+                        .map(Sending::Stop),
+                ),
                 Note::Membership(membership) => groups::put_membership(db, membership)?,
                 Note::Admission(group, member, place) => {
                     groups::put_admission(db, *group, member, *place)?;

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::Error;
 use crate::connection::Link;
 use crate::home::Home;
-use crate::store::edits::{self, Stored};
+use crate::store::edits::{self, Fate, Stored};
 
 /// The edits that may be unanswered before more of their kind are looked up.
 const WINDOW: usize = limits::CALL_ITEMS;
@@ -108,7 +108,14 @@ impl Home {
             let stored = ids
                 .into_iter()
                 .filter_map(|id| edits::get(db, id).transpose());
+            let mut revocations = edits::revocations(db, &author)?;
+            revocations.retain(|it| it.group == group && it.fate == Fate::Pending);
+            // It may be a thief's. It is taken up again once the revocation has its verdict.
+            let waits = |it: &Stored| {
+                it.retracts().is_some() && revocations.iter().any(|of| of.revokes() == Some(it.key))
+            };
             stored
+                .filter(|stored| !stored.as_ref().is_ok_and(waits))
                 .map(|stored| stored.and_then(|it| Ok((it.record(db)?, it))))
                 .collect::<Result<Vec<_>, _>>()
         });

@@ -24,6 +24,9 @@ impl Link {
         backlog: bool,
     ) -> Result<(), Error> {
         self.note_withdrawal(stored);
+        if stored.revokes().is_some() && stored.fate == Fate::Pending {
+            self.note(crate::connection::Note::Revoking(stored.id()));
+        }
         // A retraction that a member is waiting on must not be held behind edits that return.
         let is_urgent = !backlog && stored.edit.action.class() == Class::Withdrawal;
         if !is_urgent

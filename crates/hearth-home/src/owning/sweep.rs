@@ -123,7 +123,7 @@ impl Home {
         // A verdict that is not yet on disk may be that of the oldest post.
         self.save(false).await?;
         let held = self.db.read(move |db| {
-            let rejected = sweeps::rejected_posts(db, group, &owner)?;
+            let rejected = sweeps::unlisted_posts(db, group, &owner)?;
             Ok((sweeps::oldest_post(db, group, &owner)?, rejected))
         });
         let (oldest, rejected) = held.await?;

@@ -4,6 +4,7 @@
 //! entry that says so. So the host is asked about those keys. And where one of a member's own devices
 //! had their record erased, the host's copy takes its place, in case no other device has one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use hearth_core::{Cid, Device, GroupId, PostUri, Record, Standing};
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
+use crate::api::FetchRecords;
 use crate::connection::Note;
 use crate::home::Home;
 use crate::store::retractions::{self, Signer};
@@ -57,9 +59,27 @@ impl Home {
                     tracing::debug!("the record of {uri} cannot be fetched back now: {error}");
                 }
             }
+            if let Err(error) = self.recover_the_rest().await {
+                tracing::debug!("some erased records cannot be recovered now: {error}");
+            }
             due = Instant::now() + Duration::from_millis(REST.ms(rounds));
             rounds += 1;
         }
+    }
+
+    /// Fetches the wrongly erased posts whose current edit is not here, as a recovery does.
+    async fn recover_the_rest(&self) -> Result<(), Error> {
+        let rest = self.db.read(records::wrongly_erased).await?;
+        for (group, owner) in BTreeSet::from_iter(rest.iter().map(|it| (it.0, it.1.owner))) {
+            let (member, mut next) = (self.member(Some(owner.as_str())).await?, Some(0));
+            while let Some(after) = next {
+                next = self
+                    .fetch_records(&member, FetchRecords { group, after })
+                    .await?
+                    .next;
+            }
+        }
+        Ok(())
     }
 
     async fn check_signer(&self, signer @ (group, owner, key): Signer) {

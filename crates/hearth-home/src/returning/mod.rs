@@ -336,9 +336,7 @@ impl Home {
         if let Some(of) = self.link_in(epoch)?.returns.pairs.get_mut(&pair) {
             of.is_behind_join = !joins.is_empty();
         }
-        if joins.is_empty() {
-            self.send_held(pair, epoch).await?;
-        }
+        self.send_held(pair, epoch, !joins.is_empty()).await?;
         let obstacle = match unrecalled.is_empty() {
             true => self.report(pair, epoch).await?,
             false => Some(unrecalled),
@@ -428,6 +426,10 @@ impl Home {
         for wave in parcels.chunk_by(|a, b| wave(a) == wave(b)) {
             self.send_wave((group, author), epoch, wave).await?;
         }
+        // Another device's retraction may have been back first.
+        if parcels.iter().any(|it| it.0.record.is_some()) {
+            self.link.lock().sweeps.due.insert((group, author));
+        }
         Ok(())
     }
 
@@ -498,8 +500,13 @@ impl Home {
         Ok(())
     }
 
-    /// Sends the edits that were held, oldest first, and holds no more.
-    async fn send_held(&self, pair: Pair, epoch: Option<u32>) -> Result<(), Error> {
+    /// Sends the edits that were held, oldest first, and holds no more. Behind a join only withdrawals go.
+    async fn send_held(
+        &self,
+        pair: Pair,
+        epoch: Option<u32>,
+        is_behind_join: bool,
+    ) -> Result<(), Error> {
         loop {
             let ids = {
                 let mut link = self.link_in(epoch)?;
@@ -527,6 +534,10 @@ impl Home {
             });
             let (loaded, mut link) = (loaded.await?, self.link_in(epoch)?);
             for ((id, is_own), edit) in loaded {
+                let class = edit.as_ref().map(|it| it.0.edit.action.class());
+                if is_behind_join && class != Some(Class::Withdrawal) {
+                    continue;
+                }
                 let held = link
                     .returns
                     .pairs
@@ -541,6 +552,9 @@ impl Home {
                     (Some(true), None) if is_own => link.client().settle(pair.0, pair.1, id, None),
                     _ => {}
                 }
+            }
+            if is_behind_join {
+                return Ok(());
             }
         }
     }

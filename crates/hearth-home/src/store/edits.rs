@@ -584,8 +584,27 @@ pub(crate) fn with_doubtful_retractions(
 /// Stops offering a member's [`disowned_retractions`].
 pub(crate) fn dismiss_retractions(db: &Connection, author: &Did) -> Result<(), Error> {
     let sql = "UPDATE edits SET dismissed = 1 WHERE author = ?
-               AND withdraws AND coalesce(reason, refusal) IS NOT NULL AND NOT dismissed";
-    execute(db, sql, [author.as_str()]).map(drop)
+               AND withdraws AND coalesce(reason, refusal) IS NOT NULL AND NOT dismissed
+               AND (reason = ? OR refusal = ?)";
+    execute(
+        db,
+        sql,
+        (author.as_str(), Reason::KeyRevoked as u8, DISOWNED),
+    )
+    .map(drop)
+}
+
+/// The pending retractions that were signed by the key which this edit revokes, if it revokes one.
+pub(crate) fn behind_revocation(db: &Connection, id: EditId) -> Result<Vec<Stored>, Error> {
+    let Some(revocation) = select(db, "WHERE id = ? AND withdraws AND post IS NULL", [id.0])?.pop()
+    else {
+        return Ok(Vec::new());
+    };
+    let sql = "INDEXED BY pending_edits WHERE pending AND author = ? AND grp = ? AND withdraws AND post NOT NULL
+               AND place NOT IN (SELECT place FROM returns) ORDER BY place";
+    let mut found = select(db, sql, (revocation.author.as_str(), revocation.group.0))?;
+    found.retain(|it| Some(it.key) == revocation.revokes());
+    Ok(found)
 }
 
 /// The members who have pending edits, each with every group that those are for.

@@ -47,15 +47,17 @@ pub(crate) fn oldest_post(
     Ok(db.query_row(sql, (owner.as_str(), group.0), |row| row.get(0))?)
 }
 
-/// A member's posts that have records here, and that the host has rejected or this server has given up on.
-pub(crate) fn rejected_posts(
+/// A member's posts that have records here, and that the host's list of their posts may lack: those that are
+/// rejected or given up on, and after a disaster any, since one that returns behind its retraction makes no post.
+pub(crate) fn unlisted_posts(
     db: &Connection,
     group: GroupId,
     owner: &Did,
 ) -> Result<Vec<EditId>, Error> {
     let sql = "SELECT DISTINCT id FROM records JOIN edits ON id = records.post
-               WHERE owner = ? AND records.grp = ? AND coalesce(reason, refusal) NOT NULL";
-    rows(db, sql, (owner.as_str(), group.0), |row| {
+               WHERE owner = ? AND records.grp = ? AND (coalesce(reason, refusal) NOT NULL OR ?)";
+    let has_lost_data = super::settings::host(db)?.epoch > Some(1);
+    rows(db, sql, (owner.as_str(), group.0, has_lost_data), |row| {
         Ok(EditId(row.get(0)?))
     })
 }

@@ -77,4 +77,5 @@ mod thrift;
 mod undone;
 mod upgrading;
 mod whole_reads;
+mod withdrawals;
 mod withheld;

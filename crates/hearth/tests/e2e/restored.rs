@@ -169,3 +169,54 @@ fn an_owner_witnesses_a_retraction_that_left_with_an_abandonment_and_came_before
     dev.go_online("home-b");
     until_witnessed(&owner);
 }
+
+#[test]
+fn a_queued_retraction_does_not_wait_with_a_join_for_the_seal() {
+    let mut dev = Dev::start();
+    let (a, owner) = dev.members();
+    let group = &owner.found_with(&[&a]);
+    let uri = &a.post(group, "regretted");
+    a.ok(&["leave", group]);
+    dev.back_up_host();
+    a.ok(&["join", group]);
+    dev.go_offline("home-a");
+    dev.kill("home-b");
+    let retraction = a.queue(&["retract", uri]);
+    crate::host_keys::replace_key(&dev);
+    crate::proofs::restore_with(&mut dev, &["--replaced-keys=stolen"]);
+    dev.go_online("home-a");
+    assert_eq!(a.verdict(&retraction)["status"], "saved");
+}
+
+#[test]
+fn dismissing_a_revoked_devices_retractions_leaves_ones_own_lost_one() {
+    let mut dev = Dev::start();
+    let (a, owner) = dev.members();
+    dev.back_up_host();
+    let retraction = a.ok(&["retract", &a.post(&owner.found_with(&[&a]), "regretted")]);
+    dev.kill("home-b");
+    dev.lose_all_since_the_backup();
+    eventually("it is lost", || a.edit(&retraction)["status"] == "lost");
+    a.ok(&["device", "retractions", "--dismiss"]);
+    dev.restart("home-b");
+    eventually("it is back", || a.edit(&retraction)["status"] == "saved");
+}
+
+#[test]
+fn a_post_that_returns_behind_another_devices_retraction_is_erased() {
+    let mut dev = Dev::start();
+    let (a, owner) = dev.members();
+    let group = &owner.found_with(&[&a]);
+    let laptop = recovered(&mut dev, &a, "laptop");
+    dev.back_up_host();
+    let uri = &a.post(group, "regretted");
+    a.ok(&["flush"]);
+    dev.kill("home-a");
+    let retraction = laptop.ok(&["retract", uri, "--group", group]);
+    dev.lose_all_since_the_backup();
+    dev.until_noticed("laptop");
+    laptop.ok(&["flush"]);
+    assert_eq!(laptop.verdict(&retraction)["status"], "saved");
+    dev.restart("home-a");
+    dev.until_erased("home-a", "regretted");
+}

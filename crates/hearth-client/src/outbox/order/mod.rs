@@ -85,6 +85,8 @@ struct Entry {
     prospect: Prospect,
     /// Whether it is withdrawn itself, and not only by way of its key.
     is_taken_back: bool,
+    /// Its pending abandonment, which it must not overtake.
+    abandonment: Option<EditId>,
     /// How the host's last answer jams it.
     told: Option<Jam>,
     /// Whether it is sent without its `after`, whatever the plan says.
@@ -227,6 +229,13 @@ impl Order {
             self.withdrawals.insert(id, withdrawn);
             self.withdraw(withdrawn, Prospect::Doomed);
         }
+        if let Action::Abandon { edit } = edit.action
+            && let Some(&place) = self.places.get(&edit)
+        {
+            // Without its founding, a group could decide no abandonment.
+            let entry = self.entry_mut(place);
+            entry.abandonment = (entry.mark.moves != Some(Move::Founds)).then_some(id);
+        }
         let (mark, place) = (Mark::of(edit, self.author), self.next);
         if mark.has_place() {
             self.next += 1;
@@ -253,6 +262,7 @@ impl Order {
             unchaining: None,
             prospect: Prospect::Sound,
             is_taken_back: false,
+            abandonment: None,
             told: None,
             is_cut: false,
             is_misplaced: false,
@@ -582,6 +592,7 @@ impl Order {
             }
             if let Withdrawn::Edit(_) = withdrawn {
                 entry.is_taken_back = entry.prospect != Prospect::Sound;
+                entry.abandonment.take_if(|_| prospect != Prospect::Doomed);
             }
             self.is_stale = true;
         }

@@ -349,8 +349,9 @@ impl Order {
         let held_for = (unmet.held_for).or(doubted.filter(|it| !is_free && !is_enforced(*it)));
         let link = after.filter(|_| !is_free).map(|it| &self.entries[&it]);
         let held_link = link.filter(|it| matches!(it.gate, Gate::Held(_)));
-        let gate = match held_for.map(|it| &self.entries[&it]).or(held_link) {
-            Some(need) => Gate::Held(need.id),
+        let need = held_for.map(|it| &self.entries[&it]).or(held_link);
+        let gate = match need.map(|it| it.id).or(entry.abandonment) {
+            Some(need) => Gate::Held(need),
             None if is_cut => Gate::Unchained,
             None => Gate::Open,
         };
