@@ -7,7 +7,8 @@ import { dev, signIn, together } from "./harness/scene.js";
 test("a search says how far it looked, and goes on into older posts", async () => {
   const { group } = await dev.a.run("group", "create", "Potters", "--public");
   const { uri } = await dev.a.run("post", group, "general", "an old celadon bowl");
-  const chatter = Array.from({ length: 500 }, (_, number) => `post ${number}.`);
+  // A page fetches the newest 2,000 unread posts anyway, to look for mentions.
+  const chatter = Array.from({ length: 2500 }, (_, number) => `post ${number}.`);
   await dev.a.postAll(group, [...chatter, "a new celadon jug"]);
   await dev.b.run("join", group);
   const birch = await signIn(dev.b);
@@ -15,7 +16,7 @@ test("a search says how far it looked, and goes on into older posts", async () =
   await birch.sees("a new celadon jug");
   await birch.press("Search");
   await birch.fill("Search for words", "celadon");
-  await birch.sees(/Only \d+ of the group's 502 posts were searched/);
+  await birch.sees(/Only \d+ of the group's 2,?502 posts were searched/);
   await birch.press("Search older posts");
   await birch.sees("Every post was searched");
   await birch.sees("an old celadon bowl");
@@ -23,9 +24,9 @@ test("a search says how far it looked, and goes on into older posts", async () =
   await birch.loses("an old celadon bowl");
 
   await birch.fill("Search for words", "post");
-  await birch.sees("post 450.");
+  await birch.sees("post 2450.");
   await birch.press("Next page");
-  await birch.sees("post 449.");
+  await birch.sees("post 2449.");
 });
 
 test("a search finds the newest post of a channel that the server has never opened", async () => {
