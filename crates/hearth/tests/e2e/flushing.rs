@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::attachments::{file, save, until_cached};
-use crate::harness::{Dev, Fields, NODES, PENDING, Tap, counted_link, eventually};
+use crate::harness::{Dev, Fields, NODES, PENDING, counted_link, eventually};
 use crate::keeping::recovered;
 
 #[test]
@@ -94,10 +94,8 @@ fn flush_fails_if_a_retraction_that_it_waited_for_took_nothing_down() {
     let (a, _) = dev.members();
     let (post, wrong) = (&a.post(&a.found_with(&[]), "regretted"), &a.found_with(&[]));
     let other = recovered(&mut dev, &a, "other");
-    let line = Tap::to(dev.process("node-1").address.parse().unwrap());
-    dev.reroute("other", line.address);
     other.fresh(&["read", wrong]);
-    line.cut();
+    NODES.iter().for_each(|node| dev.kill(node));
     other.queue(&["retract", post, "--group", wrong]);
     // While the command waits, it asks again and again, so its own line shows that it has begun to.
     let contact = other.home.join("api.json");
@@ -108,7 +106,7 @@ fn flush_fails_if_a_retraction_that_it_waited_for_took_nothing_down() {
     let flush = std::thread::scope(|scope| {
         let flush = scope.spawn(|| other.run(&["flush", "--wait", "90"]));
         eventually("it waits", || bytes.load(Relaxed) > 5000);
-        line.mend();
+        NODES.iter().for_each(|node| dev.restart(node));
         flush.join().unwrap()
     });
     assert!(

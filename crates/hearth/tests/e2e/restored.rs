@@ -1,6 +1,6 @@
 //! What a member had withdrawn or stored before a restore holds after it.
 
-use crate::harness::{Cli, Dev, Fields, NODES, PENDING, Tap, eventually};
+use crate::harness::{Cli, Dev, Fields, PENDING, eventually};
 use crate::keeping::recovered;
 use crate::retracted::until_witnessed;
 
@@ -151,10 +151,9 @@ fn an_owner_witnesses_a_retraction_that_left_with_an_abandonment_and_came_before
     let (a, owner) = dev.members();
     let group = &owner.found_with(&[&a]);
     let uri = &a.post(group, "regretted");
-    let line = Tap::to(dev.process(NODES[0]).address.parse().unwrap());
-    dev.reroute("home-b", line.address);
     owner.texts(group);
-    line.cut();
+    owner.fresh(&["members", group]);
+    dev.go_offline("home-b");
     dev.go_offline("home-a");
     let draft = a.queue(&["post", group, "general", "a draft"]);
     a.queue(&["abandon", &draft.text("id")]);

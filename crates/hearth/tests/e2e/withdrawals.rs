@@ -1,6 +1,6 @@
 //! What a member takes back is not overtaken, and what a thief takes back is undone.
 
-use crate::harness::{Dev, Fields, NODES, Tap, eventually};
+use crate::harness::{Dev, Fields, NODES, eventually};
 use crate::keeping::recovered;
 
 #[test]
@@ -34,13 +34,13 @@ fn a_server_that_revokes_a_device_stops_delivering_its_retractions_and_gets_a_re
     let phone = dev.add_paired(&desk, "phone");
     let key = &phone.ok(&["whoami"]).text("device");
     dev.go_offline("phone");
-    let line = Tap::to(dev.process(NODES[0]).address.parse().unwrap());
-    dev.reroute("desk", line.address);
     NODES[1..].iter().for_each(|node| dev.kill(node));
     let retraction = phone.queue(&["retract", uri, "--group", group]);
     phone.add_peer(&desk);
     dev.kill("phone");
-    eventually("it is on its way", || line.has_sent(b"\x67retract"));
+    eventually("it is on its way", || {
+        desk.edit(&retraction)["why"] == "no_majority"
+    });
     desk.queue(&["device", "revoke", key]);
     desk.ok(&["read", group]);
     NODES[1..].iter().for_each(|node| dev.restart(node));

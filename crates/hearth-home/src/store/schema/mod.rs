@@ -222,11 +222,11 @@ mod tests {
     #[test]
     fn a_proved_edit_that_was_given_up_before_the_upgrade_returns() {
         let (_folder, mut old) = copy_of("0.2.0/home");
-        let proved = "WHERE seq = 1 AND id IN (SELECT id FROM attested WHERE saved)";
-        let founding = edits::select(&old, proved, []).unwrap().remove(0);
-        let refuse = "UPDATE edits SET seq = NULL, refusal = 'may not found groups' WHERE id = ?";
-        old.execute(refuse, [founding.id().0]).unwrap();
+        let refuse = "UPDATE edits SET seq = NULL, refusal = 'may not found groups'
+                      WHERE seq = 1 AND id IN (SELECT id FROM attested WHERE saved) RETURNING id";
+        let id = old.query_row(refuse, [], |row| row.get(0)).unwrap();
         upgrade(&mut old, 11).unwrap();
+        let founding = edits::get(&old, hearth_core::EditId(id)).unwrap().unwrap();
         let due = crate::store::returning::due(&old).unwrap();
         assert!(due.contains(&(founding.group, founding.author)));
         let refusal = edits::Fate::Refused("refused again".into());
