@@ -307,6 +307,22 @@ async fn one_stranger_who_floods_leaves_the_allowance_to_others() {
     eventually("another stranger has verdicts", is_decided).await;
 }
 
+/// A known issue: keys cost nothing, so no device is ever kept away twice.
+#[tokio::test]
+#[should_panic(expected = "most strangers were turned away")]
+async fn one_stranger_who_floods_with_ever_new_keys_leaves_the_allowance_to_others() {
+    let cluster = Cluster::start(1).await;
+    let (mut client, mut other) = (cluster.connect(1).await, cluster.connect(1).await);
+    let (group, mut decided) = (client.found(&Member::new()).await, 0);
+    for _ in 0..20 {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        while !is_busy(&client.submit(&Member::new().posts(group, 1)).await[0]) {}
+        let outcomes = other.submit(&Member::new().backlog(group, 1, 2)).await;
+        decided += usize::from(verdicts(&outcomes).is_some());
+    }
+    assert!(decided > 10, "most strangers were turned away");
+}
+
 #[tokio::test]
 async fn backlog_that_waits_is_told_when_another_sender_has_brought_what_it_waits_for() {
     let cluster = Cluster::start(1).await;
