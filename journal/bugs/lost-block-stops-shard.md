@@ -57,3 +57,4 @@ All three points come from *skipping* the group's runs. They go away if the runs
   A review also stopped and resumed a group at three pairs of checkpoints, with strangers in each command, and got the same verdicts and roots as a sound copy.
 - **Cost:** One atomic load for each run. A copy holds at most 8 MiB of runs, and is stuck beyond that.
 - **Left:** A group whose rows are back stays unreadable until somebody writes to it. If all replicas resume it at different entries, their digests differ from then on, so none can be outvoted.
+  Those, and the limit of 8 MiB, were [fixed later](mended-group-stays-wrong.md).

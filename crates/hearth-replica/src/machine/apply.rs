@@ -42,7 +42,9 @@ pub(super) fn apply(
             admission.rules
         ))));
     }
-    let (mut places, mut unpaused_edits) = (HashMap::default(), 0);
+    applied.groups = shard.take_up_mended()?;
+    let mut places = HashMap::from_iter(applied.groups.iter().map(|it| it.0).zip(0..));
+    let mut unpaused_edits = 0;
     let open = |run| Run::open_admitted_shared(&bytes.slice_ref(run));
     let (mut runs, mut opened) = (command.runs().map(open), Vec::new());
     let (mut encoded, mut doubt) = (command.runs(), Doubt::default());

@@ -52,6 +52,11 @@ impl Machine {
         self.store.dead_ends(id)
     }
 
+    /// Whether a stopped group has its rows again, and waits only for the shard's next command.
+    pub fn awaits_command(&self, id: ShardId) -> bool {
+        !self.shard(id).mended_groups().is_empty()
+    }
+
     /// Names the bad blocks of a shard that the last pass could not mend.
     pub fn unreadable(&self, id: ShardId) -> Vec<String> {
         self.shard(id).unreadable()

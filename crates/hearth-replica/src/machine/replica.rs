@@ -1,6 +1,6 @@
 //! One shard's current copy, and what has been said about it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use hearth_store::state::Shard;
@@ -146,8 +146,27 @@ impl Replica {
         self.shard.flaw().filter(|_| is_spare)
     }
 
-    /// Whether a majority of the shard's `voters` agree on a digest that this replica does not have.
+    /// Whether a majority of the shard's `voters` agree on a digest that this replica does not have. They
+    /// may all have different ones, from going on without a lost block. Then their recent changes count.
     fn is_odd_one_out(&self, peers: &[&[Digest]], voters: usize) -> bool {
+        let ours = changes(&Vec::from_iter(self.digests.iter().copied()));
+        let theirs = Vec::from_iter(peers.iter().map(|it| changes(it)));
+        let is_majority = |one| theirs.iter().filter(|it| *it == one).count() > voters / 2;
+        let differs = |(span, hash)| ours.get(span).is_some_and(|own| own != hash);
         (self.digests.iter()).any(|ours| ours.is_outvoted(peers, voters))
+            || (theirs.iter()).any(|it| is_majority(it) && it.iter().any(differs))
     }
+}
+
+/// A hash of what changed from each checkpoint to the next, by their indexes.
+fn changes(digests: &[Digest]) -> BTreeMap<(u64, u64), [u8; 32]> {
+    let change = |(old, new): (&Digest, &Digest)| {
+        let hash = std::array::from_fn(|at| old.hash.0[at] ^ new.hash.0[at]);
+        ((old.index, new.index), hash)
+    };
+    digests
+        .iter()
+        .zip(digests.iter().skip(1))
+        .map(change)
+        .collect()
 }

@@ -1,8 +1,6 @@
 //! Bad blocks are mended from any copy that has them, or carried over if none has.
 
 use hearth_core::format::admitted::wrap;
-use hearth_core::rules::MemoryLedger;
-use hearth_core::wire::call::GetPages;
 use hearth_core::{
     Action, Attestation, Attested, Blob, Content, Edit, EditId, FORMAT_VERSION, Nonce, Precedent,
     Run, Verdict,
@@ -233,17 +231,41 @@ fn a_block_that_is_back_after_its_pages_were_given_up_hides_no_post() {
     let node = node.crash(0);
     model.check(&node.machine);
 
-    // The root cannot prove such a page, but no copy is any better, so that is no flaw.
-    let is_proved = |(&group, ledger): (&_, &MemoryLedger)| {
-        let (keys, newest) = (ledger.pages.keys().copied().collect(), Vec::new());
-        let call = GetPages {
-            group,
-            keys,
-            newest,
-        };
-        let reader = node.machine.group(SHARD, group).unwrap();
-        reader.proven(&call, 1).is_ok()
-    };
-    assert!(!model.groups.iter().all(is_proved));
+    // The root is again what a replay of the log gives.
+    model.check_checkpoints(&node.machine);
+    assert!(node.machine.begin_mends().is_empty());
+}
+
+#[test]
+fn a_root_that_was_stored_with_a_blank_is_put_right_once_the_block_is_back() {
+    let (mut model, mut node, behind) = ahead_and_behind(1);
+    let (log, sound) = (file(&node, ".blocks"), ahead_and_behind(1).1);
+    flip(&*log, log.size_bytes().unwrap() - 1);
+    scrub(&node);
+    let digests = &sound.machine.digests()[&SHARD][..];
+    node.machine.compare(SHARD, &[digests, digests], 3);
+    assert_eq!(mend(&node, &behind, true), 1);
+    assert_ne!(node.ask(Task::Reopen).unwrap(), Report::Reopened(None));
+    // So many that the blank fills up, and no later post changes it.
+    model.grow(60);
+    node.catch_up(&model);
+    node.flush().unwrap();
+
+    let mut node = node.crash(0);
+    assert_eq!(mend(&node, &sound, false), 0);
+    model.grow(3);
+    node.catch_up(&model);
+    node.flush().unwrap();
+    model.check_checkpoints(&node.machine);
+}
+
+#[test]
+fn a_block_that_is_readable_again_by_itself_leaves_no_flaw() {
+    let (_, node, behind) = ahead_and_behind(1);
+    let log = file(&node, ".blocks");
+    for gaps in [1, 0] {
+        flip(&*log, log.size_bytes().unwrap() - 1);
+        assert_eq!(mend(&node, &behind, true), gaps);
+    }
     assert!(node.machine.begin_mends().is_empty());
 }

@@ -99,3 +99,65 @@ fn a_copy_gives_up_if_a_held_run_might_have_spent_what_a_strangers_rejection_nee
         assert_eq!(matches!(outcome, Outcome::Applied(_)), goes_on);
     }
 }
+
+#[test]
+fn the_other_groups_go_on_however_much_was_committed_for_a_stopped_one() {
+    let (mut model, mut node, _) = gone_on(0);
+    let is_stopped = |run: &&[u8]| {
+        let group = Run::open(run).unwrap().group;
+        node.machine.group(SHARD, group).is_err()
+    };
+    model.grow(1);
+    let mut runs = Command::decode(&model.commands[0].0).unwrap().runs();
+    let held = runs.find(is_stopped).unwrap();
+    let (command, answers) = &model.commands[node.applied];
+    let run = [&(held.len() as u32).to_le_bytes()[..], held].concat();
+    let command = [&command[..], &run.repeat((9 << 20) / held.len())].concat();
+    let Outcome::Applied(applied) = try_apply(&node, command.into()) else {
+        panic!("the shard is stuck");
+    };
+    let mut pairs = applied.answers.iter().zip(answers);
+    assert!(pairs.all(|(given, right)| given.is_empty() || given == right));
+    node.applied += 1;
+    node.flush().unwrap();
+    let applied = node.applied;
+    assert_eq!(node.crash(0).applied, applied);
+}
+
+#[test]
+fn copies_that_all_have_different_digests_still_outvote_one_that_goes_astray() {
+    let mut model = Model::new(0);
+    model.grow(4);
+    // Their groups take different ways to one state, as after a stop.
+    let mut nodes = [1, 2, 3].map(|flushed| {
+        let mut node = Node::new(TIGHT);
+        for (command, _) in &model.commands {
+            try_apply(&node, command.clone());
+            node.applied += 1;
+            if node.applied == flushed || node.applied == model.commands.len() {
+                node.flush().unwrap();
+            }
+        }
+        node.crash(0)
+    });
+    for strays in [false, true] {
+        model.grow(1);
+        for (place, node) in nodes.iter_mut().enumerate() {
+            let command = &model.commands[node.applied].0;
+            let length = command.len() / if strays && place == 0 { 2 } else { 1 };
+            try_apply(node, command.slice(..length));
+            node.applied += 1;
+            node.flush().unwrap();
+        }
+        let digests = nodes
+            .each_ref()
+            .map(|it| it.machine.digests()[&SHARD].clone());
+        assert_ne!(digests[1].last(), digests[2].last());
+        for (place, node) in nodes.iter().enumerate() {
+            let peers = [1, 2].map(|step| &digests[(place + step) % 3][..]);
+            node.machine.compare(SHARD, &peers, 3);
+            let is_outvoted = node.reports().contains(&Report::Damaged);
+            assert_eq!(is_outvoted, strays && place == 0);
+        }
+    }
+}

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use hearth_core::Hash;
 use hearth_replica::consensus::Report;
-use hearth_replica::machine::Digest;
+use hearth_replica::machine::{Command, Digest};
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -105,7 +105,16 @@ async fn compare(node: &Node) {
             }
         } else if replica.settled && node.route(shard).answers {
             node.machine.compare(shard, &theirs, replica.voters.len());
+            resume_mended(node, shard).await;
         }
+    }
+}
+
+/// Gives an idle shard an empty command, if a stopped group needs one to be read again.
+async fn resume_mended(node: &Node, shard: ShardId) {
+    if node.machine.awaits_command(shard) {
+        let command = Command::encode(0, 0, false, []);
+        (node.with_consensus(move |it| it.prompt(shard, command))).await;
     }
 }
 

@@ -184,16 +184,18 @@ impl Driver {
             }
             let size_bytes = proposal.runs.iter().map(|run| run.len()).sum();
             let grant = self.strangers.grant(shard, size_bytes);
-            // A run that this copy could not apply is left empty, and so gets no answers.
-            let dead_ends = self.node.machine.dead_ends(shard);
-            let open = |group| self.node.machine.unagreed_group(shard, group).ok();
-            let is_stopped = |run: &[u8]| dead_ends.as_ref().is_some_and(|it| it.stop(run, open));
+            if let Some(dead_ends) = self.node.machine.dead_ends(shard) {
+                let open = |group| self.node.machine.unagreed_group(shard, group).ok();
+                for run in (proposal.runs.iter_mut()).filter(|run| dead_ends.stop(run, open)) {
+                    *run = dead_ends.remainder(run, open);
+                }
+            }
             let command = Command::encode_in(
                 self.consensus.catalog().epoch() as u32,
                 self.consensus.stamp(shard),
                 grant.rejections,
                 proposal.live,
-                (proposal.runs.iter()).map(|run| if is_stopped(run) { &[] } else { &run[..] }),
+                proposal.runs.iter().map(|run| &run[..]),
             );
             let token = self.token_for(Waiter::Proposal(origin, grant));
             if self.consensus.propose(shard, command, token) {

@@ -271,6 +271,21 @@ async fn a_post_that_needs_a_block_that_no_node_has_waits_and_stops_nothing_else
         ));
     }
 
+    // Nor does one whose run has another post, which goes on waiting.
+    let (_, run) = owner.run(Some(damaged.id), vec![damaged.post(b"one of two"); 2]);
+    let first = hearth_core::Run::open(&run.run).unwrap().edits[0].0;
+    let retraction = owner.edit(damaged.id, Action::Retract { post: first }).1;
+    client.decide(&[retraction]).await;
+    let run = [run];
+    let answers = eventually("the run is answered", async || {
+        match client.submit(&run).await.remove(0) {
+            hearth_core::wire::Outcome::Answers(answers) => Some(answers),
+            _ => None,
+        }
+    });
+    let decided = Vec::from_iter(answers.await.iter().map(|it| it.verdict()));
+    assert!(matches!(decided[..], [Some(Verdict::Rejected(_)), None]));
+
     let channel = damaged.channel;
     for action in [Action::Retract { post }, Action::CloseChannel { channel }] {
         client.save(&[owner.edit(damaged.id, action).1]).await;
@@ -356,6 +371,12 @@ async fn edits_are_committed_before_their_rows_are_found_lost(nodes: usize) {
         }
     }
     flip(&cluster);
+    eventually("it is read again, though nobody writes", async || {
+        let mut reader = connect(cluster.configs[&1].listen).await;
+        let read = reader.call(GetGroup { group: damaged.id }, None).await;
+        read.ok().filter(|it| !it.stale)
+    })
+    .await;
     let mut client = cluster.connect(1).await;
     assert_eq!(client.save(&stuck).await, [4]);
     assert_eq!(client.save(&saved).await, [3]);

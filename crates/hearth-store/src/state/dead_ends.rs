@@ -14,9 +14,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use hearth_core::format::admitted::{mark_revoked, on_conditions, pick};
 use hearth_core::page::PAGE_ROWS;
 use hearth_core::rules::{Barred, Decided, Twin};
-use hearth_core::{Action, Edit, EditId, GroupId, OpenRun, PageKey, Run};
+use hearth_core::{Action, Blob, Edit, EditId, GroupId, OpenRun, PageKey, Run};
 
 use super::bad_rows::BadRows;
 use super::stored::Stored;
@@ -68,6 +69,30 @@ impl DeadEnds {
         })
     }
 
+    /// What to propose in place of a run that is [stopped](Self::stop): only its posts that need no
+    /// page any more. If there are none it is no run at all, and so gets no answers.
+    pub fn remainder(&self, run: &[u8], open: impl Fn(GroupId) -> Option<GroupReader>) -> Blob {
+        let narrow = || {
+            let run = Run::open_admitted(run).ok()?;
+            let group = open(run.group).filter(|it| !self.rows.touch(&it.shard.space, &it.id))?;
+            let is_open = !self.in_log.contains(&(run.group, DeadEnd::EveryEdit));
+            (is_open && run.precedent.is_none() && run.picked.is_none()).then_some(())?;
+            let may_pass = |(id, edit): &(EditId, Edit)| {
+                matches!(edit.action, Action::Post { .. })
+                    && is_settled(&group, &run, *id).unwrap_or(false)
+            };
+            let passing = (0..=u8::MAX).zip(&run.edits).filter(|it| may_pass(it.1));
+            let places = Vec::from_iter(passing.map(|it| it.0));
+            let picked = pick(&Blob::of(&run.run), None, &places);
+            let picked = on_conditions(&picked, &run.conditions);
+            (!places.is_empty()).then(|| match run.is_revoked {
+                true => mark_revoked(&picked),
+                false => picked,
+            })
+        };
+        narrow().unwrap_or_default()
+    }
+
     fn is_empty(&self) -> bool {
         self.in_log.is_empty() && self.rows.is_empty()
     }
@@ -93,6 +118,11 @@ impl Store {
 }
 
 impl Shard {
+    /// Whether the last review has found any.
+    pub(super) fn has_dead_ends(&self) -> bool {
+        (self.space.commons.dead_ends.lock()).contains_key(&self.space.shard)
+    }
+
     /// Whether the last review has found bad blocks among a group's rows.
     pub(super) fn has_bad_rows(&self, group: &GroupId) -> bool {
         let found = self
@@ -114,8 +144,8 @@ impl Shard {
             Err(error) if error.kind() == ErrorKind::NotFound => false,
             opened => opened.map(|_| true)?,
         };
-        let had_some = commons.dead_ends.lock().contains_key(&id);
-        if !is_marked && !had_some && self.flaw().is_none() {
+        let had_some = self.has_dead_ends();
+        if !is_marked && !had_some && self.flaw().is_none() && !self.has_stopped_groups() {
             return Ok(());
         }
         let found = match self.find_dead_ends() {

@@ -15,6 +15,23 @@ pub(super) const ROWS_SINCE_RULES: u16 = 6;
 /// The digest is extended each time that this much is gathered.
 const GATHERED_BYTES: usize = 16 << 10;
 
+/// What a flush extends with its changes, after the digest `before`.
+pub(super) fn begin(before: Hash, rules: u16) -> Hash {
+    match rules {
+        ..ROWS_SINCE_RULES => before,
+        _ => Hash([0; 32]),
+    }
+}
+
+/// The digest after that flush. Two digests in a row give the hash of the changes between them, so
+/// replicas that have once differed can still be compared.
+pub(super) fn end(before: Hash, extended: Hash, rules: u16) -> Hash {
+    match rules {
+        ..ROWS_SINCE_RULES => extended,
+        _ => Hash(std::array::from_fn(|at| before.0[at] ^ extended.0[at])),
+    }
+}
+
 /// A shard's digest, while one group's changes are added to it.
 pub(super) struct GroupDigest {
     digest: Hash,

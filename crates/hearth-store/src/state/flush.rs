@@ -10,7 +10,7 @@ use hearth_core::{GroupId, Hash};
 
 use super::digest::{self, GroupDigest};
 use super::group::{Changes, FrozenGroup, is_full_timeline};
-use super::lost_pages::is_blank;
+use super::lost_pages::{self, is_blank};
 use super::rows::{GroupRow, Head, Progress};
 use super::shard::Shard;
 use super::space::Space;
@@ -83,7 +83,7 @@ impl Flush {
             blocks: space.log_to_write()?.append(before.log),
             layer: LayerWriter::new(space.draft(span)?, span, rows as u64),
             batch: Batch::default(),
-            digest: before.digest,
+            digest: digest::begin(before.digest, self.progress.rules),
             rules: self.progress.rules,
         };
         let mut groups: Vec<_> = self.groups.iter().collect();
@@ -99,7 +99,7 @@ impl Flush {
         heads.drain_into(&mut writer.layer)?;
         let head = Head {
             index: self.index,
-            digest: writer.digest,
+            digest: digest::end(before.digest, writer.digest, self.progress.rules),
             progress: self.progress,
             log: writer.blocks.sync()?,
             epoch: self.epoch,
@@ -209,7 +209,7 @@ impl Writer<'_> {
             if first.after()? != row.log.seq() {
                 return Err(Error::Damaged("an earlier flush is missing"));
             }
-            row.state_root = self.pages(&mut stored, row.state_root, changes)?;
+            row.state_root = self.pages(&mut stored, &mut row, changes)?;
             (row.log, row.devices) = (group.log.clone(), group.devices);
             (row.upgrades, row.time_ms) = (group.upgrades.clone(), group.time_ms);
             row.rules = row.upgrades.rules_at(row.log.seq());
@@ -240,13 +240,19 @@ impl Writer<'_> {
     }
 
     /// Adds the changed pages and the nodes above them, and returns the new root.
-    fn pages(&mut self, stored: &mut Stored, root: Hash, changes: &Changes) -> Result<Hash, Error> {
+    fn pages(
+        &mut self,
+        stored: &mut Stored,
+        row: &mut GroupRow,
+        changes: &Changes,
+    ) -> Result<Hash, Error> {
         let keys = stored.keys;
-        let mut pages: Vec<_> = changes.pages.iter().collect();
+        let mut pages = changes.pages.clone();
+        lost_pages::fill_blanks(stored, &mut pages, &mut row.blanks)?;
         pages.sort_unstable_by_key(|(key, _)| key.path());
         let mut leaves = Vec::with_capacity(pages.len());
         let mut bytes = Vec::with_capacity(16 << 10);
-        for &(key, ref page) in pages {
+        for &(key, ref page) in &pages {
             bytes.clear();
             if !is_blank(page) {
                 page.encode_into(&mut bytes);
@@ -261,6 +267,6 @@ impl Writer<'_> {
             }
         }
         let mut save = |place, node: &[u8]| self.batch.put(keys.node(place), node);
-        state::update(stored, root, leaves, &mut save)
+        state::update(stored, row.state_root, leaves, &mut save)
     }
 }

@@ -5,15 +5,17 @@
 //! node has said that it lacks the block, the post is added to a *blank*: a page with the right numbers
 //! and nothing else. No reader is given a blank. The state's root has the hash of no bytes in its place,
 //! so every other page is proved as before, and reads of this one go on failing. If the block comes back,
-//! the page is read again at once, and proved again from its next post on.
+//! the page is read again at once. The group's next checkpoint puts it back under the root, which is then
+//! again what a replay of the log gives.
 
 use std::sync::Arc;
 
 use hearth_core::page::Wrapper;
-use hearth_core::{Cid, Did, EditId, Page, PageKey, PublicKey, Seq};
+use hearth_core::{ChannelNo, Cid, Did, EditId, Page, PageKey, PublicKey, Seq};
 
 use super::keys::GroupNo;
 use super::space::Space;
+use super::stored::Stored;
 use super::{GroupReader, Shard};
 use crate::Error;
 
@@ -35,6 +37,37 @@ fn blank(seqs: Vec<Seq>) -> Page {
         parent: None,
     };
     Page::Timeline(seqs.into_iter().map(wrapper).collect())
+}
+
+/// Puts the real page among a flush's changed `pages` for each of a group's `blanks` whose blocks are
+/// back, and lists the blanks that are left or new.
+pub(super) fn fill_blanks(
+    stored: &Stored,
+    pages: &mut Vec<(PageKey, Arc<Page>)>,
+    blanks: &mut Vec<(ChannelNo, u32)>,
+) -> Result<(), Error> {
+    for (key, page) in pages.iter() {
+        if let PageKey::Timeline(channel, number) = *key {
+            blanks.retain(|it| *it != (channel, number));
+            blanks.extend(is_blank(page).then_some((channel, number)));
+        }
+    }
+    for (channel, number) in std::mem::take(blanks) {
+        let key = PageKey::Timeline(channel, number);
+        let Some(mut real) = unless_bad(stored.page(key).map(Some))? else {
+            blanks.push((channel, number));
+            continue;
+        };
+        // What was added to a blank since the last flush is real.
+        if let Some((_, changed)) = pages.extract_if(.., |it| it.0 == key).next()
+            && let (Page::Timeline(rows), Page::Timeline(all)) =
+                (Arc::make_mut(&mut real), &*changed)
+        {
+            rows.extend(all.iter().skip(rows.len()).cloned());
+        }
+        pages.push((key, real));
+    }
+    Ok(())
 }
 
 impl Space {

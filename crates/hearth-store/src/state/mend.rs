@@ -105,6 +105,8 @@ pub struct Mend {
     scrub: Scrub,
     has_begun: bool,
     has_patched: bool,
+    /// Whether bad blocks were known to be behind the flaw. They may have become readable by themselves.
+    had_bad_blocks: bool,
     holes: Vec<Gap>,
 }
 
@@ -116,6 +118,7 @@ impl Mend {
             shard,
             has_begun: false,
             has_patched: false,
+            had_bad_blocks: false,
             holes: Vec::new(),
         }
     }
@@ -125,6 +128,8 @@ impl Mend {
     pub fn step(&mut self, limit_bytes: usize) -> Result<Mending, Error> {
         // The pass may take long, and the next post may come at once.
         if !std::mem::replace(&mut self.has_begun, true) {
+            self.had_bad_blocks =
+                self.shard.has_dead_ends() || !self.shard.space.holes.lock().is_empty();
             self.shard.review_dead_ends()?;
         }
         match self.scrub.read(limit_bytes) {
@@ -136,7 +141,7 @@ impl Mend {
         let space = &self.shard.space;
         if self.holes.is_empty() {
             self.shard.write_off(false);
-            space.flaw.lock().take_if(|_| self.has_patched);
+            (space.flaw.lock()).take_if(|_| self.has_patched || self.had_bad_blocks);
         }
         space.holes.lock().clone_from(&self.holes);
         if self.has_patched {

@@ -2,7 +2,7 @@
 
 use hearth_core::proof::{LogTree, state};
 use hearth_core::rules::{Author, Upgrades};
-use hearth_core::{Checkpoint, FORMAT_VERSION, GroupId, Hash, PublicKey};
+use hearth_core::{ChannelNo, Checkpoint, FORMAT_VERSION, GroupId, Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -80,6 +80,9 @@ pub(super) struct GroupRow {
     /// The time of the last entry. It is read apart too, and is 0 in a row of format 1.
     #[serde(skip_deserializing)]
     pub(super) time_ms: u64,
+    /// The pages for which the root has a [blank](super::lost_pages). With none, the row ends before this.
+    #[serde(skip_deserializing, skip_serializing_if = "Vec::is_empty")]
+    pub(super) blanks: Vec<(ChannelNo, u32)>,
 }
 
 impl GroupRow {
@@ -93,14 +96,18 @@ impl GroupRow {
             devices: 0,
             upgrades: Upgrades::default(),
             time_ms: 0,
+            blanks: Vec::new(),
         }
     }
 
     /// Reads a row of any format.
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, Error> {
-        let (mut row, rest): (Self, _) = codec::decode_first(bytes)?;
+        let (mut row, mut rest): (Self, _) = codec::decode_first(bytes)?;
         if !rest.is_empty() {
-            (row.upgrades, row.time_ms) = codec::decode(rest)?;
+            ((row.upgrades, row.time_ms), rest) = codec::decode_first(rest)?;
+        }
+        if !rest.is_empty() {
+            row.blanks = codec::decode(rest)?;
         }
         Ok(row)
     }

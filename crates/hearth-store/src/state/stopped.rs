@@ -3,8 +3,9 @@
 //! Such an edit cannot be decided, and must not be dropped: a replica that had the row in memory may have
 //! acknowledged it. But no other group's verdict depends on it. So a copy that is reopened *stops* the group
 //! as of its last checkpoint, and *holds* the group's later runs with their terms, in each layer's note.
-//! A stopped group cannot be read, since it may be behind what was acknowledged. If its rows come back, its
-//! next run first has the held ones decided, which gives them the verdicts that they always had.
+//! A stopped group cannot be read, since it may be behind what was acknowledged. If its rows come back, the
+//! shard's next command first has the held runs decided, which gives them the verdicts that they always had.
+//! Leaders propose nothing for a group that they know to have bad rows, so little more is held than a checkpoint's worth.
 //!
 //! Safety: groups share only the shard's time, which a held run still moves, and a command's allowance for
 //! strangers. A copy gives up if what a held run might have spent of that could change a verdict.
@@ -22,9 +23,6 @@ use super::bad_rows::BadRows;
 use super::{Admission, Shard};
 use crate::log::Entries;
 use crate::{Error, codec};
-
-/// A copy gives up rather than hold more. Leaders propose nothing for a group that they know to have bad rows.
-const HELD_BYTES: usize = 8 << 20;
 
 /// One copy's stopped groups.
 #[derive(Default)]
@@ -154,12 +152,9 @@ impl Shard {
         }
         space.guard(|| {
             if space.stops.has(&run.group) {
-                if self.has_bad_rows(&run.group) {
-                    self.hold(bytes, run, admission, *doubt)?;
-                    doubt.0 += run.edits.len();
-                    return Ok(Vec::new());
-                }
-                self.take_up(run.group, entries)?;
+                self.hold(bytes, run, admission, *doubt)?;
+                doubt.0 += run.edits.len();
+                return Ok(Vec::new());
             }
             let before = admission.strangers;
             let answers = self.admit(run, admission, entries)?;
@@ -180,11 +175,6 @@ impl Shard {
         } = *admission;
         let mut noted = self.space.stops.noted.lock();
         noted.size_bytes += bytes.len();
-        if noted.size_bytes > HELD_BYTES {
-            return Err(Error::Damaged(
-                "too many edits wait for rows that no node has",
-            ));
-        }
         let held = Held {
             run: bytes.to_vec(),
             now_ms,
@@ -195,6 +185,26 @@ impl Shard {
         };
         noted.groups.entry(run.group.0).or_default().push(held);
         Ok(())
+    }
+
+    /// The stopped groups whose rows are back.
+    pub fn mended_groups(&self) -> Vec<GroupId> {
+        if !self.has_stopped_groups() {
+            return Vec::new();
+        }
+        let stopped = Vec::from_iter(self.space.stops.noted.lock().groups.keys().copied());
+        let stopped = stopped.into_iter().map(GroupId);
+        stopped.filter(|it| !self.has_bad_rows(it)).collect()
+    }
+
+    /// Has each of those go on, and gives the entries of its held runs.
+    pub fn take_up_mended(&self) -> Result<Vec<(GroupId, Entries)>, Error> {
+        let take_up = |group| {
+            let mut entries = Entries::default();
+            self.space.guard(|| self.take_up(group, &mut entries))?;
+            Ok((group, entries))
+        };
+        self.mended_groups().into_iter().map(take_up).collect()
     }
 
     /// Decides a group's held runs. Readers are let in only after the last.
