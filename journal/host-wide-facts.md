@@ -72,5 +72,5 @@ None of these broke the rule. The scripts are in `experiments/host-wide-facts`, 
 
 ## What cannot be had
 
-Nodes that hear only each other cannot tell a split from the death of the rest, and a group whose majority is among them is promised to go on. So the command says so, and fails. We could have spared a purge its wait of up to 28 s
+Nodes that hear only each other cannot tell a split from the death of the rest, and a group whose majority is among them was promised to go on. ([That has been narrowed since.](bugs/split-misses-revocation.md)) So the command says so, and fails. We could have spared a purge its wait of up to 28 s
 by having a cut-off node stop giving texts after 3 s. That would blank every stale read in a short outage for the sake of a rare command. The wait counts from the node's last question, so a node that is long dead costs none.

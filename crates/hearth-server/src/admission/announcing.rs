@@ -5,20 +5,24 @@
 
 use std::sync::Arc;
 
-use hearth_core::Answer;
+use futures_util::FutureExt;
 use hearth_core::wire::Outcome;
 use hearth_core::wire::call::Proof;
-use tokio::task::JoinHandle;
+use hearth_core::{Answer, Wait};
+use tokio::task::{JoinHandle, unconstrained};
 
-use super::ticket::{Courier, Ticket};
+use super::ticket::{Courier, Ticket, retry};
 use crate::node::{Node, Revoked, orders};
+
+/// How soon a revocation that too few nodes have confirmed is to be sent again.
+const RETRY_DELAY_MS: u32 = 1_000;
 
 /// A run with what its sender is to be told.
 pub(super) type Decided = (Ticket, Outcome, Option<Box<Proof>>);
 
 /// The answers that wait, with the tasks that they wait for. They stay in their senders' budgets.
 #[derive(Default)]
-pub(super) struct Announcements(Vec<(JoinHandle<()>, Vec<Decided>)>);
+pub(super) struct Announcements(Vec<(JoinHandle<bool>, Vec<Decided>)>);
 
 impl Announcements {
     pub(super) fn is_empty(&self) -> bool {
@@ -50,8 +54,14 @@ impl Announcements {
     /// Gives the answers whose wait is over.
     pub(super) fn release(&mut self, courier: &mut Courier) {
         let over = self.0.extract_if(.., |(task, _)| task.is_finished());
-        for (ticket, outcome, proof) in over.flat_map(|it| it.1) {
-            courier.answer_with(ticket, outcome, proof);
+        for (task, runs) in over {
+            let holds = matches!(unconstrained(task).now_or_never(), Some(Ok(true)));
+            for (ticket, outcome, proof) in runs {
+                match holds {
+                    true => courier.answer_with(ticket, outcome, proof),
+                    false => courier.answer(ticket, retry(Wait::NoMajority, RETRY_DELAY_MS)),
+                }
+            }
         }
     }
 }

@@ -137,6 +137,53 @@ async fn an_order_is_not_confirmed_for_a_group_whose_majority_is_across_a_split(
 }
 
 #[tokio::test]
+async fn the_far_side_of_a_split_honours_no_key_whose_revocation_is_acknowledged() {
+    let it = Apart::start().await;
+    let (cluster, group, far) = (&it.lines.cluster, it.group, [it.near, it.late]);
+    let mut near_group = None;
+    for group in it.lines.found(&it.owner).await {
+        let own = replicas(&it.lines.place(1, group.id).await);
+        near_group = near_group.or((!far.iter().all(|it| own.contains(it))).then_some(group));
+    }
+    let (near_group, [laptop, phone]) = (near_group.unwrap(), two_devices());
+    let (mut near, mut beyond) = (
+        cluster.connect(it.others[0]).await,
+        cluster.connect(it.late).await,
+    );
+    for group in [group, near_group] {
+        let join = laptop.edit(group.id, Action::Join { invitation: None }).1;
+        near.save(&[join]).await;
+    }
+    let (post, _) = beyond.post(&it.owner, group, TEXT).await;
+    for node in (1..=5).filter(|it| !far.contains(it)) {
+        far.iter().for_each(|far| it.lines.cut(node, *far));
+    }
+    let key = phone.device.key.public();
+    near.save(&[laptop
+        .edit(near_group.id, Action::RevokeKey { key, sig: None })
+        .1])
+        .await;
+
+    beyond
+        .save(&[it.owner.edit(group.id, Action::Retract { post }).1])
+        .await;
+    assert_eq!(verdicts(&beyond.submit(&phone.posts(group, 1)).await), None);
+    let read = beyond.call(GetGroup { group: group.id }, None).await;
+    assert!(!read.is_ok_and(|it| !it.stale));
+    // The main side goes on, so a revocation that it lacks is not acknowledged.
+    let key = Member::new().device.key.public();
+    let revocation = [laptop
+        .edit(group.id, Action::RevokeKey { key, sig: None })
+        .1];
+    assert_eq!(verdicts(&beyond.submit(&revocation).await), None);
+
+    it.lines.mend();
+    let mut beyond = cluster.connect(it.late).await;
+    beyond.save(&revocation).await;
+    beyond.save(&laptop.posts(group, 1)).await;
+}
+
+#[tokio::test]
 async fn a_slow_zone_stops_no_group_that_has_a_majority_without_it() {
     let zone = |layout: &mut hearth_server::ops::cluster::Layout| {
         let nodes = layout.nodes.iter_mut().zip(["a", "b", "c", "c"]);

@@ -33,6 +33,8 @@ impl Request for IsPurged {
 
 /// How long a node is given to confirm. A slower node's lease is waited out instead.
 const CONFIRM_WAIT: Duration = Duration::from_secs(2);
+/// And how long once more, if a revocation cannot be acknowledged without it.
+const SLOW_WAIT: Duration = Duration::from_secs(10);
 /// What is added to a lease, for clocks that run at different rates.
 const LEASE_MARGIN: Duration = Duration::from_millis(100);
 
@@ -142,9 +144,44 @@ pub(crate) async fn spread(node: &Node, order: Order, given: Vec<Given>) -> Exte
     }
 }
 
-/// Tells every node of devices whose revocations are saved.
-pub(crate) async fn spread_revoked(node: Arc<Node>, devices: Vec<Revoked>) {
-    tell_all(&node, Obey::Revoked(devices)).await;
+/// Tells every node of devices whose revocations are saved, and says whether no group can go on without
+/// them. One could if the nodes that have not confirmed were a majority of all, or of the catalog's voters.
+pub(crate) async fn spread_revoked(node: Arc<Node>, devices: Vec<Revoked>) -> bool {
+    let (mut answers, _) = tell_all(&node, Obey::Revoked(devices.clone())).await;
+    let (all, peers) = (Vec::from_iter(node.all_known()), node.peers());
+    let sides = [all.clone(), node.voters_of(ShardId::CATALOG)];
+    let holds = |answers: &BTreeMap<_, _>| {
+        let count = |nodes: &[NodeId]| nodes.iter().filter(|it| answers.contains_key(*it)).count();
+        sides.iter().all(|nodes| 2 * count(nodes) >= nodes.len())
+    };
+    if holds(&answers) {
+        return true;
+    }
+    let obey = Obey::Revoked(devices);
+    let ask = async |peer| {
+        Some((
+            peer,
+            timeout(SLOW_WAIT, peers.ask(peer, &obey))
+                .await
+                .ok()?
+                .ok()?,
+        ))
+    };
+    let slow = all
+        .into_iter()
+        .filter(|it| !answers.contains_key(it) && peers.is_heard(*it));
+    let slow = Vec::from_iter(slow);
+    answers.extend(
+        join_all(slow.into_iter().map(ask))
+            .await
+            .into_iter()
+            .flatten(),
+    );
+    let holds = holds(&answers);
+    if holds {
+        sleep_until(Instant::now() + Node::LEASE + LEASE_MARGIN).await;
+    }
+    holds
 }
 
 /// Returns once every node has confirmed, or must ask for a new lease before it serves again. It gives the

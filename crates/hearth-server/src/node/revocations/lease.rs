@@ -6,8 +6,11 @@
 //! [acknowledged](crate::node::orders::spread) only that long after the others had it. By then each word from
 //! before has run out, and any majority has a node that knows.
 //!
-//! The shard can do nothing without that majority anyway, so no other node's slowness stops it. A replica
-//! passes on what word it has, for nodes that reach only the leader, or do not know the voters.
+//! A replica passes on what word it has, for nodes that reach only the leader, or do not know the voters.
+//!
+//! Across a split, that whole majority may lack something. So a node also needs the word of the *main side*: a
+//! majority of the catalog's voters, or else of all nodes. A revocation is acknowledged only once each
+//! such set has a node that knows.
 
 use std::collections::BTreeSet;
 
@@ -69,15 +72,19 @@ impl Words {
 
     /// Requests of `shard` that came before this time may be served by `me`.
     pub(super) fn until_ms(&self, me: NodeId, shard: ShardId, placed: &[NodeId]) -> u64 {
+        let own_ms = self.of_majority_ms(me, self.voters_of(shard, placed));
+        own_ms.max(self.passed_on.get(&shard).copied().unwrap_or(0))
+    }
+
+    /// Until when `me` has the word of a majority of `voters` at first hand.
+    pub(super) fn of_majority_ms(&self, me: NodeId, voters: &[NodeId]) -> u64 {
         let word = |node: &NodeId| match *node == me {
             true => u64::MAX,
             false => self.peers.get(node).copied().unwrap_or(0),
         };
-        let voters = self.voters_of(shard, placed);
         let words = voters.iter().map(word);
         let is_majority = |ms: &u64| 2 * words.clone().filter(|it| it >= ms).count() > voters.len();
-        let own_ms = words.clone().filter(is_majority).max().unwrap_or(0);
-        own_ms.max(self.passed_on.get(&shard).copied().unwrap_or(0))
+        words.clone().filter(is_majority).max().unwrap_or(0)
     }
 
     /// They are rounded down, or a word would grow as it goes round.

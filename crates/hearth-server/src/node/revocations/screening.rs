@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hearth_client::{count, now_ms};
 use hearth_core::format::admitted::mark_revoked;
-use hearth_core::{Blob, Class, Hash, Run};
+use hearth_core::{Action, Blob, Class, Hash, Run};
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -44,12 +44,15 @@ impl Node {
     }
 
     /// Screens a proposal as its shard's leader, and says whether it could. A revoked device's run is marked.
-    /// One that a suspension bars is left empty, so its sender is told to retry.
+    /// One that a suspension bars is left empty, so its sender is told to retry. Off the main side of a split, where any
+    /// key may have been revoked, so is each that does more than take back its author's own.
     pub(in crate::node) fn screen(&self, proposal: &mut Proposal) -> bool {
         let Screened { known, age_ms } = proposal.screened;
-        if !self.has_all(proposal.shard, now_ms().saturating_sub(age_ms)) {
+        let came_ms = now_ms().saturating_sub(age_ms);
+        let is_apart = !self.is_on_main_side(came_ms);
+        if !self.has_all(proposal.shard, came_ms) {
             return false;
-        } else if known == self.known() {
+        } else if known == self.known() && !is_apart {
             return true;
         }
         count!("runs_screened_again", proposal.runs.len());
@@ -60,7 +63,9 @@ impl Node {
             };
             let is_ordinary =
                 (open.edits.iter()).any(|(_, it)| it.action.class() == Class::Ordinary);
-            if is_ordinary && catalog.orders().suspended.contains(&open.group) {
+            if is_ordinary && catalog.orders().suspended.contains(&open.group)
+                || is_apart && !(open.edits.iter()).all(|(_, it)| takes_back(&it.action))
+            {
                 *run = Blob::default();
             } else if !open.is_revoked && self.revocations.has(&open.run.author, open.run.key) {
                 *run = mark_revoked(run);
@@ -68,4 +73,9 @@ impl Node {
         }
         true
     }
+}
+
+fn takes_back(action: &Action) -> bool {
+    use Action::{Abandon, Retract, RevokeKey};
+    matches!(action, Retract { .. } | Abandon { .. } | RevokeKey { .. })
 }

@@ -243,8 +243,8 @@ impl Node {
         is_enough
     }
 
-    /// Whether this node has every order and revocation that was acknowledged before a request
-    /// for `shard` that `came_ms`.
+    /// Whether this node has every order and revocation that a majority of `shard` had confirmed
+    /// before a request that `came_ms`.
     pub(super) fn has_all(&self, shard: ShardId, came_ms: u64) -> bool {
         let (words, catalog) = (&self.revocations.hearing.words, self.catalog());
         let placed = catalog.placements().get(&shard);
@@ -263,6 +263,20 @@ impl Node {
         self.is_told() && came_ms < until_ms && !self.is_behind()
     }
 
+    /// The same for [the main side](super::lease) of any split.
+    pub(super) fn is_on_main_side(&self, came_ms: u64) -> bool {
+        // Asking everyone begins before the catalog's word runs out, so that there is no gap.
+        if self.has_all(ShardId::CATALOG, came_ms + LEASE_MS / 3) {
+            return true;
+        }
+        let (all, now) = (Vec::from_iter(self.all_known()), self.moment());
+        for node in all.iter().filter(|it| **it != self.id()) {
+            self.consult(*node, now, true);
+        }
+        let until_ms = (self.revocations.hearing.words.read()).of_majority_ms(self.id(), &all);
+        came_ms < until_ms || self.has_all(ShardId::CATALOG, came_ms)
+    }
+
     pub(in crate::node) fn take_voters(&self, shard: ShardId, voters: Vec<NodeId>) {
         (self.revocations.hearing.words.write()).take_voters(shard, voters);
     }
@@ -270,7 +284,7 @@ impl Node {
     /// Waits so long at most until it has all that were acknowledged before a read of `shard` that
     /// `came_ms`, and says whether it has.
     pub(crate) async fn catch_up(&self, shard: ShardId, came_ms: u64, wait: Duration) -> bool {
-        let has_all = || self.has_all(shard, came_ms);
+        let has_all = || self.has_all(shard, came_ms) & self.is_on_main_side(came_ms);
         let learn = async {
             while !has_all() {
                 sleep(READ_PAUSE).await;
