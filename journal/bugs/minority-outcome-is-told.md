@@ -23,6 +23,7 @@ A shard now needs a majority that can apply, and not only one that can write its
 
 **A wrong guess:** that a replica need go on unchecked only towards a mark that a peer knows to be agreed. After a power cut, two replicas stood on either side of a checkpoint,
 neither knew of such a mark, and the third had an empty disk. They waited for ever, in 2 of 300 seeds. A replica now goes on whenever a peer has forgotten its mark.
+An unchecked state is given out as a snapshot once too few other states are left for any majority. That first missed a voter with an empty disk, which cannot ask yet (`grown` seed 770198).
 
 **What is left.**
 

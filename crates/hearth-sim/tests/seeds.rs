@@ -48,9 +48,10 @@ fn consensus_recovers_under_seeds_that_once_hung() {
 
 /// In the first, a leader that a survey chose must not hand over before its voters are committed.
 /// In the second, a leader must drop the learner that an empty folder on its own node had become.
+/// In the third, the only state that is left must be given out though no other can bear it out.
 #[test]
 fn a_grown_cluster_recovers_under_seeds_that_once_hung() {
-    for seed in [1_002_894, 1_005_461] {
+    for seed in [1_002_894, 1_005_461, 770_198] {
         hearth_sim::run_grown(seed);
     }
 }

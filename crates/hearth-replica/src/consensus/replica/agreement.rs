@@ -16,6 +16,7 @@ use super::tally::Tally;
 use super::{Custody, Replica};
 use crate::NodeId;
 use crate::consensus::host::Host;
+use crate::consensus::members::ReplicaId;
 use crate::consensus::packet::{Ailment, Body, Results};
 use crate::consensus::{Mark, Task};
 
@@ -240,7 +241,10 @@ impl Replica {
             host.is_present(node) && host.ailment(node, self.shard) == Some(Ailment::Stateless)
                 || asked_ms.is_some_and(|ms| host.now_ms - ms < NEEDY_MS)
         };
-        self.agreement.is_stuck && !self.members.has_majority(|id| !is_needy(id.node()))
+        // One that has lost its disk asks only once it is a member again, which may take this snapshot.
+        let is_lost = |id| self.is_given_up(id) && !self.agreement.is_disputed;
+        let may_agree = |id: ReplicaId| !is_needy(id.node()) && !is_lost(id);
+        self.agreement.is_stuck && !self.members.has_majority(may_agree)
     }
 
     /// Whether `peer`, which asks for a snapshot, may have one.
