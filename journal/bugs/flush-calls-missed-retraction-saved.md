@@ -4,5 +4,5 @@
 - **How it showed:** It printed "1 saved", and the post still showed.
 - **Cause:** The report of many edits looked only at their status, and not at `no_such_post`.
 - **Fix:** It lists such a retraction and exits with 1, as `retract` does.
-- **Test:** `flush_fails_if_a_retraction_that_it_waited_for_took_nothing_down`.
+- **Test:** `many_edits_fail_if_a_retraction_among_them_took_nothing_down`.
 - **Cost:** None.

@@ -2,7 +2,9 @@
 
 - **Found by:** a model trying the web app as a new user.
 - **How it showed:** The same screen showed other words. A reload during Join gave a refusal, or a second account.
-- **Cause:** Each load of the page drew a new seed.
-- **Fix:** The tab keeps its seed until the account is made, and finishes a sign-up that was under way.
-- **Test:** `joining.test.js`: "a reload keeps the recovery phrase, and finishes a sign-up that was under way".
-- **Cost:** Until then the seed is in the tab's session storage. Another tab still draws its own words.
+- **Cause:** Each load of the page drew a new seed, and did not say so.
+- **Fix:** The tab remembers how far it had come. After a reload it asks for the first of the new words, or leads to
+  signing in if Join had been pressed. Keeping the seed was [tried first](sign-out-leaves-phrase.md).
+- **Test:** `joining.test.js`: "after a reload nobody joins with words that they have not kept, nor is given earlier
+  ones".
+- **Cost:** One word to type after a reload.

@@ -9,18 +9,18 @@ import { keepToken, signIn } from "./session.js";
 
 const invite = location.hash.slice(1);
 /**
- * Until the account is made, this tab keeps its words, so that a reload shows the same ones. Once Join
- * is pressed it keeps the name too, and a reload then finishes that sign-up.
+ * How far this tab had come before a reload: "shown" words, or "sent" a sign-up. The words themselves
+ * are never stored, since someone else may be at this browser next.
  */
 const KEY = "joining";
-/** @type {{ seed?: number[], invite?: string, name?: string }} */
-const begun = JSON.parse(sessionStorage.getItem(KEY) ?? "{}");
-const seed = begun.seed ? Uint8Array.from(begun.seed) : newSeed();
+const begun = sessionStorage.getItem(KEY);
+const seed = newSeed();
+const firstWord = /** @type {HTMLInputElement} */ (fixture("first-word"));
 const name = /** @type {HTMLInputElement} */ (fixture("name"));
 /** Where a member of this server takes up an invite. */
 const asMember = `/#${new URLSearchParams({ page: "groups", invite })}`;
 
-/** @param {"naming" | "keeping" | "refused"} id */
+/** @param {"naming" | "keeping" | "interrupted" | "refused"} id */
 function show(id) {
   for (const step of all("main > :not(img)")) step.hidden = step.id !== id;
   fixture(id).querySelector("h1")?.focus();
@@ -34,7 +34,7 @@ function enter(address) {
 
 /** @param {string} name Doing this again with the same words makes no second account. */
 async function signUp(name) {
-  sessionStorage.setItem(KEY, JSON.stringify({ seed: [...seed], invite, name }));
+  sessionStorage.setItem(KEY, "sent");
   const [root, { challenge, device }] = await Promise.all([rootOf(seed), newChallenge()]);
   const [proof, grant] = await Promise.all([root.prove(challenge), root.grant(device)]);
   await keepToken((await request("/sign-up", { invite, name, proof, grant })).token);
@@ -42,16 +42,10 @@ async function signUp(name) {
 }
 
 async function welcome() {
-  if (await signIn()) return enter(begun.name ? "/" : asMember);
-  if (begun.name && begun.invite === invite) {
-    // If it is refused again, the steps below say why.
-    if (
-      await signUp(begun.name).then(
-        () => true,
-        () => false,
-      )
-    )
-      return;
+  if (await signIn()) return enter(begun === "sent" ? "/" : asMember);
+  if (begun === "sent") {
+    show("interrupted");
+    await new Promise((resolve) => fixture("anew").addEventListener("click", resolve));
   }
   /** @type {{ name: string, about: string }} */
   const group = await request("/sign-up/group", { invite });
@@ -69,10 +63,15 @@ async function welcome() {
   onSubmit(fixture("naming"), async () => {
     if (new Blob([name.value.trim()]).size > name.maxLength)
       throw new Error("Choose a shorter name.");
-    sessionStorage.setItem(KEY, JSON.stringify({ ...begun, seed: [...seed] }));
+    sessionStorage.setItem(KEY, "shown");
     show("keeping");
   });
-  onSubmit(fixture("keeping"), () => signUp(name.value.trim()));
+  fixture("changed").hidden = !begun;
+  onSubmit(fixture("keeping"), async () => {
+    if (begun && firstWord.value.trim().toLowerCase() !== words[0])
+      throw new Error("Keep the new words, and type the first of them.");
+    await signUp(name.value.trim());
+  });
   show("naming");
 }
 

@@ -73,6 +73,7 @@ export function signOut() {
 /** Removes all that the browser keeps of a member, and its subscription to their notices. */
 async function forget() {
   localStorage.clear();
+  sessionStorage.clear();
   localStorage.setItem(KEY, "");
   const worker = await navigator.serviceWorker?.getRegistration();
   for (const notice of (await worker?.getNotifications()) ?? []) notice.close();

@@ -28,7 +28,7 @@ export function handleSigning() {
     );
     added.then(ask).then(() => toast("The passkey is added", "saved"), report);
   });
-  on("click", "#sign-out", async () => {
+  on("click", "#sign-out, #leave", async () => {
     const question = `Sign out of this browser? ${DISCARDS} To come back you need a passkey, a link or your recovery phrase.`;
     if (await agrees(question, "Sign out")) signOut();
   });

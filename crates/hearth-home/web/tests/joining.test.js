@@ -136,7 +136,7 @@ test("a member who is signed in takes up a second invite with the account that t
   await (await open(link, PHONE)).sees("used up");
 });
 
-test("a reload keeps the recovery phrase, and finishes a sign-up that was under way", async () => {
+test("after a reload nobody joins with words that they have not kept, nor is given earlier ones", async () => {
   const { home, invite } = await openHouse("gate");
   const tab = await open(await invite("--uses=1"));
   const seeWords = async () => {
@@ -145,9 +145,13 @@ test("a reload keeps the recovery phrase, and finishes a sign-up that was under 
     await tab.page.getByLabel("I have kept").check();
     return tab.page.locator("#words li").allInnerTexts();
   };
-  const kept = await seeWords();
+  const earlier = await seeWords();
   await tab.page.reload();
-  assert.deepEqual(await seeWords(), kept);
+  const kept = await seeWords();
+  assert.notDeepEqual(kept, earlier);
+  await tab.press("Join");
+  await tab.sees("Keep the new words");
+  await tab.page.locator("#first-word").fill(kept[0]);
 
   await tab.page.evaluate(() => {
     const send = fetch;
@@ -158,11 +162,11 @@ test("a reload keeps the recovery phrase, and finishes a sign-up that was under 
   const accounts = async () => (await home.run("account", "list")).members.length;
   await eventually("the account is made", async () => (await accounts()) === 2);
   await tab.page.reload();
+  await tab.press("Sign in with my words");
+  await tab.page.locator("#phrase").fill(kept.join(" "));
+  await tab.press("Use the phrase");
   await tab.box.waitFor();
-  assert.deepEqual(
-    [await accounts(), await tab.page.evaluate(() => sessionStorage.length)],
-    [2, 0],
-  );
+  assert.equal(await accounts(), 2);
 });
 
 test("a sign-up that fails leaves its invite unused", async () => {

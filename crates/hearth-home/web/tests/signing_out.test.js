@@ -132,11 +132,10 @@ test("a browser signs out while its server is down, in every tab", async () => {
   const tab = await signIn(home);
   const other = await beside(tab, origin);
   await other.page.locator("#main").waitFor();
-  await tab.press("My data");
-  await tab.page.locator("#sign-out").waitFor();
+  await tab.box.waitFor();
   await dev.kill("hut");
-  await tab.lost.waitFor();
-  await tab.confirm("Sign out");
+  await tab.lost.getByRole("button", { name: "Sign out" }).click();
+  await tab.page.locator("#confirm-yes").click();
   await Promise.all([tab, other].map((it) => it.sees("Sign in to Hearth")));
   await dev.restart("hut");
   await other.page.reload();

@@ -236,18 +236,11 @@ impl Session {
             Status::Rejected,
         ];
         let [saved, pending, lost, rejected] = all.map(|status| count(&edits, status));
-        let is_done = |edit: &&EditState| {
-            // Another of the member's devices may have retracted a post first.
-            let is_gone = edit.reason.as_deref() == Some("already_retracted");
-            edit.status == Status::Rejected && (is_gone || edit.why.as_deref() == Some("done"))
-        };
-        let failed = rejected - edits.iter().filter(is_done).count();
-        let has_missed = |edit: &EditState| edit.why.as_deref() == Some("no_such_post");
-        let any_missed = edits.iter().any(has_missed);
         let refusals = edits.iter().filter(|edit| {
             matches!(edit.status, Status::Lost | Status::Rejected) || has_missed(edit)
         });
         let refusals: Vec<_> = refusals.cloned().collect();
+        let code = worst_code(&edits);
         self.show_done(&wrap(edits), |_| {
             show_edits(&refusals)?;
             let lost = match lost {
@@ -258,12 +251,7 @@ impl Session {
                 "{saved} saved, {pending} pending, {rejected} rejected{lost}"
             ))
         });
-        Ok(match (pending + lost, failed) {
-            (0, 0) if any_missed => ExitCode::FAILURE,
-            (0, 0) => exit_code(Status::Saved),
-            (0, _) => exit_code(Status::Rejected),
-            _ => exit_code(Status::Pending),
-        })
+        Ok(code)
     }
 
     /// The edits as they stand when all have verdicts, or when the wait is over. They are safe in
@@ -296,6 +284,28 @@ impl Session {
             }
             progress(&edits);
         }
+    }
+}
+
+/// Whether this is a retraction that took nothing down.
+fn has_missed(edit: &EditState) -> bool {
+    edit.why.as_deref() == Some("no_such_post")
+}
+
+fn worst_code(edits: &[EditState]) -> ExitCode {
+    let has_failed = |edit: &EditState| {
+        // Another of the member's devices may have retracted a post first.
+        let is_gone = edit.reason.as_deref() == Some("already_retracted");
+        edit.status == Status::Rejected && !(is_gone || edit.why.as_deref() == Some("done"))
+    };
+    if count(edits, Status::Pending) + count(edits, Status::Lost) > 0 {
+        exit_code(Status::Pending)
+    } else if edits.iter().any(has_failed) {
+        exit_code(Status::Rejected)
+    } else if edits.iter().any(has_missed) {
+        ExitCode::FAILURE
+    } else {
+        ExitCode::SUCCESS
     }
 }
 
@@ -344,4 +354,25 @@ pub(super) fn describe(edit: &EditState) -> String {
         text += &format!(" It was sent again as {again}.");
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::GroupId;
+
+    use super::*;
+
+    #[test]
+    fn many_edits_fail_if_a_retraction_among_them_took_nothing_down() {
+        let saved = |why: Option<&str>| -> EditState {
+            let (id, group) = (EditId([1; 28]), GroupId([1; 20]));
+            let state = serde_json::json!({"id": id, "group": group, "action": "retract", "status": "saved", "why": why});
+            serde_json::from_str(&state.to_string()).unwrap()
+        };
+        assert_eq!(worst_code(&[saved(None)]), ExitCode::SUCCESS);
+        assert_eq!(
+            worst_code(&[saved(None), saved(Some("no_such_post"))]),
+            ExitCode::FAILURE
+        );
+    }
 }

@@ -1,9 +1,7 @@
 //! `flush` exits with 0 only on evidence, and a recovered record counts like any other.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use crate::attachments::{file, save, until_cached};
-use crate::harness::{Dev, Fields, NODES, PENDING, counted_link, eventually};
+use crate::harness::{Dev, Fields, NODES, PENDING, eventually};
 use crate::keeping::recovered;
 
 #[test]
@@ -86,33 +84,6 @@ fn retracting_all_offline_takes_the_recovered_posts_too() {
     dev.go_online("desk");
     desk.ok(&["flush"]);
     assert_eq!(b.texts(group), ["(retracted)"]);
-}
-
-#[test]
-fn flush_fails_if_a_retraction_that_it_waited_for_took_nothing_down() {
-    let mut dev = Dev::start();
-    let (a, _) = dev.members();
-    let (post, wrong) = (&a.post(&a.found_with(&[]), "regretted"), &a.found_with(&[]));
-    let other = recovered(&mut dev, &a, "other");
-    other.fresh(&["read", wrong]);
-    NODES.iter().for_each(|node| dev.kill(node));
-    other.queue(&["retract", post, "--group", wrong]);
-    // While the command waits, it asks again and again, so its own line shows that it has begun to.
-    let contact = other.home.join("api.json");
-    let text = std::fs::read_to_string(&contact).unwrap();
-    let api = text.parse::<serde_json::Value>().unwrap().text("address");
-    let (own, bytes) = counted_link(api.parse().unwrap());
-    std::fs::write(contact, text.replace(&api, &own.to_string())).unwrap();
-    let flush = std::thread::scope(|scope| {
-        let flush = scope.spawn(|| other.run(&["flush", "--wait", "90"]));
-        eventually("it waits", || bytes.load(Relaxed) > 5000);
-        NODES.iter().for_each(|node| dev.restart(node));
-        flush.join().unwrap()
-    });
-    assert!(
-        flush.code == 1 && flush.out.contains("no_such_post"),
-        "{flush:?}"
-    );
 }
 
 #[test]
