@@ -21,6 +21,16 @@ It reads every machine at every step, and checks each verdict, frame and view ag
 **Cost:** a leader's answer waits for one more round trip, in which a follower hears of the commit, applies it and reports. Each command hashes its entries once more, and copies each page that it changes, but for timelines.
 A shard now needs a majority that can apply, and not only one that can write its log.
 
+`hearth-load run workloads/hot-group.toml --seed 11`, alternately with the commit before, on a quiet machine of 32 cores with two for each node. Times are in ms.
+
+| | Before (9d081f8b) | After (81561c09) |
+|---|---|---|
+| Saved, p50 | 8.10, 7.76, 8.66 | 9.12, 8.99, 8.89 |
+| Saved, p99 | 17.02, 14.87, 17.36 | 17.65, 16.45, 17.62 |
+| Visible, p50 | 10.98, 10.79, 11.30 | 11.77, 11.58, 11.61 |
+| Visible, p99 | 21.90, 18.56, 20.77 | 20.91, 19.26, 22.38 |
+| The nodes' CPU, s | 157.2, 154.5, 158.2 | 159.2, 159.6, 156.8 |
+
 **A wrong guess:** that a replica need go on unchecked only towards a mark that a peer knows to be agreed. After a power cut, two replicas stood on either side of a checkpoint,
 neither knew of such a mark, and the third had an empty disk. They waited for ever, in 2 of 300 seeds. A replica now goes on whenever a peer has forgotten its mark.
 An unchecked state is given out as a snapshot once too few other states are left for any majority. That first missed a voter with an empty disk, which cannot ask yet (`grown` seed 770198).

@@ -14,3 +14,14 @@
 - **What lost:** Holding the entry back until its text is synced would have saved the trip, but one slow text would then hold up its whole shard's log.
   Refusing `saved` to a run that comes with no text would break carriers and uncached posts, which the host cannot tell apart.
   A majority of the placement would stop all posts while a shard moves to new nodes, so the leader names its voters.
+
+`hearth-load run workloads/hot-group.toml --seed 11`, alternately with the commit before, on a quiet machine of 32 cores with two for each node. Times are in ms.
+Other tenants took CPU time in the first two runs before and the first one after, so the tails show no gain.
+
+| | Before (ce56d5ac) | After (7ceadd13) |
+|---|---|---|
+| Saved, p50 | 6.79, 6.40, 6.12 | 9.50, 7.78, 8.12 |
+| Saved, p99 | 18.67, 17.18, 13.99 | 28.88, 15.26, 15.80 |
+| Visible, p50 | 11.69, 11.19, 10.89 | 12.49, 11.18, 11.18 |
+| Visible, p99 | 28.18, 23.36, 18.86 | 30.93, 20.61, 19.42 |
+| The nodes' CPU, s | 141.2, 136.6, 133.2 | 154.4, 152.3, 156.4 |

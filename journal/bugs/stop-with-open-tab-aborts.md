@@ -4,5 +4,6 @@
 - **How it showed:** SIGTERM with open tabs sometimes gave SIGABRT.
 - **Cause:** A task that was rendering outlived the runtime's shutdown, and its next timer panicked.
 - **Fix:** The database is brought to rest, and the process ends without shutting the runtime down.
-- **Test:** `a_personal_server_with_open_tabs_stops_cleanly`.
+- **Test:** `a_personal_server_with_open_tabs_stops_cleanly`. The bug is a race, and this test also passed in both of its
+  runs without the fix.
 - **Cost:** None.
