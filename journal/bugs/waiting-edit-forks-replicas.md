@@ -14,6 +14,7 @@ memo out. No digest covered memos, authors or tombstones, so nothing noticed.
   Every replica's old notes end at the same edit, so they agree from then on.
 
 **Tests:** the machine's `differential` tests, and `a_short_cut_that_only_some_replicas_kept_under_version_5_changes_nothing_afterwards`.
+CI gives 12 histories to copies that checkpoint, evict, restart and take snapshots. One run of 400 found no difference.
 
 **What lost.** Hashing every stored memo at the upgrade, and rebuilding the odd replica, needs a majority that agrees. Three replicas can differ in three ways.
 

@@ -294,7 +294,7 @@ pub struct ReplicaStatus {
     pub votes: bool,
     /// Whether the voters are as the placement says, with none being added or swapped.
     pub settled: bool,
-    /// Whether it waits because replicas decided a command differently, with no majority either way.
+    /// Whether it waits because no majority has its results: the others differ, or cannot apply.
     pub disputed: bool,
     /// The version of its placement.
     pub placement_version: u64,

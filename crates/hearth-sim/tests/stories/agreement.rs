@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hearth_core::{GroupId, Hash, Seq};
 use hearth_replica::NodeId;
-use hearth_replica::consensus::{Refusal, ReplicaStatus};
+use hearth_replica::consensus::{Refusal, ReplicaStatus, Report};
 use hearth_replica::machine::Command;
 use hearth_sim::{Cluster, Edits, Outcome, Server, Settings, Workload};
 use rand::SeedableRng;
@@ -253,4 +253,19 @@ fn a_shard_halts_if_no_replica_can_reach_again_what_was_told() {
     story
         .cluster
         .wait_until("it is recovered", Cluster::has_converged);
+}
+
+#[test]
+fn a_leader_whose_only_follower_cannot_apply_says_so_and_goes_on_with_the_third() {
+    let mut story = Story::new(3, 300);
+    story.cluster.kill(C);
+    (story.cluster.consensus(A).unwrap()).report(SHARD, Report::Flawed(true));
+    story.pass(500);
+    (story.cluster.consensus(B).unwrap()).report(SHARD, Report::Damaged);
+    story.until("it says so", |it| it.status(A).disputed);
+    story.stands_still();
+    story.cluster.start(C);
+    story.until("it goes on", |it| !it.status(A).disputed);
+    (story.cluster.consensus(A).unwrap()).report(SHARD, Report::Flawed(false));
+    story.end();
 }

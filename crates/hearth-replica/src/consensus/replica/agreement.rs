@@ -24,6 +24,8 @@ use crate::consensus::{Mark, Task};
 const MAX_UNSHOWN: usize = 512;
 /// A replica is stuck once none of its results has been agreed for this long.
 const STUCK_MS: u64 = 2_000;
+/// The operator is told of a leader that is stuck for this long, whatever the cause.
+const ALARM_MS: u64 = 10_000;
 /// This is long enough for peers to have mended their bad blocks from this copy.
 const MENDING_MS: u64 = 15_000;
 /// A peer that has asked for a snapshot counts as needing one for this long.
@@ -51,6 +53,8 @@ pub(super) struct Agreement {
     pub(super) is_stuck: bool,
     /// Whether it is stuck because replicas differ.
     pub(super) is_disputed: bool,
+    /// Whether the operator is being told that it is stuck.
+    pub(super) is_alarming: bool,
     /// When each peer last asked for a snapshot.
     needy_ms: BTreeMap<NodeId, u64>,
 }
@@ -270,7 +274,17 @@ impl Replica {
                  shard's writes wait and its reads are stale until its other nodes are back"
             );
         }
+        let is_deserted = self.lead.is_some()
+            && (agreement.waiting).is_some_and(|(_, ms)| now_ms - ms >= ALARM_MS);
+        if is_deserted && !is_disputed && !agreement.is_alarming {
+            tracing::error!(
+                shard = %self.shard,
+                "too few replicas can apply commands to make a majority; the shard's writes wait \
+                 until its other nodes are back or mended"
+            );
+        }
         agreement.is_disputed = is_disputed;
+        agreement.is_alarming = is_disputed || is_deserted;
         if is_disputed || agreement.is_stuck && !self.is_leading() {
             self.abandon_proposals(host, 0);
         }

@@ -483,7 +483,7 @@ impl Replica {
                     .iter()
                     .any(|id| placed.contains(&id.node())),
             voters,
-            disputed: self.agreement.is_disputed,
+            disputed: self.agreement.is_alarming,
             placement_version: members.placement.version,
         }
     }

@@ -35,7 +35,7 @@ pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
         ("linked_nodes", "The other nodes that this one can reach", node.peers().linked().len()),
         ("replicas", "The shards that this node has a replica of", status.replicas.len()),
         ("replicas_behind", "Those that may not answer yet", behind),
-        ("replicas_disputed", "Those that wait because another decided an edit differently", status.replicas.values().filter(|it| it.disputed).count()),
+        ("replicas_disputed", "Those that wait because no majority has their results", status.replicas.values().filter(|it| it.disputed).count()),
         ("shards_led", "The shards that this node leads", led_by(Some(node.id()))),
         ("shards_leaderless", "The shards that it knows no leader of", led_by(None)),
         ("groups", "The groups in the catalog", catalog.groups().len()),

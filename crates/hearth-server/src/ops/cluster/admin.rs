@@ -36,7 +36,7 @@ pub(crate) struct Overview {
     /// How many of those are given up.
     #[serde(default)]
     pub(in crate::ops) given_up: usize,
-    /// The shards that wait because their replicas' results differ.
+    /// The shards that wait because no majority has the same results.
     #[serde(default)]
     pub(in crate::ops) disputed: usize,
     pub(in crate::ops) moving: usize,

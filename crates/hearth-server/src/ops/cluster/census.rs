@@ -38,7 +38,7 @@ pub(super) struct Answer {
     erasing: Erasing,
     /// The absent nodes without which it does not vote.
     awaits: BTreeSet<NodeId>,
-    /// The shards that wait because their replicas' results differ.
+    /// The shards that wait because no majority has the same results.
     disputed: Vec<ShardId>,
     led: Vec<Led>,
     /// The shards whose bodies it is still copying.

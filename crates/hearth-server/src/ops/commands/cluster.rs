@@ -357,7 +357,7 @@ fn troubles(overview: &Overview) -> String {
         (overview.given_up, "given up"),
         (
             overview.disputed,
-            "waiting, since their replicas disagree and no version has a majority",
+            "waiting, since no majority of their replicas has reached the same results",
         ),
         (overview.short, "short of replicas"),
         (overview.moving, "moving"),
