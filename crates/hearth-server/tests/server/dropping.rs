@@ -62,6 +62,10 @@ async fn recover_whole_cluster(is_restarted: bool, images: Option<&str>, keeps: 
 
     cluster.stop(3);
     cluster.ready().await;
+    if is_restarted {
+        let unasked = cluster.admin_client(1).post::<Value>("/epoch", &());
+        assert!(format!("{:#}", unasked.unwrap_err()).contains("--images"));
+    }
     let notes = json!({"backup": {"epoch": 0, "indexes": []}, "images": images});
     (cluster.admin_client(1).post::<Value>("/epoch", &notes)).unwrap();
     assert!(keeps || body(&cluster, 1, group, seq, reference).await.is_none());
@@ -86,8 +90,8 @@ async fn a_recovery_spares_the_texts_and_files_of_nodes_that_never_stopped() {
 }
 
 #[tokio::test]
-async fn a_recovery_of_what_may_be_images_empties_every_cache_also_of_a_node_that_was_away() {
-    recover_whole_cluster(true, None, false).await;
+async fn a_recovery_of_images_empties_every_cache_also_of_a_node_that_was_away() {
+    recover_whole_cluster(true, Some("yes"), false).await;
 }
 
 #[tokio::test]

@@ -29,7 +29,7 @@ pub(crate) struct RecoverArgs {
     #[arg(long)]
     without_backup: bool,
     /// Whether images of the nodes were put back. If so, any shard may lack a retraction, and all texts
-    /// and files are erased. By default that is inferred.
+    /// and files are erased. The command asks if it cannot tell.
     #[arg(long, value_name = "WORD")]
     images: Option<Images>,
     /// Goes above this epoch, which members have seen though no note or node remembers it.

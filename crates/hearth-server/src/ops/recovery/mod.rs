@@ -213,9 +213,13 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
             let mut plan = plan.map_err(|obstacle| refusal(advice::on_obstacle(obstacle)))?;
             let (groups, short) = (histories.lost_by(&plan, &stock), short_of(&backups, &plan));
             let sources = plan.sources();
-            plan.spares_bodies = short.iter().all(|shard| sources.contains_key(shard))
-                && sparing::may_spare(node, &plan, &nodes, terms.notes.images).await?;
+            let may_spare = match short.iter().all(|shard| sources.contains_key(shard)) {
+                true => sparing::may_spare(node, &plan, &nodes, terms.notes.images).await?,
+                false => Some(false),
+            };
+            plan.spares_bodies = may_spare == Some(true);
             let questions = [
+                may_spare.is_none().then(|| advice::ON_IMAGES.into()),
                 (!groups.is_empty() && !terms.without_groups).then(|| advice::on_groups(&groups)),
                 (!short.is_empty() && !terms.without_backup).then(|| advice::on_backup(&short)),
                 rule_on_keys(node, &plan, &terms.notes).err(),

@@ -2,7 +2,8 @@
 //!
 //! Such a shard has lost nothing, unless images of its nodes were put back together. Those look like nodes that
 //! were only stopped, and may lack a retraction. So the bodies go if anything points to images: a proof of
-//! a loss, a backup that has more of such a shard, or a recovery of restarted nodes that nothing else explains.
+//! a loss, or a backup that has more of such a shard. If nothing explains a recovery of restarted nodes, either
+//! guess could do harm that nothing undoes, and the operator is asked.
 
 use std::future::ready;
 use std::sync::Arc;
@@ -36,6 +37,7 @@ struct Signs {
     /// Whether an earlier recovery was cut short.
     is_regrouping: bool,
     has_run_throughout: bool,
+    has_bodies: bool,
 }
 
 impl Request for AskForSigns {
@@ -52,31 +54,32 @@ pub(crate) fn serve(node: &Arc<Node>, bodies: Arc<Bodies>) {
             has_proof_of_loss: catalog.is_halted() || !catalog.stopped().is_empty(),
             is_regrouping: catalog.is_regrouping(),
             has_run_throughout: bodies.has_run_throughout(),
+            has_bodies: catalog.placements().keys().any(|it| bodies.has_any(*it)),
         })
     });
 }
 
-/// Judges by all but the backups.
+/// Judges by all but the backups. Gives `None` if only the operator can tell.
 pub(super) async fn may_spare(
     node: &Node,
     plan: &Recovery,
     nodes: &[NodeId],
     images: Option<Images>,
-) -> Result<bool, Problem> {
+) -> Result<Option<bool>, Problem> {
     let ask = async |peer: &NodeId| {
         (node.peers().ask(*peer, &AskForSigns).await).map_err(|_| silence(*peer))
     };
     let signs: Vec<Signs> = Result::from_iter(join_all(nodes.iter().map(ask)).await)?;
     if plan.has_new_catalog() || signs.iter().any(|it| it.has_proof_of_loss) {
-        return Ok(false);
+        return Ok(Some(false));
     }
     let is_explained = !plan.sources().is_empty()
         || !plan.lost.is_subset(node.catalog().given_up())
         || signs.iter().any(|it| it.is_regrouping);
     let unbroken = signs.iter().filter(|it| it.has_run_throughout).count();
-    Ok(
-        images.map_or(is_explained || 2 * unbroken > signs.len(), |it| {
-            it == Images::No
-        }),
-    )
+    let is_harmless = is_explained || 2 * unbroken > signs.len();
+    // A node that is away may have some.
+    let is_moot = !signs.iter().any(|it| it.has_bodies);
+    let inferred = (is_harmless || is_moot).then_some(is_harmless);
+    Ok(images.map(|it| it == Images::No).or(inferred))
 }
