@@ -275,3 +275,30 @@ fn a_backup_gives_the_operators_copies_of_an_earlier_release_their_digests() {
     dev.order("node-1", &["backup", backup.to_str().unwrap()]);
     copies.iter().for_each(|it| assert_eq!(read(it), whole));
 }
+
+#[test]
+fn a_recovery_asks_before_it_goes_on_with_no_copy_of_the_orders_in_reach() {
+    let mut scene = Scene::new();
+    scene.dev.kill("node-1");
+    let orders = scene.give_orders();
+    for node in ["node-2", "node-3"] {
+        scene.dev.kill(node);
+        for lost in ["data", "credentials/orders.json", "credentials/last-run"] {
+            scene.lose(&[&format!("{node}/{lost}")]);
+        }
+    }
+    let [usual, elsewhere] = ["orders", "elsewhere"].map(|it| scene.dev.dir().join(it));
+    fs::rename(usual, &elsewhere).unwrap();
+    scene.lose(&["authority"]);
+    NODES.iter().for_each(|node| scene.dev.restart(node));
+    eventually("it asks", || {
+        let ran = scene.dev.operate("node-1", &["recover", "--accept-loss"]);
+        assert_ne!(ran.code, 0, "{ran:?}");
+        ran.err.contains("--without-orders")
+    });
+    let record = format!("--orders={}", elsewhere.display());
+    scene
+        .dev
+        .order("node-1", &["recover", "--accept-loss", &record]);
+    scene.until_new_epoch(&orders);
+}

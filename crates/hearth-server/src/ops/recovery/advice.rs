@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use hearth_core::GroupId;
-use hearth_replica::ShardId;
 use hearth_replica::consensus::{Fork, Obstacle};
+use hearth_replica::{NodeId, ShardId};
 
 /// The most groups that are named in one message.
 const NAMED_GROUPS: usize = 1000;
@@ -73,5 +73,14 @@ pub(super) fn on_backup(shards: &BTreeSet<ShardId>) -> String {
         "a backup has more of these shards than the running nodes have: {}. Restore that backup \
          instead. To give up what only it holds, add --without-backup",
         list(shards, ", ")
+    )
+}
+
+pub(super) fn on_orders(nodes: &BTreeSet<NodeId>) -> String {
+    format!(
+        "no record of your orders is here, and these nodes are away or have lost theirs: {}. A purge, \
+         suspension, removal or revocation that the others missed would be undone. Name the record \
+         with --authority or --orders, or add --without-orders and give those orders again",
+        list(nodes, ", ")
     )
 }

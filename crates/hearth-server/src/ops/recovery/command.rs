@@ -28,6 +28,9 @@ pub(crate) struct RecoverArgs {
     /// Goes on though a backup has more than the copies that are left.
     #[arg(long)]
     without_backup: bool,
+    /// Goes on though a purge or another order may have no copy in reach.
+    #[arg(long)]
+    without_orders: bool,
     /// Whether images of the nodes were put back. If so, any shard may lack a retraction, and all texts
     /// and files are erased. The command asks if it cannot tell.
     #[arg(long, value_name = "WORD")]
@@ -62,6 +65,8 @@ impl RecoverArgs {
         )?;
         let without = Vec::from_iter(self.without.iter().map(u16::to_string)).join(",");
         let authority = record.authority_of(&client)?;
+        let records = record.beside_orders(&client, "json")?;
+        let has_record = authority.is_some() || records.iter().any(|it| it.exists());
         let last_node = authority.map_or(Ok(NodeId(0)), |it| numbers::last(&it))?;
         let path = format!(
             "/epoch?epoch={epoch}&without={without}&withoutGroups={}&withoutBackup={}&lastNode={last_node}",
@@ -73,6 +78,7 @@ impl RecoverArgs {
             replacements: Replacements::load(&record.of_host(&client, replaced::NOTE)?),
             fate: self.fate.replaced_keys,
             images: self.images,
+            lacks_orders: !has_record && !self.without_orders,
         };
         let Report {
             epoch,

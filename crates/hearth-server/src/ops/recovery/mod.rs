@@ -3,6 +3,7 @@
 mod advice;
 pub(crate) mod command;
 mod histories;
+mod missed_orders;
 mod parts;
 pub(crate) mod sparing;
 
@@ -67,6 +68,9 @@ pub(crate) struct Notes {
     fate: Option<Fate>,
     /// And on whether images of the nodes were put back.
     images: Option<sparing::Images>,
+    /// Whether it has no record of the orders, and the operator has not given those up.
+    #[serde(default)]
+    lacks_orders: bool,
 }
 
 /// How a recovery ended.
@@ -218,7 +222,12 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
                 false => Some(false),
             };
             plan.spares_bodies = may_spare == Some(true);
+            let lost_books = match terms.notes.lacks_orders {
+                true => missed_orders::lost_books(node, &plan, &stock, &terms.without).await?,
+                false => None,
+            };
             let questions = [
+                lost_books.map(|it| advice::on_orders(&it)),
                 may_spare.is_none().then(|| advice::ON_IMAGES.into()),
                 (!groups.is_empty() && !terms.without_groups).then(|| advice::on_groups(&groups)),
                 (!short.is_empty() && !terms.without_backup).then(|| advice::on_backup(&short)),

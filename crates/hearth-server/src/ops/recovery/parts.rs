@@ -83,6 +83,7 @@ mod packed {
 /// Has the node take part in recoveries.
 pub(crate) fn serve(node: &Arc<Node>, config: &Config) {
     super::histories::serve(node);
+    super::missed_orders::serve(node);
     let (this, listening) = (node.clone(), config.peer_listen);
     node.peers().on_request(move |_, TakeStock| {
         let (inventory, mut addresses) =
