@@ -7,16 +7,21 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use hearth_store::bodies::BodyCache;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Bodies, TEND_PERIOD};
 
 /// The loops are woken early after this much has been cached, so that a burst goes at the disk's pace.
 const WAKE_BYTES: usize = 4 << 20;
+/// The scrub reads whole files, and pauses once those come to this much. It rests after each round.
+const SCRUB_BYTES: usize = 4 << 20;
+const SCRUB_PAUSE: Duration = Duration::from_secs(1);
+const SCRUB_REST: Duration = Duration::from_secs(20);
 
 /// Counts what is put on the shelves.
 #[derive(Default)]
@@ -47,6 +52,26 @@ impl Bodies {
             this.cache_latecomers();
             Ok(false)
         });
+        tokio::spawn(self.clone().keep_scrubbing(|this| &this.cache));
+        tokio::spawn(self.clone().keep_scrubbing(|this| &this.parts));
+    }
+
+    /// Damage counts as a loss of its shelf's, so a [sweep](super::sweep) then finds what is missing.
+    async fn keep_scrubbing(self: Arc<Self>, cache: fn(&Self) -> &BodyCache) {
+        let mut pause = SCRUB_REST;
+        loop {
+            sleep(pause).await;
+            let this = self.clone();
+            let scrub = move || {
+                cache(&this)
+                    .scrub(SCRUB_BYTES)
+                    .map_err(|error| this.fail(error))
+            };
+            pause = match spawn_blocking(scrub).await {
+                Ok(Ok(false)) => SCRUB_PAUSE,
+                _ => SCRUB_REST,
+            };
+        }
     }
 
     /// Does `work` each period, and again at once if it gives `true`.

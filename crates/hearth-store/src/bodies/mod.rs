@@ -12,6 +12,7 @@ mod evicted;
 mod index;
 mod inventory;
 mod label;
+mod reading;
 mod segment;
 mod shares;
 mod shelf;
@@ -27,7 +28,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use hearth_core::EditId;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 pub use self::inventory::Inventory;
 pub use self::label::Label;
@@ -57,6 +58,8 @@ pub struct BodyCache {
     limit_files: u64,
     is_tended: AtomicBool,
     shelves: RwLock<BTreeMap<ShardId, Arc<Shelf>>>,
+    /// The shard and the file that the scrub goes on with.
+    unscrubbed: Mutex<(ShardId, u32)>,
 }
 
 impl BodyCache {
@@ -67,6 +70,7 @@ impl BodyCache {
             limit_files: u64::MAX,
             is_tended: AtomicBool::new(false),
             shelves: RwLock::default(),
+            unscrubbed: Mutex::new((ShardId(0), 0)),
         }
     }
 
@@ -110,6 +114,23 @@ impl BodyCache {
             has_more |= shelf.destroy_spent()?;
         }
         Ok(has_more)
+    }
+
+    /// Checks the next files until it has read `bytes`, and says whether that ended a round of all.
+    pub fn scrub(&self, mut bytes: usize) -> io::Result<bool> {
+        let mut next = self.unscrubbed.lock();
+        let shelves = self.shelves.read().clone().split_off(&next.0);
+        for (shard, shelf) in shelves {
+            *next = (*next).max((shard, 0));
+            while let Some((number, read)) = shelf.scrub(next.1)? {
+                (next.1, bytes) = (number + 1, bytes.saturating_sub(read));
+                if bytes == 0 {
+                    return Ok(false);
+                }
+            }
+        }
+        *next = (ShardId(0), 0);
+        Ok(true)
     }
 
     /// What the open shelves hold, as far as their files have been read.

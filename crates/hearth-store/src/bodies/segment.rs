@@ -91,6 +91,18 @@ pub(super) struct Record {
     pub(super) body: Range<usize>,
 }
 
+/// The record at `place` in a file, whatever its own length says, unless it is erased or damaged.
+pub(super) fn read_placed(file: &[u8], place: Place) -> Option<Record> {
+    let end = place.offset() + place.len();
+    let (post, label, body) = read(file.get(place.offset()..end)?)?;
+    Some(Record {
+        post,
+        label,
+        place,
+        body: end - body.len()..end,
+    })
+}
+
 /// What a file holds.
 #[derive(Default)]
 pub(super) struct Contents {
@@ -113,13 +125,8 @@ pub(super) fn walk(segment: u32, file: &[u8]) -> Contents {
         && let Some(record) = file.get(offset..offset + len)
     {
         let place = Place::new(segment, offset, len);
-        match read(record) {
-            Some((post, label, body)) => contents.live.push(Record {
-                post,
-                label,
-                place,
-                body: offset + len - body.len()..offset + len,
-            }),
+        match read_placed(file, place) {
+            Some(record) => contents.live.push(record),
             None if record[LENGTH_BYTES..].iter().all(|&byte| byte == 0) => {}
             None => contents.torn.push(place),
         }

@@ -116,7 +116,7 @@ pub(super) fn shrink(mut plans: Vec<Plan>, limit_bytes: u64) -> io::Result<()> {
     }
     files.sort_by_key(|(cost, number, ..)| (*cost, *number));
     for (_, number, gain_bytes, plan) in files {
-        if size_bytes <= limit_bytes - freed_bytes || !plan.shelf.compact(number, plan)? {
+        if size_bytes <= limit_bytes - freed_bytes || !plan.shelf.compact(number, Some(plan))? {
             break;
         }
         size_bytes = size_bytes.saturating_sub(gain_bytes);

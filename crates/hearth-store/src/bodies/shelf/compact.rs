@@ -6,27 +6,30 @@
 
 use std::io;
 
-use super::files::{bytes_to_walk, readable_start};
 use super::{BATCH, Shelf, key};
 use crate::bodies::index::Row;
+use crate::bodies::reading::readable;
 use crate::bodies::segment::{self, Record, SEGMENT_BYTES};
 use crate::bodies::shrink::Plan;
 
 impl Shelf {
     /// Frees file `number`, and evicts those of its bodies that `plan` spares. Says whether it could.
-    pub(in crate::bodies) fn compact(&self, number: u32, plan: &Plan) -> io::Result<bool> {
+    pub(in crate::bodies) fn compact(&self, number: u32, plan: Option<&Plan>) -> io::Result<bool> {
+        let _turn = self.compacting.lock();
         let mut state = self.state.lock();
         state.close(number);
         drop(state);
         self.tend()?;
         let losses = self.losses();
-        let Some(file) = self.file(number) else {
+        let Some((file, written)) = self.written(number) else {
             return Ok(true);
         };
-        let size_bytes = file.size_bytes().unwrap_or(u64::MAX);
-        let bytes = readable_start(&*file, bytes_to_walk(size_bytes));
-        let contents = segment::walk(number, &bytes);
-        let is_whole = contents.sound as u64 == size_bytes && contents.torn.is_empty();
+        let (bytes, readable_bytes) = readable(&*file, written);
+        let mut contents = segment::walk(number, &bytes[..readable_bytes]);
+        let is_whole = contents.sound == written && contents.torn.is_empty();
+        if !is_whole {
+            contents.live = self.salvage(number, &bytes);
+        }
 
         let is_copied = !self.copy(&contents.live, &bytes, plan, losses) || self.persist(losses)?;
         let files = self.files.lock();
@@ -35,7 +38,9 @@ impl Shelf {
             self.store_evicted();
             self.remove(number)?;
             self.state.lock().losses += u64::from(!is_whole);
-        } else if (self.disk.free_bytes()).is_ok_and(|free| free < SEGMENT_BYTES as u64) {
+        } else if plan.is_some()
+            && (self.disk.free_bytes()).is_ok_and(|free| free < SEGMENT_BYTES as u64)
+        {
             // The logs need the room, and there is none to move anything to.
             self.lose(number)?;
         } else {
@@ -48,14 +53,14 @@ impl Shelf {
     }
 
     /// Queues a copy of each of a file's records that must stay. Says whether there was any.
-    fn copy(&self, records: &[Record], file: &[u8], plan: &Plan, losses: u64) -> bool {
+    fn copy(&self, records: &[Record], file: &[u8], plan: Option<&Plan>, losses: u64) -> bool {
         let mut has_any = false;
         for record in records {
             let (key, mut state) = (key(&record.post), self.state.lock());
             if state.losses == losses
                 && state.segments.contains_key(&record.place.segment())
                 && let Some(row) = state.row_of(record)
-                && !plan.spares(key, row)
+                && !plan.is_some_and(|it| it.spares(key, row))
             {
                 let copy = state.append(record.label, &record.post, &file[record.body.clone()]);
                 state.moving.insert(record.place, copy.place);
@@ -66,7 +71,7 @@ impl Shelf {
     }
 
     /// Points the index at the copies, and notes the records that have none as evicted.
-    fn switch_to_copies(&self, records: &[Record], plan: &Plan) {
+    fn switch_to_copies(&self, records: &[Record], plan: Option<&Plan>) {
         for batch in records.chunks(BATCH) {
             let (mut evicted, mut state) = (self.evicted.lock(), self.state.lock());
             for record in batch {
@@ -76,7 +81,7 @@ impl Shelf {
                         _ = state.index.set(key, Some(Row { place, ..row }))
                     }
                     (Some(_), None) => {
-                        evicted.add(record.label, plan.is_pinned(key));
+                        evicted.add(record.label, plan.is_some_and(|it| it.is_pinned(key)));
                         evicted.count += 1;
                     }
                     (None, Some(copy)) => state.zero(copy),

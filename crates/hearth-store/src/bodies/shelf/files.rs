@@ -11,8 +11,9 @@ use super::{BATCH, Shelf, key};
 use crate::bodies::closed::Closed;
 use crate::bodies::evicted;
 use crate::bodies::index::Row;
+use crate::bodies::reading::{patiently, readable_start};
 use crate::bodies::segment::{self, Contents, LENGTH_BYTES, Record, SEGMENT_BYTES};
-use crate::bodies::spent::{self, PAGE_BYTES};
+use crate::bodies::spent;
 use crate::disk::File;
 
 /// Linux caches a longer write as one larger page, and goes through all of it for each erasure.
@@ -160,7 +161,10 @@ impl Shelf {
         };
         // What the last run zeroed may not have been synced.
         unsynced.insert(number);
-        let is_whole = (self.read_old(number)).or_else(|_| self.lose(number).map(|()| false))?;
+        let is_whole = self.read_old(number).or_else(|error| {
+            tracing::error!(%error, number, "giving up a file of bodies that cannot be read");
+            self.lose(number).map(|()| false)
+        })?;
         let mut state = self.state.lock();
         state.is_damaged |= !is_whole;
         state.unread.pop();
@@ -188,10 +192,23 @@ impl Shelf {
 
     /// Indexes a file, and says whether all of it could be read.
     fn read_old(&self, number: u32) -> io::Result<bool> {
-        let file: Arc<dyn File> = self.disk.open(&number.to_string())?.into();
-        let size_bytes = file.size_bytes()?;
+        let file: Arc<dyn File> = patiently(|| self.disk.open(&number.to_string()))?.into();
+        let size_bytes = patiently(|| file.size_bytes())?;
         let bytes = readable_start(&*file, bytes_to_walk(size_bytes));
         let Contents { live, torn, sound } = segment::walk(number, &bytes);
+        if bytes.len() < bytes_to_walk(size_bytes) {
+            tracing::error!(
+                number,
+                sound,
+                "giving up the end of a file of bodies, which cannot be read"
+            );
+        } else if sound < bytes.len() {
+            tracing::warn!(
+                number,
+                sound,
+                "giving up the torn or damaged end of a file of bodies"
+            );
+        }
         let has_tail = (sound as u64) < size_bytes;
         let is_whole = !has_tail && torn.is_empty();
         let segment = Segment {
@@ -346,7 +363,7 @@ impl Shelf {
 }
 
 /// No record of a sound file ends past this.
-pub(super) fn bytes_to_walk(size_bytes: u64) -> usize {
+fn bytes_to_walk(size_bytes: u64) -> usize {
     size_bytes.min(2 * SEGMENT_BYTES as u64) as usize
 }
 
@@ -354,19 +371,6 @@ fn walk(number: u32, file: &dyn File) -> io::Result<Contents> {
     let mut bytes = vec![0; bytes_to_walk(file.size_bytes()?)];
     file.read_at(0, &mut bytes)?;
     Ok(segment::walk(number, &bytes))
-}
-
-/// A file's first `length` bytes, up to the first page that cannot be read.
-pub(super) fn readable_start(file: &dyn File, length: usize) -> Vec<u8> {
-    let (mut bytes, mut count) = (vec![0; length], 0);
-    for page in bytes.chunks_mut(PAGE_BYTES) {
-        if file.read_at(count as u64, page).is_err() {
-            break;
-        }
-        count += page.len();
-    }
-    bytes.truncate(count);
-    bytes
 }
 
 fn write(file: &dyn File, offset: usize, records: &[u8]) -> io::Result<()> {

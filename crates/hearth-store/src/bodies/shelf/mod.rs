@@ -9,6 +9,7 @@
 
 mod compact;
 mod files;
+mod scrub;
 mod state;
 
 use std::collections::BTreeSet;
@@ -49,6 +50,8 @@ pub struct Shelf {
     evicted: Mutex<Evicted>,
     /// Held while a spent file is destroyed, which no checkpoint need wait for.
     destroying: Mutex<()>,
+    /// Held while bodies move out of a file. It is taken before any other.
+    compacting: Mutex<()>,
 }
 
 /// How safely a shelf has a body.
@@ -128,6 +131,7 @@ impl Shelf {
             syncing: Mutex::default(),
             evicted: Mutex::new(evicted),
             destroying: Mutex::default(),
+            compacting: Mutex::default(),
         };
         if let Some(number) = short {
             shelf.read_newest_unread(&mut shelf.files.lock())?;

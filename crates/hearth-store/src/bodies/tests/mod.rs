@@ -506,3 +506,35 @@ fn the_erasures_that_format_6_still_owed_are_made() {
     assert!(!holds(&raw(&disk), b"retracted"));
     assert_eq!(disk.paths().len(), 1);
 }
+
+#[test]
+fn the_scrub_finds_damage_and_saves_every_sound_body_around_it() {
+    let text = |number: u32| format!("<body {number:02}>").repeat(100).into_bytes();
+    // A bad length, a bad text and a bad sector, each with the most bodies that it may cost.
+    for (at, is_sector, most_lost) in [(0, false, 0), (100, false, 1), (10_000, true, 6)] {
+        let disk = MemoryDisk::default();
+        let (cache, shelf) = open(&disk);
+        (0..40).for_each(|number| _ = shelf.store(label(), &post(number), &text(number)));
+        assert!(shelf.sync().unwrap());
+        shelf.erase(&post(39));
+        cache.tend().unwrap();
+        assert!(cache.scrub(usize::MAX).unwrap() && shelf.losses() == 0);
+        match is_sector {
+            true => disk.spoil_sector("0/0", at),
+            false => (disk
+                .open("0/0")
+                .unwrap()
+                .write_at(at, &[raw(&disk)[at as usize] ^ 1]))
+            .unwrap(),
+        }
+        while !cache.scrub(1).unwrap() {}
+        assert_eq!(shelf.losses(), 1);
+        drop((cache, shelf));
+
+        let (_cache, shelf) = open(&disk);
+        shelf.settle().unwrap();
+        let is_lost = |it: &u32| shelf.get(&post(*it)).as_deref() != Some(&text(*it));
+        assert!((0..39).filter(is_lost).count() <= most_lost, "at {at}");
+        assert!(!holds(&raw(&disk), &text(39)));
+    }
+}

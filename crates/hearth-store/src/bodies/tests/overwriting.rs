@@ -17,6 +17,8 @@ struct Worn<T> {
     inner: T,
     unwritable: Arc<AtomicU64>,
     unreadable: Arc<AtomicU64>,
+    /// How many of the next opens and reads fail.
+    failing: Arc<[AtomicU64; 2]>,
     before_next_sync: Arc<Mutex<Option<Interruption>>>,
 }
 
@@ -29,8 +31,17 @@ impl<T> Worn<T> {
             inner,
             unwritable,
             unreadable,
+            failing: self.failing.clone(),
             before_next_sync: self.before_next_sync.clone(),
         }
+    }
+
+    fn fail_if_due(&self, kind: usize) -> io::Result<()> {
+        if self.failing[kind].load(Relaxed) == 0 {
+            return Ok(());
+        }
+        self.failing[kind].fetch_sub(1, Relaxed);
+        Err(io::Error::other("the volume is away"))
     }
 }
 
@@ -48,6 +59,7 @@ impl Disk for Worn<Arc<dyn Disk>> {
         Ok(Box::new(self.around(self.inner.create(name)?)))
     }
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.fail_if_due(0)?;
         Ok(Box::new(self.around(self.inner.open(name)?)))
     }
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -80,6 +92,7 @@ impl File for Worn<Box<dyn File>> {
         self.inner.size_bytes()
     }
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.fail_if_due(1)?;
         self.inner.read_at(offset, buffer)
     }
     fn truncate(&self, size_bytes: u64) -> io::Result<()> {
@@ -102,6 +115,7 @@ fn open_worn(disk: &MemoryDisk) -> (Worn<Arc<dyn Disk>>, BodyCache, Arc<Shelf>) 
         inner: Arc::new(disk.clone()),
         unwritable: Arc::new(NO_PAGE.into()),
         unreadable: Arc::new(NO_PAGE.into()),
+        failing: Arc::default(),
         before_next_sync: Arc::default(),
     };
     let cache = BodyCache::new(Arc::new(worn.clone()));
@@ -210,4 +224,16 @@ fn an_erasure_reaches_a_copy_that_the_index_does_not_know_of_yet() {
     }));
     cache.shrink(5_000, |_| Some(Vec::new())).unwrap();
     assert_eq!((cache.usage().bodies, cache.usage().evicted), (0, 0));
+}
+
+#[test]
+fn an_open_or_a_read_that_fails_for_a_moment_has_nothing_overwritten() {
+    for (kind, failures) in [(0, 1), (1, 1), (1, 3)] {
+        let disk = MemoryDisk::default();
+        open(&disk).1.store(label(), &post(1), b"the only copy");
+        let (worn, _cache, shelf) = open_worn(&disk);
+        worn.failing[kind].store(failures, Relaxed);
+        shelf.settle().unwrap();
+        assert!(shelf.get(&post(1)).is_some());
+    }
 }
