@@ -19,25 +19,35 @@ use hearth_store::disk::Disk;
 use super::Bodies;
 
 const MARK: &str = "epoch-";
+/// An empty file that is made with each epoch, and removed by the first start that may be an image's.
+const UNBROKEN: &str = "unbroken";
 
 /// The epoch of all that the caches hold, or 0 until the node has heard of any.
 pub(super) struct CacheEpoch {
     disk: Arc<dyn Disk>,
     number: AtomicU32,
-    /// Whether this run of the node has set it.
-    is_own: AtomicBool,
+    /// See [`UNBROKEN`].
+    is_unbroken: AtomicBool,
 }
 
 impl CacheEpoch {
     /// A folder with no mark is taken to be of the epoch that the node was last `known` to be in.
-    pub(super) fn open(disk: Arc<dyn Disk>, known: u32) -> io::Result<Self> {
+    pub(super) fn open(
+        disk: Arc<dyn Disk>,
+        known: u32,
+        was_only_restarted: bool,
+    ) -> io::Result<Self> {
         let names = disk.list()?;
         let marks = (names.iter()).filter_map(|name| name.strip_prefix(MARK)?.parse().ok());
         let (marked, number) = (marks.max(), AtomicU32::new(0));
+        let was_unbroken = names.iter().any(|it| it == UNBROKEN);
+        if was_unbroken && !was_only_restarted {
+            disk.remove(UNBROKEN)?;
+        }
         let this = Self {
             disk,
             number,
-            is_own: false.into(),
+            is_unbroken: (was_unbroken && was_only_restarted).into(),
         };
         match marked {
             Some(epoch) => this.number.store(epoch, SeqCst),
@@ -54,7 +64,6 @@ impl CacheEpoch {
 
     /// A mark that cannot be changed only has the next start empty the caches again.
     fn set(&self, epoch: u32) {
-        self.is_own.store(true, SeqCst);
         let (old, new) = (self.number.swap(epoch, SeqCst), format!("{MARK}{epoch}"));
         let renamed = self.disk.rename(&format!("{MARK}{old}"), &new);
         let marked = renamed.or_else(|_| self.disk.create(&new).map(drop));
@@ -71,9 +80,9 @@ impl Bodies {
         epoch == self.node.epoch() && !self.epoch.is_before(epoch)
     }
 
-    /// Whether the node has run ever since its caches entered their epoch, so that no image can have been put back.
+    /// Whether the machine has run ever since the caches entered their epoch, so that no image can have been put back.
     pub(crate) fn has_run_throughout(&self) -> bool {
-        self.epoch.is_own.load(SeqCst)
+        self.epoch.is_unbroken.load(SeqCst)
     }
 
     /// Brings the caches into each new epoch.
@@ -110,6 +119,9 @@ impl Bodies {
             }
         }
         self.epoch.set(epoch);
+        self.epoch.is_unbroken.store(true, SeqCst);
+        // Without it, a later recovery only asks.
+        self.epoch.disk.create(UNBROKEN).ok();
         Ok(())
     }
 }

@@ -144,7 +144,7 @@ impl Bodies {
         let descriptors = crate::node::descriptors();
         let folder = node.data().folder("bodies")?;
         let parts = folder.folder("parts")?;
-        let epoch = CacheEpoch::open(folder.clone(), node.epoch())?;
+        let epoch = CacheEpoch::open(folder.clone(), node.epoch(), node.was_only_restarted)?;
         let bodies = Arc::new_cyclic(|this| Self {
             node: node.clone(),
             cache: BodyCache::new(folder).with_file_limit(descriptors / 4),

@@ -147,6 +147,8 @@ pub struct Node {
     directory: watch::Sender<directory::Directory>,
     /// The shards that had a log here at the start.
     logs_at_start: Vec<ShardId>,
+    /// Whether the data folder was known at the start to be as the last run had left it.
+    pub(crate) was_only_restarted: bool,
     /// The first error that the node cannot go on after.
     failure: watch::Sender<Option<String>>,
     /// Last, so that it is unlocked only after the machine's files are closed.

@@ -110,6 +110,7 @@ impl Opened {
             routes: Default::default(),
             directory: Default::default(),
             logs_at_start: consensus.last_tasks().into_keys().collect(),
+            was_only_restarted: consensus.was_only_restarted(),
             failure: Default::default(),
             folder,
         });

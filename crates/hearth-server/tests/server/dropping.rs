@@ -42,7 +42,7 @@ async fn remove(cluster: &Cluster, node: usize) {
 }
 
 /// Recovers a cluster that has lost no majority, while its third node is away.
-async fn recover_whole_cluster(is_restarted: bool, images: Option<&str>, keeps: bool) {
+async fn recover_whole_cluster(has_rebooted: bool, images: Option<&str>, keeps: bool) {
     let (mut cluster, mut client, owner, group) = setting().await;
     let (reference, run) = post(&owner, group);
     let seq = client.save(&[attach(run, TEXT, false)]).await[0];
@@ -54,15 +54,19 @@ async fn recover_whole_cluster(is_restarted: bool, images: Option<&str>, keeps: 
         ["posts", "blank"].map(|key| counted["groups"][0][key].as_u64())
     };
     assert_eq!(blank(&cluster), [Some(2), Some(0)]);
-    if is_restarted {
-        (1..=3).for_each(|node| cluster.stop(node));
-        (1..=3).for_each(|node| cluster.start_node(node));
-        cluster.ready().await;
+    (1..=3).for_each(|node| cluster.stop(node));
+    for node in 1..=3 {
+        if has_rebooted {
+            // A node then distrusts its note in memory too, as after a reboot.
+            std::fs::remove_file(cluster.configs[&node].credentials.join("last-run")).unwrap();
+        }
+        cluster.start_node(node);
     }
+    cluster.ready().await;
 
     cluster.stop(3);
     cluster.ready().await;
-    if is_restarted {
+    if has_rebooted {
         let unasked = cluster.admin_client(1).post::<Value>("/epoch", &());
         assert!(format!("{:#}", unasked.unwrap_err()).contains("--images"));
     }
@@ -85,7 +89,7 @@ async fn recover_whole_cluster(is_restarted: bool, images: Option<&str>, keeps: 
 }
 
 #[tokio::test]
-async fn a_recovery_spares_the_texts_and_files_of_nodes_that_never_stopped() {
+async fn a_recovery_spares_the_texts_and_files_of_nodes_that_were_only_restarted() {
     recover_whole_cluster(false, None, true).await;
 }
 

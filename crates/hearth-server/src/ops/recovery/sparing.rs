@@ -2,7 +2,7 @@
 //!
 //! Such a shard has lost nothing, unless images of its nodes were put back together. Those look like nodes that
 //! were only stopped, and may lack a retraction. So the bodies go if anything points to images: a proof of
-//! a loss, or a backup that has more of such a shard. If nothing explains a recovery of restarted nodes, either
+//! a loss, or a backup that has more of such a shard. If nothing explains a recovery of rebooted nodes, either
 //! guess could do harm that nothing undoes, and the operator is asked.
 
 use std::future::ready;
