@@ -17,6 +17,7 @@ use hearth_core::{EditId, GroupId, Seq};
 use serde::{Deserialize, Serialize};
 
 use super::reprieves::Reprieves;
+use super::reshown::HoleOwners;
 
 /// A fellow that misses more gains than this asks about all its holes again.
 const REMEMBERED_GAINS: usize = 4096;
@@ -42,6 +43,7 @@ pub(super) struct Marks {
     pub(super) losses: [u64; 2],
     /// Since when the holes have included evicted bodies, which their owners owe no more.
     pub(super) asks_owners_since: Option<tokio::time::Instant>,
+    pub(super) hole_owners: BTreeMap<GroupId, HoleOwners>,
     pub(super) gains: Gains,
     pub(super) reprieves: Reprieves,
 }

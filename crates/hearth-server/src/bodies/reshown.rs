@@ -2,25 +2,28 @@
 //!
 //! A member's server offers a post again when its view shows the unhiding. A former member may have no
 //! view, but asks for the list of their posts at each start and every ten minutes. The replica then
-//! looks for unhidings, and fetches what it lacks of their posts. One from before they went counts
-//! too, since their server may have been away then.
+//! fetches those of its [holes](super::marks) that are theirs, however old.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use hearth_core::wire::Pass;
 use hearth_core::wire::call::Body;
-use hearth_core::{Did, EditId, Effect, GroupId, Page, PageKey, Seq, Standing};
-use hearth_replica::machine::GroupReader;
+use hearth_core::{Did, Entry, GroupId, Seq, Standing};
 use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 
-use super::{Bodies, Origin, Shown};
+use super::compare::STEP_ENTRIES;
+use super::marks::Seqs;
+use super::ward::Ward;
+use super::{Bodies, Origin, Shown, TEND_PERIOD};
 use crate::door::access;
 use crate::pass::Asker;
 use crate::turns::Line;
 
-/// How many of the newest pages with acts of moderation are searched.
-const AUDIT_PAGES: usize = 256;
+/// What a sweep has not found by then waits for the next call.
+const SWEEP_WAIT: Duration = Duration::from_secs(30);
 /// The parts that are asked for at once.
 const BATCH: usize = 4;
 /// Past this many recalls at once, a further one waits for its owner's next call.
@@ -30,38 +33,100 @@ const AT_ONCE: usize = 64;
 #[derive(Default)]
 pub(super) struct Recalls(Mutex<HashSet<(GroupId, Did)>>);
 
+/// Whose a group's holes are, as far as that has been looked up. So a hole is read once, however many ask.
+#[derive(Default)]
+pub(super) struct HoleOwners {
+    known: Seqs,
+    by_owner: HashMap<Did, Seqs>,
+}
+
 impl Bodies {
-    /// Begins to fetch the asker's posts that were shown again, if they have gone. Nothing waits for it.
+    /// Begins to fetch what is missing of the asker's posts, if they have gone. Nothing waits for it.
     pub(crate) fn recall(self: &Arc<Self>, origin: Origin, asker: &Asker) {
         let Asker::Member(pass) = asker else { return };
         let (key, mut recalls) = ((origin.group, pass.author), self.recalls.0.lock());
         if recalls.len() >= AT_ONCE || !recalls.insert(key) {
             return;
         }
-        let (this, pass) = (self.clone(), pass.clone());
+        let (this, pass) = (self.clone(), Pass::clone(pass));
         tokio::spawn(async move {
-            let find = move |this: &Self| this.reshown(origin, &pass);
-            let posts = this.read(Line::Bodies, find).await.ok().flatten();
-            for post in posts.unwrap_or_default() {
-                this.recall_post(origin, post).await;
-            }
+            this.recall_holes(origin, pass).await;
             this.recalls.0.lock().remove(&key);
         });
     }
 
-    /// The current versions of those posts, if they may be shown.
-    fn reshown(&self, origin: Origin, pass: &Pass) -> Option<Vec<Shown>> {
-        let group = self.node.machine().group(origin.shard, origin.group).ok()?;
-        let (head, member) = access::own_row(&group, pass).ok()??;
-        (member.standing != Standing::Active).then_some(())?;
-        let posts = Vec::from_iter(unhidden(&group, head)?);
-        let versions = self.door(origin.shard, origin.group).ok()?.current(&posts);
-        let versions = versions.into_iter().flatten();
-        Some(
-            versions
-                .filter(|it| it.reference.uri.owner == pass.author)
-                .collect(),
-        )
+    async fn recall_holes(self: &Arc<Self>, origin: Origin, pass: Pass) -> Option<()> {
+        let (ward, owner) = (self.ward(origin.shard)?, pass.author);
+        let has_gone = move |this: &Self| {
+            let group = this.node.machine().group(origin.shard, origin.group).ok()?;
+            let (_, member) = access::own_row(&group, &pass).ok()??;
+            (member.standing != Standing::Active).then_some(())
+        };
+        self.read(Line::Bodies, has_gone).await.ok()??;
+        // An unhiding makes its hole only once it is swept.
+        let head = [(origin.group, ward.marks.lock().of(origin.group).seq)];
+        let swept = async {
+            while !ward.marks.lock().is_swept_to(&head) {
+                sleep(TEND_PERIOD).await;
+            }
+        };
+        timeout(SWEEP_WAIT, swept).await.ok();
+        let holes = ward.marks.lock().of(origin.group).holes.clone();
+        let own = Vec::from_iter(self.holes_of(&ward, origin, owner, holes).await?);
+        for seqs in own.chunks(STEP_ENTRIES) {
+            let entries = self.entries(origin, seqs.to_vec()).await?;
+            let posts = Vec::from_iter(entries.iter().filter_map(|it| Some(it.content()?.0)));
+            let judge = move |this: &Self| {
+                Some(this.door(origin.shard, origin.group).ok()?.current(&posts))
+            };
+            let versions = self.read(Line::Bodies, judge).await.ok()??;
+            for post in versions.into_iter().flatten() {
+                self.recall_post(origin, post).await;
+            }
+        }
+        Some(())
+    }
+
+    /// Those of `holes` that are one owner's.
+    async fn holes_of(
+        self: &Arc<Self>,
+        ward: &Ward,
+        origin: Origin,
+        owner: Did,
+        holes: Seqs,
+    ) -> Option<Seqs> {
+        let (round, mut entries) = (ward.marks.lock().round, Vec::<Entry>::new());
+        loop {
+            let unknown = {
+                let mut marks = ward.marks_in(round)?;
+                let owners = marks.hole_owners.entry(origin.group).or_default();
+                for entry in &entries {
+                    owners.known.insert(entry.seq);
+                    owners
+                        .by_owner
+                        .entry(entry.author)
+                        .or_default()
+                        .insert(entry.seq);
+                }
+                let unknown = &holes - &owners.known;
+                if unknown.is_empty() {
+                    return owners.by_owner.get(&owner).map(|own| own & &holes);
+                }
+                Vec::from_iter(unknown.iter().take(STEP_ENTRIES))
+            };
+            entries = self
+                .entries(origin, unknown)
+                .await
+                .filter(|it| !it.is_empty())?;
+        }
+    }
+
+    async fn entries(self: &Arc<Self>, origin: Origin, seqs: Vec<Seq>) -> Option<Vec<Entry>> {
+        let read = move |this: &Self| {
+            let group = this.node.machine().group(origin.shard, origin.group).ok()?;
+            group.entries(&seqs).ok()
+        };
+        self.read(Line::Upkeep, read).await.ok()?
     }
 
     async fn recall_post(self: &Arc<Self>, origin: Origin, post: Shown) -> Option<()> {
@@ -100,36 +165,4 @@ impl Bodies {
         }
         Some(found)
     }
-}
-
-/// The posts that the newest acts of moderation have shown again.
-#[expect(clippy::indexing_slicing, reason = "the start is within the length")]
-fn unhidden(group: &GroupReader, head: Seq) -> Option<HashSet<EditId>> {
-    let (_, last_index) = PageKey::audit_numbers(head);
-    let indexes = Vec::from_iter((0..=last_index).map(PageKey::AuditIndex));
-    let mut keys = Vec::new();
-    for index in group.pages(&indexes).ok()?.1 {
-        if let Page::AuditIndex(pages) = &*index {
-            keys.extend(pages.iter().map(|it| PageKey::Audit(*it)));
-        }
-    }
-    let (newest, mut posts) = (
-        &keys[keys.len().saturating_sub(AUDIT_PAGES)..],
-        HashSet::default(),
-    );
-    for page in group.pages(newest).ok()?.1 {
-        let Page::Audit(acts) = &*page else { continue };
-        for act in acts.iter() {
-            if let Effect::Hide {
-                post,
-                on: false,
-                clears: None,
-                ..
-            } = act.effect
-            {
-                posts.insert(post);
-            }
-        }
-    }
-    Some(posts)
 }

@@ -1,6 +1,6 @@
 //! An owner is told that a text is stored only once a majority has it on disk.
 
-use hearth_core::wire::call::{KeepTexts, Keeping, Method, OwnText, Paid, PaidTexts};
+use hearth_core::wire::call::{GetOwnPosts, KeepTexts, Keeping, Method, OwnText, Paid, PaidTexts};
 use hearth_core::wire::{
     ClientMessage, Outcome, Problem, ProblemCode, Request, ServerMessage, Submission,
 };
@@ -263,4 +263,27 @@ async fn a_text_that_goes_bad_on_a_running_node_is_copied_from_another_unasked()
     let file = std::fs::File::options().write(true).open(path).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&file, &[!TEXT[0]], at as u64).unwrap();
     until_copies(&cluster, TEXT, 3).await;
+}
+
+#[tokio::test]
+async fn a_former_member_is_asked_for_a_missing_text_though_no_recent_unhiding_names_it() {
+    let (cluster, mut client, _, group) = setting().await;
+    let member = client.join(group).await;
+    save(&mut client, &member, group, TEXT, true).await;
+    client.act(&member, group, Action::Leave {}).await;
+    let has_listed_and_supplied = async || {
+        let mut asker = cluster.connect(1).await;
+        let request = Request {
+            token: 0,
+            call: GetOwnPosts::after(group.id, 0).into_call(),
+            pass: Some(asker.pass(&member.device)),
+        };
+        asker.send(ClientMessage::Call(request.into())).await;
+        asker.receive().await?;
+        (1..=3)
+            .all(|node| cluster.copies_on(node, TEXT) == 1)
+            .then_some(())
+    };
+    let recalled = eventually("it is recalled", has_listed_and_supplied);
+    while_supplying(&cluster, 1, &member, TEXT, recalled).await;
 }
