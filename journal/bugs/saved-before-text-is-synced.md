@@ -9,6 +9,8 @@
   So a way of learning a verdict that nobody thought of fails closed. The checkers no longer excuse a crash, and the outside one no longer excuses evictions.
 - **Tests:** `a_saved_text_outlasts_a_power_cut_right_after_its_verdict`, `a_post_that_a_carrier_delivered_bare_is_pending_on_every_device_until_the_host_has_its_text`,
   and the two that begin `a_text_that_only_one_replica_can_write`.
+- **Under load:** `workloads/power-cuts.toml` cuts every node's power five times, while owners leave with their verdicts. With seed 12, 229 of 6,622 saved texts were on no node at c8319911.
+  With the fix, seeds 12 and 13 had all their 6,625 and 6,587 texts on every replica, and lost no entry. Nothing was excused.
 - **Cost:** A post waits for one more trip between the nodes and one more sync. A shard whose texts can be written on only a minority saves no cacheable post.
   An offline author whose carrier dropped the text sees `pending` until they reach the host.
 - **What lost:** Holding the entry back until its text is synced would have saved the trip, but one slow text would then hold up its whole shard's log.
