@@ -98,13 +98,14 @@ pub(crate) fn replace_key(record: &OrderArgs, terms: &Replacement) -> Result<()>
     let authority = record.authority.as_deref().context("give --authority")?;
     let client = record.node.client()?;
     host_key(&client, authority)?;
-    let removals = Removals::load(record, &client)?;
+    // An authority may have only the host's key. Any note then stays until the next replacement.
+    let removals = Removals::load(record, &client).ok();
     let terms = Replacement {
-        with_token: terms.with_token || removals.unfinished().is_some(),
+        with_token: terms.with_token || removals.iter().any(|it| it.unfinished().is_some()),
         ..terms.clone()
     };
     replace(record, client, authority, &terms)?;
-    removals.finish()
+    removals.map_or(Ok(()), Removals::finish)
 }
 
 /// Replaces the key, since whoever ran `node` may have a copy. The token goes too, unless the node
