@@ -4,12 +4,11 @@ use std::future::ready;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hearth_core::wire::call::Body;
 use hearth_core::{Did, PublicKey};
 use hearth_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::fetch::Ask;
+use super::fetch::{Ask, Found};
 use super::leaving::Leave;
 use super::owners::Vet;
 use crate::node::{Node, Peers, Request};
@@ -31,7 +30,7 @@ pub(super) struct AskOnward {
 
 impl Request for AskOnward {
     const NAME: &'static str = "fetch bodies onward";
-    type Reply = Vec<Body>;
+    type Reply = Found;
 }
 
 /// The same on the way back. Only the seeker's replica is known to have every revocation that counts.
@@ -147,10 +146,10 @@ async fn ask_while_heard(
     peers: &Peers,
     patience: Duration,
     node: NodeId,
-    request: &impl Request<Reply = Vec<Body>>,
-) -> Vec<Body> {
+    request: &impl Request<Reply = Found>,
+) -> Found {
     tokio::select! {
         bodies = peers.ask_within(patience, node, request) => bodies.unwrap_or_default(),
-        () = peers.until_quiet(node) => Vec::new(),
+        () = peers.until_quiet(node) => Found::default(),
     }
 }

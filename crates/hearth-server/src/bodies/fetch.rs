@@ -26,7 +26,8 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::detour::{AskOnward, Seeker};
-use super::{Bodies, Origin, Shown};
+use super::ward::Ward;
+use super::{Bodies, Origin, Shown, parts};
 use crate::door::Fetched;
 use crate::node::Request;
 use crate::turns::Line;
@@ -47,7 +48,22 @@ const LATE_BYTES: usize = 64 << 20;
 /// Past this many bodies in flight, further ones are unavailable.
 const IN_FLIGHT: usize = 100_000;
 
-type Flight = Shared<BoxFuture<'static, Arc<Fetched>>>;
+type Flight = Shared<BoxFuture<'static, Arc<Found<Fetched>>>>;
+
+/// What a search has brought.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Found<T = Vec<Body>> {
+    pub(crate) bodies: T,
+    /// Whether a replica may have more, and cannot give it yet.
+    pub(crate) is_unsure: bool,
+}
+
+impl Found {
+    fn sure(bodies: Vec<Body>) -> Self {
+        let is_unsure = false;
+        Self { bodies, is_unsure }
+    }
+}
 
 /// The bodies that are being fetched. One flight is for records or for parts, never for both.
 #[derive(Default)]
@@ -109,12 +125,21 @@ impl Ask {
 
 impl Request for Ask {
     const NAME: &'static str = "fetch bodies";
-    type Reply = Vec<Body>;
+    type Reply = Found;
 }
 
 impl Bodies {
     /// Those of `missing` that can be had, each checked against its CID.
     pub(crate) async fn fetch(self: &Arc<Self>, origin: Origin, missing: Vec<Shown>) -> Fetched {
+        self.seek(origin, missing).await.bodies
+    }
+
+    /// The same, for a reader who must know whether the rest is really missing.
+    pub(crate) async fn seek(
+        self: &Arc<Self>,
+        origin: Origin,
+        missing: Vec<Shown>,
+    ) -> Found<Fetched> {
         let (result, landed) = oneshot::channel();
         let flight = landed.map(Result::unwrap_or_default).boxed().shared();
         let (mut wanted, mut joined) = (Vec::new(), Vec::new());
@@ -145,20 +170,24 @@ impl Bodies {
             };
             tokio::spawn(self.clone().fly(ask, result));
         }
+        let mut is_unsure = false;
         for (reference, flight) in joined {
-            bodies.extend(
-                flight
-                    .await
-                    .get(&reference)
-                    .map(|it| (reference, it.clone())),
-            );
+            let found = flight.await;
+            match found.bodies.get(&reference) {
+                Some(body) => _ = bodies.insert(reference, body.clone()),
+                None => is_unsure |= found.is_unsure,
+            }
         }
         bodies.retain(|_, _| self.is_in(origin.epoch));
-        bodies
+        Found { bodies, is_unsure }
     }
 
-    async fn fly(self: Arc<Self>, ask: Ask, result: oneshot::Sender<Arc<Fetched>>) {
+    async fn fly(self: Arc<Self>, ask: Ask, result: oneshot::Sender<Arc<Found<Fetched>>>) {
         let (peers, ask) = (self.node.peers(), &ask);
+        // Any majority has each saved text.
+        let voters = self.node.voters_of(ask.origin.shard);
+        let is_asked = |it: &&NodeId| **it == self.node.id() || peers.is_linked(**it);
+        let mut is_unsure = 2 * voters.iter().filter(is_asked).count() <= voters.len();
         let mut replies = self.ask_everywhere(ask);
         count!("bodies_sought", ask.wanted.len());
         count!(
@@ -174,33 +203,37 @@ impl Bodies {
                 tokio::select! {
                     biased;
                     bodies = reply => bodies,
-                    () = peers.until_quiet(*node), if is_other => Vec::new(),
-                    () = sleep(ask.patience()) => Vec::new(),
+                    () = peers.until_quiet(*node), if is_other => Found::default(),
+                    () = sleep(ask.patience()) => Found::default(),
                 }
             });
         }
         while found.len() < ask.wanted.len()
-            && let Some(bodies) = awaited.next().await
+            && let Some(reply) = awaited.next().await
         {
-            found.extend(genuine(&ask.wanted, bodies));
+            is_unsure |= reply.is_unsure;
+            found.extend(genuine(&ask.wanted, reply.bodies));
         }
         drop(awaited);
         count!("bodies_found", found.len());
-        let found = Arc::new(found);
+        let found = Arc::new(Found {
+            bodies: found,
+            is_unsure,
+        });
         result.send(found.clone()).ok();
 
         let mut missing = ask.wanted.clone();
-        missing.retain(|shown| !found.contains_key(&shown.reference));
+        missing.retain(|shown| !found.bodies.contains_key(&shown.reference));
         replies.retain(|(_, reply)| !reply.is_terminated() && !missing.is_empty());
         let mut late = FuturesUnordered::from_iter(replies.into_iter().map(|(_, reply)| reply));
         let go_on = async {
-            while let Some(bodies) = late.next().await {
+            while let Some(Found { bodies, .. }) = late.next().await {
                 self.keep_late(ask, genuine(&missing, bodies).collect())
                     .await;
             }
         };
         let land = async {
-            self.cache_found(ask, &found).await;
+            self.cache_found(ask, &found.bodies).await;
             drop(found);
             sleep(RESULT_STAY).await;
             let mut flights = self.flights.under_way.lock();
@@ -212,7 +245,7 @@ impl Bodies {
     }
 
     /// The answer of every node and of this one's own connections, each with the node that it comes by.
-    fn ask_everywhere<'a>(&'a self, ask: &'a Ask) -> Vec<(NodeId, Fuse<BoxFuture<'a, Vec<Body>>>)> {
+    fn ask_everywhere<'a>(&'a self, ask: &'a Ask) -> Vec<(NodeId, Fuse<BoxFuture<'a, Found>>)> {
         let (me, peers) = (self.node.id(), self.node.peers());
         let (mut heard, mut replies) = (peers.linked(), Vec::new());
         for &node in &heard {
@@ -240,7 +273,7 @@ impl Bodies {
             &ask.wanted,
             ask.owner_wait(),
         );
-        replies.push((me, here.boxed()));
+        replies.push((me, here.map(Found::sure).boxed()));
         Vec::from_iter(replies.into_iter().map(|(node, it)| (node, it.fuse())))
     }
 
@@ -270,7 +303,7 @@ impl Bodies {
         }
     }
 
-    pub(super) async fn answer(self: Arc<Self>, from: NodeId, ask: Ask) -> Vec<Body> {
+    pub(super) async fn answer(self: Arc<Self>, from: NodeId, ask: Ask) -> Found {
         let owner_wait = ask.owner_wait();
         let seeker = Seeker {
             node: ask.seeker.unwrap_or(from),
@@ -278,7 +311,7 @@ impl Bodies {
         };
         let Ask { origin, wanted, .. } = ask;
         if !self.is_in(origin.epoch) {
-            return Vec::new();
+            return Found::default();
         }
         let Origin { shard, group, .. } = origin;
         let (mut found, mut missing) = (Vec::new(), wanted);
@@ -295,9 +328,25 @@ impl Bodies {
             missing.retain(|shown| !here.contains_key(&shown.reference));
             found = here.into_values().collect();
         }
+        // A replica gives out nothing until it is confirmed, and has applied the post.
+        let has_any = |ward: Arc<Ward>| {
+            let has = |it: &Shown| {
+                ward.shelves()[usize::from(it.part.is_some())].has(&parts::cached_as(it))
+            };
+            !self.is_indexed(shard) || missing.iter().any(has)
+        };
+        let is_unsure = self.ward(shard).is_some_and(has_any) && {
+            let asked = missing.clone();
+            let holds =
+                move |this: &Self| this.held(origin, &asked).is_none_or(|it| !it.is_empty());
+            self.read(Line::Bodies, holds).await.unwrap_or(false)
+        };
         let supplied = self.ask_owners(seeker, shard, group, &missing, owner_wait);
         found.extend(supplied.await);
-        found
+        Found {
+            bodies: found,
+            is_unsure,
+        }
     }
 }
 

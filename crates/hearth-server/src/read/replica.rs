@@ -289,6 +289,7 @@ impl Replica {
         let (mut seeks_records, mut seeks_parts) = (true, true);
         // Once an offer has been shared: the bodies that the replicas have stored, unless that failed.
         let mut shared: Option<Option<HashSet<_>>> = None;
+        let mut is_unsure = false;
         loop {
             let is_indexed = self.all.bodies.is_indexed(self.shard);
             let Answer {
@@ -298,8 +299,8 @@ impl Replica {
             } = self
                 .build(&call, &fetched, None, asker, stale, line)
                 .await?;
-            // What is missing may be in a file that has yet to be read, since a restart.
-            if !is_indexed && !missing.is_empty() {
+            // What is missing may be in a file that has yet to be read, since a restart, or on a replica that cannot give it yet.
+            if (!is_indexed || is_unsure) && !missing.is_empty() {
                 reply.mark_stale();
             }
             let offered = HashSet::from_iter(warmed.iter().map(|it| it.0.reference));
@@ -328,8 +329,10 @@ impl Replica {
             drop(warmed);
             let is_empty = matches!(&*reply, Reply::GetBodies(it) if it.bodies.is_empty());
             let empty = Some(reply).filter(|_| is_empty);
-            fetched.extend(self.all.bodies.fetch(origin, missing).await);
-            if let Some(reply) = empty.filter(|_| fetched.is_empty()) {
+            let found = self.all.bodies.seek(origin, missing).await;
+            fetched.extend(found.bodies);
+            is_unsure |= found.is_unsure;
+            if let Some(reply) = empty.filter(|_| fetched.is_empty() && !is_unsure) {
                 return Ok(reply);
             }
             // What an owner has uploaded is not thrown away for want of a turn.

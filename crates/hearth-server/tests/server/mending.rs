@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::bodies::{FILE, TEXT, attach, body, offer, post, post_with_file, until_copies};
 use crate::loss::copy_folder;
 use crate::offers::while_supplying;
-use crate::support::{Client, Cluster, Group, Member, eventually};
+use crate::support::{Client, Cluster, Group, Member, eventually, http};
 
 const RETRACTED: &[u8] = b"a text that is retracted";
 
@@ -211,5 +211,24 @@ async fn a_revision_whose_text_drops_the_file_or_never_comes_has_it_erased() {
             cluster.connect(1).await.save(&[run]).await;
         }
         until_copies(&cluster, FILE, 0).await;
+    }
+}
+
+#[tokio::test]
+async fn no_fresh_reply_lacks_a_text_that_the_other_replicas_hold_as_all_start() {
+    let (mut cluster, _, owner, group) = setting().await;
+    let path = format!("/xrpc/example.hearth.getPosts?group={}&channel=0", group.id);
+    for _ in 0..4 {
+        cluster.kill(1);
+        cluster.connect(2).await.post(&owner, group, TEXT).await;
+        (2..=3).for_each(|node| cluster.kill(node));
+        (1..=3).for_each(|node| cluster.start_node(node));
+        let first_fresh = eventually("a reply is fresh", async || {
+            let reply = http(cluster.configs[&1].listen, "GET", &path, "").await.1;
+            (reply["stale"] == false).then_some(reply)
+        });
+        let reply = first_fresh.await;
+        let newest = reply["posts"].as_array().unwrap().last().unwrap();
+        assert_eq!(newest["status"], "available");
     }
 }
