@@ -74,9 +74,12 @@ async fn recover_whole_cluster(has_rebooted: bool, images: Option<&str>, keeps: 
     (cluster.admin_client(1).post::<Value>("/epoch", &notes)).unwrap();
     assert!(keeps || body(&cluster, 1, group, seq, reference).await.is_none());
     // A later recovery that spares all brings back nothing on the node that has missed both.
-    (cluster.admin_client(1).post::<Value>("/epoch", &())).unwrap();
+    let last = (cluster.admin_client(1).post::<Value>("/epoch", &())).unwrap();
     cluster.start_node(3);
     for node in 1..=3 {
+        let is_in =
+            async || (cluster.admin(node, "/status").await["epoch"] == last["epoch"]).then_some(());
+        eventually("it is in the last epoch", is_in).await;
         let is_right = async || (kept(&cluster, node) == [usize::from(keeps); 2]).then_some(());
         eventually("the disk has what it should", is_right).await;
         let text = async || body(&cluster, node, group, seq, reference).await;

@@ -252,20 +252,6 @@ async fn a_text_that_only_one_replica_can_write_is_not_called_paid_and_holds_up_
 }
 
 #[tokio::test]
-async fn a_text_that_goes_bad_on_a_running_node_is_copied_from_another_unasked() {
-    let (cluster, mut client, owner, group) = setting().await;
-    save(&mut client, &owner, group, TEXT, false).await;
-    until_copies(&cluster, TEXT, 3).await;
-    let shard = cluster.admin(1, &format!("/groups/{}", group.id)).await["shard"].take();
-    let path = cluster.configs[&1].data.join(format!("bodies/{shard}/0"));
-    let bytes = std::fs::read(&path).unwrap();
-    let at = bytes.windows(TEXT.len()).position(|it| it == TEXT).unwrap();
-    let file = std::fs::File::options().write(true).open(path).unwrap();
-    std::os::unix::fs::FileExt::write_all_at(&file, &[!TEXT[0]], at as u64).unwrap();
-    until_copies(&cluster, TEXT, 3).await;
-}
-
-#[tokio::test]
 async fn a_former_member_is_asked_for_a_missing_text_though_no_recent_unhiding_names_it() {
     let (cluster, mut client, _, group) = setting().await;
     let member = client.join(group).await;

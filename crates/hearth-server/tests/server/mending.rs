@@ -1,7 +1,7 @@
 //! Every replica comes to have each text and file that any of them has, with the owners offline.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{FileExt, symlink};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -231,4 +231,17 @@ async fn no_fresh_reply_lacks_a_text_that_the_other_replicas_hold_as_all_start()
         let newest = reply["posts"].as_array().unwrap().last().unwrap();
         assert_eq!(newest["status"], "available");
     }
+}
+
+#[tokio::test]
+async fn a_text_that_goes_bad_on_a_running_node_is_copied_from_another_unasked() {
+    let (cluster, mut client, owner, group) = setting().await;
+    client.post(&owner, group, TEXT).await;
+    until_copies(&cluster, TEXT, 3).await;
+    let path = cluster.configs[&1].data.join("bodies/0/0");
+    let bytes = fs::read(&path).unwrap();
+    let at = bytes.windows(TEXT.len()).position(|it| it == TEXT).unwrap();
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[!TEXT[0]], at as u64).unwrap();
+    until_copies(&cluster, TEXT, 3).await;
 }
