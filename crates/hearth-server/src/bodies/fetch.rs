@@ -331,7 +331,9 @@ impl Bodies {
         // A replica gives out nothing until it is confirmed, and has applied the post.
         let has_any = |ward: Arc<Ward>| {
             let has = |it: &Shown| {
-                ward.shelves()[usize::from(it.part.is_some())].has(&parts::cached_as(it))
+                it.part
+                    .map_or(&ward.records, |_| &ward.parts)
+                    .has(&parts::cached_as(it))
             };
             !self.is_indexed(shard) || missing.iter().any(has)
         };

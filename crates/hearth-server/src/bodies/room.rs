@@ -173,7 +173,7 @@ impl Bodies {
         reason = "a read gives one result for each key"
     )]
     pub(super) fn pinned_in(&self, shard: ShardId, group: GroupId) -> Option<Vec<EditId>> {
-        let group = self.node.machine().group(shard, group).ok()?;
+        let group = self.node.machine().unagreed_group(shard, group).ok()?;
         let (_, pages) = group.pages(&[PageKey::Core]).ok()?;
         let pins = pages[0].core()?.lists.iter().flat_map(|list| list.pinned());
         Some(pins.map(|pin| pin.post).collect())

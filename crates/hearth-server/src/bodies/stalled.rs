@@ -104,7 +104,7 @@ impl Bodies {
         }
         let heads = move |this: &Self| {
             let groups = this.node.machine().groups(shard).ok()?.into_iter();
-            let known = groups.filter_map(|id| Some((id, this.head_of(shard, id)?)));
+            let known = groups.filter_map(|id| Some((id, this.swept_to(shard, id)?)));
             Some(Vec::from_iter(known))
         };
         let epoch = self.node.epoch();
@@ -130,8 +130,20 @@ impl Bodies {
         Some(())
     }
 
+    /// A replica that stalls while it catches up may have no state that a majority has confirmed.
     fn head_of(&self, shard: ShardId, group: GroupId) -> Option<Seq> {
-        self.node.machine().group(shard, group).ok()?.head().ok()
+        let machine = self.node.machine();
+        let agreed = machine.group(shard, group).and_then(|it| it.head());
+        agreed
+            .or_else(|_| machine.unagreed_group(shard, group)?.head())
+            .ok()
+    }
+
+    /// The entry up to which the cache holds nothing outdated.
+    fn swept_to(&self, shard: ShardId, group: GroupId) -> Option<Seq> {
+        let head = self.head_of(shard, group)?;
+        let unswept = self.ward(shard)?.marks.lock().of(group).unswept.min();
+        Some(unswept.map_or(head, |first| head.min(first - 1)))
     }
 
     /// The first answer of another replica. This node's catalog may be too old to name the leader.
