@@ -91,8 +91,8 @@ pub enum Change {
     AdoptFolder(NodeId, FolderName),
     /// The same as `Found`, with each shard's replicas in one of this many [cells](Plan::cells).
     FoundInCells(Plan, usize),
-    /// The same as `Resume`, but the shards that it leaves alone [keep their bodies](Catalog::keeps_bodies).
-    ResumeSparing(Resumption),
+    /// The same as `Resume`, but all except these shards [keep their bodies](Catalog::keeps_bodies).
+    ResumeSparing(Resumption, BTreeSet<ShardId>),
 }
 
 /// One node's copy of the catalog. It is empty until the node has heard of the cluster's founding.
@@ -124,8 +124,9 @@ pub struct Catalog {
     folders: BTreeMap<NodeId, FolderName>,
     /// Each [`Order::LostProofs`].
     lost_proofs: BTreeMap<(u32, u32), Given>,
-    /// The epoch since which every recovery has spared the shards that it left alone. Format 6 ends before it.
-    sparing_since: Option<u64>,
+    /// The epoch since which every recovery has spared bodies, and the last in which one emptied each shard.
+    /// Format 6 ends before it.
+    sparing: Option<(u64, BTreeMap<ShardId, u64>)>,
 }
 
 impl Catalog {
@@ -293,7 +294,7 @@ impl Catalog {
             Change::Inherit(heritage) => self.can_inherit(heritage),
             Change::Order(number, _) => *number == self.orders.count + 1,
             Change::Orders(orders) => orders.iter().any(|given| self.lacks_order(*given)),
-            Change::Resume(resumption) | Change::ResumeSparing(resumption) => {
+            Change::Resume(resumption) | Change::ResumeSparing(resumption, _) => {
                 resumption.epoch > self.epoch
             }
             Change::ListGroups(shard, groups) => {
@@ -334,7 +335,7 @@ impl Catalog {
             Change::Order(_, order) => self.orders.apply(order),
             Change::Orders(orders) => orders.into_iter().for_each(|it| self.carry_out(it)),
             Change::Resume(resumption) => self.resume(resumption),
-            Change::ResumeSparing(resumption) => self.resume_sparing(resumption),
+            Change::ResumeSparing(resumption, damaged) => self.resume_sparing(resumption, &damaged),
             Change::ListGroups(shard, groups) => self.list_groups(shard, groups),
             Change::Regrouped(_) => self.is_regrouping = false,
             Change::GiveUp(shards) => self.given_up.extend(shards),

@@ -35,7 +35,10 @@ impl Catalog {
     /// Whether the bodies that were cached for `shard` in `epoch` still count, since no recovery can have
     /// lost a retraction of theirs.
     pub fn keeps_bodies(&self, shard: ShardId, epoch: u64) -> bool {
-        self.sparing_since.unwrap_or(self.epoch) <= epoch && self.recovered_in(shard) <= epoch
+        match &self.sparing {
+            Some((since, emptied)) => *emptied.get(&shard).unwrap_or(since) <= epoch,
+            None => self.epoch <= epoch,
+        }
     }
 
     /// Whether a recovery has yet to learn the shards' groups.
@@ -80,7 +83,7 @@ impl Catalog {
             self.nodes.remove(&node);
         }
         // This empties every cache, so there is nothing left to lend.
-        self.sparing_since = None;
+        self.sparing = None;
         self.lenders.clear();
         for (shard, mut new) in resumption.placements {
             if let Some(old) = self.placements.get_mut(&shard).filter(|old| **old != new) {
@@ -90,18 +93,17 @@ impl Catalog {
         }
     }
 
-    pub(super) fn resume_sparing(&mut self, resumption: Resumption) {
-        let (since, mut lenders) = (
-            self.sparing_since.or(Some(self.epoch)),
-            self.lenders.clone(),
-        );
-        lenders.retain(|shard, _| !resumption.shards.contains(shard));
+    pub(super) fn resume_sparing(&mut self, resumption: Resumption, damaged: &BTreeSet<ShardId>) {
+        let (since, mut emptied) = self.sparing.take().unwrap_or((self.epoch, BTreeMap::new()));
+        emptied.extend(damaged.iter().map(|shard| (*shard, resumption.epoch)));
+        let mut lenders = self.lenders.clone();
+        lenders.retain(|shard, _| !damaged.contains(shard));
         self.resume(resumption);
         for (shard, nodes) in &mut lenders {
             nodes.retain(|it| self.nodes.contains_key(it) && !self.holders(*shard).contains(it));
         }
         lenders.retain(|_, nodes| !nodes.is_empty());
-        (self.sparing_since, self.lenders) = (since, lenders);
+        (self.sparing, self.lenders) = (Some((since, emptied)), lenders);
     }
 
     /// Whether `group` is not listed, and could be in `shard`.

@@ -111,6 +111,15 @@ async fn the_operator_has_the_last_word_on_images() {
 
 #[tokio::test]
 async fn a_recovery_erases_the_texts_of_just_the_shards_that_lost_their_majority() {
+    recover_without_two_disks(false).await;
+}
+
+#[tokio::test]
+async fn a_recovery_after_a_power_cut_asks_about_images_and_then_erases_no_more() {
+    recover_without_two_disks(true).await;
+}
+
+async fn recover_without_two_disks(has_rebooted: bool) {
     let mut cluster = Cluster::start_with(5, |layout| layout.shards = 5).await;
     cluster.until_at_rest(1).await;
     let (mut client, owner, mut posts) = (cluster.connect(1).await, Member::new(), Vec::new());
@@ -129,8 +138,20 @@ async fn a_recovery_erases_the_texts_of_just_the_shards_that_lost_their_majority
     for node in &wiped {
         std::fs::remove_dir_all(&cluster.configs[node].data).unwrap();
     }
-    (1..=5).for_each(|node| cluster.start_node(node));
-    let recover = async || cluster.admin_client(1).post::<Value>("/epoch", &()).ok();
+    for node in 1..=5 {
+        if has_rebooted {
+            std::fs::remove_file(cluster.configs[&node].credentials.join("last-run")).unwrap();
+        }
+        cluster.start_node(node);
+    }
+    let admin = cluster.admin_client(1);
+    if has_rebooted {
+        let refusal = || format!("{:#}", admin.post::<Value>("/epoch", &()).unwrap_err());
+        eventually("it asks", async || refusal().find("--images")).await;
+    }
+    let notes =
+        json!({"backup": {"epoch": 0, "indexes": []}, "images": has_rebooted.then_some("no")});
+    let recover = async || admin.post::<Value>("/epoch", &notes).ok();
     eventually("it is recovered", recover).await;
     cluster.ready().await;
     let mut spared = 0;

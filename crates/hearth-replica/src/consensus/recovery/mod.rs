@@ -53,6 +53,8 @@ pub struct Inventory {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Holding {
     pub(super) id: ReplicaId,
+    /// The identities that it has given up only because its machine rebooted.
+    pub(super) former: Vec<ReplicaId>,
     pub(super) term: u64,
     pub(super) extent: Extent,
     /// For state with no log, the term of its checkpoint, if that is known.
@@ -133,14 +135,16 @@ impl Consensus {
         for shard in Vec::from_iter(kept.map(|(shard, _)| *shard)) {
             self.hold(shard);
         }
-        let copies = self.replicas.iter();
+        let copies = self.replicas.iter().filter_map(|(shard, it)| {
+            let mut copy = it.holding()?;
+            copy.former.retain(|_| !self.host.is_copy);
+            Some((*shard, copy))
+        });
         self.host.vouched.then(|| Inventory {
             cluster: self.record.cluster,
             folder: self.folder(),
             catalog: self.host.catalog.outline(),
-            copies: copies
-                .filter_map(|(shard, it)| Some((*shard, it.holding()?)))
-                .collect(),
+            copies: copies.collect(),
             entered_epoch: self.entered_epoch,
             addresses: BTreeMap::new(),
         })
@@ -185,7 +189,7 @@ impl Consensus {
             return false;
         }
         let change = || match recovery.spares_bodies {
-            true => Change::ResumeSparing(recovery.resumption.clone()),
+            true => Change::ResumeSparing(recovery.resumption.clone(), recovery.damaged()),
             false => Change::Resume(recovery.resumption.clone()),
         };
         let has_begun = self.host.catalog.epoch() >= epoch;

@@ -24,7 +24,9 @@ pub struct Recovery {
     pub(super) sources: BTreeMap<ShardId, Source>,
     /// The shards of which no node has a copy, and that have groups or no safe place to begin again.
     pub lost: BTreeSet<ShardId>,
-    /// Whether the shards that it leaves alone keep their bodies. The driver decides that.
+    /// The shards that go on from one copy only because a majority of their disks has rebooted.
+    pub rebooted: BTreeSet<ShardId>,
+    /// Whether all but the [damaged](Self::damaged) shards keep their bodies. The driver decides that.
     pub spares_bodies: bool,
     /// The epoch that it ends.
     ended_epoch: u64,
@@ -112,6 +114,11 @@ impl Recovery {
     /// Whether no copy of the catalog was left, so that it is made anew.
     pub fn has_new_catalog(&self) -> bool {
         self.founding.is_some()
+    }
+
+    /// The shards that go on without a majority of their disks, and so may have lost saved edits.
+    pub fn damaged(&self) -> BTreeSet<ShardId> {
+        &self.resumption.shards - &self.rebooted
     }
 
     /// The shards that go on from one copy, each with the node that has it.
@@ -224,7 +231,11 @@ impl Stock<'_> {
         }
         resumption.shards = sources.keys().copied().collect();
         let best = |shard: &ShardId| Some((*shard, self.best(*shard)?.1.extent.clone()));
+        let is_intact = |shard: &ShardId| {
+            (self.best(*shard)).is_some_and(|(_, copy)| self.is_intact(*shard, copy, &catalog))
+        };
         Ok(Recovery {
+            rebooted: sources.keys().copied().filter(is_intact).collect(),
             spares_bodies: false,
             ended_epoch: catalog.epoch(),
             best: catalog.placements().keys().filter_map(best).collect(),

@@ -72,13 +72,34 @@ impl Stock<'_> {
     /// Whether the voters that the best copy names still have a majority, and can go on by
     /// themselves. Nothing can have been committed without one of those, so nothing is lost.
     pub(super) fn is_sound(&self, shard: ShardId, best: &Holding, catalog: &Catalog) -> bool {
+        self.has_majority(shard, best, catalog, |it, id| it.id == id)
+    }
+
+    /// Whether that would be so but for reboots. Nothing is then lost, unless an image was put back.
+    pub(super) fn is_intact(&self, shard: ShardId, best: &Holding, catalog: &Catalog) -> bool {
+        let was = |it: &Holding, id| it.has_state && (it.id == id || it.former.contains(&id));
+        self.has_majority(shard, best, catalog, was)
+    }
+
+    fn has_majority(
+        &self,
+        shard: ShardId,
+        best: &Holding,
+        catalog: &Catalog,
+        counts_as: impl Fn(&Holding, ReplicaId) -> bool,
+    ) -> bool {
         let copies = || self.copies(shard).map(|(_, it)| it);
         let epoch =
             (copies().map(|it| epoch_of(it.term))).fold(catalog.recovered_in(shard), u64::max);
         let live = || copies().filter(|it| epoch_of(it.term) == epoch);
-        let is_live = |id: ReplicaId| live().any(|it| it.id == id);
+        let is_live = |id: ReplicaId| live().any(|it| counts_as(it, id));
         let can_go_on = |members: &Members| {
-            members.has_majority(is_live) && live().any(|it| it.has_state && members.votes(it.id))
+            let votes = |it| {
+                members
+                    .all()
+                    .any(|id| members.votes(id) && counts_as(it, id))
+            };
+            members.has_majority(is_live) && live().any(|it| it.has_state && votes(it))
         };
         !self.may_be_forked(shard, catalog)
             && best.members.last().is_some_and(|it| it.is_formed)

@@ -82,6 +82,7 @@ impl Replica {
         };
         Some(Holding {
             id: self.id(),
+            former: self.former.to_vec(),
             term: self.raft.term,
             extent,
             checkpoint_term: (self.checkpoint_term)

@@ -9,9 +9,9 @@ use hearth_replica::{NodeId, ShardId};
 /// The most groups that are named in one message.
 const NAMED_GROUPS: usize = 1000;
 
-pub(super) const ON_IMAGES: &str = "every shard has its majority, so nothing is lost unless old images \
-    of the nodes were put back. If they were, add --images yes, which erases every post's text and \
-    files, since a retraction may be lost. If not, there is no need to recover, and --images no keeps them";
+pub(super) const ON_IMAGES: &str = "nodes have rebooted, and cannot tell that from old images of them \
+    being put back. If none was, add --images no, and each shard that has most of its disks keeps its \
+    texts and files. If any was, add --images yes, which erases them all, since a retraction may be lost";
 
 fn list<T: ToString>(items: impl IntoIterator<Item = T>, between: &str) -> String {
     Vec::from_iter(items.into_iter().map(|it| it.to_string())).join(between)

@@ -216,8 +216,7 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
         if std::mem::replace(&mut before, gist.clone()) == gist {
             let mut plan = plan.map_err(|obstacle| refusal(advice::on_obstacle(obstacle)))?;
             let (groups, short) = (histories.lost_by(&plan, &stock), short_of(&backups, &plan));
-            let sources = plan.sources();
-            let may_spare = match short.iter().all(|shard| sources.contains_key(shard)) {
+            let may_spare = match short.is_subset(&plan.damaged()) {
                 true => sparing::may_spare(node, &plan, &nodes, terms.notes.images).await?,
                 false => Some(false),
             };
@@ -256,7 +255,7 @@ fn short_of(backups: &[Reach], plan: &Recovery) -> BTreeSet<ShardId> {
 async fn resume(node: &Node, recovery: Recovery, nodes: &[NodeId]) -> Result<Report, Problem> {
     let (epoch, lost) = (recovery.epoch(), recovery.lost.clone());
     let has_new_catalog = recovery.has_new_catalog();
-    let (sources, spares_bodies) = (recovery.sources(), recovery.spares_bodies);
+    let (damaged, spares_bodies) = (recovery.damaged(), recovery.spares_bodies);
     let (deadline, request) = (Instant::now() + RESUME_WAIT, Resume(recovery));
     let resume_on = |peer: &NodeId| {
         let (peer, request) = (*peer, &request);
@@ -297,7 +296,7 @@ async fn resume(node: &Node, recovery: Recovery, nodes: &[NodeId]) -> Result<Rep
     let used = BTreeSet::from_iter(catalog.groups().values().filter(|it| !lost.contains(it)));
     let kept = used
         .iter()
-        .filter(|it| spares_bodies && !sources.contains_key(it))
+        .filter(|it| spares_bodies && !damaged.contains(it))
         .count();
     Ok(Report {
         caches: (kept, used.len() - kept),

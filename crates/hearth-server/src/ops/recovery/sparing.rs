@@ -11,8 +11,8 @@ use std::sync::Arc;
 use clap::ValueEnum;
 use futures_util::future::join_all;
 use hearth_core::wire::Problem;
-use hearth_replica::NodeId;
 use hearth_replica::consensus::Recovery;
+use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::silence;
@@ -73,11 +73,13 @@ pub(super) async fn may_spare(
     if plan.has_new_catalog() || signs.iter().any(|it| it.has_proof_of_loss) {
         return Ok(Some(false));
     }
-    let is_explained = !plan.sources().is_empty()
+    let is_explained = !plan.damaged().is_empty()
         || !plan.lost.is_subset(node.catalog().given_up())
         || signs.iter().any(|it| it.is_regrouping);
     let unbroken = signs.iter().filter(|it| it.has_run_throughout).count();
-    let is_harmless = is_explained || 2 * unbroken > signs.len();
+    // One image among the rebooted is enough to lose what it had saved with a node that is gone.
+    let is_confirmed = plan.rebooted.iter().all(|it| *it == ShardId::CATALOG);
+    let is_harmless = is_confirmed && (is_explained || 2 * unbroken > signs.len());
     // A node that is away may have some.
     let is_moot = !signs.iter().any(|it| it.has_bodies);
     let inferred = (is_harmless || is_moot).then_some(is_harmless);
