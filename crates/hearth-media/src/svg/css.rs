@@ -13,6 +13,9 @@ const FONT_TYPES: [&str; 5] = [
 /// and how WOFF, WOFF 2, TrueType and OpenType do in base64.
 const FONT_STARTS: [&str; 4] = ["d09GR", "d09GM", "AAEAAA", "T1RUT"];
 
+/// It stands among the styled attributes if a style may select an element by its siblings or children.
+pub(super) const POSITION: &str = ":position";
+
 /// Drops the comments, and adds the attributes that it reads to `styled`. It refuses a file that is no font.
 pub(super) fn clean(mut rest: &str, styled: &mut HashSet<String>) -> Option<String> {
     let (mut clean, mut names_attribute) = (String::new(), false);
@@ -35,12 +38,16 @@ pub(super) fn clean(mut rest: &str, styled: &mut HashSet<String>) -> Option<Stri
             if is_address && !rest[1..].trim_start().starts_with(['"', '\'']) {
                 (!is_other_file(&take(&mut rest, |it| it != ')')[1..])).then_some(())?;
             }
+            if name == "empty" || name.ends_with("-child") {
+                styled.insert(POSITION.into());
+            }
             if std::mem::replace(&mut names_attribute, is_attr) {
                 styled.insert(name);
             }
         } else {
             rest = &rest[first.len_utf8()..];
             names_attribute |= first == '[';
+            styled.extend(matches!(first, '+' | '~').then(|| POSITION.into()));
         }
         clean += &before[..before.len() - rest.len()];
     }

@@ -67,8 +67,14 @@ fn copy(text: &str, styled: &mut HashSet<String>) -> Option<String> {
                 let is_empty = matches!(event, Event::Empty(_));
                 let (namespace, name) = reader.resolver().resolve_element(element.name());
                 match Role::of(namespace, name.into_inner())? {
-                    Role::Undrawn if is_empty => {}
-                    Role::Undrawn => _ = reader.read_to_end(element.name()).ok()?,
+                    Role::Undrawn => {
+                        if !open.is_empty() && styled.contains(css::POSITION) {
+                            clean += "<metadata/>";
+                        }
+                        if !is_empty {
+                            reader.read_to_end(element.name()).ok()?;
+                        }
+                    }
                     role => {
                         let tag = drawn(element, reader.resolver(), styled)?;
                         clean.extend(["<", &tag, if is_empty { "/>" } else { ">" }]);

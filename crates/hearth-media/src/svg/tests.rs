@@ -74,3 +74,12 @@ fn an_image_is_refused_however_its_address_is_written() {
         None
     );
 }
+
+#[test]
+fn what_is_dropped_leaves_its_place_if_a_style_counts_places() {
+    let chart = |first| drawing(&format!("{first}<g/><style>g:nth-child(2){{}}</style>"));
+    assert_eq!(
+        clean(&chart("<desc>Tidewell</desc>")),
+        Some(chart("<metadata/>"))
+    );
+}

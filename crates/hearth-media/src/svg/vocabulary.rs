@@ -58,7 +58,8 @@ const ATTRIBUTES: &str = "
     vert-adv-y vert-origin-x vert-origin-y units-per-em ascent descent cap-height x-height
     alphabetic underline-position underline-thickness u1 u2 g1 g2 k align valign bgcolor border
     cellpadding cellspacing colspan rowspan span face size dir nowrap noshade start reversed
-    hidden";
+    hidden
+    value rules frame clear compact";
 
 /// What an element is for.
 #[derive(Clone, Copy, PartialEq)]
