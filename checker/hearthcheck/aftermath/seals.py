@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from time import monotonic, time
 
-from ..model.formats import base32
+from ..model.formats import base32, did_of
 from ..run.cluster import Stuck, until
 from ..run.connection import LOST
 from .devices import Home
@@ -84,8 +84,11 @@ class Warden:
             return None
         devices = {home.key: home.name for home in self.homes}
         members = {home.did: f"any of {home.member}" for home in self.homes}
+        roots = {home.did: home.name for home in self.homes if home.name == home.member}
         awaited = [
-            devices[base32(it["key"])] if it["key"] else members[it["did"]]
+            (roots.get(did_of(it["key"])) or devices[base32(it["key"])])
+            if it["key"]
+            else members[it["did"]]
             for it in seal["awaited"]
         ]
         claimed = seal.get("claimed", [])

@@ -48,6 +48,13 @@ pub struct Awaited {
     pub key: Option<PublicKey>,
 }
 
+impl Awaited {
+    /// Whether it is the root key of an owner.
+    pub fn is_root(&self) -> bool {
+        self.key.is_some_and(|it| Did::of(&it) == self.did)
+    }
+}
+
 /// What a seal is told to stop waiting for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -187,6 +194,11 @@ impl Seal {
         self.awaited.iter().any(|it| it.did == *did)
     }
 
+    /// Whether it waits for this member's root key.
+    pub fn awaits_root_of(&self, did: &Did) -> bool {
+        self.awaited.iter().any(|it| it.did == *did && it.is_root())
+    }
+
     /// Whether the host asks for a report from someone who stands so. A member can watch the seal, and report
     /// if a returning role makes it wait for them. Someone who is out cannot, and so reports at once.
     pub fn wants_report(&self, did: &Did, standing: Option<Standing>) -> bool {
@@ -204,8 +216,18 @@ impl Seal {
 
     /// All that it waits for, each with its name and in words. `call` names a member.
     pub fn wants(&self, call: impl Fn(&Did) -> String) -> Vec<(Waiver, String)> {
-        let reports = self.awaited.iter().map(|Awaited { did, key }| {
-            let device = key.map_or("a device".into(), |key| format!("the device {key}"));
+        // A device that has the root key gives both reports, so that key is named only once it alone is left.
+        let has_device = |did| self.awaited.iter().any(|it| it.did == did && !it.is_root());
+        let named = self
+            .awaited
+            .iter()
+            .filter(|it| !(it.is_root() && has_device(it.did)));
+        let reports = named.map(|it @ Awaited { did, key }| {
+            let device = match key {
+                _ if it.is_root() => "a device with the root key".into(),
+                Some(key) => format!("the device {key}"),
+                None => "a device".into(),
+            };
             (
                 Waiver::Member(*did),
                 format!("a report from {device} of {}", call(did)),

@@ -25,14 +25,20 @@ impl Host {
         self.core().seal.as_deref()
     }
 
+    /// The member of each device that is awaited.
     pub(crate) fn awaited(&self) -> Vec<Did> {
         let all = self.seal().into_iter().flat_map(|it| &it.awaited);
-        all.map(|it| it.did).collect()
+        all.filter(|it| !it.is_root()).map(|it| it.did).collect()
     }
 
+    /// A member's first device has their root key, and reports with that too if it is awaited.
     pub(crate) fn report(&mut self, name: &str) -> Answer {
         let (epoch, devices) = (self.trust().epoch, Vec::new());
-        self.attempt(name, Action::Report { epoch, devices })
+        let answer = self.attempt(name, Action::Report { epoch, devices });
+        if !name.contains('/') && self.seal().is_some_and(|it| it.awaits_root_of(&did(name))) {
+            self.report(&format!("{name}/root"));
+        }
+        answer
     }
 
     pub(crate) fn report_moderators(&mut self) {
@@ -224,6 +230,7 @@ fn a_report_has_the_seal_wait_for_its_members_other_devices_until_they_are_revok
     let (epoch, laptop) = (host.trust().epoch, key("laptop").public());
     let devices = vec![laptop];
     host.keep("owner", Action::Report { epoch, devices });
+    host.report("owner/root");
     host.report("mod");
     let (did, key) = (did("owner"), Some(laptop));
     assert_eq!(host.seal().unwrap().awaited, [Awaited { did, key }]);
@@ -457,6 +464,7 @@ fn an_owners_device_ends_no_seal_while_another_may_know_that_it_is_revoked() {
     host.restore_sealed();
     let (epoch, devices) = (host.trust().epoch, vec![key("owner/laptop").public()]);
     host.keep("owner", Action::Report { epoch, devices });
+    host.report("owner/root");
     let all = [did("owner"), did("mod")].map(Waiver::Member);
     assert!(is_rejected(
         host.end_seal("owner", &all),
@@ -820,4 +828,37 @@ fn a_role_that_survived_and_is_sent_again_seals_nothing() {
     host.report_moderators();
     host.take_back(&mut given);
     assert_eq!(host.awaited(), []);
+}
+
+#[test]
+fn no_device_of_the_owners_ends_a_seal_without_the_root_key() {
+    for rules in [5, 6] {
+        let mut host = Host::under(rules);
+        let mut revocation = host.keep("owner", revoke("owner/stolen"));
+        let mut secret = host.posts("ann");
+        host.restore_sealed();
+        host.report("mod");
+        host.report("owner/stolen");
+        host.end_seal("owner/stolen", &[Waiver::Member(did("owner"))]);
+        assert_eq!(host.withholds(&mut secret), rules == 6);
+        host.take_back(&mut revocation);
+        host.report("owner");
+        assert_eq!(host.seal(), None);
+    }
+}
+
+#[test]
+fn a_seal_waits_for_the_root_key_of_an_heir() {
+    let mut host = Host::new();
+    let mut handed = host.keep("owner", Action::HandOver { member: did("ann") });
+    host.restore_sealed();
+    host.take_back(&mut handed);
+    host.report_moderators();
+    host.report("ann/stolen");
+    assert!(is_rejected(
+        host.end_seal("ann/stolen", &[]),
+        Reason::NotPermitted
+    ));
+    host.report("ann/root");
+    assert_eq!(host.seal(), None);
 }

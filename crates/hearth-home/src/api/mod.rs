@@ -122,6 +122,7 @@ methods! {
     "status" GetStatus -> ServerStatus,
     "list-groups" ListGroups -> Groups,
     "show-group" ShowGroup -> GroupInfo,
+    "confirm-owner" ConfirmOwner -> GroupInfo,
     "forget-group" ForgetGroup -> Groups,
     "list-members" ListMembers -> Members,
     "list-requests" ListRequests -> Requests,

@@ -105,6 +105,15 @@ pub struct ForgetGroup {
     pub group: String,
 }
 
+/// Gives a group's seal the report by its owner's root key.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ConfirmOwner {
+    /// The group.
+    pub group: String,
+    /// Needed if the root key is not on this server.
+    pub phrase: Option<String>,
+}
+
 /// Asks for a group's profile, channels, roles and invites.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShowGroup {

@@ -60,6 +60,7 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             .member(|home, me, it: RemoveRootKey| async move {
                 home.remove_root_key(&me, &it.phrase).await
             })
+            .member(|home, me, it: ConfirmOwner| async move { home.confirm_owner(&me, it).await })
             .member(|home, me, it: GrantDevice| async move { home.grant_device(&me, it).await })
             .member(|home, me, _: ListDevices| async move { home.list_devices(&me).await })
             .member(|home, me, _: FindDevices| async move { home.find_devices(&me).await })

@@ -7,6 +7,7 @@
 //! tried again when what it waits for shows in the log, and ever more rarely otherwise.
 
 mod attesting;
+mod confirming;
 mod epoch;
 mod proving;
 mod reporting;

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use hearth_core::wire::Submission;
 use hearth_core::{
-    Action, Class, Did, Edit, EditId, Entry, Grounds, GroupId, Nonce, Place, Reason, Seq, Standing,
-    Verdict, Wait, limits,
+    Action, Class, Device, Did, Edit, EditId, Entry, Grounds, GroupId, Nonce, Place, Reason, Seq,
+    Standing, Verdict, Wait, limits,
 };
 use rusqlite::Connection;
 use tokio::time::{Instant, timeout};
@@ -72,7 +72,7 @@ impl Link {
         let seal = self.connection.peek().view(group)?.core()?.seal.as_ref()?;
         for awaited in &seal.awaited {
             if let Some(device) = self.devices.get(&awaited.did)
-                && awaited.key.is_none_or(|key| key == device.key.public())
+                && (awaited.is_root() || awaited.key.is_none_or(|key| key == device.key.public()))
             {
                 self.returns.hurry((group, awaited.did));
             }
@@ -135,9 +135,10 @@ impl Link {
     fn send_unkept(
         &mut self,
         (group, author): Pair,
+        root: Option<&Device>,
         (action, proofs): Telling,
     ) -> Result<EditId, Error> {
-        let device = self.devices.get(&author);
+        let device = root.or(self.devices.get(&author));
         let device =
             device.ok_or_else(|| Error::NotFound(format!("{author} does not live here")))?;
         let edit = Edit {
@@ -287,20 +288,27 @@ impl Home {
             if is_early || !self.tell_seal(pair, epoch, claims).await? {
                 return Ok(Some(Vec::new()));
             }
-            let known = self
-                .db
-                .read(move |db| members::devices(db, &author))
-                .await?;
-            let keys = known.iter().filter(|it| !it.revoked).map(|it| it.key);
-            let devices = keys.take(limits::REPORTED_DEVICES).collect();
-            let report = Action::Report { epoch: of, devices };
-            if !self.tell_seal(pair, epoch, vec![report]).await? {
+            let report = self.report_of(author, of).await?;
+            if !(self.tell_seal(pair, epoch, vec![report.clone()]).await?
+                && self.report_by_root(pair, epoch, report).await?)
+            {
                 return Ok(Some(Vec::new()));
             }
         }
         self.link_in(epoch)?.note(Note::Reported(group, author));
         self.unsaved.notify_one();
         Ok(None)
+    }
+
+    /// A report that names the member's devices.
+    pub(super) async fn report_of(&self, author: Did, epoch: u32) -> Result<Action, Error> {
+        let known = self
+            .db
+            .read(move |db| members::devices(db, &author))
+            .await?;
+        let keys = known.iter().filter(|it| !it.revoked).map(|it| it.key);
+        let devices = keys.take(limits::REPORTED_DEVICES).collect();
+        Ok(Action::Report { epoch, devices })
     }
 
     /// Claims the closings among `parcels` that a revoked device signed. If their proofs no longer count, the
@@ -378,9 +386,22 @@ impl Home {
         epoch: Option<u32>,
         actions: Vec<Telling>,
     ) -> Result<bool, Error> {
+        self.tell_as(None, pair, epoch, actions).await
+    }
+
+    /// The same, signed by `root` or else by this device.
+    pub(super) async fn tell_as(
+        &self,
+        root: Option<&Device>,
+        pair: Pair,
+        epoch: Option<u32>,
+        actions: Vec<Telling>,
+    ) -> Result<bool, Error> {
         let sent: Vec<_> = {
             let mut link = self.link_in(epoch)?;
-            let each = actions.into_iter().map(|it| link.send_unkept(pair, it));
+            let each = actions
+                .into_iter()
+                .map(|it| link.send_unkept(pair, root, it));
             each.collect::<Result<_, _>>()?
         };
         let is_over = |link: &mut Link| sent.iter().all(|id| link.has_answered(id)).then_some(());

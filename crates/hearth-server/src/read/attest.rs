@@ -74,7 +74,7 @@ impl Answerer<'_> {
         })
     }
 
-    /// Whether the seal waits for this device, or would once a member's run had made it.
+    /// Whether the seal waits for this device or its root key, or would once a member's run had made it.
     #[expect(
         clippy::indexing_slicing,
         reason = "a read gives one result for each key"
@@ -92,6 +92,9 @@ impl Answerer<'_> {
         let (_, pages) = self.group.pages(&keys)?;
         let standing = number.and_then(|it| Some(pages[1].member(it)?.standing));
         let seal = pages[0].core().and_then(|core| core.seal.as_ref());
+        if seal.is_some_and(|it| it.awaits_root_of(&pass.author)) {
+            return Ok(true);
+        }
         let reported = Reported(self.epoch, pass.author, Some(pass.key));
         Ok(
             seal.is_some_and(|it| it.wants_report(&pass.author, standing))

@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use crate::calls::newest;
 use crate::feeds::founded;
-use crate::loss::{report, start_epoch};
+use crate::loss::{end_seal, start_epoch};
 use crate::reader::{A_CROWD, Reader, after, connect};
 use crate::stalls::{LONG, narrow};
 use crate::support::{Client, Group, Member, eventually};
@@ -131,7 +131,7 @@ async fn a_rider_gets_no_frame_of_a_new_epoch_on_its_old_connection() {
     let mut readers = crowd(cluster.address(1), group, &owner).await;
     readers.extend(crowd(relay.address(), group, &owner).await);
     start_epoch(&cluster, 1).await;
-    let seq = report(&cluster, &owner, group).await;
+    let seq = end_seal(&cluster, &owner, group).await;
     for mut reader in readers {
         // The connection ends, so that its client is greeted with the new epoch.
         while let Some(message) = reader.client.receive().await {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use hearth_core::page::Waiver;
 use hearth_core::wire::call::GetAttestations;
 use hearth_core::wire::{ClientMessage, Follow, Outcome, ServerMessage, Submission};
 use hearth_core::{
@@ -76,12 +77,17 @@ pub(crate) async fn start_epoch(cluster: &Cluster, node: usize) {
     cluster.ready().await;
 }
 
-/// Has the owner end the seal, which takes the number before their report's.
-pub(crate) async fn report(cluster: &Cluster, owner: &Member, group: Group) -> u64 {
+/// Has the owner end the seal, which takes the number before their edit's.
+pub(crate) async fn end_seal(cluster: &Cluster, owner: &Member, group: Group) -> u64 {
     let mut client = cluster.connect(1).await;
-    let (epoch, devices) = (client.hello.epoch.unwrap(), Vec::new());
-    let (_, report) = owner.edit(group.id, Action::Report { epoch, devices });
-    client.save(&[report]).await[0]
+    let end = Action::EndSeal {
+        epoch: client.hello.epoch.unwrap(),
+        waive: Box::new([Waiver::Member(owner.device.author)].into_iter().collect()),
+        by: None,
+    };
+    client
+        .save(&[owner.by_root_key().edit(group.id, end).1])
+        .await[0]
 }
 
 pub(crate) fn back_up(cluster: &mut Cluster) {
@@ -281,7 +287,7 @@ async fn a_reader_that_is_ahead_of_a_restored_backup_halts_the_host_until_a_new_
     }
 
     start_epoch(&cluster, 1).await;
-    assert_eq!(report(&cluster, &owner, group).await, 4);
+    assert_eq!(end_seal(&cluster, &owner, group).await, 4);
     assert_eq!(
         cluster.connect(1).await.save(&owner.posts(group, 1)).await,
         [5]
@@ -310,7 +316,7 @@ async fn after_two_of_three_disks_are_lost_writes_wait_for_a_new_epoch() {
     });
     assert_refused(&cluster, 1, &owner, group).await;
     start_epoch(&cluster, 2).await;
-    assert_eq!(report(&cluster, &owner, group).await, 4);
+    assert_eq!(end_seal(&cluster, &owner, group).await, 4);
     assert_eq!(
         cluster.connect(3).await.save(&owner.posts(group, 1)).await,
         [5]

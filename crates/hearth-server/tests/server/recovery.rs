@@ -82,7 +82,7 @@ async fn a_checkpoint_of_a_later_epoch_outranks_a_longer_log_of_an_earlier_one()
     fs::remove_dir_all(data(&cluster, 3)).unwrap();
     (1..=3).for_each(|node| cluster.start_node(node));
     recover(&cluster, 1).await;
-    assert_eq!(crate::loss::report(&cluster, &owner, group).await, 4);
+    assert_eq!(crate::loss::end_seal(&cluster, &owner, group).await, 4);
     until_flushed(&cluster, 1, group, 4).await;
 
     (1..=3).for_each(|node| cluster.kill(node));

@@ -382,9 +382,20 @@ pub(crate) struct Member {
 
 impl Member {
     pub(crate) fn new() -> Self {
-        let key = || SecretKey::from_seed(&rand::random());
+        let key = SecretKey::from_seed(&rand::random());
         Self {
-            device: Device::granted(&key(), key()),
+            device: Device::granted(&Self::root_key_for(&key), key),
+        }
+    }
+
+    fn root_key_for(device: &SecretKey) -> SecretKey {
+        SecretKey::from_seed(&device.public().0)
+    }
+
+    /// The same [new](Self::new) member, signing with their root key.
+    pub(crate) fn by_root_key(&self) -> Self {
+        Self {
+            device: Device::root(Self::root_key_for(&self.device.key)),
         }
     }
 

@@ -9,9 +9,11 @@ use hearth_core::page::Waiver;
 use hearth_core::wire::call;
 use hearth_core::{Did, Profile};
 use hearth_home::api::{
-    Change, FindGroups, ForgetGroup, GroupInfo, GroupSummary, ListGroups, ShowGroup, Wanted,
+    Change, ConfirmOwner, FindGroups, ForgetGroup, GroupInfo, GroupSummary, ListGroups, ShowGroup,
+    Wanted,
 };
 
+use super::identity::phrase_if_needed;
 use super::{Session, show_currency};
 use crate::output;
 
@@ -108,6 +110,8 @@ pub(crate) enum Group {
         #[arg(long, value_name = "NAME")]
         waive: Vec<Waiver>,
     },
+    /// Show a sealed group of yours that this is no stolen device. It asks for your recovery phrase
+    Confirm { group: String },
     /// Stop following a group that you never joined
     Forget { group: String },
 }
@@ -198,6 +202,13 @@ impl Group {
             ),
             Self::HandOver { group, member } => session.write(group, Change::HandOver { member }),
             Self::Unseal { group, waive } => session.write(group, Change::EndSeal { waive }),
+            Self::Confirm { group } => {
+                let phrase = phrase_if_needed(session)?;
+                session.show(
+                    &session.home.call(&ConfirmOwner { group, phrase })?,
+                    show_profile,
+                )
+            }
             Self::Forget { group } => {
                 let left = session.home.call(&ForgetGroup { group })?;
                 Ok(session.show_done(&left, |_| output::line("forgotten")))

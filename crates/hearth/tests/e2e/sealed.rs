@@ -612,3 +612,26 @@ fn a_banned_moderator_reports_to_a_seal_that_begins_again_after_their_return() {
         dev.seals(group).contains("Nothing is sealed")
     });
 }
+
+#[test]
+fn a_seal_outlasts_the_owners_only_device_and_ends_by_their_phrase() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let group = &owner.found_private_with(&[&member]);
+    let phrase = &owner.ok(&["key", "phrase"]).text("phrase");
+    owner.typing(phrase).ok(&["key", "remove"]);
+    dev.back_up_host();
+    dev.lose_all_since_the_backup();
+
+    eventually("only the root key is awaited", || {
+        dev.seals(group).contains("the root key") && wanted(&owner, group) == [owner.did()]
+    });
+    let refusal = owner.fails(&["group", "unseal", group, "--waive", &owner.did()]);
+    assert!(refusal.contains("waits for your root key"), "{refusal}");
+    let other = &member.ok(&["key", "phrase"]).text("phrase");
+    owner.typing(other).fails(&["group", "confirm", group]);
+    owner.typing(phrase).ok(&["group", "confirm", group]);
+    eventually("the seal has gone", || {
+        dev.seals(group).contains("Nothing is sealed")
+    });
+}

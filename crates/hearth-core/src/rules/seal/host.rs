@@ -20,6 +20,9 @@ const CLOSING: [Permission; 5] = [
     Permission::Ban,
 ];
 
+/// The first version of the rules in which a seal waits for the owner's root key.
+const ROOT_SINCE_RULES: u16 = 6;
+
 /// The step that must precede a run: the one that seals the group in `epoch`, or that adds someone
 /// whom the run shows to have had the power to make a closing.
 pub fn before_run<L: Ledger>(
@@ -50,7 +53,9 @@ pub fn before_run<L: Ledger>(
     };
     let mut devices = Vec::new();
     if begins.is_some() {
-        devices = closers(ledger)?;
+        let owner = holders(ledger, |_| false)?.pop();
+        devices.extend(owner.and_then(|it| root_of(it, rules)));
+        devices.extend(closers(ledger)?);
     }
     let is_closer = devices.iter().any(|it| it.did == run.run.author);
     let has_a_say = returns || (is_awaited || is_closer) && !is_revoked(ledger, run)?;
@@ -59,12 +64,22 @@ pub fn before_run<L: Ledger>(
         // A revoked device cannot ask what has survived, and sends it all. That shows nothing lost.
         let may_be_old = rules >= 4 && !shown.is_empty();
         if !(may_be_old && matches!(ledger.decided(id)?, Some(Decided::Saved { .. }))) {
+            if let Action::HandOver { member } = edit.action {
+                devices.extend(root_of(member, rules));
+            }
             devices.extend(shown);
         }
     }
     let step = wait_for(ledger, since, devices, false)?;
     let is_news = matches!(&step, SealStep::Waits { awaited, .. } if !awaited.is_empty());
     Ok((is_news || begins.is_some()).then_some(step))
+}
+
+/// An owner's root key. Any device that the host knows of may be one whose revocation it has lost, and only
+/// this key cannot be.
+fn root_of(did: Did, rules: u16) -> Option<Awaited> {
+    let key = did.root_key().ok().filter(|_| rules >= ROOT_SINCE_RULES);
+    key.is_some().then_some(Awaited { did, key })
 }
 
 /// Whether a run's key is known to be revoked, though that edit may not be back.
