@@ -218,19 +218,40 @@ fn a_vouched_unban_does_not_lift_a_new_ban_that_a_copy_of_the_old_one_followed()
     }
 }
 
-/// A true unban that had followed the ban would bring the same bytes.
 #[test]
-#[should_panic = "no system can fix"]
-fn a_forged_unban_does_not_outrank_a_ban_that_is_still_away() {
+fn a_forged_place_does_not_outrank_another_members_ban_that_is_still_away() {
+    for (rules, is_role) in [(5, false), (5, true), (6, false), (6, true)] {
+        let mut host = Host::under(rules);
+        let spec = role("regulars", 1, &[]);
+        let regulars = host.keep("owner", Action::CreateRole { spec }).written.id;
+        host.back_up();
+        let mut banning = host.keep("owner", ban("bob", true));
+        host.restore();
+        host.replace_key();
+        let action = if is_role {
+            give_bob(regulars)
+        } else {
+            ban("bob", false)
+        };
+        let mut forged = host.forge("mod", action, &[]);
+        host.vouch("mod", &mut forged);
+        host.vouch("owner", &mut banning);
+        assert_eq!(host.standing("bob") == Some(Standing::Banned), rules == 6);
+    }
+}
+
+#[test]
+fn a_vouched_unban_lifts_another_members_ban_that_survived() {
     let mut host = Host::new();
     let mut banning = host.keep("owner", ban("bob", true));
     host.restore();
+    host.take_back(&mut banning);
+    host.back_up();
+    let mut unban = host.keep("mod", ban("bob", false));
+    host.restore();
     host.replace_key();
-    let mut forged = host.forge("mod", ban("bob", false), &[]);
-    host.vouch("mod", &mut forged);
-    host.vouch("owner", &mut banning);
-    let is_banned = host.standing("bob") == Some(Standing::Banned);
-    assert!(is_banned, "no system can fix this");
+    host.vouch("mod", &mut unban);
+    assert_eq!(host.standing("bob"), Some(Standing::Left));
 }
 
 #[test]

@@ -69,9 +69,15 @@ impl Contest {
         (self.setters.iter()).filter(|it| !matches!(it.kind, Kind::Met(_)))
     }
 
-    /// Whether one of these edits came after another.
+    /// Whether one of these edits came after another. A place that may be forged loosens nothing.
     pub(in crate::rules::returning) fn replaces(&self, edit: &Stamp) -> bool {
-        self.in_the_log().any(|it| it.stamp.follows(edit))
+        let may_loosen = |later: &Setter| {
+            let own = self.setters.iter().find(|it| it.stamp.id == edit.id);
+            own.is_none_or(|it| it.value.is_stricter(&later.value))
+        };
+        self.in_the_log().any(|it| {
+            it.stamp.follows(edit) && !(it.stamp.may_feign_following(edit) && may_loosen(it))
+        })
     }
 
     /// Whether another edit came after every one of these.

@@ -37,6 +37,13 @@ pub struct Past {
     pub(super) passed: Vec<Place>,
     /// Where later logs that are lost held it.
     pub(super) again: Vec<Place>,
+    /// Whether only its author vouches for its place. Rules before version 6 did not note that.
+    #[serde(default, skip_serializing_if = "is_unset")]
+    pub(super) is_vouched: bool,
+}
+
+fn is_unset(flag: &bool) -> bool {
+    !flag
 }
 
 impl Past {
@@ -86,6 +93,14 @@ impl Stamp {
     /// Whether it is known to have been saved before a loss.
     pub(in crate::rules::returning) fn was_lost(&self) -> bool {
         self.past.lost.is_some()
+    }
+
+    /// Whether its author could have forged its place after another member's lost edit.
+    pub(super) fn may_feign_following(&self, other: &Self) -> bool {
+        self.past.is_vouched
+            && other.past.author != self.past.author
+            && other.was_lost()
+            && !(1..=self.shared).contains(&other.past.seq)
     }
 
     /// Whether the log in which it was first saved is known to have held `other` by then.

@@ -20,7 +20,8 @@ impl<L: Ledger> Case<'_, L> {
     ) -> Ruling<Effect, L> {
         let mut ranking = self.ranking()?;
         (ranking.learn_from(self.ledger, self.id, precedent)).map_err(Halt::Storage)?;
-        let past = ranking.past(self.ledger, self.id).map_err(Halt::Storage)?;
+        let mut past = ranking.past(self.ledger, self.id).map_err(Halt::Storage)?;
+        past.is_vouched = self.rules >= 6 && precedent.voucher.is_some();
         let stamp = self.arrive(&mut ranking, action, past);
         let effect = self.set_again(&mut ranking, action, &stamp);
         if matches!(effect, Ok(_) | Err(Halt::Rejected(_))) {
