@@ -309,3 +309,36 @@ fn a_lifting_that_nobody_has_a_proof_of_prevails_if_it_is_back_first() {
     host.take_back(&mut high);
     assert_eq!(host.slowness(), 5, "no system can fix this");
 }
+
+#[test]
+fn pins_keep_their_order_whichever_is_back_first() {
+    for order in [
+        [0, 1, 2],
+        [0, 2, 1],
+        [1, 0, 2],
+        [1, 2, 0],
+        [2, 0, 1],
+        [2, 1, 0],
+    ] {
+        for rules in [5, 6] {
+            let mut host = Host::under(rules);
+            let [old, posts @ ..] = [(); 4].map(|()| host.keep("ann", host.post()).written.id);
+            let pin = |post| Action::Pin {
+                list: "best".into(),
+                post,
+                below: None,
+            };
+            host.keep("owner", pin(old));
+            host.back_up();
+            let mut lost = posts.map(|it| host.keep("mod", pin(it)));
+            let before = host.core().lists[0].places.clone();
+            host.restore();
+            assert!(order.into_iter().all(|it| host.take_back(&mut lost[it])));
+            assert_eq!(
+                host.core().lists[0].places == before,
+                rules == 6 || order.is_sorted(),
+                "{order:?}"
+            );
+        }
+    }
+}

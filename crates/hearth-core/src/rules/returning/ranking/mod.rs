@@ -12,6 +12,7 @@
 mod anew;
 mod contest;
 mod past;
+mod pins;
 mod proving;
 mod setting;
 mod value;

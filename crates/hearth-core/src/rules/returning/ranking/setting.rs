@@ -150,7 +150,8 @@ impl<L: Ledger> Case<'_, L> {
                 self.hide(actor, post, on, names)
             }
             (&Subject::Pin(_, post), Value::Pinned(list, below)) => {
-                self.pin_again(actor, list, post, *below)
+                let below = self.below_newer_pins(ranking, list, (post, winner), *below)?;
+                self.pin_again(actor, list, post, below)
             }
             (&Subject::Pin(_, post), Value::Unpinned(list)) => {
                 let names = self.needs_post(post)?;
