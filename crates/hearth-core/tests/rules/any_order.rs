@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearth_core::rules::{MemoryLedger, RULES_VERSION};
+use hearth_core::rules::{MemoryLedger, RULES_VERSION, SIGHT_SINCE_RULES};
 use hearth_core::*;
 use rand::prelude::*;
 
@@ -222,6 +222,10 @@ impl Disaster {
         let mut author = *["owner", "mod"].choose(&mut self.rng).unwrap();
         let (on, channel, member) = (now == 0, self.host.general, did("bob"));
         let mut sets = BTreeMap::from([(thing, u16::from(on))]);
+        let core = (self.host.rules >= SIGHT_SINCE_RULES).then(|| self.host.core());
+        let (entrance, limits) = core
+            .map(|it| (it.entrance(), it.channels[0].limits()))
+            .unzip();
         let action = match thing {
             Membership => {
                 let (name, action, to) = match (now, self.rng.random_range(0..4)) {
@@ -254,7 +258,12 @@ impl Disaster {
                     author = "bob";
                 }
                 sets.insert(thing, seconds);
-                self.host.slow(seconds)
+                Action::LimitChannel {
+                    channel,
+                    read_only: None,
+                    slow: Some(seconds),
+                    saw: limits,
+                }
             }
             ReadOnly => {
                 let slow = coin.then(|| self.rng.random_range(0..3));
@@ -263,7 +272,7 @@ impl Disaster {
                     channel,
                     read_only: Some(on),
                     slow,
-                    saw: None,
+                    saw: limits,
                 }
             }
             Approval | Joins => {
@@ -271,7 +280,7 @@ impl Disaster {
                 Action::SetDoor {
                     approval: (thing == Approval).then_some(on),
                     joins_per_minute: sets.get(&Joins).map(|it| it * 1000),
-                    saw: None,
+                    saw: entrance,
                 }
             }
             Hidden => Action::Hide {
@@ -284,7 +293,7 @@ impl Disaster {
                     public: !on,
                     ..profile(true)
                 },
-                saw: None,
+                saw: entrance,
             },
         };
         (author, action, sets)
