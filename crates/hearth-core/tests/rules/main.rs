@@ -2,6 +2,7 @@
 
 mod any_order;
 mod invites;
+mod known_issues;
 mod late_edits;
 mod losses;
 mod managing;

@@ -46,7 +46,7 @@ impl Host {
         self.report("mod");
     }
 
-    fn end_seal(&mut self, name: &str, waive: &[Waiver]) -> Answer {
+    pub(crate) fn end_seal(&mut self, name: &str, waive: &[Waiver]) -> Answer {
         let (epoch, waive) = (self.trust().epoch, waive.iter().copied().collect());
         let (waive, by) = (Box::new(waive), None);
         self.attempt(name, Action::EndSeal { epoch, waive, by })
