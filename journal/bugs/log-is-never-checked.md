@@ -9,4 +9,4 @@
 - **Tests.** `tests/stories/log_damage.rs` in the simulator, which now scrubs in every run, and `a_file_that_is_damaged_while_the_node_runs_is_written_again`.
 - **Cost.** Each node reads 1 MiB a second more. A busy node writes an anchor, with two more syncs, at most every four seconds. Mending compacts the log, so a follower that lags may need a snapshot.
 - **What failed.** A test that flipped a bit in the middle of the log now lost nothing, so it was moved to the last byte. But a kill can leave a last frame that was never synced, and that is rightly taken for a torn write. It now hits the last two frames.
-- **Left.** The scrub reads through the page cache, as that of the state does. It does not read the credentials, which no peer could mend. A missing segment, or damage after the last anchor, still costs the log at a start.
+- **Left.** The scrub [at first read only the page cache](scrub-reads-only-memory.md). It does not read the credentials, which no peer could mend. A missing segment, or damage after the last anchor, still costs the log at a start.

@@ -166,6 +166,11 @@ impl BlockFile {
         Ok(bytes)
     }
 
+    /// See [`File::uncache`].
+    pub(crate) fn uncache(&self, offset: u64, size_bytes: u64) {
+        self.0.uncache(offset, size_bytes);
+    }
+
     /// Puts blocks in the place of bad ones, durably.
     pub(crate) fn overwrite(&self, start: u64, blocks: &[u8]) -> io::Result<()> {
         self.0.write_at(start, blocks)?;

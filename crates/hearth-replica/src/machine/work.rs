@@ -11,6 +11,9 @@ use super::{Error, Machine};
 use crate::ShardId;
 use crate::consensus::Report;
 
+/// A round of the scrub reads from the device if the last that did began this many upkeeps ago. So a small
+/// state does not keep the disk busy.
+const DEEP_UPKEEPS: u32 = 16;
 /// Steps of scrubbing in each upkeep, on the first round. Damage is most likely just after a start.
 const FIRST_ROUND_STEPS: usize = 16;
 
@@ -57,6 +60,9 @@ pub(super) struct Worker {
     pub(super) scrub: Option<(ShardId, Scrub)>,
     /// Whether the scrub has been round every shard since the start.
     has_scrubbed: bool,
+    /// Whether its present round reads from the device, and the upkeeps since the last such round began.
+    is_deep: bool,
+    upkeeps_since_deep: u32,
 }
 
 impl Machine {
@@ -83,6 +89,7 @@ impl Machine {
         } else {
             FIRST_ROUND_STEPS
         };
+        worker.upkeeps_since_deep += 1;
         (0..steps).try_for_each(|_| self.scrub(&mut worker))?;
         for replica in self.all_replicas().values() {
             let mut replica = replica.lock();
@@ -105,9 +112,19 @@ impl Machine {
                 .map_or(Unbounded, |(id, _)| Excluded(id));
             let replicas = self.all_replicas();
             let next = replicas.range((passed, Unbounded)).next();
-            worker.scrub =
-                next.map(|(id, replica)| (*id, Scrub::new(replica.lock().shard.clone())));
+            worker.scrub = next.map(|(id, replica)| {
+                (
+                    *id,
+                    Scrub::new(replica.lock().shard.clone()).deep_if(worker.is_deep),
+                )
+            });
             worker.has_scrubbed |= next.is_none();
+            if next.is_none() {
+                worker.is_deep = worker.upkeeps_since_deep >= DEEP_UPKEEPS;
+                if worker.is_deep {
+                    worker.upkeeps_since_deep = 0;
+                }
+            }
         }
         Ok(())
     }

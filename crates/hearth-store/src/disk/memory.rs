@@ -47,6 +47,8 @@ struct Inode {
     born: u64,
     /// A place that cannot be read until it is written again.
     unreadable: Option<u64>,
+    /// One that will be so once the system has dropped its copy.
+    rotten: Option<u64>,
 }
 
 impl Device {
@@ -126,6 +128,13 @@ impl MemoryDisk {
         let device = &mut *self.device.lock();
         let inode = device.inodes.get_mut(&device.names[&self.path(name)]);
         inode.expect("a name has its file").unreadable = Some(offset);
+    }
+
+    /// The same, but readers go on getting the system's copy until it is [dropped](File::uncache).
+    pub fn spoil_cached_sector(&self, name: &str, offset: u64) {
+        let device = &mut *self.device.lock();
+        let inode = device.inodes.get_mut(&device.names[&self.path(name)]);
+        inode.expect("a name has its file").rotten = Some(offset);
     }
 
     /// The path of every file on the disk. They can be opened through the outermost folder.
@@ -273,6 +282,15 @@ impl MemoryFile {
 }
 
 impl File for MemoryFile {
+    fn uncache(&self, offset: u64, size_bytes: u64) {
+        if let Some(inode) = self.device.lock().inodes.get_mut(&self.id) {
+            let shown = inode
+                .rotten
+                .take_if(|at| (offset..offset + size_bytes).contains(at));
+            inode.unreadable = inode.unreadable.or(shown);
+        }
+    }
+
     fn size_bytes(&self) -> io::Result<u64> {
         self.look(|inode| Ok(inode.seen.len() as u64))
     }

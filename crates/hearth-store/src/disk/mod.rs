@@ -52,4 +52,7 @@ pub trait File: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// A value that a rename keeps and a copy does not: the inode and birth time.
     fn fingerprint(&self) -> io::Result<u128>;
+    /// Has a pass from the file's start, which reads this many bytes at `offset` next, get them from the
+    /// device. A copy in the system's memory would hide that they have rotted there.
+    fn uncache(&self, _offset: u64, _size_bytes: u64) {}
 }

@@ -115,6 +115,17 @@ impl File for fs::File {
         self.sync_data()
     }
 
+    #[cfg(target_os = "linux")]
+    fn uncache(&self, offset: u64, size_bytes: u64) {
+        // The kernel drops only whole groups of pages, which are at most this large.
+        const STRETCH_BYTES: u64 = 2 << 20;
+        let [start, end] =
+            [offset, offset + size_bytes].map(|it| it.next_multiple_of(STRETCH_BYTES));
+        if let Some(length) = std::num::NonZero::new(end - start) {
+            rustix::fs::fadvise(self, start, Some(length), rustix::fs::Advice::DontNeed).ok();
+        }
+    }
+
     fn fingerprint(&self) -> io::Result<u128> {
         let metadata = self.metadata()?;
         // Some file systems keep no birth time. There the inode stands alone.

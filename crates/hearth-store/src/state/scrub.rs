@@ -16,6 +16,7 @@ pub struct Scrub {
     passed_index: u64,
     /// The layer that is being read, or else the log, and how far.
     pub(super) place: Gap,
+    is_deep: bool,
 }
 
 impl Scrub {
@@ -32,7 +33,13 @@ impl Scrub {
                 detours: 0,
             },
             shard,
+            is_deep: false,
         }
+    }
+
+    /// A deep pass reads from the device, and not what the system has cached.
+    pub fn deep_if(self, is_deep: bool) -> Self {
+        Self { is_deep, ..self }
     }
 
     /// Checks about `limit_bytes` more, and says whether there is anything left to check.
@@ -59,6 +66,9 @@ impl Scrub {
             let start = self.place.offset;
             match name {
                 _ if start < end => {
+                    if self.is_deep {
+                        file.uncache(start, left_bytes.min(end - start));
+                    }
                     let mut blocks = file.sound_span(start..end, left_bytes)?;
                     if blocks.is_empty() {
                         blocks = file.read_span(start..end, 1)?;

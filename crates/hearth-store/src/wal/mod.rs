@@ -61,6 +61,9 @@ pub struct Wal {
     live_tracer: Option<LiveTracer>,
     /// The segment and offset that the scrub has reached.
     scrubbed: (u64, u64),
+    /// Whether its present pass reads from the device, and the steps since the last such pass began.
+    is_deep: bool,
+    steps_since_deep: u32,
 }
 
 struct Segment {
@@ -140,6 +143,8 @@ impl Wal {
             tracers: Vec::new(),
             live_tracer: None,
             scrubbed: (0, 0),
+            is_deep: false,
+            steps_since_deep: 0,
         };
         Ok((wal, recovered))
     }

@@ -8,17 +8,29 @@ use super::mark::{self, Mark};
 use super::{Error, Segment, Wal, fitted};
 use crate::file::is_lost;
 
+/// A pass reads from the device, and not what the system has cached, if the last that did began this many
+/// steps ago. So a short log does not keep the disk busy.
+const DEEP_STEPS: u32 = 64;
+
 impl Wal {
     /// Checks about this many more bytes. Says whether it found damage that consensus has yet to hear
     /// of, which it does from the next job.
     pub fn scrub(&mut self, max_bytes: usize) -> Result<bool, Error> {
         let (number, offset) = self.scrubbed;
+        self.steps_since_deep += 1;
         let is_next = |it: &&Segment| it.number >= number && Some(it.number) > self.files.damaged;
         let Some(segment) = self.files.segments.iter().find(is_next) else {
             self.scrubbed = (0, 0);
+            self.is_deep = self.steps_since_deep >= DEEP_STEPS;
+            if self.is_deep {
+                self.steps_since_deep = 0;
+            }
             return self.scrub_mark().map(|()| false);
         };
         let offset = if segment.number == number { offset } else { 0 };
+        if self.is_deep {
+            segment.file.uncache(offset, max_bytes as u64);
+        }
         match segment.check(offset, max_bytes, self.files.mark.salt)? {
             Some(end) if end < segment.size_bytes => self.scrubbed = (segment.number, end),
             Some(_) => self.scrubbed = (segment.number + 1, 0),
@@ -39,6 +51,9 @@ impl Wal {
         let Some(file) = &self.files.mark_file else {
             return Ok(());
         };
+        if self.is_deep {
+            file.uncache(0, file.size_bytes()?);
+        }
         if !matches!(Mark::read(&**file)?, Some((_, true))) {
             let name = mark::NAME;
             tracing::error!("the write-ahead log's file {name} is damaged; replacing it");

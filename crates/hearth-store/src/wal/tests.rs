@@ -458,3 +458,11 @@ fn a_frame_of_any_content_is_read_without_a_panic() {
     }
     assert!(malformed > 0);
 }
+
+#[test]
+fn the_scrub_finds_a_bad_sector_of_which_the_system_has_a_good_copy() {
+    let disk = written_disk();
+    let (mut wal, _) = open(&disk);
+    disk.spoil_cached_sector(&Segment::name(wal.files.mark.first_segment), 100);
+    assert!((0..1_000).any(|_| wal.scrub(500).unwrap()));
+}
