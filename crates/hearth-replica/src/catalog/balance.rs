@@ -78,6 +78,8 @@ pub struct Outlook {
     pub stand_ins: Vec<NodeId>,
     /// The first of each pair has had no link to the second for [`CALL_OFF_S`], though both are up.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// For how many seconds each [stalled](Health::Stalled) node has been so.
+    pub stalled_s: BTreeMap<NodeId, u32>,
 }
 
 /// The moves to make now. Call it again once they are in the catalog.
@@ -307,6 +309,13 @@ impl<'a> Board<'a> {
         self.is_away_for(node, self.catalog.policy.replace_after_s.max(1))
     }
 
+    /// Whether `node` has been stalled for as long as a dead one is waited for, while the shard goes on without it.
+    fn is_worn_out(&self, node: NodeId, voters: &[NodeId]) -> bool {
+        let up = voters.iter().filter(|it| self.health(**it) == Health::Up);
+        self.outlook.stalled_s.get(&node) >= Some(&self.catalog.policy.replace_after_s.max(1))
+            && up.count() * 2 > voters.len()
+    }
+
     fn must_leave(&self, node: NodeId) -> bool {
         self.catalog.duty(node) != Some(Duty::Serving) || self.is_dead(node)
     }
@@ -388,7 +397,8 @@ impl<'a> Board<'a> {
                 || self.is_away_for(node, 0)
                 || self.is_settled(shard) && nodes == self.placed(shard);
             let others = without(&nodes, node);
-            let must_go = self.must_leave(node) && may_leave || cannot_arrive;
+            let must_go = (self.must_leave(node) || self.is_worn_out(node, voters)) && may_leave
+                || cannot_arrive;
             let is_out_of_reach = |node| self.is_out_of_reach(node, &others, voters);
             if (must_go || is_out_of_reach(node))
                 && let Some(recruit) = self.recruit(&others, voters)

@@ -549,3 +549,15 @@ fn a_drain_goes_around_a_node_that_is_stalled_or_out_of_a_shards_reach() {
         assert_eq!(world.held(drained), 0);
     }
 }
+
+#[test]
+fn a_node_that_stays_stalled_is_replaced_as_a_dead_one_is() {
+    let (mut world, node) = (World::new(&[""; 5], 3), NodeId(2));
+    let wait_s = world.catalog.policy().replace_after_s;
+    world.outlook.nodes.insert(node, Health::Stalled);
+    for stalled_s in [wait_s - 1, wait_s] {
+        world.outlook.stalled_s.insert(node, stalled_s);
+        world.settle();
+        assert_eq!(world.held(node) == 0, stalled_s == wait_s);
+    }
+}

@@ -3,10 +3,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_replica::catalog::{Amendment, Catalog, Change, Duty, balance};
+use hearth_replica::catalog::{Amendment, Catalog, Change, Duty, Health, balance};
 use hearth_replica::{NodeId, ShardId};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -23,6 +23,9 @@ const SECOND: Duration = Duration::from_secs(1);
 const BUSY_ROUND: Duration = Duration::from_millis(200);
 const AMEND_WAIT: Duration = Duration::from_secs(10);
 const NO_MAJORITY: &str = "the catalog has no majority; see `hearth cluster status`, and try again";
+
+/// Since when each node has been stalled in every round.
+type Stalls = BTreeMap<NodeId, Instant>;
 
 pub(crate) struct Steward {
     pub(super) node: Arc<Node>,
@@ -86,18 +89,26 @@ impl Steward {
     }
 
     async fn run(self: Arc<Self>) {
-        let mut is_moving = false;
+        let (mut is_moving, mut stalls) = (false, Stalls::new());
         loop {
             let leads = self.node.route(ShardId::CATALOG).leader == Some(self.node.id());
-            is_moving = leads && self.round(is_moving).await;
+            stalls.retain(|_, _| leads);
+            is_moving = leads && self.round(is_moving, &mut stalls).await;
             sleep(if is_moving { BUSY_ROUND } else { SECOND }).await;
         }
     }
 
     /// Asks for the next changes, and says whether any are under way.
-    async fn round(&self, is_moving: bool) -> bool {
+    async fn round(&self, is_moving: bool, stalls: &mut Stalls) -> bool {
         let mut census = self.census().await;
         census.outlook.is_moving = is_moving;
+        let stalled = (census.outlook.nodes.iter()).filter(|it| *it.1 == Health::Stalled);
+        let since = |node| stalls.get(node).copied().unwrap_or_else(Instant::now);
+        *stalls = stalled.map(|(node, _)| (*node, since(node))).collect();
+        let lasted = stalls
+            .iter()
+            .map(|(node, at)| (*node, at.elapsed().as_secs() as u32));
+        census.outlook.stalled_s = lasted.collect();
         let catalog = &census.catalog;
         let mut changes = balance(catalog, &census.outlook);
         for change in &changes {
