@@ -44,6 +44,7 @@ impl From<&Fault> for Blow {
 /// A node's data folder, and what was put under it.
 pub(crate) struct Disk {
     pub(crate) data: PathBuf,
+    credentials: PathBuf,
     volume: Result<Volume>,
     sync_dial: Result<SyncDial>,
 }
@@ -65,6 +66,7 @@ impl Disk {
         });
         Ok(Self {
             data: folder.join("data").canonicalize()?,
+            credentials: folder.join("credentials"),
             volume,
             sync_dial,
         })
@@ -179,6 +181,7 @@ impl Injector {
                 volume.cut_power()?;
                 process.kill();
                 volume.restore_power()?;
+                empty_memory(&disk.credentials)?;
             }
             (FaultKind::Wipe, Some(disk), _) => {
                 process.kill();
@@ -271,6 +274,18 @@ impl Injector {
         }
         Ok(turn.map(|(_, left)| left))
     }
+}
+
+/// Removes the note that the node with these credentials has left in memory, as a reboot of its machine would.
+fn empty_memory(credentials: &std::path::Path) -> Result<()> {
+    let credentials = credentials.canonicalize()?;
+    let folder = format!("/dev/shm/hearth-{}", rustix::process::geteuid().as_raw());
+    for link in fs::read_dir(folder).into_iter().flatten().flatten() {
+        if link.path().read_link().is_ok_and(|it| it == credentials) {
+            fs::remove_file(link.path().with_extension("")).ok();
+        }
+    }
+    Ok(())
 }
 
 /// What is there, or why it is not.

@@ -10,12 +10,18 @@ use super::*;
 /// B comes back on the disk that `lie` makes from an earlier image of it. No write may be taken
 /// until A's part returns.
 fn b_forgets(lie: impl Fn(&mut Cluster, MemoryDisk)) {
+    b_forgets_with(true, lie);
+}
+
+/// Unless it `reboots`, its notes go back with its memory, so that only its disk and its peers can show the lie.
+fn b_forgets_with(reboots: bool, lie: impl Fn(&mut Cluster, MemoryDisk)) {
     with_3_and_5(|cluster| {
         let ids = cluster.ids();
         let (laggards, holders): (Vec<_>, Vec<_>) =
             ids.iter().partition(|id| **id == C || id.0 == 5);
         write(cluster, A);
         let image = cluster.disk(B).image();
+        let notes = (cluster.credentials(B).image(), cluster.memory(B).image());
         for (laggard, holder) in laggards
             .iter()
             .flat_map(|l| holders.iter().map(move |h| (*l, *h)))
@@ -31,6 +37,10 @@ fn b_forgets(lie: impl Fn(&mut Cluster, MemoryDisk)) {
         }
         lie(cluster, image);
         cluster.lose_trace(B);
+        if !reboots {
+            *cluster.credentials(B) = notes.0;
+            *cluster.memory(B) = notes.1;
+        }
         cluster.start(B);
         assert_stopped(cluster, &[B, C]);
         assert!(!answers(cluster, B) && cluster.applied(C, SHARD) < index);
@@ -58,6 +68,18 @@ fn a_rollback_in_place_is_caught_by_a_peer_even_one_that_has_restarted() {
         cluster.cut_power(C);
         cluster.start(C);
     });
+}
+
+#[test]
+fn with_no_reboot_a_rollback_is_caught_by_a_peer_that_has_restarted_and_damage_by_the_node() {
+    b_forgets_with(false, |cluster, image| {
+        cluster.swap_disk(B, image);
+        cluster.kill(C);
+        cluster.start(C);
+    });
+    for damage in [Damage::FlipLastFrame, Damage::Cut, Damage::Remove] {
+        b_forgets_with(false, |cluster, _| cluster.damage(B, "wal/0", damage));
+    }
 }
 
 #[test]

@@ -87,14 +87,16 @@ fn a_rolling_restart_loses_nothing_and_the_logs_hold_no_secret() {
         value.unwrap().parse::<u64>().unwrap()
     };
     let sum = |name| NODES.iter().map(|node| metric(node, name)).sum::<u64>();
+    // No node is ready in the instant in which a shard is handed back to the last that was restarted.
+    eventually("every lead is back", || {
+        let overview = dev.look("node-1", "/cluster").unwrap_or_default();
+        serde_json::from_str::<serde_json::Value>(&overview).is_ok_and(|it| it["atRest"] == true)
+    });
     let before = sum("live_wait_seconds_count");
     b.post(group, "confidential too");
     assert!(sum("live_wait_seconds_count") > before);
     assert!(sum("entries_total") > 0 && sum("log_write_seconds_count") > 0);
-    // No node is ready in the instant in which a shard is handed back to the last that was restarted.
-    eventually("all are linked and ready", || {
-        (sum("linked_nodes"), sum("ready")) == (6, 3)
-    });
+    assert_eq!((sum("linked_nodes"), sum("ready")), (6, 3));
 
     dev.order("node-1", &["resume", group]);
     assert!(dev.files_holding("logs", "confidential").is_empty());

@@ -120,6 +120,16 @@ fn power_fails_everywhere_and_only_a_majority_returns(replicas: usize) {
         let (late, returning) = nodes.split_at(replicas - scene.majority());
         scene.inject(&nodes, Fault::Power);
         scene.undo(returning, Fault::Power);
+        // They cannot tell that they are no images, so they wait for the others or for the operator.
+        wait_until("each to say that it waits", || {
+            let status = |node: &usize| scene.cluster.nodes[*node].status();
+            (returning.iter()).all(|node| status(node).is_ok_and(|it| !it["awaits"][0].is_null()))
+        });
+        pass_seconds(1);
+        scene
+            .cluster
+            .operate(returning[0], "go-on --accept-loss")
+            .unwrap();
         scene.progress();
         scene.inspect(returning[0]);
         scene.undo(late, Fault::Power);
