@@ -111,3 +111,13 @@ fn a_resting_group_seldom_asks_for_a_missing_body_until_someone_looks() {
     let has_come = |it: &Event| matches!(it, Event::Bodies { bodies, .. } if !bodies.is_empty());
     assert!(world.until(|it| it.count(has_come) == 1) < 100);
 }
+
+/// A known issue: a crowd that left a late server so soon would keep its host overloaded.
+#[test]
+#[should_panic(expected = "it may be withholding a retraction")]
+fn a_server_that_only_confirms_nothing_is_left_in_time_to_hear_of_a_retraction() {
+    let mut world = unwatched(Unattended::Rationed);
+    world.meddler = Box::new(|it| !matches!(it, ServerMessage::Head(_) | ServerMessage::Heads(_)));
+    world.run(29_000);
+    assert!(world.dials > 1, "it may be withholding a retraction");
+}
