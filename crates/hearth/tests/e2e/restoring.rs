@@ -226,7 +226,15 @@ fn a_backups_file_gives_way_only_to_one_that_has_all_its_edits() {
     assert!(refused.err.contains("has lost data"), "{refused:?}");
     assert!(fs::read(&file).unwrap() == before);
 
-    dev.order("node-1", &["recover", "--accept-loss", "--without-backup"]);
+    dev.order(
+        "node-1",
+        &[
+            "recover",
+            "--accept-loss",
+            "--without-backup",
+            "--images=yes",
+        ],
+    );
     let taken = back_up();
     assert!(taken.out.contains("backup.epoch-1"), "{taken:?}");
     assert!(fs::read(dev.dir().join("backup.epoch-1")).unwrap() == before);
