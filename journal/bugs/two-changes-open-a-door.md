@@ -15,7 +15,8 @@ They are compared by value, since readers verify the pages, and those could not 
 **Cost**
 
 - A moderator on an earlier release cannot lift what another device set until they upgrade.
-- A tightening meets a conflict too, except under a seal. Its author must send it again.
+- A tightening meets a conflict too, unless it shuts the door or follows a loss. Its author must send it again.
+- An earlier release cannot make a group private and leave it open, once another device has turned approval off. It must also turn `open` off, or upgrade.
 - A peer on an earlier release cannot read such an edit, so it is given none (`a_peer_of_an_earlier_release_is_given_only_the_edits_that_it_can_read`). The first
   version of this fix gave it one, which would have ended every sync with an older paired device for good. Such a device is still refused while a change to private is pending, since it would send the posts behind that.
 

@@ -21,7 +21,7 @@ from .seal import (
     subjects,
     tightens,
 )
-from .sight import LastChanges, Levels, entrance, levels
+from .sight import LastChanges, Levels, entrance, levels, shuts_the_door
 from .state import (
     HIDDEN,
     MINUTE_MS,
@@ -276,13 +276,18 @@ class Decision:
 
     def refuse_unless_seen(self, effect: Map) -> None:
         values, old, new = self.group.change_by(effect, self.time)
-        if not values or ("seal" in self.core and self.tightens()):
+        if not values:
+            return
+        after = values | self.fields | self.fields.get("profile", {})
+        is_ajar = "open" in values and after["open"] and not after["approval"]
+        may_lack_sight = "seal" in self.core or self.may_be_lost()
+        if shuts_the_door(values, after):
+            return
+        if may_lack_sight and self.tightens() and not (is_ajar and self.name == "setProfile"):
             return
         last, key = self.group.last_changes, self.edit.key
         match self.fields.get("saw"):
             case None:
-                after = values | self.fields | self.fields.get("profile", {})
-                is_ajar = after.get("open") and not after["approval"]
                 is_unseen = last.loosens_anothers(
                     old, new, key, self.group.is_owner(self.edit.author)
                 ) or (is_ajar and last.follows_anothers_half(old, new, key))

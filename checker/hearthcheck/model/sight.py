@@ -14,6 +14,13 @@ def entrance(core: Map) -> Map:
     return {name: both[name] for name in ("public", "open", "approval", "joinsPerMinute")}
 
 
+def shuts_the_door(old: Map, new: Map) -> bool:
+    return "open" in old and bool(
+        new["approval"] > old["approval"]
+        or (new["open"] < old["open"] and new["public"] <= old["public"])
+    )
+
+
 def levels(values: Map, whose: object) -> Levels:
     """Of an entrance, a channel's limits or a timeout. Those of `ACCESS` only tell a change."""
     if "approval" in values:

@@ -130,8 +130,7 @@ impl<L: Ledger> Case<'_, L> {
     /// Rejects a change whose author may not have seen what it changes.
     pub(super) fn check_sight(&mut self, action: &Action, effect: &Effect) -> Ruling<(), L> {
         let moves = moves(self.ledger, effect, self.now_ms).map_err(Halt::Storage)?;
-        // Under a seal, what its author saw may be on its way back, and the seal may wait for this very edit.
-        if moves.is_empty() || self.core()?.seal.is_some() && self.tightens(action)? {
+        if moves.is_empty() || self.is_safe_unseen(action, effect)? {
             return Ok(());
         }
         let has_seen = match (action, effect) {
@@ -157,6 +156,30 @@ impl<L: Ledger> Case<'_, L> {
             cause = cause.max(self.last_change(setting)?.map(|it| it.seq));
         }
         Err(Reason::Conflict.by(cause).into())
+    }
+
+    /// Whether rejecting a change could do more harm than saving it, whatever its author saw.
+    fn is_safe_unseen(&mut self, action: &Action, effect: &Effect) -> Ruling<bool, L> {
+        let (id, core) = (self.id, self.core()?);
+        let (now, is_sealed) = (core.entrance(), core.seal.is_some());
+        let is_missing = core
+            .seal
+            .iter()
+            .flat_map(|it| &it.missing)
+            .any(|it| it.id == id);
+        Ok(match effect {
+            // Its author's next posts rely on the door being shut.
+            Effect::Door { approval: true, .. } if !now.approval => true,
+            Effect::Profile { profile }
+                if now.open && !profile.open && (now.public || !profile.public) =>
+            {
+                true
+            }
+            // A private group that anyone can walk into is only for someone to make who knows that.
+            Effect::Profile { profile } if profile.open && !now.approval && !is_missing => false,
+            // After a loss, what its author saw may be on its way back.
+            _ => self.tightens(action)? && (is_sealed || self.may_be_lost()?),
+        })
     }
 
     fn last_change(&mut self, setting: Setting) -> Ruling<Option<LastChange>, L> {

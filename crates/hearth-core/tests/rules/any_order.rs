@@ -451,6 +451,14 @@ impl Disaster {
         let strictest = values.last().copied();
         values
             .retain(|&it| Some(it) == strictest || (thing, strictest) == (Membership, Some(LEFT)));
+        // Privacy and the door are one thing, so approval may stay on beside a profile that was written apart.
+        let follows = |a: usize, b| self.deeds[a].first.iter().any(|it| it.1.contains(&b));
+        let is_apart = |&door: &usize| {
+            self.back(Private).into_iter().any(|at| {
+                self.deeds[at].was_taken_for_new || !(follows(at, door) || follows(door, at))
+            })
+        };
+        values.extend((thing == Approval && last.iter().any(is_apart)).then_some(1));
         if (thing, strictest) != (BobsRole, Some(0)) {
             return values;
         }

@@ -215,14 +215,21 @@ fn what_version_4_left_in_force_is_ranked_with_what_returns_later() {
 
 #[test]
 fn a_copy_that_nothing_proves_does_not_loosen_what_was_written_since() {
-    let mut host = Host::new();
-    let [low] = host.slows([5]);
-    host.restore_sealed();
-    host.report_moderators();
-    let offline = host.draft("mod", host.slow_after(600, 10));
-    host.keep("owner", host.slow(600));
-    assert!(is_rejected(host.replay(&low), Reason::Conflict));
-    assert!(matches!(host.replay(&offline), Answer::Saved(_)));
+    for rules in [5, 6] {
+        let mut host = Host::under(rules);
+        let lower = |host: &Host, seconds| match rules {
+            5 => host.slow(seconds),
+            _ => host.slow_after(600, seconds),
+        };
+        host.slows([600]);
+        let low = host.keep("mod", lower(&host, 5));
+        host.restore_sealed();
+        host.report_moderators();
+        let offline = host.draft("mod", lower(&host, 10));
+        host.keep("owner", host.slow(600));
+        assert!(is_rejected(host.replay(&low), Reason::Conflict));
+        assert!(matches!(host.replay(&offline), Answer::Saved(_)));
+    }
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 use hearth_core::*;
 
+use crate::losses::Host;
+use crate::sealing::is_rejected;
 use crate::stage::*;
 
 fn door(approval: bool, saw: Option<Entrance>) -> Action {
@@ -152,4 +154,44 @@ fn what_earlier_rules_set_counts_as_the_owners() {
     s.rules = 6;
     s.reject("mod", door(false, None), Reason::Conflict, None);
     s.save("owner", door(false, None));
+}
+
+#[test]
+fn shutting_the_door_is_no_conflict() {
+    let mut s = Stage::new();
+    let saw = Some(s.core().entrance());
+    s.save("mod", join_limit(10, saw));
+    s.save("owner", door(true, saw));
+    s.save("owner", access(&s, false, false, saw));
+}
+
+#[test]
+fn nor_do_two_changes_add_up_across_a_loss() {
+    for is_lost in [false, true] {
+        let mut host = Host::new();
+        host.keep("owner", door(true, None));
+        host.back_up();
+        let saw = Some(host.core().entrance());
+        let mut opening = host.keep("mod", door(false, saw));
+        if !is_lost {
+            host.back_up();
+        }
+        host.restore_sealed();
+        let answer = host.attempt("owner", access(&host, false, true, saw));
+        assert_eq!(is_rejected(answer, Reason::Conflict), !is_lost);
+        host.take_back(&mut opening);
+        let now = host.core().entrance();
+        assert_eq!((now.public, now.approval), (!is_lost, is_lost));
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn an_earlier_release_makes_an_open_group_private() {
+    let mut s = Stage::new();
+    s.save("mod", door(true, None));
+    s.save("mod", door(false, None));
+    s.now_ms += 86_400_000;
+    let private = s.write("owner", access(&s, false, true, None));
+    assert!(matches!(s.send(&private), Answer::Saved(_)), "known issue");
 }

@@ -350,3 +350,29 @@ fn an_edit_that_calls_itself_a_copy_stops_no_withdrawal() {
         s.admit(&withdrawal);
     }
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn no_text_passes_a_failed_shutting_of_the_door() {
+    let mut s = Stage::new();
+    let replaces = s.core().profile_version.unwrap().id;
+    s.save("mod", set_public(&s, false));
+    let profile = Profile {
+        public: false,
+        ..profile(false)
+    };
+    let shut = s.write(
+        "owner",
+        Action::SetProfile {
+            replaces,
+            profile,
+            saw: None,
+        },
+    );
+    s.send(&shut);
+    assert_eq!(
+        post_behind(&mut s, "owner", shut.id),
+        rejected(Reason::DependencyRejected, None),
+        "known issue"
+    );
+}

@@ -278,7 +278,8 @@ impl Home {
     ) -> Result<Action, Error> {
         let core = || self.current_outlook(member, group, REFRESH_PATIENCE);
         let id = |uri: PostUri| uri.post;
-        Ok(match change {
+        let shown = self.shown_before(member, group, &change).await?;
+        let action = match change {
             Change::SetProfile {
                 name,
                 about,
@@ -448,6 +449,10 @@ impl Home {
             | Change::Post { .. }
             | Change::Publish {}
             | Change::Revise { .. } => unreachable!("these are written by the caller"),
+        };
+        Ok(match shown {
+            Some(it) => it.amend(self.outlook(member, group).await?.as_ref(), action),
+            None => action,
         })
     }
 }

@@ -175,7 +175,7 @@ impl Home {
         for id in objects(&mut action) {
             *id = self.standing_copy(member, *id).await?;
         }
-        let needs_approval = matches!(stored.fate, Fate::Decided(Verdict::Rejected(it)) if it.reason == Reason::ApprovalRequired);
+        let met = |reason| matches!(stored.fate, Fate::Decided(Verdict::Rejected(it)) if it.reason == reason);
         let (mut overwrites, mut gains) = (Vec::new(), None);
         let (again, parts) = match action {
             Action::Post { channel, .. } => self.repost(member, &stored, channel, action).await?,
@@ -190,7 +190,9 @@ impl Home {
                     "this kind of edit cannot be sent again; repeat its command instead".into(),
                 ));
             }
-            Action::Join { .. } if needs_approval => (writing(Action::RequestJoin {}), Vec::new()),
+            Action::Join { .. } if met(Reason::ApprovalRequired) => {
+                (writing(Action::RequestJoin {}), Vec::new())
+            }
             Action::SetProfile { .. }
             | Action::ChangeRole { .. }
             | Action::SetDoor { .. }
@@ -212,13 +214,24 @@ impl Home {
                 let action = self.with_sight(member, group, Some(&core), action).await?;
                 let now_ms = self.link.lock().host_time_ms();
                 let is_over = |it| matches!(it, SeenTimeout::Until(ms) if ms <= now_ms);
-                if matches!(action, Action::Timeout { saw: Some(now), .. } if Some(now) != seen && !is_over(now))
+                if met(Reason::Conflict)
+                    || matches!(action, Action::Timeout { saw: Some(now), .. } if Some(now) != seen && !is_over(now))
                 {
                     overwrites.push("Timeout");
                 }
                 (writing(action), Vec::new())
             }
-            action => (writing(action), Vec::new()),
+            action => {
+                // It was so already. A copy can have an effect only if someone has changed that since.
+                overwrites.extend(match action {
+                    _ if !met(Reason::NoChange) => None,
+                    Action::Ban { .. } | Action::BanAndHide { .. } => Some("Banned"),
+                    Action::Hide { .. } => Some("Hidden"),
+                    Action::AssignRole { .. } => Some("Roles"),
+                    _ => None,
+                });
+                (writing(action), Vec::new())
+            }
         };
         let gains = gains.or(self.gains_readers(member, &stored).await?);
         let last = stored.clone();

@@ -4,13 +4,87 @@ use hearth_core::page::Core;
 use hearth_core::wire::call::GetMembers;
 use hearth_core::{Action, Did, GroupId, Page, SeenTimeout, Seq};
 
-use super::REFRESH_PATIENCE;
+use super::{Access, REFRESH_PATIENCE};
 use crate::Error;
+use crate::api::Change;
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits;
 
+/// What this server could show of a thing at the moment when the member asked to change it.
+pub(super) enum Shown {
+    Core(Box<Core>),
+    Timeout(SeenTimeout),
+}
+
+impl Shown {
+    /// The member has not seen what the refresh brought. If an action would replace that, or open the group with it, it says so.
+    pub(super) fn amend(self, now: Option<&Core>, action: Action) -> Action {
+        let mut earlier = action.clone();
+        let clashes = match (&mut earlier, self) {
+            (Action::Timeout { saw: Some(saw), .. }, Self::Timeout(seen)) => {
+                std::mem::replace(saw, seen) != seen
+            }
+            (
+                Action::LimitChannel {
+                    channel,
+                    slow: Some(_),
+                    saw: Some(saw),
+                    ..
+                },
+                Self::Core(old),
+            ) => {
+                let seen = old.channel(channel).map_or(*saw, |it| it.1.limits());
+                std::mem::replace(saw, seen).slow != seen.slow
+            }
+            (
+                Action::SetProfile { saw: Some(saw), .. } | Action::SetDoor { saw: Some(saw), .. },
+                Self::Core(old),
+            ) => {
+                let is_moved = std::mem::replace(saw, old.entrance()).joins_per_minute
+                    != old.door.joins_per_minute;
+                is_moved
+                    && matches!(
+                        action,
+                        Action::SetDoor {
+                            joins_per_minute: Some(_),
+                            ..
+                        }
+                    )
+                    || now.is_none_or(|it| Access::question_if_moved(&earlier, it).is_some())
+            }
+            _ => false,
+        };
+        if clashes { earlier } else { action }
+    }
+}
+
 impl Home {
+    /// Call it before the view is refreshed for `change`.
+    pub(super) async fn shown_before(
+        &self,
+        member: &Member,
+        group: GroupId,
+        change: &Change,
+    ) -> Result<Option<Shown>, Error> {
+        Ok(match *change {
+            Change::SetProfile { .. } | Change::SetDoor { .. } | Change::LimitChannel { .. } => {
+                self.outlook(member, group)
+                    .await?
+                    .map(|it| Shown::Core(it.into()))
+            }
+            // Whoever lifts a timeout knows of one, even if this server has yet to.
+            Change::Timeout {
+                member: whose,
+                lasts_ms,
+            } => {
+                let seen = self.seen_timeout(member, group, whose).await?;
+                (lasts_ms > 0 || seen != SeenTimeout::Until(0)).then_some(Shown::Timeout(seen))
+            }
+            _ => None,
+        })
+    }
+
     /// Fills in an action's `saw` from the member's outlook. A host that is too old for that would keep the
     /// edit waiting, so it is sent none.
     pub(super) async fn with_sight(
@@ -98,5 +172,27 @@ impl Home {
             .await
             .ok()?;
         Some((reply.members.first()?.timeout_until.unwrap_or(0), reply.seq))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_does_not_claim_to_have_seen_what_came_while_it_was_made() {
+        let mut old = Core::default();
+        (old.profile.public, old.profile.open, old.door.approval) = (true, true, true);
+        let (mut private, mut limited) = (old.clone(), old.clone());
+        (private.profile.public, limited.door.joins_per_minute) = (false, 5);
+        let opening = |seen: &Core| Action::SetDoor {
+            approval: Some(false),
+            joins_per_minute: None,
+            saw: Some(seen.entrance()),
+        };
+        for (now, said) in [(&private, &old), (&limited, &limited)] {
+            let shown = Shown::Core(old.clone().into());
+            assert_eq!(shown.amend(Some(now), opening(now)), opening(said));
+        }
     }
 }

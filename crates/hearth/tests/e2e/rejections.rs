@@ -285,3 +285,18 @@ fn a_moderators_offline_changes_build_on_each_other() {
     assert!(rejected.column("edits", "id").is_empty(), "{rejected}");
     b.post(group, "free again");
 }
+
+#[test]
+fn a_needless_unban_is_not_sent_again_over_a_later_ban() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    a.ok(&["role", "create", group, "mod", "--permissions", "ban"]);
+    a.ok(&["role", "give", group, "mod", &b.did()]);
+    let key = hearth_core::SecretKey::from_seed(&rand::random());
+    let stranger = &hearth_core::Did::of(&key.public()).to_string();
+    let unban = b.run(&["unban", group, stranger, "--json"]).json();
+    assert_eq!(b.verdict(&unban)["reason"], "no_change");
+    a.ok(&["ban", group, stranger]);
+    refuses(&b, &unban, "“Banned” was changed elsewhere");
+}

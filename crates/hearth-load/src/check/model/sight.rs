@@ -100,6 +100,15 @@ impl Model {
     fn has_seen(&self, request: &Request, fates: &Fates, now_ms: u64) -> bool {
         let mut after = self.entrance();
         match request.edit.action {
+            Action::SetDoor {
+                approval: Some(true),
+                ..
+            } if !after.approval => return true,
+            Action::SetProfile { ref profile, .. }
+                if after.open && !profile.open && (after.public || !profile.public) =>
+            {
+                return true;
+            }
             Action::SetProfile { saw: Some(saw), .. } | Action::SetDoor { saw: Some(saw), .. } => {
                 return saw == self.entrance();
             }

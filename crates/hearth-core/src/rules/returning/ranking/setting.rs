@@ -4,11 +4,11 @@
 //! member removed, if a removal is the strictest edit that is left.
 
 use super::{Contest, Past, Ranking, Stamp, Value};
-use crate::rules::Ledger;
 use crate::rules::decide::{Case, Halt, Ruling, ensure, unless};
 use crate::rules::returning::standing::taking;
 use crate::rules::returning::trail::{Order, Subject};
 use crate::rules::returning::wait;
+use crate::rules::{Ledger, SIGHT_SINCE_RULES};
 use crate::{Action, Did, Effect, MemberNo, Precedent, Reason, Standing};
 
 impl<L: Ledger> Case<'_, L> {
@@ -111,6 +111,11 @@ impl<L: Ledger> Case<'_, L> {
         match contest.subject {
             Subject::Standing(did) => self.settle_standing(ranking, did, contest, edit),
             Subject::Approval | Subject::JoinLimit => {
+                if let (Some(false), Some((opening, _))) = (forbids, contest.winner())
+                    && self.opens_unseen(ranking, opening)?
+                {
+                    forbids = None;
+                }
                 self.set_door(self.own_number()?, forbids, amount)
             }
             Subject::ReadOnly(id) | Subject::Slow(id) => {
@@ -134,6 +139,15 @@ impl<L: Ledger> Case<'_, L> {
                 self.put_in_force(ranking, &contest.subject, winner, value)
             }
         }
+    }
+
+    /// Whether an end of approval would let anyone into a private group, by a profile that no log held together with it.
+    fn opens_unseen(&mut self, ranking: &Ranking, opening: &Stamp) -> Ruling<bool, L> {
+        let now = self.core()?.entrance();
+        Ok(self.rules >= SIGHT_SINCE_RULES
+            && !now.public
+            && now.open
+            && self.contest(ranking, Subject::Profile)?.order_of(opening) == Order::Beside)
     }
 
     fn put_in_force(
