@@ -301,7 +301,7 @@ impl Home {
     }
 
     /// A report that names the member's devices.
-    pub(super) async fn report_of(&self, author: Did, epoch: u32) -> Result<Action, Error> {
+    pub(crate) async fn report_of(&self, author: Did, epoch: u32) -> Result<Action, Error> {
         let known = self
             .db
             .read(move |db| members::devices(db, &author))
@@ -390,7 +390,7 @@ impl Home {
     }
 
     /// The same, signed by `root` or else by this device.
-    pub(super) async fn tell_as(
+    pub(crate) async fn tell_as(
         &self,
         root: Option<&Device>,
         pair: Pair,

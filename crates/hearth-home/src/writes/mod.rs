@@ -23,6 +23,7 @@ mod stopped;
 mod superseding;
 mod texts;
 mod turns;
+mod unsealing;
 mod warming;
 
 use std::sync::Arc;
