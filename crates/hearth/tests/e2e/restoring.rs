@@ -149,7 +149,12 @@ fn go_back_on_word(dev: &mut Dev, word: &str) {
     back_up(dev);
     let refused = dev.operate("node-1", &["recover", "--accept-loss"]);
     assert!(refused.err.contains(word), "it did not ask: {refused:?}");
-    dev.order("node-1", &["recover", "--accept-loss", word, &epoch]);
+    let authority = format!("--authority={}/authority", dev.dir().display());
+    let mut recover = vec!["recover", "--accept-loss", word, &epoch];
+    if word == "--was-real" {
+        recover.extend([&authority, "--replaced-keys=safe"]);
+    }
+    dev.order("node-1", &recover);
 }
 
 #[test]
@@ -158,7 +163,13 @@ fn the_orders_of_a_real_restore_bind_the_cluster_that_the_operator_goes_back_to(
     rehearse(&mut dev);
     let later = status(&dev);
     go_back_on_word(&mut dev, "--was-real");
-    assert_bound(&dev, &later);
+    let now = status(&dev);
+    assert_eq!(now["suspended"], later["suspended"]);
+    assert!(now["leastSerial"].as_u64() > later["serial"].as_u64());
+    assert_eq!(
+        now["leastSerial"], now["serial"],
+        "it signs with a replaced key"
+    );
 }
 
 #[test]

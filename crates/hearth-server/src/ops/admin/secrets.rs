@@ -150,6 +150,25 @@ pub(crate) fn deal_after_removal(record: &OrderArgs, fate: Option<Fate>) -> Resu
     Ok(())
 }
 
+/// Makes a new key, if a recovery has taken on the orders of a restore that replaced the one in use.
+pub(crate) fn replace_if_ordered(record: &OrderArgs, fate: Option<Fate>) -> Result<()> {
+    let client = record.node.client()?;
+    let status: Value = client.get("/status")?;
+    if status["leastSerial"].as_u64() <= status["serial"].as_u64() {
+        return Ok(());
+    }
+    let authority = record.authority_of(&client)?.context(
+        "the nodes sign with a key that another restore has replaced, so its edits cannot return. Run \
+         `hearth cluster replace-key` with this cluster's --authority",
+    )?;
+    replace(
+        record,
+        client,
+        &authority,
+        &Replacement::after_removal(true, fate),
+    )
+}
+
 /// Gives the nodes `file` with a new admin token, which `client` shows from then on.
 fn spread_with_new_token(
     record: &OrderArgs,

@@ -7,6 +7,7 @@ use hearth_replica::NodeId;
 use super::sparing::Images;
 use super::{Notes, Report, advice, epoch_after};
 use crate::node::clock::own_ms;
+use crate::ops::admin::secrets;
 use crate::ops::backup::Reach;
 use crate::ops::cluster::numbers;
 use crate::ops::orders::OrderArgs;
@@ -124,6 +125,7 @@ impl RecoverArgs {
             lost.join(", "),
             advice::name_groups(&lost_groups)
         );
+        secrets::replace_if_ordered(record, notes.fate)?;
         let which = if has_given_up {
             " that is not given up"
         } else {
