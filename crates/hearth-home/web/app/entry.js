@@ -12,8 +12,12 @@ export async function request(path, input = {}) {
   const reply = await fetch(path, { method: "POST", headers, body }).catch(() => undefined);
   const output = await reply?.json().catch(() => undefined);
   if (reply?.ok && output) return output;
-  throw new Error(output?.message ?? "The server did not answer. Try again.");
+  if (output?.message) throw new Refusal(output.message);
+  throw new Error("The server did not answer. Try again.");
 }
+
+/** The server has answered, and said no. */
+export class Refusal extends Error {}
 
 /** @returns {Promise<Challenge>} */
 export function newChallenge() {

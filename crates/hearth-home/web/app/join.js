@@ -1,7 +1,7 @@
 // The script of the page that an invite link opens: a name, the recovery phrase, and then the group.
 
 import { all, fixture } from "./dom.js";
-import { newChallenge, onSubmit, request } from "./entry.js";
+import { newChallenge, onSubmit, Refusal, request } from "./entry.js";
 import { copy } from "./notices.js";
 import { newSeed, phraseOf, rootOf } from "./phrase.js";
 import { saveAs } from "./saving.js";
@@ -37,7 +37,11 @@ async function signUp(name) {
   sessionStorage.setItem(KEY, "sent");
   const [root, { challenge, device }] = await Promise.all([rootOf(seed), newChallenge()]);
   const [proof, grant] = await Promise.all([root.prove(challenge), root.grant(device)]);
-  await keepToken((await request("/sign-up", { invite, name, proof, grant })).token);
+  const { token } = await request("/sign-up", { invite, name, proof, grant }).catch((error) => {
+    if (error instanceof Refusal) sessionStorage.setItem(KEY, "shown");
+    throw error;
+  });
+  await keepToken(token);
   enter("/");
 }
 

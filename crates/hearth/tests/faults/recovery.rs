@@ -272,7 +272,8 @@ fn tell(seed: u64, settles: bool) {
         };
         (story.scene.cluster.nodes.iter()).all(|node| linked(node) == Some(all.len() - 1))
     });
-    story.operate(asked, "recover --accept-loss");
+    // A removal may have replaced the key while a node was away, and there is no thief.
+    story.operate(asked, "recover --accept-loss --replaced-keys safe");
     story.check(&longest(&stock, &victims));
 
     // A newcomer joins every group, so each takes writes, and has an entry that no old disk has.
