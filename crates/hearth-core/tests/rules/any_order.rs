@@ -451,14 +451,6 @@ impl Disaster {
         let strictest = values.last().copied();
         values
             .retain(|&it| Some(it) == strictest || (thing, strictest) == (Membership, Some(LEFT)));
-        // Privacy and the door are one thing, so approval may stay on beside a profile that was written apart.
-        let follows = |a: usize, b| self.deeds[a].first.iter().any(|it| it.1.contains(&b));
-        let is_apart = |&door: &usize| {
-            self.back(Private).into_iter().any(|at| {
-                self.deeds[at].was_taken_for_new || !(follows(at, door) || follows(door, at))
-            })
-        };
-        values.extend((thing == Approval && last.iter().any(is_apart)).then_some(1));
         if (thing, strictest) != (BobsRole, Some(0)) {
             return values;
         }
@@ -471,6 +463,19 @@ impl Disaster {
             })
         };
         last.into_iter().map(|at| is_taken(at).into()).collect()
+    }
+
+    /// Whether the last change of approval and a private profile were written apart. Together they could let anyone in.
+    fn is_door_apart_from_privacy(&self) -> bool {
+        let follows = |a: usize, b| self.deeds[a].first.iter().any(|it| it.1.contains(&b));
+        let is_apart = |door: usize| {
+            self.back(Private).into_iter().any(|at| {
+                let deed = &self.deeds[at];
+                deed.sets[&Private] == 1
+                    && (deed.was_taken_for_new || !(follows(at, door) || follows(door, at)))
+            })
+        };
+        self.last(Approval).into_iter().any(is_apart)
     }
 
     fn judge(&mut self, thing: Thing) -> &'static str {
@@ -494,6 +499,9 @@ impl Disaster {
             () if right.is_empty() => "never set",
             () if right.contains(&now) => "right",
             () if self.scene.absent > 0.0 && last.iter().any(waits) => "waits for someone absent",
+            () if (thing, now) == (Approval, 1) && self.is_door_apart_from_privacy() => {
+                "excused, approval stays on"
+            }
             () if !self.deeds.iter().enumerate().any(is_copy) => "wrong",
             () if is_loose => "excused, too loose",
             () => "excused, too strict",

@@ -81,10 +81,10 @@ pub(crate) fn start_restored(dev: &mut Dev, node: &str) {
     dev.run(node, [HEARTH, "server", &config].map(Into::into).into());
 }
 
-/// Makes three edits, as many as a seal, its owner's report and a retraction that a witness brings
-/// back will take the numbers of.
+/// Makes four edits, as many as a seal, the reports of its owner's device and root key, and a retraction
+/// that a witness brings back will take the numbers of.
 fn outnumber_the_seal(member: &Cli, group: &str) {
-    for name in ["Bo", "Bob", "Bobby"] {
+    for name in ["B", "Bo", "Bob", "Bobby"] {
         member.ok(&["name", group, name]);
     }
 }

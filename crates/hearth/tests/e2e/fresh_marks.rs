@@ -56,9 +56,13 @@ fn a_server_that_wakes_says_stale_before_anything_else() {
     };
     dev.signal("home-a", Signal::CONT);
     for stream in streams {
-        let mut lines = std::iter::repeat_with(|| stream.next());
-        let first = lines.find(|line| line["sent"].as_u64() >= woken_ms);
-        assert_eq!(first.as_ref().unwrap()["stale"], true, "{first:?}");
+        // A stream may have turned stale just before the freeze, and then need not say so again.
+        let mut is_stale = false;
+        let first = std::iter::repeat_with(|| stream.next()).find(|line| {
+            is_stale = line["stale"].as_bool().unwrap_or(is_stale);
+            line["sent"].as_u64() >= woken_ms
+        });
+        assert!(is_stale, "{first:?}");
     }
 }
 

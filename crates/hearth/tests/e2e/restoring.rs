@@ -164,7 +164,7 @@ fn the_orders_of_a_real_restore_bind_the_cluster_that_the_operator_goes_back_to(
     let later = status(&dev);
     go_back_on_word(&mut dev, "--was-real");
     let now = status(&dev);
-    assert_eq!(now["suspended"], later["suspended"]);
+    assert_eq!(now["suspended"], Value::Array(Vec::new()));
     assert!(now["leastSerial"].as_u64() > later["serial"].as_u64());
     assert_eq!(
         now["leastSerial"], now["serial"],
