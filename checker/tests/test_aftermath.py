@@ -259,6 +259,12 @@ def a_reaction_stays_hidden_under_a_later_plain_ban(record: Record) -> None:
 
 
 @breaks()
+def a_reaction_stays_hidden_after_a_void_ban(record: Record) -> None:
+    a_ban_hides_a_reaction(record)
+    add(record, "ann", "ban", {"standing/eve": "banned"})
+
+
+@breaks()
 def a_second_ban_hides_a_reaction_again(record: Record) -> None:
     a_reaction_stays_hidden_after_an_unban(record)
     ban_and_hide_eve(record)

@@ -191,11 +191,20 @@ def may_be(facts: Facts, edit: Edit, fact: str, actual: Value) -> bool:
 def ban_hides(facts: Facts, group: str, member: str) -> bool:
     """Whether a member ends under a ban that hides. Any later change of standing ends that."""
     fact = f"standing/{member}"
-    saved = [it for it in facts.writes(group, fact) if it.id in facts.final]
+    writes = facts.writes(group, fact)
+    saved = [it for it in writes if it.id in facts.final]
+
+    def ends(ban: Edit, later: Edit) -> bool:
+        # Under a seal, a ban of someone who is still banned is saved void.
+        is_change = later.sets[fact] != "banned" or any(
+            it.sets[fact] != "banned" and facts.is_before(ban, it) and facts.is_before(it, later)
+            for it in writes
+            if it.id in facts.first
+        )
+        return is_change and facts.is_before(ban, later) and facts.had_seen(later, ban)
+
     return facts.record.ending.states[group].get(fact) == "banned" and any(
-        not any(facts.is_before(ban, it) and facts.had_seen(it, ban) for it in saved)
-        for ban in saved
-        if ban.action == "ban_and_hide"
+        not any(ends(ban, it) for it in saved) for ban in saved if ban.action == "ban_and_hide"
     )
 
 
