@@ -13,8 +13,8 @@ use std::time::Duration;
 use hearth_client::Applied;
 use hearth_client::home::WITNESSES;
 use hearth_core::backoff::Backoff;
-use hearth_core::wire::Submission;
 use hearth_core::wire::call::{GetAttestations, GetLog, GetVerdicts, Log};
+use hearth_core::wire::{ProblemCode, Submission};
 use hearth_core::{
     Action, Attestation, Blob, Device, EditId, Effect, Grounds, GroupId, Reason, Run, Seq, Signed,
     Verdict, limits,
@@ -392,6 +392,16 @@ impl Home {
             return Ok(runs.is_empty());
         };
         let ids = Vec::from_iter(runs.iter().flat_map(|it| it.0.as_flattened()).copied());
+        // Only its answer to this shows a host that is too old to read a witness's grounds.
+        let question = GetAttestations {
+            group,
+            ids: Vec::from_iter(ids.first().copied()),
+            closings_after: 0,
+        };
+        let answer = self.call(&device, question).await;
+        if answer.is_err_and(|it| it.error == ProblemCode::Unavailable) {
+            return Ok(false);
+        }
         let mut verdicts = HashMap::new();
         for ids in ids.chunks(limits::CALL_ITEMS) {
             let question = GetVerdicts {
