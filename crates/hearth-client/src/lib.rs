@@ -74,4 +74,4 @@ pub use self::net::{
 };
 pub use self::outbox::{FAILED_GUARDS, Queued, UNGUARDED, Writing};
 pub use self::signers::{GRACE_MS, Grace};
-pub use self::view::{Changes, PagePool, View};
+pub use self::view::{Changes, PagePool, Unheld, View};

@@ -265,7 +265,7 @@ impl Follower {
     /// Drops the wishes for pages that are held by now, or are no longer followed.
     fn review_wishes(&mut self, session: &mut Session) {
         let (wanted, view) = (&mut self.loading.wanted, &self.view);
-        let lacks = |key| !self.options.frames || view.page(key).is_none();
+        let lacks = |key| !self.options.frames || view.page(key).is_err();
         let had_some = !wanted.is_empty();
         wanted.retain(|&key| lacks(key) && follows(view.channels.as_deref(), key.channel()));
         if had_some && wanted.is_empty() {

@@ -91,7 +91,7 @@ fn lacking_bodies(view: &View, mut room: usize) -> impl Iterator<Item = (BodyRef
     let places =
         pages.flat_map(|(channel, rows)| rows.rev().map(move |index| PostAt { channel, index }));
     let shown = places.filter_map(|at| {
-        let (wrapper, mark) = view.marked(at)?;
+        let (wrapper, mark) = view.marked(at).ok()??;
         Some((wrapper.uri(), wrapper.showable(mark, view.core()?)?))
     });
     let fitting = shown.map_while(move |(uri, content)| {

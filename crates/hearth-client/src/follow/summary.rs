@@ -206,6 +206,7 @@ impl Follower {
         let held = self
             .view
             .page(PageKey::Count(channel))
+            .ok()
             .and_then(|it| it.count());
         held.or_else(|| self.summaries.as_ref()?.counts.get(&channel).copied())
     }

@@ -390,7 +390,7 @@ impl<S: Site> Access<'_, S> {
             let Some(view) = client.view(group).filter(is_alike) else {
                 return;
             };
-            for post in posts.iter().filter_map(|&at| view.post(at)) {
+            for post in posts.iter().filter_map(|&at| view.post(at).ok()?) {
                 if post.seq <= last
                     && !view.barred.contains(&post.uri)
                     && matches!(post.status, PostStatus::Available | PostStatus::Unavailable)

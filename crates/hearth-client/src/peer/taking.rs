@@ -280,7 +280,7 @@ fn edits_in(frame: &Frame) -> impl Iterator<Item = EditId> {
 /// can show them all, and the first members too.
 fn lacking_pages(view: &View) -> Option<Vec<ChannelNo>> {
     let core = view.core()?;
-    let lacks = |keys: Vec<PageKey>| keys.into_iter().any(|key| view.page(key).is_none());
+    let lacks = |keys: Vec<PageKey>| keys.into_iter().any(|key| view.page(key).is_err());
     let all = (0..).take(core.channels.len());
     let mut channels = Vec::from_iter(all.filter(|&it| lacks(view.pages_for(it, None, 1))));
     channels.sort_by_key(|&it| core.channels[usize::from(it)].closed.is_some());

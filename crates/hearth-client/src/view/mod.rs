@@ -34,6 +34,11 @@ use crate::Applied;
 /// The posts that are [barred](crate::Client::bar).
 pub(crate) type Barred = foldhash::HashSet<PostUri>;
 
+/// A view lacks a page that it takes to answer. The answer is then unknown, and never "no": the caller
+/// [fetches](crate::Client::load) the page and waits, or says that it does not know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unheld;
+
 /// The pages and bodies of a group that a reader holds. Whether it is fresh is for the
 /// [`Client`](crate::Client::status) to say.
 #[derive(Clone, Debug)]
@@ -138,24 +143,25 @@ impl View {
 
     /// The core, unless the view is still loading.
     pub fn core(&self) -> Option<&Core> {
-        let core = self.page(PageKey::Core)?.core();
+        let core = self.pages.get(PageKey::Core)?.core();
         core.filter(|core| core.host.is_some())
     }
 
-    /// A page, if it is held.
-    pub fn page(&self, key: PageKey) -> Option<&Page> {
-        self.pages.get(key)
+    /// A page. One that has no rows is empty, and not unheld.
+    pub fn page(&self, key: PageKey) -> Result<&Page, Unheld> {
+        self.pages.get(key).ok_or(Unheld)
     }
 
-    /// Every page that is held, in no order.
+    /// Every page that is held, in no order. What is on none of them may still exist.
     pub fn pages(&self) -> impl Iterator<Item = (PageKey, &Page)> {
         self.pages.iter()
     }
 
-    /// A post's wrapper and its mark, if it exists and both its pages are held.
-    pub fn marked(&self, at: PostAt) -> Option<(&Wrapper, Option<&Mark>)> {
-        let wrapper = self.page(PageKey::timeline(at))?.wrapper(at)?;
-        Some((wrapper, self.page(PageKey::marks(at))?.mark(at)))
+    /// A post's wrapper and its mark, if it exists.
+    pub fn marked(&self, at: PostAt) -> Result<Option<(&Wrapper, Option<&Mark>)>, Unheld> {
+        let wrapper = self.page(PageKey::timeline(at))?.wrapper(at);
+        let mark = self.page(PageKey::marks(at))?.mark(at);
+        Ok(wrapper.map(|wrapper| (wrapper, mark)))
     }
 
     /// This version of a post's body, if it is held. The caller checks that it may be shown.
@@ -163,8 +169,8 @@ impl View {
         (self.bodies.get(&uri.post)).filter(|body| Cid::of(body) == cid)
     }
 
-    /// A post, if it exists and both its pages are held.
-    pub fn post(&self, at: PostAt) -> Option<PostView> {
+    /// A post, if it exists. It leaves out a popular reaction whose reactors pages are not held.
+    pub fn post(&self, at: PostAt) -> Result<Option<PostView>, Unheld> {
         self.post_with(at, |_| None)
     }
 
@@ -173,14 +179,16 @@ impl View {
         &'a self,
         at: PostAt,
         reactors: impl Fn(PageKey) -> Option<&'a Page>,
-    ) -> Option<PostView> {
-        let page = |key| self.page(key).or_else(|| reactors(key));
-        let (wrapper, mark) = self.marked(at)?;
-        let mut post = PostView::new(at, wrapper, mark, self.core()?, page);
+    ) -> Result<Option<PostView>, Unheld> {
+        let page = |key| self.pages.get(key).or_else(|| reactors(key));
+        let Some((wrapper, mark)) = self.marked(at)? else {
+            return Ok(None);
+        };
+        let mut post = PostView::new(at, wrapper, mark, self.core().ok_or(Unheld)?, page);
         if let Some(body) = self.bodies.get(&wrapper.id) {
             post.fill(body);
         }
-        Some(post)
+        Ok(Some(post))
     }
 
     /// The newest `limit` posts of a channel, or the newest below the index `before`, oldest first.
@@ -188,7 +196,7 @@ impl View {
     pub fn posts(&self, channel: ChannelNo, before: Option<u32>, limit: u32) -> Vec<PostView> {
         let indexes = self.indexes(channel, before, limit).unwrap_or_default();
         let newest_first = indexes.rev().map(|index| PostAt { channel, index });
-        let mut posts: Vec<_> = newest_first.map_while(|at| self.post(at)).collect();
+        let mut posts: Vec<_> = newest_first.map_while(|at| self.post(at).ok()?).collect();
         posts.reverse();
         posts
     }
@@ -225,7 +233,7 @@ impl View {
         };
         let of_post = |index| {
             let at = PostAt { channel, index };
-            let mark = self.marked(at).and_then(|(_, mark)| mark);
+            let mark = self.marked(at).ok().and_then(|it| it?.1);
             mark.map_or_else(Vec::new, |mark| mark.hidden_reactor_pages(at, core))
         };
         let indexes = self.indexes(channel, before, limit).unwrap_or_default();
@@ -255,14 +263,14 @@ impl View {
     /// The size of the body that a post may show, whether or not that is held.
     pub(crate) fn body_bytes(&self, at: PostAt) -> usize {
         let content = || {
-            let (wrapper, mark) = self.marked(at)?;
+            let (wrapper, mark) = self.marked(at).ok()??;
             wrapper.showable(mark, self.core()?)
         };
         content().map_or(0, |it| it.size as usize)
     }
 
     fn indexes(&self, channel: ChannelNo, before: Option<u32>, limit: u32) -> Option<Range<u32>> {
-        let count = self.page(PageKey::Count(channel))?.count()?;
+        let count = self.pages.get(PageKey::Count(channel))?.count()?;
         Some(below(before.unwrap_or(count).min(count), limit))
     }
 
@@ -291,7 +299,7 @@ impl View {
     /// Forgets all that is held but the core. The view has still skipped nothing.
     pub(crate) fn keep_only_core(&mut self) {
         let (core, marks) = (
-            self.page(PageKey::Core).cloned(),
+            self.pages.get(PageKey::Core).cloned(),
             (self.began, self.heard_since),
         );
         self.clear();
@@ -339,7 +347,7 @@ impl View {
         for (n, channel) in pages {
             for index in n * PAGE_ROWS..(n + 1) * PAGE_ROWS {
                 let at = PostAt { channel, index };
-                if let Some((&Wrapper { id, .. }, _)) = self.marked(at)
+                if let Ok(Some((&Wrapper { id, .. }, _))) = self.marked(at)
                     && let Some(bytes) = earlier.get(&id)
                 {
                     earlier.remove(&id);
@@ -354,7 +362,7 @@ impl View {
 
     /// The post at a place, if it may be shown with these bytes as its body.
     fn shown_with(&self, at: PostAt, bytes: &[u8]) -> Option<EditId> {
-        let (wrapper, mark) = self.marked(at)?;
+        let (wrapper, mark) = self.marked(at).ok()??;
         let content = wrapper.showable(mark, self.core()?)?;
         let (owner, post) = (wrapper.owner, wrapper.id);
         (content.matches(bytes) && !self.is_barred(owner, post)).then_some(post)
@@ -362,7 +370,7 @@ impl View {
 
     /// Whether a page is of what the view follows, and is not held.
     pub(crate) fn lacks(&self, key: PageKey) -> bool {
-        self.page(key).is_none() && follows(self.channels.as_deref(), key.channel())
+        self.page(key).is_err() && follows(self.channels.as_deref(), key.channel())
     }
 
     pub(crate) fn is_barred(&self, owner: Did, post: EditId) -> bool {

@@ -477,7 +477,7 @@ fn a_view_that_is_loaded_anew_after_an_upgrade_keeps_the_texts_that_still_stand(
     world.sync();
     world.run(5_000);
     for at in (0..300).map(at) {
-        assert_eq!(world.view().post(at), Some(world.host.shown(at)));
+        assert_eq!(world.view().post(at), Ok(Some(world.host.shown(at))));
     }
     let saved = world.view().save();
     assert!(
@@ -506,7 +506,7 @@ fn a_view_that_is_stopped_while_an_upgrade_loads_it_anew_gets_its_older_posts_ba
     let mut world = starting(world.host, following);
     world.run(5_000);
     for at in (0..100).map(|index| PostAt { channel: 0, index }) {
-        assert_eq!(world.view().post(at), Some(world.host.shown(at)));
+        assert_eq!(world.view().post(at), Ok(Some(world.host.shown(at))));
     }
     let lists_pages = |saved: &[u8]| saved.windows(9).any(|it| it == b"to_regain");
     assert!(lists_pages(&saved) && !lists_pages(&world.view().save()));
@@ -573,7 +573,10 @@ fn a_view_holds_a_bounded_number_of_pages() {
     world.host.write("ann", Action::Retract { post: posts[0] });
     world.sync();
     assert!(world.view().pages().count() <= 64);
-    assert_eq!(world.view().page(PageKey::Timeline(0, 0)), None);
+    assert_eq!(
+        world.view().page(PageKey::Timeline(0, 0)),
+        Err(hearth_client::Unheld)
+    );
     assert_eq!(world.read(0, Some(1), 1)[0].status, PostStatus::Retracted);
 }
 

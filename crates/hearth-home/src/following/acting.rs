@@ -47,6 +47,7 @@ impl Link {
         let known = &mut self.groups.get_mut(&group)?.owner;
         if let Some(row) = view
             .page(PageKey::member(number))
+            .ok()
             .and_then(|it| it.member(number))
         {
             *known = Some((owner, row.did));

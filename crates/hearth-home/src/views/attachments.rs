@@ -139,8 +139,8 @@ impl Home {
             .await;
         let mut link = self.link.lock();
         let post = visit.view(&mut link)?.0.post(at);
-        Ok(match post.map(|post| post.status) {
-            Some(PostStatus::Hidden) => Err(hidden()),
+        Ok(match post {
+            Ok(Some(post)) if post.status == PostStatus::Hidden => Err(hidden()),
             _ => Ok((visit, at)),
         })
     }
@@ -267,8 +267,10 @@ fn current(
     uri: PostUri,
 ) -> Result<(BodyRef, Option<Blob>), Error> {
     let is_barred = link.client().is_barred(visit.group, &uri);
-    let post = visit.view(link)?.0.post(at).filter(|post| post.uri == uri);
-    let post = post.ok_or_else(unavailable)?;
+    let post = visit.view(link)?.0.post(at).map_err(|_| unavailable())?;
+    let post = post
+        .filter(|post| post.uri == uri)
+        .ok_or_else(unavailable)?;
     match post.status {
         PostStatus::Retracted => Err(retracted()),
         _ if is_barred => Err(retracted()),

@@ -25,7 +25,7 @@ pub(crate) fn subject(view: &View, entry: &Entry) -> Option<Did> {
         return Some(did);
     }
     let number = subject_number(entry)?;
-    Some(view.page(PageKey::member(number))?.member(number)?.did)
+    Some(view.page(PageKey::member(number)).ok()?.member(number)?.did)
 }
 
 /// What an entry sets as a whole, though its author may have changed only a part.

@@ -74,7 +74,7 @@ impl Home {
         let (view, _) = visit.view(&mut link).ok()?;
         let acts = seqs
             .iter()
-            .filter_map(|&seq| view.page(PageKey::audit(seq))?.act(seq));
+            .filter_map(|&seq| view.page(PageKey::audit(seq)).ok()?.act(seq));
         Some(acts.map(|act| (act.id, act.seq, act.author)).collect())
     }
 }

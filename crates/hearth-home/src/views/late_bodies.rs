@@ -65,7 +65,7 @@ pub(super) fn look_for(client: &mut Client, group: GroupId, entries: &[&Entry]) 
             return Late::Gone;
         };
         let view = client.view(group);
-        let held = view.and_then(|view| Some((view, view.core()?, view.marked(at)?)));
+        let held = view.and_then(|view| Some((view, view.core()?, view.marked(at).ok()??)));
         let Some((view, core, (wrapper, mark))) = held else {
             if pages.len() < ASKED_PAGES && !pages.contains(&PageKey::marks(at)) {
                 pages.extend([PageKey::timeline(at), PageKey::marks(at)]);

@@ -138,7 +138,7 @@ impl Home {
     ) -> Result<(), Error> {
         let shown = |view: &View| {
             let at = place_in(view, uri.post)?;
-            Some(view.page(PageKey::timeline(at))?.wrapper(at)?.owner)
+            Some(view.page(PageKey::timeline(at)).ok()?.wrapper(at)?.owner)
         };
         let own = self.db.read(move |db| edits::get(db, uri.post)).await?;
         let mut owner = own.map(|it| it.author).filter(|it| *it == member.did);
@@ -227,8 +227,7 @@ impl Home {
             .await;
         let mut link = self.link.lock();
         let view = visit.view(&mut link).ok()?.0;
-        let wrapper = view.page(PageKey::timeline(at))?.wrapper(at)?;
-        let mark = view.page(PageKey::marks(at))?.mark(at);
+        let (wrapper, mark) = view.marked(at).ok()??;
         let revised = mark.and_then(|mark| mark.revision.as_ref()?.history.last());
         Some((wrapper.current(mark).0, *revised.unwrap_or(&wrapper.seq)))
     }
@@ -278,7 +277,7 @@ impl Home {
     ) -> Option<Cid> {
         let shown = |view: &View| {
             let at = place_in(view, post)?;
-            Some(view.page(PageKey::timeline(at))?.wrapper(at)?.cid)
+            Some(view.page(PageKey::timeline(at)).ok()?.wrapper(at)?.cid)
         };
         let held = (self.link.lock().view_for(group, &member.did)).and_then(shown);
         if held.is_some() {
@@ -351,7 +350,11 @@ impl Home {
         for channel in counts {
             let mut link = self.link.lock();
             let count = visit.view(&mut link).ok()?.0.page(PageKey::Count(channel));
-            let pages = count.and_then(Page::count).unwrap_or(0).div_ceil(PAGE_ROWS);
+            let pages = count
+                .ok()
+                .and_then(Page::count)
+                .unwrap_or(0)
+                .div_ceil(PAGE_ROWS);
             let newest = (0..pages).rev().take(if Some(channel) == likely {
                 LIKELY_PAGES
             } else {

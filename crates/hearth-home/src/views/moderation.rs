@@ -146,7 +146,10 @@ impl<'a> Search<'a> {
         let before = before.unwrap_or(Seq::MAX).min(view.seq() + 1);
         let (last_page, last_index) = PageKey::audit_numbers(before - u64::from(before > 0));
         let mut wanted: Vec<_> = (0..=last_index).rev().map(PageKey::AuditIndex).collect();
-        let indexes: Vec<_> = wanted.iter().map_while(|&key| view.page(key)).collect();
+        let indexes: Vec<_> = wanted
+            .iter()
+            .map_while(|&key| view.page(key).ok())
+            .collect();
         let numbers = indexes.iter().flat_map(|index| match index {
             Page::AuditIndex(numbers) => numbers.iter().rev(),
             _ => [].iter().rev(),
@@ -160,7 +163,7 @@ impl<'a> Search<'a> {
             }
             wanted.push(PageKey::Audit(number));
             match view.page(PageKey::Audit(number)) {
-                Some(Page::Audit(acts)) if missing == 0 => {
+                Ok(Page::Audit(acts)) if missing == 0 => {
                     found.extend(acts.iter().rev().filter(|act| act.seq < before))
                 }
                 _ => (missing, is_whole) = (missing + 1, false),
@@ -169,7 +172,7 @@ impl<'a> Search<'a> {
         found.truncate(limit);
         let subjects = found.iter().filter_map(|entry| subject_number(entry));
         for key in subjects.map(PageKey::member) {
-            is_whole &= view.page(key).is_some();
+            is_whole &= view.page(key).is_ok();
             if !wanted.contains(&key) {
                 wanted.push(key);
             }

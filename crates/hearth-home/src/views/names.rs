@@ -17,7 +17,7 @@ pub(crate) type Names = HashMap<Did, String>;
 
 /// Someone's name, if its page is held. A ban that hides their posts hides their name too.
 pub(super) fn name_in(view: &View, did: &Did) -> Option<String> {
-    let name = view.page(PageKey::names(did))?.name(did)?;
+    let name = view.page(PageKey::names(did)).ok()?.name(did)?;
     (view.core()?.hides(did).is_none()).then(|| name.to_owned())
 }
 

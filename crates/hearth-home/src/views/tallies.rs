@@ -34,7 +34,7 @@ impl Tallies {
     /// Keeps a reactors page, if the view holds it. Returns whether it is kept, by now or from before.
     pub(super) fn keep(&mut self, view: &View, key: PageKey) -> bool {
         if !self.pages.contains_key(&key) {
-            let Some(page) = view.page(key) else {
+            let Ok(page) = view.page(key) else {
                 return false;
             };
             let rows = page.reactors().iter();

@@ -58,7 +58,7 @@ impl<'v> Needs<'v> {
 
     /// A page, if it is held.
     pub(super) fn page(&mut self, key: PageKey) -> Option<&'v Page> {
-        let page = self.view.page(key);
+        let page = self.view.page(key).ok();
         if self.pages.insert(key) && page.is_none() {
             self.missing.push(key);
         }
@@ -73,7 +73,7 @@ impl<'v> Needs<'v> {
 
     /// Whether both of a post's own pages are held.
     pub(super) fn holds(&self, at: PostAt) -> bool {
-        self.view.marked(at).is_some()
+        self.view.marked(at).is_ok()
     }
 
     /// Adds a post, with its text, its counts and its author's name. Returns `false` if the read has
@@ -98,13 +98,13 @@ impl<'v> Needs<'v> {
 
     /// The pages that say which givers of a post's popular reactions are hidden.
     fn counting(&self, at: PostAt) -> Vec<PageKey> {
-        let mark = self.view.marked(at).and_then(|(_, mark)| mark);
+        let mark = self.view.marked(at).ok().and_then(|it| it?.1);
         mark.map_or_else(Vec::new, |it| it.hidden_reactor_pages(at, self.core()))
     }
 
     fn post_with(&mut self, at: PostAt, more: Vec<PageKey>) -> bool {
         let (mut keys, mut body) = (vec![PageKey::timeline(at), PageKey::marks(at)], None);
-        if let Some((wrapper, mark)) = self.view.marked(at) {
+        if let Ok(Some((wrapper, mark))) = self.view.marked(at) {
             keys.push(PageKey::names(&wrapper.owner));
             body = (wrapper.showable(mark, self.core())).map(|it| (wrapper.uri(), it));
         }
@@ -175,7 +175,7 @@ impl Reader<'_> {
             self.bodies.extend(body.map(|body| (version, body)));
             !self.bodies.contains_key(&version)
         });
-        let mut keys = Vec::from_iter(pages.into_iter().filter(|key| view.page(*key).is_some()));
+        let mut keys = Vec::from_iter(pages.into_iter().filter(|key| view.page(*key).is_ok()));
         let held_pages = keys.len() + self.tallies.count();
         keys.extend(missing.iter().take(ASKED_PAGES));
 
@@ -199,7 +199,7 @@ impl Reader<'_> {
         as_of.stale |= look.lacking > 0;
         let (mut posts, mut names) = (HashMap::new(), Names::new());
         for at in look.posts {
-            let Some(mut post) = view.post_with(at, |key| self.tallies.page(key)) else {
+            let Ok(Some(mut post)) = view.post_with(at, |key| self.tallies.page(key)) else {
                 continue;
             };
             let (uri, cid) = (post.uri, post.cid);

@@ -38,7 +38,8 @@ impl Home {
         let (mut page, seq) = {
             let mut link = self.link.lock();
             let view = link.view_for(group, &did);
-            let held = view.and_then(|view| Some((view.page(PageKey::Core)?.clone(), view.seq())));
+            let held =
+                view.and_then(|view| Some((view.page(PageKey::Core).ok()?.clone(), view.seq())));
             held.unwrap_or((Page::empty(PageKey::Core), 0))
         };
         let own = self

@@ -147,7 +147,9 @@ impl Home {
             let read = self.record_at(visit, at, PostUri { owner, post }).await;
             let seen = visit.view(&mut self.link.lock())?.0.post(at);
             // No revision of such a post is ever saved, and the host will say why.
-            if seen.is_some_and(|it| it.status == PostStatus::Retracted || it.uri.owner != owner) {
+            if let Ok(Some(it)) = seen
+                && (it.status == PostStatus::Retracted || it.uri.owner != owner)
+            {
                 return Ok(Matter::default());
             }
             let (version, record) = read?;

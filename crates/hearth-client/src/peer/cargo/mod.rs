@@ -430,6 +430,7 @@ fn retracted_in(view: &View) -> HashSet<PostUri> {
                     channel,
                     index: mark.index,
                 })
+                .ok()?
             });
             retracted.extend(posts.map(|post| post.uri));
         }

@@ -451,7 +451,8 @@ fn shown(view: &View, entry: &Entry, body: Option<&Blob>) -> Box<NewEntry> {
     };
     let channel = at.and_then(|at| view.core()?.channels.get(usize::from(at.channel)));
     let is_shown = view.core().is_some_and(|core| {
-        let marked = at.and_then(|at| view.marked(at));
+        // Without its pages the text came in a frame, when it was not hidden, and later hidings are listed apart.
+        let marked = at.and_then(|at| view.marked(at).ok()?);
         let status = marked.map(|(wrapper, mark)| PostStatus::without_body(wrapper, mark, core));
         core.hides(&entry.author).is_none() && status != Some(PostStatus::Hidden)
     });

@@ -73,7 +73,11 @@ impl Listener {
             return Some(PostUri { owner, post });
         }
         let mut link = self.home.link.lock();
-        let (wrapper, _) = link.client().view(self.group)?.marked(place_of(entry)?)?;
+        let (wrapper, _) = link
+            .client()
+            .view(self.group)?
+            .marked(place_of(entry)?)
+            .ok()??;
         Some(wrapper.uri())
     }
 }

@@ -134,7 +134,7 @@ impl Group<'_> {
         self.load(&[PageKey::Count(number)]);
         Some((
             number,
-            self.view(|view| view.page(PageKey::Count(number))?.count())?,
+            self.view(|view| view.page(PageKey::Count(number)).ok()?.count())?,
         ))
     }
 

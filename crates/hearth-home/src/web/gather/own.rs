@@ -174,7 +174,7 @@ impl Look<'_> {
     fn in_view(&self, group: GroupId, uri: PostUri) -> Option<(Option<String>, Vec<FileInfo>)> {
         let mut link = self.home.link.lock();
         let view = link.view_for(group, &self.me.did)?;
-        let post = view.post(place_in(view, uri.post)?)?;
+        let post = view.post(place_in(view, uri.post)?).ok()??;
         let body = post
             .body
             .filter(|_| post.uri == uri && post.status == PostStatus::Available)?;

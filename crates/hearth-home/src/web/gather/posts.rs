@@ -74,7 +74,7 @@ impl Group<'_> {
             let (core, mut pages, mut bytes) = (view.core()?, HashSet::new(), 0);
             let fitting = places.take_while(|&at| {
                 pages.extend([PageKey::timeline(at), PageKey::marks(at)]);
-                if let Some((wrapper, mark)) = view.marked(at) {
+                if let Ok(Some((wrapper, mark))) = view.marked(at) {
                     pages.extend(mark.iter().flat_map(|it| it.hidden_reactor_pages(at, core)));
                     bytes += wrapper
                         .showable(mark, core)
@@ -105,8 +105,8 @@ impl Group<'_> {
         let held = |at: PostAt| {
             self.load(&[PageKey::timeline(at), PageKey::marks(at)]);
             let (post, content) = self.view(|view| {
-                let (wrapper, mark) = view.marked(at)?;
-                Some((view.post(at)?, wrapper.showable(mark, view.core()?)))
+                let (wrapper, mark) = view.marked(at).ok()??;
+                Some((view.post(at).ok()??, wrapper.showable(mark, view.core()?)))
             })?;
             let mut link = self.look.home.link.lock();
             let is_missing = post.status == PostStatus::Unavailable
@@ -228,15 +228,23 @@ impl Group<'_> {
         let (me, _) = *self.me.as_ref().filter(|_| !post.reactions.is_empty())?;
         let index = post.index;
         let at = PostAt { channel, index };
-        let all =
-            self.view(|view| Some(view.page(PageKey::marks(at))?.mark(at)?.reactions.clone()))?;
+        let all = self.view(|view| {
+            Some(
+                view.page(PageKey::marks(at))
+                    .ok()?
+                    .mark(at)?
+                    .reactions
+                    .clone(),
+            )
+        })?;
         let listed = all.iter().filter(|it| it.members.contains(&me));
         let mut given: Vec<_> = listed.map(|it| it.emoji.to_string()).collect();
         let more = PageKey::reactors(at, me);
         if all.iter().any(|it| it.count as usize > it.members.len()) && self.load(&[more]) {
             self.view(|view| {
                 let mine = view
-                    .page(more)?
+                    .page(more)
+                    .ok()?
                     .reactors()
                     .iter()
                     .filter(|it| it.member == me);

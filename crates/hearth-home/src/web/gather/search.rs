@@ -217,7 +217,7 @@ impl Group<'_> {
             let indexes = page * PAGE_ROWS..(page + 1) * PAGE_ROWS;
             let places = indexes.map(|index| PostAt { channel, index });
             let posts: Option<Vec<_>> =
-                self.view(|view| Some(places.filter_map(|at| view.post(at)).collect()));
+                self.view(|view| Some(places.filter_map(|at| view.post(at).ok()?).collect()));
             for post in posts.unwrap_or_default() {
                 matches.consider(&mut sieve, channel, &post);
             }

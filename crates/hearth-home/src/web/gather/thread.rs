@@ -101,7 +101,10 @@ impl Group<'_> {
                         None if roots.binary_search(&at.index).is_err() => continue,
                         None => {}
                     }
-                    let mark = view.page(PageKey::marks(at)).and_then(|it| it.mark(at));
+                    let mark = view
+                        .page(PageKey::marks(at))
+                        .ok()
+                        .and_then(|it| it.mark(at));
                     let replies = mark.map_or(0, |mark| mark.replies);
                     missing = missing.saturating_add(replies);
                     families.posts.insert(at.index, (replies, Vec::new()));

@@ -304,7 +304,7 @@ impl Look<'_> {
             let mark = state.mark(view, (group, channel), count, &mut pages);
             let unread = mark.unwrap_or(0)..count;
             let watch = state.watches.entry((group, channel)).or_default();
-            if view.page(PageKey::Count(channel)).is_none() {
+            if view.page(PageKey::Count(channel)).is_err() {
                 // It is a summary's count, and there are no posts to look at yet.
                 return Some((
                     COUNTED.min(unread.len() as u32),
@@ -387,7 +387,9 @@ fn worth_reading(
         if !pages.ends_with(&keys) {
             pages.extend(keys);
         }
-        let held = wrapper(view, at).zip(view.page(keys[1])).zip(view.core());
+        let held = wrapper(view, at)
+            .zip(view.page(keys[1]).ok())
+            .zip(view.core());
         let Some(((post, marks), core)) = held else {
             // After many that do not count, as many more are likely.
             let passed = (count - unread.end - posts).min(unread.len() as u32);

@@ -115,7 +115,7 @@ impl Watch {
         lacks: &mut Lacks,
     ) -> Clue {
         let found = self.found.get(&at.index).copied();
-        let Some(((post, mark), core)) = view.marked(at).zip(view.core()) else {
+        let (Ok(Some((post, mark))), Some(core)) = (view.marked(at), view.core()) else {
             lacks
                 .pages
                 .extend([PageKey::timeline(at), PageKey::marks(at)]);
@@ -180,16 +180,18 @@ impl Watch {
 fn revised_since(view: &View, channel: ChannelNo, indexes: Range<u32>, seq: Seq) -> Vec<u32> {
     let pages = indexes.start / PAGE_ROWS..indexes.end.div_ceil(PAGE_ROWS);
     let pages = pages.filter(|_| view.seq() > seq);
-    let marks = pages.filter_map(|page| match view.page(PageKey::Marks(channel, page))? {
-        Page::Marks(marks) => Some(marks.iter()),
-        _ => None,
-    });
+    let marks = pages.filter_map(
+        |page| match view.page(PageKey::Marks(channel, page)).ok()? {
+            Page::Marks(marks) => Some(marks.iter()),
+            _ => None,
+        },
+    );
     let is_new = |mark: &&Mark| (mark.revision.iter()).any(|it| it.history.last() > Some(&seq));
     Vec::from_iter(marks.flatten().filter(is_new).map(|mark| mark.index))
 }
 
 pub(super) fn wrapper(view: &View, at: PostAt) -> Option<&Wrapper> {
-    view.page(PageKey::timeline(at))?.wrapper(at)
+    view.page(PageKey::timeline(at)).ok()?.wrapper(at)
 }
 
 /// Whether a post mentions or answers a member.

@@ -52,7 +52,8 @@ fn blocked_row(look: &Look, did: Did) -> Markup {
     let name = link.visible(&look.me.did).into_iter().find_map(|group| {
         let names = link
             .view_for(group, &look.me.did)?
-            .page(PageKey::names(&did))?;
+            .page(PageKey::names(&did))
+            .ok()?;
         names.name(&did).map(str::to_owned)
     });
     html! {

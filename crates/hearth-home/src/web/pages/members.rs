@@ -104,7 +104,10 @@ fn list(group: &Group, title: &str, numbers: &[u32], next: u32) -> Markup {
         group.view(|view| {
             Some((
                 number,
-                view.page(PageKey::member(number))?.member(number)?.clone(),
+                view.page(PageKey::member(number))
+                    .ok()?
+                    .member(number)?
+                    .clone(),
             ))
         })
     };
