@@ -74,6 +74,7 @@ impl Service for Host {
         Hello {
             epoch: Some(self.node.epoch()).filter(|&epoch| epoch > 0),
             node: Some(self.node.id().0),
+            swamped: self.feeds.shortfall.is_swamped(std::time::Instant::now()),
             ..self.reads.hello(self.admission.credit())
         }
     }

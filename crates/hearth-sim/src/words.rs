@@ -19,6 +19,7 @@ pub(crate) fn hello(host: &SecretKey) -> ServerMessage {
         pieces: false,
         polls: false,
         lag_ms: None,
+        swamped: false,
         rules: Some(hearth_core::rules::RULES_VERSION),
         identity: None,
         revocations: None,

@@ -70,6 +70,7 @@ impl Client {
         let is_awaited = self.is_awaited();
         let session = &mut self.session;
         (session.link).watch(session.now_ms, owed, is_awaited, &mut session.rng);
+        session.link.scout(session.now_ms, self.doubting > 0);
         session.link.poll_output()
     }
 
@@ -88,6 +89,8 @@ impl Client {
             Owed::Life
         } else if self.watches {
             Owed::Watch
+        } else if self.doubting > 0 {
+            Owed::Confirmation
         } else if self.overdue + session.calls.len() > 0 {
             Owed::Backlog
         } else {
@@ -263,6 +266,13 @@ impl Client {
             self.closed(socket, "it is the node in use".into());
         } else if self.session.link.is_no_quicker(socket, hello.lag_ms) {
             self.closed(socket, "it is no quicker than the relay in use".into());
+        } else if self.session.link.declines(
+            self.session.now_ms,
+            socket,
+            hello.swamped,
+            self.session.flow.is_amid(),
+        ) {
+            self.closed(socket, "a move to it would not help".into());
         } else if let Some(server) = self.session.link.greeted(self.session.now_ms, socket) {
             self.session.events.push_back(Event::Connected { server });
             self.switch(Some(hello));

@@ -40,6 +40,8 @@ pub struct Client {
     expectant: usize,
     /// How many are overdue, though nobody waits for them.
     overdue: usize,
+    /// How many have been so for too long to go on trusting the server.
+    doubting: usize,
     /// Until when someone is looking at any of them.
     watched_until_ms: u64,
     /// Whether any follower has been light, so that frames are worth skimming.
@@ -72,6 +74,7 @@ impl Client {
             due: BTreeSet::new(),
             expectant: 0,
             overdue: 0,
+            doubting: 0,
             watched_until_ms: 0,
             skims: false,
             owes_offers: false,
@@ -583,6 +586,7 @@ impl Client {
         for (count, owed) in [
             (&mut self.expectant, Owed::Progress),
             (&mut self.overdue, Owed::Backlog),
+            (&mut self.doubting, Owed::Confirmation),
         ] {
             *count = *count + usize::from(new.1 == owed) - usize::from(old.1 == owed);
         }

@@ -463,7 +463,7 @@ impl Follower {
         let overdue_ms = self
             .attention
             .is_rationed()
-            .then(|| [self.overdue_ms(), self.hopeless_ms()]);
+            .then(|| [self.overdue_ms(), self.doubtful_ms(), self.hopeless_ms()]);
         let overdue_ms = overdue_ms
             .into_iter()
             .flatten()

@@ -3,7 +3,8 @@
 //! Nobody waits for a group that is polled, and a host has a hundred thousand such connections, which all see
 //! the same lateness. So such a group asks for nothing more when it goes stale. It is probed only once it is *overdue*,
 //! which takes twice as long after each move that has not helped. Its server is then left if it is silent or says that it
-//! cannot serve. One that is only late is left much later, since a move costs the host more than many polls.
+//! cannot serve. One that is only late is left for another that is not swamped, or else much later, since a move costs
+//! the host more than many polls.
 
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::{GroupHead, Head};
@@ -22,7 +23,9 @@ pub(crate) const POLL_MS: u64 = 7_500;
 pub(crate) const OVERDUE: Backoff = Backoff::new(17_000, 64_000);
 /// Each client waits up to this much longer, so that a crowd does not move together.
 const SPREAD_MS: u64 = 5_000;
-/// A server that gives no reason is left this much later, and so many times the spread later still.
+/// How long the probe of an overdue group has for its answer, before another server is tried.
+const ANSWER_MS: u64 = 3_500;
+/// A server that gives no reason is left even for a swamped one this much later, and so many times the spread later still.
 const FORBEARANCE: (u64, u64) = (20_000, 24);
 /// A group that rests asks for missing bodies at most about this often. All its members lack the same ones.
 const BODIES_MS: u64 = 60_000;
@@ -79,6 +82,10 @@ impl Follower {
             && session.hello.as_ref().is_some_and(|it| it.polls)
     }
 
+    pub(super) fn doubtful_ms(&self) -> u64 {
+        self.overdue_ms() + ANSWER_MS
+    }
+
     pub(super) fn hopeless_ms(&self) -> u64 {
         self.overdue_ms() + FORBEARANCE.0 + FORBEARANCE.1 * self.polled.spread_ms
     }
@@ -89,6 +96,7 @@ impl Follower {
         let is_kept = is_waiting || self.subscribed || self.is_aside();
         match self.is_unwatched(session) {
             true if is_kept && session.now_ms >= self.hopeless_ms() => Owed::Progress,
+            true if is_kept && session.now_ms >= self.doubtful_ms() => Owed::Confirmation,
             true if is_kept && session.now_ms >= self.overdue_ms() => Owed::Backlog,
             false if is_waiting => Owed::Progress,
             _ => Owed::Nothing,

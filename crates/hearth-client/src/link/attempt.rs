@@ -31,6 +31,8 @@ pub(super) struct Attempt {
     pub(super) is_given_up: bool,
     /// The lag of the relay in use, if the attempt is only to find a quicker one.
     pub(super) to_outdo: Option<Lagging>,
+    /// Whether it is only [scouting](super::scouting).
+    pub(super) is_scout: bool,
 }
 
 impl Attempt {
@@ -44,6 +46,7 @@ impl Attempt {
             prompt_ms: None,
             is_given_up: false,
             to_outdo: None,
+            is_scout: false,
         }
     }
 

@@ -11,11 +11,13 @@
 //!
 //! A server may also *advise* another. The link dials that one alone, and moves if it says hello.
 //! It does the same when the server says that it [cannot serve](escape) some group. If a relay
-//! only says that it lags, the other must also say that it lags less.
+//! only says that it lags, the other must also say that it lags less. If it has only let a group
+//! become [overdue](scouting), the other must not say that it is swamped.
 
 mod attempt;
 mod current;
 mod escape;
+mod scouting;
 
 use std::collections::VecDeque;
 
@@ -28,6 +30,7 @@ pub(crate) use self::current::Owed;
 use self::current::{Current, crowding_ms};
 use self::escape::Escape;
 pub(crate) use self::escape::Excuse;
+use self::scouting::Scouting;
 use crate::count;
 
 /// How long an attempt to connect runs alone before the next server is tried beside it. It doubles
@@ -91,6 +94,8 @@ pub(crate) struct Link {
     advised: Option<Attempt>,
     next_advice_ms: u64,
     escape: Escape,
+    /// Present while there is reason to look for another server.
+    scouting: Option<Scouting>,
     next_server: usize,
     /// The step by which this client goes through the list. If all took the same, a lost server's crowd
     /// would all go to its neighbour.
@@ -129,6 +134,7 @@ impl Link {
             advised: None,
             next_advice_ms: 0,
             escape: Escape::default(),
+            scouting: None,
             next_server: first_server.unwrap_or(drawn),
             stride: first_server.map_or_else(|| draw_stride(servers, rng), |_| 1),
             tried: Vec::new(),
@@ -205,6 +211,55 @@ impl Link {
             .is_some_and(|own| lag_ms.is_none_or(|it| !own.is_outdone_by(it)))
     }
 
+    /// Tries the other servers in turn, while the one in use `is_doubted`. A lone address may stand for several.
+    pub(crate) fn scout(&mut self, now_ms: u64, is_doubted: bool) {
+        let Some(in_use) = self.server().filter(|_| is_doubted) else {
+            if self.scouting.take().is_some() && self.advised.iter().any(|it| it.is_scout) {
+                self.drop_advice();
+            }
+            return;
+        };
+        let is_free = self.attempts.is_empty()
+            && self.advised.iter().all(|it| it.is_scout)
+            && self.current.iter().all(|it| now_ms >= it.hushed_ms);
+        if let Some(tries) = self.scouting.get_or_insert_default().take_turn(now_ms)
+            && is_free
+        {
+            self.drop_advice();
+            count!("dials.overdue");
+            let steps = 1 + tries % (self.servers - 1).max(1);
+            let attempt = self.dial(now_ms, (in_use + steps * self.stride) % self.servers);
+            self.advised.insert(attempt).is_scout = true;
+        }
+    }
+
+    /// Whether this attempt was only scouting, and the client had better stay: the other server
+    /// `is_swamped`, or a move would break a long message, such as one that `is_arriving`.
+    pub(crate) fn declines(
+        &mut self,
+        now_ms: u64,
+        socket: Socket,
+        is_swamped: bool,
+        is_arriving: bool,
+    ) -> bool {
+        let is_uploading = self.current.iter().any(|it| it.is_uploading);
+        let Some(scouting) = self.scouting_by(socket) else {
+            return false;
+        };
+        if is_swamped {
+            scouting.found_swamped(now_ms);
+        }
+        is_swamped || is_arriving || is_uploading
+    }
+
+    fn scouting_by(&mut self, socket: Socket) -> Option<&mut Scouting> {
+        let is_it = self
+            .advised
+            .iter()
+            .any(|it| it.socket == socket && it.is_scout);
+        self.scouting.as_mut().filter(|_| is_it)
+    }
+
     /// The server in use said that it cannot serve some group.
     pub(crate) fn unserved(&mut self, now_ms: u64, excuse: Excuse, rng: &mut SmallRng) {
         // If it is suspect anyway, the others are being tried already.
@@ -275,6 +330,9 @@ impl Link {
 
     /// A server's machine has accepted an attempt's connection.
     pub(crate) fn reached(&mut self, now_ms: u64, socket: Socket) {
+        if let Some(scouting) = self.scouting_by(socket) {
+            scouting.reached(now_ms);
+        }
         let doublings = self.hedge_doublings();
         let is_it = |it: &&mut Attempt| it.socket == socket && !it.is_given_up;
         if let Some(attempt) = self.attempts.iter_mut().find(is_it) {
@@ -578,7 +636,10 @@ impl Link {
         let next_ms = |it: &Attempt| it.give_up_ms().unwrap_or(u64::MAX).min(it.ends_ms());
         let give_up_ms = self.attempts.iter().map(next_ms).min();
         let ping_ms = self.current.as_ref().and_then(Current::ping_due_ms);
-        let all = [dial_ms, give_up_ms, ping_ms].into_iter().flatten();
+        let scout_ms = self.scouting.as_ref().map(|it| it.next_ms);
+        let all = [dial_ms, give_up_ms, ping_ms, scout_ms]
+            .into_iter()
+            .flatten();
         all.filter(|&at_ms| at_ms < u64::MAX).min()
     }
 

@@ -57,6 +57,11 @@ impl Flow {
         self.is_amid = false;
     }
 
+    /// Whether a message has begun to arrive, and has not ended.
+    pub(crate) fn is_amid(&self) -> bool {
+        self.is_amid
+    }
+
     /// When bytes last came.
     pub fn heard_ms(&self) -> u64 {
         self.heard_ms

@@ -82,14 +82,25 @@ fn a_host_with_no_majority_is_dialled_ever_less_often_and_a_look_waits_for_no_po
     assert!(world.until(is_current) < 100);
 }
 
+fn moves(world: &World) -> usize {
+    world.count(|it| matches!(it, Event::Connected { .. })) - 1
+}
+
 #[test]
-fn a_server_that_only_confirms_nothing_is_kept_for_long_but_not_for_ever() {
+fn a_late_server_is_kept_for_long_but_not_for_ever_while_the_others_are_swamped() {
     let mut world = unwatched(Unattended::Rationed);
     world.meddler = Box::new(|it| !matches!(it, ServerMessage::Head(_) | ServerMessage::Heads(_)));
+    world.swamped = true;
     world.run(29_000);
-    assert_eq!(world.dials, 1);
+    assert_eq!((world.dials, moves(&world)), (2, 0));
+    assert!(
+        !world
+            .sent
+            .iter()
+            .any(|it| matches!(it, ClientMessage::Follow(_)))
+    );
     world.run(140_000);
-    assert!(world.dials > 1);
+    assert!(moves(&world) > 0);
 }
 
 #[test]
@@ -112,12 +123,16 @@ fn a_resting_group_seldom_asks_for_a_missing_body_until_someone_looks() {
     assert!(world.until(|it| it.count(has_come) == 1) < 100);
 }
 
-/// A known issue: a crowd that left a late server so soon would keep its host overloaded.
 #[test]
-#[should_panic(expected = "it may be withholding a retraction")]
 fn a_server_that_only_confirms_nothing_is_left_in_time_to_hear_of_a_retraction() {
-    let mut world = unwatched(Unattended::Rationed);
-    world.meddler = Box::new(|it| !matches!(it, ServerMessage::Head(_) | ServerMessage::Heads(_)));
-    world.run(29_000);
-    assert!(world.dials > 1, "it may be withholding a retraction");
+    for unattended in [Unattended::Rationed, Unattended::Busy] {
+        for next in [Health::Up, Health::Dead] {
+            let mut world = unwatched(unattended);
+            world.health[1] = next;
+            world.meddler =
+                Box::new(|it| !matches!(it, ServerMessage::Head(_) | ServerMessage::Heads(_)));
+            world.run(27_000);
+            assert_eq!(moves(&world), 1, "it may be withholding a retraction");
+        }
+    }
 }

@@ -74,6 +74,8 @@ pub(crate) struct World {
     pub(crate) pieces: bool,
     /// Whether servers give summaries.
     pub(crate) polls: bool,
+    /// Whether servers say that they are failing a crowd.
+    pub(crate) swamped: bool,
     /// Whether servers send compact frames to those who ask.
     pub(crate) compact: bool,
     /// How many such frames have arrived.
@@ -136,6 +138,7 @@ impl World {
             uplink_free_us: 0,
             pieces: true,
             polls: false,
+            swamped: false,
             compact: true,
             compact_frames: 0,
             meddler: Box::new(|_| true),
@@ -420,6 +423,7 @@ impl World {
                 pieces: self.pieces,
                 polls: self.polls,
                 lag_ms: None,
+                swamped: self.swamped,
                 rules: Some(host.rules),
                 identity: None,
                 revocations: None,

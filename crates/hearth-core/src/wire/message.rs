@@ -185,6 +185,9 @@ pub struct Hello {
     /// From a relay that would take readers off another: what it would say in `#lagging`.
     #[serde(default, rename = "lagMs", skip_serializing_if = "Option::is_none")]
     pub lag_ms: Option<u32>,
+    /// Whether the server is itself failing a crowd's polls, so that nobody should move to it for lateness alone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub swamped: bool,
     /// Shows that the server is the host's own. It comes only on a WebSocket.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub identity: Option<Box<super::Identity>>,

@@ -65,6 +65,7 @@ impl Service for [Puppet; 2] {
             pieces: false,
             polls: false,
             lag_ms: None,
+            swamped: false,
             rules: Some(hearth_core::rules::RULES_VERSION),
             identity: None,
             revocations: None,

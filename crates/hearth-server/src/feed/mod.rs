@@ -23,6 +23,7 @@ mod pushed;
 mod rest;
 mod retry;
 mod shared;
+mod shortfall;
 mod threads;
 mod vouch;
 mod walkers;
@@ -79,6 +80,7 @@ pub(crate) struct Feeds {
     walkers: Walkers<Party>,
     lag: Mutex<lag::Lag>,
     pub(crate) polls: polls::Polls,
+    pub(crate) shortfall: shortfall::Shortfall,
 }
 
 impl Observer for Feeds {
@@ -111,6 +113,7 @@ impl Feeds {
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
         Ok(Arc::new(Self {
             open: RwLock::default(),
+            shortfall: Default::default(),
             buffered_bytes: AtomicUsize::new(0),
             busy_audience: AtomicUsize::new(0),
             walkers: Walkers::start(threads, cores)?,

@@ -80,6 +80,7 @@ impl Reads {
             pieces: true,
             polls: true,
             lag_ms: None,
+            swamped: false,
             rules: Some(hearth_core::rules::RULES_VERSION),
             identity: None,
             revocations: self.passes.signed_revocations(),

@@ -185,6 +185,7 @@ impl Service for Front {
         Hello {
             epoch: self.reads.epoch().get(),
             lag_ms: self.unready().is_none().then(|| self.feeds.lag_ms()),
+            swamped: self.feeds.shortfall.is_swamped(std::time::Instant::now()),
             ..self.reads.hello(FIRST_CREDIT)
         }
     }

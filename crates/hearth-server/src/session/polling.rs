@@ -5,6 +5,7 @@
 
 use std::sync::{Arc, Weak};
 use std::task::Context;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -23,12 +24,18 @@ use crate::upstream::Confirmed;
 const SUMMARIES: usize = 1024;
 /// The members that the terms of all of them may name together.
 const MEMBERS: usize = 64 << 10;
+/// An answer that takes longer finds its views stale.
+const TIMELY: Duration = Duration::from_secs(3);
 
 /// What a connection has asked by its polls.
 #[derive(Default)]
 pub(super) struct Polling {
     /// The unanswered poll's token, and its round.
     open: Option<(u64, BoxFuture<'static, Arc<Round>>)>,
+    /// When the last poll came.
+    asked: Option<Instant>,
+    /// Whether the last answer was late, or left a group out.
+    has_failed: bool,
     summarised: HashMap<GroupId, Summarised>,
     /// How many members their terms name together.
     members: usize,
@@ -110,6 +117,7 @@ impl Session {
             false => self.feeds.polls.join(feeds, runtime),
         };
         self.polling.open = Some((token, round));
+        self.polling.asked = Some(Instant::now());
     }
 
     fn summarised(
@@ -203,6 +211,14 @@ impl Session {
             }
             true
         });
+        let (polling, now) = (&mut self.polling, Instant::now());
+        let has_failed = !answer.unconfirmed.is_empty()
+            || answer.summaries.len() < polling.summarised.len()
+            || polling.asked.is_some_and(|at| now - at > TIMELY);
+        // A newcomer's first poll may come before its groups are cleared.
+        if std::mem::replace(&mut polling.has_failed, has_failed) && has_failed {
+            self.feeds.shortfall.note(now);
+        }
         Some(ServerMessage::Heads(answer).encode().into())
     }
 }

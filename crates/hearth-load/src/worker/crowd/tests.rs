@@ -106,6 +106,7 @@ async fn serve(listener: TcpListener, mut feed: Vec<Vec<u8>>) -> Option<EditId> 
         pieces: true,
         polls: false,
         lag_ms: None,
+        swamped: false,
         identity: None,
         revocations: Default::default(),
         rules: Default::default(),

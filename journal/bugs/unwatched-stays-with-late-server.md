@@ -1,0 +1,10 @@
+# An unwatched personal server stayed with a late server for up to 160 s
+
+- **Found by:** a model reading the project's own records.
+- **How it showed:** A server answered pings but confirmed no head. The view was marked stale, but a retracted text stayed on the disk.
+- **Cause:** The client could not tell one late server from a late host. [When all 96,000 clients moved](../unwatched.md#the-whole-network-found-three-more-loops) they kept the host overloaded, so each now waited long.
+- **Fix:** The client greets another server 3.5 s after the group is overdue, and moves unless that one says that it is `swamped`: it is failing 256 or more polls itself.
+  So one bad server loses its clients in time, and a late host gets one handshake from each, and no follow or check of access. While the others are swamped, the long wait remains.
+  We also weighed asking the other server for the group's head. That is exact, but would send a check of access to the nodes for every client, which is [a loop that we had removed](storm-never-ends.md).
+- **Test:** `a_server_that_only_confirms_nothing_is_left_in_time_to_hear_of_a_retraction`, and `a_late_server_is_kept_for_long_but_not_for_ever_while_the_others_are_swamped`.
+- **Cost:** While a group stays unconfirmed, each of its unwatched clients makes about one more handshake a minute. A host of an earlier release never says `swamped`.
