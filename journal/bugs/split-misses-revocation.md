@@ -15,5 +15,5 @@ Only holding back the acknowledgment would be honest, but would leave the thief 
 **Cost:** a group whose own majority is well now stops if the catalog's majority and half of all nodes are both out of reach. A revocation stays pending while either is, though every node in reach enforces it.
 Without the catalog's word, each busy node asks every other for its word two or three times a second.
 
-**What is left.** A revoked device can retract on the far side, since that side must take retractions. And each side counts the nodes that it knows of.
+**What is left.** [Retractions later had to wait too](thief-retracts-on-far-side.md). Each side counts the nodes that it knows of.
 So if the operator adds or removes nodes during a split whose far side had most of them, both sides can go on.

@@ -14,9 +14,13 @@ def entrance(core: Map) -> Map:
     return {name: both[name] for name in ("public", "open", "approval", "joinsPerMinute")}
 
 
+def join_level(values: Map) -> int:
+    return int(-values["joinsPerMinute"] % (1 << 16))
+
+
 def shuts_the_door(old: Map, new: Map) -> bool:
     return "open" in old and bool(
-        new["approval"] > old["approval"]
+        (new["approval"] > old["approval"] and join_level(new) >= join_level(old))
         or (new["open"] < old["open"] and new["public"] <= old["public"])
     )
 
@@ -27,7 +31,7 @@ def levels(values: Map, whose: object) -> Levels:
         return {
             ACCESS: values["public"] + 2 * values["open"],
             APPROVAL: values["approval"],
-            ("joinsPerMinute",): -values["joinsPerMinute"] % (1 << 16),
+            ("joinsPerMinute",): join_level(values),
         }
     return {(name, whose): values[name] for name in ("readOnly", "slow", "until") if name in values}
 

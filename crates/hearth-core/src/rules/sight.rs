@@ -130,7 +130,7 @@ impl<L: Ledger> Case<'_, L> {
     /// Rejects a change whose author may not have seen what it changes.
     pub(super) fn check_sight(&mut self, action: &Action, effect: &Effect) -> Ruling<(), L> {
         let moves = moves(self.ledger, effect, self.now_ms).map_err(Halt::Storage)?;
-        if moves.is_empty() || self.is_safe_unseen(action, effect)? {
+        if moves.is_empty() || self.is_safe_unseen(action, effect, &moves)? {
             return Ok(());
         }
         let has_seen = match (action, effect) {
@@ -159,7 +159,12 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// Whether rejecting a change could do more harm than saving it, whatever its author saw.
-    fn is_safe_unseen(&mut self, action: &Action, effect: &Effect) -> Ruling<bool, L> {
+    fn is_safe_unseen(
+        &mut self,
+        action: &Action,
+        effect: &Effect,
+        moves: &[(Setting, Ordering)],
+    ) -> Ruling<bool, L> {
         let (id, core) = (self.id, self.core()?);
         let (now, is_sealed) = (core.entrance(), core.seal.is_some());
         let is_missing = core
@@ -169,7 +174,9 @@ impl<L: Ledger> Case<'_, L> {
             .any(|it| it.id == id);
         Ok(match effect {
             // Its author's next posts rely on the door being shut.
-            Effect::Door { approval: true, .. } if !now.approval => true,
+            Effect::Door { approval: true, .. } if !now.approval => {
+                !moves.contains(&(Setting::JoinLimit, Less)) || is_missing
+            }
             Effect::Profile { profile }
                 if now.open && !profile.open && (now.public || !profile.public) =>
             {

@@ -166,6 +166,24 @@ fn shutting_the_door_is_no_conflict() {
 }
 
 #[test]
+fn shutting_the_door_lifts_no_unseen_limit() {
+    let mut s = Stage::new();
+    let saw = Some(s.core().entrance());
+    s.save("mod", join_limit(10, saw));
+    let both = |most| Action::SetDoor {
+        approval: Some(true),
+        joins_per_minute: Some(most),
+        saw,
+    };
+    for looser in [0, 11] {
+        let edit = s.write("owner", both(looser));
+        let answer = s.send(&edit);
+        assert!(is_rejected(answer, Reason::Conflict));
+    }
+    s.save("owner", both(9));
+}
+
+#[test]
 fn nor_do_two_changes_add_up_across_a_loss() {
     for is_lost in [false, true] {
         let mut host = Host::new();
@@ -186,12 +204,15 @@ fn nor_do_two_changes_add_up_across_a_loss() {
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn an_earlier_release_makes_an_open_group_private() {
+fn an_earlier_release_makes_a_group_private_without_opening_it_unawares() {
     let mut s = Stage::new();
     s.save("mod", door(true, None));
     s.save("mod", door(false, None));
     s.now_ms += 86_400_000;
-    let private = s.write("owner", access(&s, false, true, None));
-    assert!(matches!(s.send(&private), Answer::Saved(_)), "known issue");
+    // An owner who was offline since approval was on would have signed the same bytes.
+    let edit = s.write("owner", access(&s, false, true, None));
+    let answer = s.send(&edit);
+    assert!(is_rejected(answer, Reason::Conflict));
+    s.save("owner", access(&s, false, false, None));
+    s.save("owner", access(&s, false, true, None));
 }

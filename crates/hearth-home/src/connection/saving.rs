@@ -396,7 +396,11 @@ impl Batch {
                 Note::ToWitness(group, seqs) => witnessed::owe(db, *group, seqs)?,
                 Note::Swept(group, member, swept) => sweeps::put(db, *group, member, *swept)?,
                 Note::Revoked(member, key) => {
-                    members::note_enforced(db, member, *key)?;
+                    // A device that is itself revoked cannot ask the host.
+                    match members::signs_here(db, member, *key)? {
+                        true => members::note_enforced(db, member, *key)?,
+                        false => members::note_revocation(db, member, *key, None)?,
+                    }
                     doubted.extend(retractions::revoke(db, member, *key)?);
                 }
                 Note::PeerRevoked(owner, key) => {

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use futures_util::{StreamExt, stream};
 use hearth_core::format::run::grant_claim;
 use hearth_core::wire::ProblemCode;
+use hearth_core::wire::call::GetVerdicts;
 use hearth_core::{Device, Did, Invalid, PublicKey, Signature, Standing, limits};
 
 use super::search::Traces;
@@ -18,7 +19,7 @@ use crate::api::{
 use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
-use crate::store::{members, settings};
+use crate::store::{edits, members, settings};
 
 /// The groups that are asked at once whether a device is revoked.
 const GROUPS_AT_ONCE: usize = 64;
@@ -138,11 +139,43 @@ impl Home {
     /// The same, once the host has been asked about the revocations that it is not known to enforce.
     pub(crate) async fn list_devices(&self, member: &Member) -> Result<Devices, Error> {
         for key in self.devices(member).await?.pending {
-            if self.link.lock().trouble().is_none() {
+            let is_online = self.link.lock().trouble().is_none();
+            if is_online && !self.host_confirms_revocation(member, key).await? {
                 self.host_says_revoked(member, key).await?;
             }
         }
         self.devices(member).await
+    }
+
+    /// Whether a fresh reply has the verdict on a revocation that is stored here. That takes no membership.
+    async fn host_confirms_revocation(
+        &self,
+        member: &Member,
+        key: PublicKey,
+    ) -> Result<bool, Error> {
+        let did = member.did;
+        let made = self.db.read(move |db| edits::revocations(db, &did)).await?;
+        let logged = made
+            .iter()
+            .filter(|it| it.revokes() == Some(key) && it.is_logged());
+        let questions = Vec::from_iter(logged.map(|it| GetVerdicts {
+            group: it.group,
+            ids: vec![it.id()],
+            runs: Vec::new(),
+            signed: false,
+        }));
+        let is_confirmed = stream::iter(questions)
+            .map(|it| self.call(&member.device, it))
+            .buffer_unordered(GROUPS_AT_ONCE)
+            .any(|reply| {
+                std::future::ready(reply.is_ok_and(|it| !it.stale && !it.verdicts.is_empty()))
+            })
+            .await;
+        if is_confirmed {
+            let note = move |db: &_| members::note_enforced(db, &did, key);
+            self.db.write(note).await?;
+        }
+        Ok(is_confirmed)
     }
 
     /// Whether a device of the member's is revoked, as far as this server or the host knows.

@@ -145,6 +145,7 @@ impl Home {
             };
             let is_done = self.spread_to(&member, found.as_deref().unwrap_or_default());
             if is_done.await? && found.is_some() {
+                self.list_devices(&member).await?;
                 settled.insert(did, situation);
             }
         }

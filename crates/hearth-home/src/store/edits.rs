@@ -217,6 +217,16 @@ impl Stored {
         self.fate == Fate::Pending || self.seq().is_some()
     }
 
+    /// Whether it is in its group's log, or else an entry that made it needless.
+    pub(crate) fn is_logged(&self) -> bool {
+        match self.fate {
+            Fate::Decided(Verdict::Rejected(why)) => {
+                why.reason == Reason::NoChange && why.cause.is_some()
+            }
+            _ => self.seq().is_some(),
+        }
+    }
+
     /// Whether the host has it in its state, and so could lose it.
     pub(crate) fn took_effect(&self) -> bool {
         match self.fate {

@@ -1,6 +1,6 @@
 //! The members who live here, and their devices.
 
-use hearth_core::{Did, PublicKey, Reason, Signature, Verdict};
+use hearth_core::{Did, PublicKey, Signature};
 use rusqlite::Connection;
 
 use super::edits::{self, Fate, Stored};
@@ -110,7 +110,8 @@ pub(crate) fn note_revocation(
     execute(db, sql, (sig.map(|it| it.0), member.as_str(), key.0)).map(drop)
 }
 
-/// Remembers the host's word that a device is revoked.
+/// Remembers the host's word that a device is revoked. An entry or a stale reply is not that, since it may
+/// come from the far side of a split.
 pub(crate) fn note_enforced(db: &Connection, member: &Did, key: PublicKey) -> Result<(), Error> {
     note_device(db, member, &KnownDevice::revoked(key))?;
     let sql = "UPDATE devices SET enforced = 1 WHERE member = ? AND key = ?";
@@ -127,14 +128,8 @@ pub(crate) fn unenforced(db: &Connection, member: &Did) -> Result<Vec<PublicKey>
     let made = edits::revocations(db, member)?;
     let is_enforced = |&(key, was_shown): &(PublicKey, bool)| {
         let mut its = made.iter().filter(|it| it.revokes() == Some(key));
-        let is_logged = |it: &Stored| match it.fate {
-            Fate::Decided(Verdict::Rejected(why)) => {
-                why.reason == Reason::NoChange && why.cause.is_some()
-            }
-            _ => it.seq().is_some(),
-        };
-        its.clone().any(is_logged)
-            || was_shown && !its.any(|it| it.fate == Fate::Pending || it.is_stranded())
+        let is_logged = its.clone().any(Stored::is_logged);
+        was_shown && (is_logged || !its.any(|it| it.fate == Fate::Pending || it.is_stranded()))
     };
     Ok(revoked
         .into_iter()

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use hearth_core::wire::Outcome;
 use hearth_core::wire::call::Proof;
-use hearth_core::{Answer, Wait};
+use hearth_core::{Answer, Reason, Wait};
 use tokio::task::{JoinHandle, unconstrained};
 
 use super::ticket::{Courier, Ticket, retry};
@@ -66,8 +66,17 @@ impl Announcements {
     }
 }
 
+/// The devices whose revocations `outcome` shows to be in the log, by this run or by an earlier one.
 fn revoked_by(ticket: &Ticket, outcome: &Outcome) -> impl Iterator<Item = Revoked> {
-    let is_saved = move |place: usize| matches!(outcome, Outcome::Answers(all) if matches!(all.get(place), Some(Answer::Saved(_))));
-    let saved = ticket.revokes.iter().filter(move |it| is_saved(it.0));
-    saved.map(|it| it.1)
+    let answers = match outcome {
+        Outcome::Answers(all) => &all[..],
+        _ => &[],
+    };
+    let is_logged = move |place: usize| match answers.get(place) {
+        Some(Answer::Saved(_)) => true,
+        Some(Answer::Rejected(why)) => why.reason == Reason::NoChange && why.cause.is_some(),
+        _ => false,
+    };
+    let logged = ticket.revokes.iter().filter(move |it| is_logged(it.0));
+    logged.map(|it| it.1)
 }

@@ -4,7 +4,7 @@
 
 use std::fmt::Display;
 
-use hearth_core::page::Member;
+use hearth_core::page::{Core, Member};
 use hearth_core::wire::call::{BodyRef, Verdicts};
 use hearth_core::wire::{Call, Outsider, Pass, Problem, ProblemCode};
 use hearth_core::{Did, PageKey, Seq, Standing, Verdict};
@@ -60,16 +60,21 @@ pub(crate) fn is_own(call: &Call, asker: &Asker) -> bool {
 /// A `stale` replica may lack the entry that lets them in, be that their joining or a change to
 /// public. So it gives no reason for a refusal but that it cannot tell.
 pub(crate) fn check(group: &GroupReader, asker: &Asker, stale: bool) -> Result<(), Problem> {
-    judge(group, asker).map_err(|refusal| if stale { unconfirmed() } else { refusal })
+    judge(group, asker, Core::is_public).map_err(|it| if stale { unconfirmed() } else { it })
+}
+
+/// Judges `asker` by a replica that has long been unconfirmed, and so may have missed a change to private.
+pub(super) fn check_as_private(group: &GroupReader, asker: &Asker) -> Result<(), Problem> {
+    judge(group, asker, |_| false).map_err(|_| unconfirmed())
 }
 
 #[expect(
     clippy::indexing_slicing,
     reason = "a read gives one result for each key"
 )]
-fn judge(group: &GroupReader, asker: &Asker) -> Result<(), Problem> {
+fn judge(group: &GroupReader, asker: &Asker, is_public: fn(&Core) -> bool) -> Result<(), Problem> {
     let (_, pages) = group.pages(&[PageKey::Core]).map_err(unreadable)?;
-    let public = pages[0].core().is_some_and(|core| core.is_public());
+    let public = pages[0].core().is_some_and(is_public);
     let seal = pages[0].core().and_then(|core| core.seal.as_deref());
     match asker {
         _ if public => Ok(()),

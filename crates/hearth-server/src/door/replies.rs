@@ -114,6 +114,9 @@ impl Door<'_> {
             }
             _ => {}
         }
+        if stale && call.needs_access() && !self.stock.is_caught_up() {
+            access::check_as_private(&self.group, asker)?;
+        }
         // Last, since what was just read may have been posted after the asker's access ended.
         if let Some(end) = access::check_call(&self.group, call, asker, stale)? {
             match &mut reply {

@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use hearth_core::Seq;
+use hearth_core::wire::call::GetGroup;
 use hearth_replica::catalog::Order;
 use serde_json::Value;
 
 use crate::bodies::{TEXT, attach, body, post, setting, until_copies};
-use crate::reader::{Reader, after};
+use crate::reader::{Reader, after, connect};
 use crate::support::{Cluster, Group, Member, eventually};
 
 fn give(cluster: &Cluster, order: Order) -> anyhow::Result<Value> {
@@ -17,9 +18,14 @@ fn give(cluster: &Cluster, order: Order) -> anyhow::Result<Value> {
 
 /// Whether somebody who follows from just before entry `seq` is sent its body.
 async fn is_fed(address: SocketAddr, group: Group, seq: Seq) -> bool {
+    let reader = first_fed(address, group, seq).await;
+    reader.is_some_and(|it| it.bodies.contains_key(&seq))
+}
+
+/// That reader once it has the entry, unless it is refused.
+async fn first_fed(address: SocketAddr, group: Group, seq: Seq) -> Option<Reader> {
     let mut reader = Reader::start(address, after(group, seq - 1)).await;
-    reader.reach(seq).await;
-    reader.bodies.contains_key(&seq)
+    reader.is_fed(seq).await.then_some(reader)
 }
 
 #[tokio::test]
@@ -125,6 +131,34 @@ async fn a_node_that_is_cut_off_gives_no_body_after_30_seconds_nor_does_its_rela
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_takes_no_group_for_public_after_30_seconds_nor_does_its_relay() {
+    let (mut cluster, _, _, group) = setting().await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let addresses = [cluster.address(1), relay.address()];
+    let served = async || {
+        let mut count = 0;
+        for address in addresses {
+            let (mut stranger, call) = (connect(address).await, GetGroup { group: group.id });
+            count += usize::from(stranger.call(call, None).await.is_ok());
+            count += usize::from(first_fed(address, group, 1).await.is_some());
+        }
+        count
+    };
+    eventually("all serve", async || (served().await == 4).then_some(())).await;
+    cluster.kill(2);
+    cluster.kill(3);
+    let cut = Instant::now();
+    eventually("none serves", async || {
+        let (is_late, count) = (cut.elapsed() >= Duration::from_secs(30), served().await);
+        assert!(count == 0 || !is_late);
+        (count == 0).then_some(())
+    })
+    .await;
+    cluster.start_node(2);
+    eventually("all serve", async || (served().await == 4).then_some(())).await;
 }
 
 #[tokio::test]

@@ -154,7 +154,7 @@ async fn the_far_side_of_a_split_honours_no_key_whose_revocation_is_acknowledged
         let join = laptop.edit(group.id, Action::Join { invitation: None }).1;
         near.save(&[join]).await;
     }
-    let (post, _) = beyond.post(&it.owner, group, TEXT).await;
+    let (post, _) = beyond.post(&laptop, group, TEXT).await;
     for node in (1..=5).filter(|it| !far.contains(it)) {
         far.iter().for_each(|far| it.lines.cut(node, *far));
     }
@@ -164,9 +164,8 @@ async fn the_far_side_of_a_split_honours_no_key_whose_revocation_is_acknowledged
         .1])
         .await;
 
-    beyond
-        .save(&[it.owner.edit(group.id, Action::Retract { post }).1])
-        .await;
+    let retraction = [phone.edit(group.id, Action::Retract { post }).1];
+    assert_eq!(verdicts(&beyond.submit(&retraction).await), None);
     assert_eq!(verdicts(&beyond.submit(&phone.posts(group, 1)).await), None);
     let read = beyond.call(GetGroup { group: group.id }, None).await;
     assert!(!read.is_ok_and(|it| !it.stale));
@@ -176,11 +175,15 @@ async fn the_far_side_of_a_split_honours_no_key_whose_revocation_is_acknowledged
         .edit(group.id, Action::RevokeKey { key, sig: None })
         .1];
     assert_eq!(verdicts(&beyond.submit(&revocation).await), None);
+    // Nor is a second one told that the first has made it needless.
+    let (_, again) = laptop.edit(group.id, Action::RevokeKey { key, sig: None });
+    assert_eq!(verdicts(&beyond.submit(&[again]).await), None);
 
     it.lines.mend();
     let mut beyond = cluster.connect(it.late).await;
     beyond.save(&revocation).await;
     beyond.save(&laptop.posts(group, 1)).await;
+    beyond.act(&laptop, group, Action::Retract { post }).await;
 }
 
 #[tokio::test]

@@ -229,7 +229,7 @@ pub(super) fn are_enforced(
         if pending.is_empty() || Instant::now() >= deadline {
             for key in &pending {
                 output::note(format!(
-                    "No group has saved the revocation of {key} yet, so that device can still act as \
+                    "The host has not confirmed the revocation of {key} yet, so that device can still act as \
                      you. Keep your personal server running. If you are in no group on this host, the \
                      revocation takes effect when you join or found one."
                 ));

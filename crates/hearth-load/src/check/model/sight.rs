@@ -99,11 +99,12 @@ impl Model {
 
     fn has_seen(&self, request: &Request, fates: &Fates, now_ms: u64) -> bool {
         let mut after = self.entrance();
+        let changes = self.changes(&request.edit.action, now_ms);
         match request.edit.action {
             Action::SetDoor {
                 approval: Some(true),
                 ..
-            } if !after.approval => return true,
+            } if !after.approval && !changes.contains(&(Setting::JoinLimit, true)) => return true,
             Action::SetProfile { ref profile, .. }
                 if after.open && !profile.open && (after.public || !profile.public) =>
             {
@@ -151,10 +152,7 @@ impl Model {
                     && !after.approval
                     && other_half.is_some_and(|it| is_anothers(it) && seq(it) > seq(setting))
         };
-        !self
-            .changes(&request.edit.action, now_ms)
-            .into_iter()
-            .any(is_unseen)
+        !changes.into_iter().any(is_unseen)
     }
 
     pub(super) fn judge_sight(

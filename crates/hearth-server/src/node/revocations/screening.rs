@@ -45,7 +45,7 @@ impl Node {
 
     /// Screens a proposal as its shard's leader, and says whether it could. A revoked device's run is marked.
     /// One that a suspension bars is left empty, so its sender is told to retry. Off the main side of a split, where any
-    /// key may have been revoked, so is each that does more than take back its author's own.
+    /// key may have been revoked, so is each that does more than revoke, which takes the root key.
     pub(in crate::node) fn screen(&self, proposal: &mut Proposal) -> bool {
         let Screened { known, age_ms } = proposal.screened;
         let came_ms = now_ms().saturating_sub(age_ms);
@@ -64,7 +64,9 @@ impl Node {
             let is_ordinary =
                 (open.edits.iter()).any(|(_, it)| it.action.class() == Class::Ordinary);
             if is_ordinary && catalog.orders().suspended.contains(&open.group)
-                || is_apart && !(open.edits.iter()).all(|(_, it)| takes_back(&it.action))
+                || is_apart
+                    && !(open.edits.iter())
+                        .all(|(_, it)| matches!(it.action, Action::RevokeKey { .. }))
             {
                 *run = Blob::default();
             } else if !open.is_revoked && self.revocations.has(&open.run.author, open.run.key) {
@@ -73,9 +75,4 @@ impl Node {
         }
         true
     }
-}
-
-fn takes_back(action: &Action) -> bool {
-    use Action::{Abandon, Retract, RevokeKey};
-    matches!(action, Retract { .. } | Abandon { .. } | RevokeKey { .. })
 }

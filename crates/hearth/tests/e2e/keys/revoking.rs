@@ -109,6 +109,27 @@ fn revoking_again_is_pending_for_as_long_as_the_first_is() {
     assert_eq!(revoke().column("edits", "id"), first);
 }
 
+/// A group on the far side of a split can have saved it, while the rest of the host knows nothing of it.
+#[test]
+fn a_revocation_that_is_only_known_to_be_in_a_log_is_pending_until_the_host_confirms_it() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let laptop = dev.add_paired(&a, "laptop");
+    let key = &add_device(&a, &dev.add_home("stolen"));
+    dev.go_offline("laptop");
+    a.ok(&["device", "revoke", key]);
+    let pending = || laptop.ok(&["device", "list"])["pending"].to_string();
+    eventually("the laptop has its verdict", || {
+        laptop.run(&["peer", "sync"]);
+        let outbox = laptop.ok(&["outbox"]);
+        let mut edits = outbox["edits"].as_array().unwrap().iter();
+        edits.any(|it| it["action"] == "revokeKey" && it["status"] == "saved")
+    });
+    assert!(pending().contains(key));
+    dev.go_online("laptop");
+    eventually("the host confirms it", || !pending().contains(key));
+}
+
 #[test]
 fn a_lost_revocation_is_not_made_again() {
     let mut dev = Dev::start();
