@@ -149,7 +149,10 @@ impl Follower {
             match &*self.seat.0.state.read() {
                 State::Opening => {}
                 State::Open(open) => {
-                    break (open.buffer.exclusions().is_public()).then(|| open.buffer.head());
+                    // A feed that has long been unconfirmed may have missed a change to private.
+                    let is_public =
+                        open.buffer.exclusions().is_public() && self.feed().vouch.holds();
+                    break is_public.then(|| open.buffer.head());
                 }
                 State::Closed(problem) => return Err(problem.clone()),
             }

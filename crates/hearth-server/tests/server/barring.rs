@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use hearth_core::Seq;
+use hearth_core::wire::Follow;
 use hearth_core::wire::call::GetGroup;
 use hearth_replica::catalog::Order;
 use serde_json::Value;
 
-use crate::bodies::{TEXT, attach, body, post, setting, until_copies};
+use crate::bodies::{TEXT, attach, body, is_given, post, setting, until_copies};
 use crate::reader::{Reader, after, connect};
 use crate::support::{Cluster, Group, Member, eventually};
 
@@ -98,27 +99,51 @@ async fn a_node_that_is_cut_off_gives_no_body_after_30_seconds_nor_does_its_rela
     let (reference, run) = post(&owner, group);
     let seq = client.save(&[attach(run, TEXT, false)]).await[0];
     let addresses = [cluster.address(1), relay.address()];
-    let mut readers = Vec::new();
+    let (mut readers, mut admitted) = (Vec::new(), Vec::new());
     for address in addresses {
         eventually("it is fed", async || {
             is_fed(address, group, seq).await.then_some(())
         })
         .await;
         readers.push(Reader::start(address, after(group, seq)).await);
+        let (mut member, call) = (connect(address).await, GetGroup { group: group.id });
+        eventually("a member is let in", async || {
+            member
+                .call(call.clone(), Some(&owner))
+                .await
+                .ok()
+                .filter(|it| !it.stale)
+        })
+        .await;
+        admitted.push(member);
     }
     cluster.kill(2);
     cluster.kill(3);
     let cut = Instant::now();
     eventually("no body is given", async || {
         let is_late = cut.elapsed() >= Duration::from_secs(30);
-        let mut is_given = body(&cluster, 1, group, seq, reference).await.is_some();
-        for address in addresses {
-            is_given |= is_fed(address, group, seq).await;
+        let mut is_out = false;
+        for (address, member) in addresses.into_iter().zip(&mut admitted) {
+            is_out |= is_given(member, &owner, group, reference).await;
+            is_out |= is_fed(address, group, seq).await;
         }
-        assert!(!(is_given && is_late));
-        (!is_given).then_some(())
+        assert!(!(is_out && is_late));
+        (!is_out).then_some(())
     })
     .await;
+    for member in admitted {
+        let pass = Some(member.pass(&owner.device).into());
+        let mut reader = Reader::over(
+            member,
+            Follow {
+                pass,
+                ..after(group, seq - 1)
+            },
+        )
+        .await;
+        reader.reach(seq).await;
+        assert!(reader.bodies.is_empty());
+    }
 
     cluster.start_node(2);
     eventually("it is given again", async || {

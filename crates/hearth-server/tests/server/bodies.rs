@@ -103,6 +103,18 @@ pub(crate) async fn body(
         .map(|body| body.bytes)
 }
 
+/// Whether one call gets a body. A server that refuses the call gives none.
+pub(crate) async fn is_given(
+    client: &mut Client,
+    by: &Member,
+    group: Group,
+    reference: BodyRef,
+) -> bool {
+    let (group, refs) = (group.id, vec![reference]);
+    let reply = client.call(GetBodies { group, refs }, Some(by)).await;
+    reply.is_ok_and(|it| !it.bodies.is_empty())
+}
+
 /// How often `text` stands in the files under `path`.
 pub(crate) fn copies(path: &Path, text: &[u8]) -> usize {
     match std::fs::read_dir(path) {

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use crate::access::two_devices;
-use crate::bodies::{TEXT, attach, body, post, until_copies};
+use crate::bodies::{TEXT, attach, is_given, post, until_copies};
 use crate::lines::{BULK, Lines};
 use crate::reader::{Reader, after};
 use crate::support::{Client, Group, Member, eventually, verdicts};
@@ -108,7 +108,16 @@ async fn a_node_that_was_down_at_a_purge_gives_no_text_before_it_has_the_orders(
     until_copies(&it.lines.cluster, TEXT, 3).await;
     it.miss(Order::Purge(group.id, reference.uri.post)).await;
     let cluster = &it.lines.cluster;
-    assert_eq!(body(cluster, it.late, group, seq, reference).await, None);
+    let mut reader = cluster.connect(it.late).await;
+    eventually("its replica judges a read", async || {
+        match reader.call(GetGroup { group: group.id }, None).await {
+            Ok(found) => found.seq >= seq,
+            Err(problem) => problem.message.contains("cannot confirm who may read"),
+        }
+        .then_some(())
+    })
+    .await;
+    assert!(!is_given(&mut reader, &it.owner, group, reference).await);
     it.lines.mend();
     until_fresh(&mut cluster.connect(it.late).await, group).await;
 }
