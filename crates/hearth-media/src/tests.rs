@@ -281,6 +281,8 @@ fn a_second_table_of_an_images_items_is_left_out() {
 fn damage_causes_no_panic_and_no_growth() {
     let mut rng = SmallRng::seed_from_u64(1);
     for photo in kinds().chain(["bmp"]).map(sample) {
+        // A file that has lost its end is given a new one.
+        let end_bytes = if photo.starts_with(png::START) { 12 } else { 2 };
         for _ in 0..3_000 {
             let mut damaged = photo.clone();
             for _ in 0..rng.random_range(1..8) {
@@ -288,7 +290,7 @@ fn damage_causes_no_panic_and_no_growth() {
                 damaged[rng.random_range(0..photo.len())] = byte;
             }
             damaged.truncate(rng.random_range(0..4 * photo.len()));
-            assert!(clean(&damaged).is_none_or(|it| it.len() <= damaged.len() + 12));
+            assert!(clean(&damaged).is_none_or(|it| it.len() <= damaged.len() + end_bytes));
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::fs;
 
 use hearth_core::wire::{ClientMessage, Outcome, Submit};
-use hearth_core::{Answer, Retry, Seq, Wait};
+use hearth_core::{Action, Answer, Reason, Retry, Seq, Verdict, Wait, limits};
 use hearth_server::{Server, Tls};
 use rustls::pki_types::ServerName;
 use serde_json::json;
@@ -228,6 +228,77 @@ async fn a_node_that_missed_a_compacted_log_catches_up_by_snapshot() {
     let mut client = cluster.connect(3).await;
     assert_eq!(client.save(&backlog[..1]).await, range(3, 200));
     assert_eq!(client.save(&owner.posts(group, 1)).await, [20_004]);
+}
+
+#[tokio::test]
+async fn a_snapshot_carries_a_full_page_of_reactions() {
+    let mut cluster = Cluster::start_with(3, |layout| {
+        layout.shards = 1;
+        (layout.config.log_mib, layout.config.lagging_log_mib) = (1, 1);
+    })
+    .await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let (group, other) = (client.found(&owner).await, client.found(&owner).await);
+    let (post, _) = client.post(&owner, group, b"react here").await;
+    let words = Vec::from_iter((0..limits::HELD_EMOJIS).map(|it| format!("{it:x<40}")));
+    let react = |member: &Member, words: &[String]| {
+        let give = |it: &String| Action::React {
+            post,
+            emoji: it.as_str().into(),
+            on: true,
+        };
+        Vec::from_iter(
+            words
+                .chunks(256)
+                .map(|it| member.run(Some(group.id), it.iter().map(give)).1),
+        )
+    };
+    // Reactions that a ban hides take no room among a post's kinds.
+    let mut banned = Vec::new();
+    for some in words.chunks(limits::EMOJIS) {
+        let giver = client.join(group).await;
+        client.save(&react(&giver, some)).await;
+        let member = giver.device.author;
+        client
+            .act(&owner, group, Action::BanAndHide { member })
+            .await;
+        banned.push(member);
+    }
+    for member in banned {
+        client
+            .act(&owner, group, Action::Ban { member, on: false })
+            .await;
+    }
+    let is_full = |verdicts: Vec<Verdict>| matches!(verdicts.last(), Some(Verdict::Rejected(why)) if why.reason == Reason::LimitReached);
+    let mut given = 0;
+    let last = loop {
+        let giver = client.join(group).await;
+        given += words.len();
+        if is_full(client.decide(&react(&giver, &words)).await) {
+            break giver;
+        }
+    };
+    assert!(given > limits::PAGE_REACTORS);
+    let index = async |cluster: &Cluster, node, field: &str| {
+        cluster.admin(node, "/status").await["shards"][0]["replica"][field].as_u64()
+    };
+    let filled = index(&cluster, 1, "lastIndex").await;
+    eventually("no log has those reactions", async || {
+        client.save(&owner.backlog(other, 10, 200)).await;
+        let first = index(&cluster, 1, "firstIndex").await;
+        (first.min(index(&cluster, 2, "firstIndex").await) > filled).then_some(())
+    })
+    .await;
+
+    cluster.stop(3);
+    fs::remove_dir_all(&cluster.configs[&3].data).unwrap();
+    cluster.start_node(3);
+    cluster.ready().await;
+    // From here on a verdict needs the rebuilt node to reach it too.
+    cluster.kill(2);
+    let mut client = cluster.connect(3).await;
+    client.save(&owner.posts(other, 1)).await;
+    assert!(is_full(client.decide(&react(&last, &words)).await));
 }
 
 #[tokio::test]
