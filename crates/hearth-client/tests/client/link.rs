@@ -464,15 +464,18 @@ fn a_live_edit_passes_a_large_servers_offers_but_not_what_its_view_has_seen() {
 
 #[test]
 fn a_lost_servers_idle_clients_return_over_a_second_and_one_who_writes_returns_at_once() {
-    let away_ms = |seed, writes: bool| {
+    let away_after_ms = |connected_ms, seed, writes: bool| {
         let mut world = World::with(Host::new(), Config { seed, ..config() });
         world.client.connect();
-        world.run(20_000);
+        world.run(connected_ms);
         world.health[0] = Health::Dead;
         world.run(30);
         writes.then(|| world.post("ann", "hello"));
         world.until(|world| world.client.is_connected())
     };
+    // Whoever has only just asked for a connection is still taken to wait for one.
+    assert!((0..20).all(|seed| away_after_ms(6_000, seed, false) < 10));
+    let away_ms = |seed, writes| away_after_ms(20_000, seed, writes);
     assert!((0..20).all(|seed| away_ms(seed, true) < 10 && away_ms(seed, false) < 1_000));
     assert!((0..20).filter(|seed| away_ms(*seed, false) > 300).count() > 8);
 }
