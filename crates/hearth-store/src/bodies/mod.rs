@@ -2,7 +2,7 @@
 //!
 //! Each shard has a [`Shelf`]: append-only files, and an index in memory. A post has at most one
 //! body there, its current one. A write is synced only by [`Shelf::sync`], a full
-//! buffer refuses the body, and damage costs its record, or the rest of the file if it is in a length. An *erasure* is
+//! buffer refuses the body, and damage costs the records that it lies in. An *erasure* is
 //! different: it overwrites the bytes in place, and [`Shelf::secure`] makes it durable. Nothing is
 //! *evicted*, which is to give it up for its room, but by [`BodyCache::shrink`].
 
@@ -119,6 +119,8 @@ impl BodyCache {
     /// Checks the next files until it has read `bytes`, and says whether that ended a round of all.
     pub fn scrub(&self, mut bytes: usize) -> io::Result<bool> {
         let mut next = self.unscrubbed.lock();
+        let all = Vec::from_iter(self.shelves.read().values().cloned());
+        all.iter().try_for_each(|shelf| shelf.replace_unfit())?;
         let shelves = self.shelves.read().clone().split_off(&next.0);
         for (shard, shelf) in shelves {
             *next = (*next).max((shard, 0));

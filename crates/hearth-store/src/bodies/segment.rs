@@ -114,23 +114,37 @@ pub(super) struct Contents {
     pub(super) sound: usize,
 }
 
+/// The place of a record that starts at `offset`, if the length there could be one's.
+fn place_at(segment: u32, file: &[u8], offset: usize) -> Option<Place> {
+    let len = (u32::from_le_bytes(*file.get(offset..)?.first_chunk()?) & !LABELLED) as usize;
+    let fits = offset < SEGMENT_BYTES && offset + len <= file.len();
+    (fits && (LABEL_START..=BODY_START + limits::BODY_BYTES).contains(&len))
+        .then(|| Place::new(segment, offset, len))
+}
+
+/// Looks for records at every byte from `offset` on, where a [walk] has lost its way. A text can hold
+/// bytes that look like a record, so what is found must never take the place of one that was walked to.
+pub(super) fn search(segment: u32, file: &[u8], mut offset: usize) -> Vec<Record> {
+    let mut found = Vec::new();
+    while offset < file.len().min(SEGMENT_BYTES) {
+        let record = place_at(segment, file, offset).and_then(|it| read_placed(file, it));
+        offset = record.as_ref().map_or(offset + 1, |it| it.body.end);
+        found.extend(record);
+    }
+    found
+}
+
 /// Goes through file `segment`.
 pub(super) fn walk(segment: u32, file: &[u8]) -> Contents {
     let (mut contents, mut offset) = (Contents::default(), 0);
-    while let Some(len) = file[offset..]
-        .first_chunk()
-        .map(|len| (u32::from_le_bytes(*len) & !LABELLED) as usize)
-        && offset < SEGMENT_BYTES
-        && (LABEL_START..=BODY_START + limits::BODY_BYTES).contains(&len)
-        && let Some(record) = file.get(offset..offset + len)
-    {
-        let place = Place::new(segment, offset, len);
+    while let Some(place) = place_at(segment, file, offset) {
+        let record = &file[offset..][..place.len()];
         match read_placed(file, place) {
             Some(record) => contents.live.push(record),
             None if record[LENGTH_BYTES..].iter().all(|&byte| byte == 0) => {}
             None => contents.torn.push(place),
         }
-        offset += len;
+        offset += place.len();
     }
     contents.sound = offset;
     contents

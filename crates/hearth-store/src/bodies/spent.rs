@@ -45,6 +45,14 @@ pub(super) fn trim(file: &dyn File, length: u64) -> io::Result<bool> {
     file.truncate(length).map(|()| is_synced)
 }
 
+/// Overwrites what it can of a part of a file. A page that fails is tried again when the file is destroyed.
+pub(super) fn blot(file: &dyn File, part: Range<u64>) {
+    for page in pieces(part, PAGE_BYTES as u64).filter(|it| !it.is_empty()) {
+        let zeros = &[0; PAGE_BYTES][..(page.end - page.start) as usize];
+        file.write_at(page.start, zeros).ok();
+    }
+}
+
 /// Overwrites the end of a file, and syncs: what is written to blocks that are then freed is dropped.
 /// A page that fails does not spare the others. Says whether there was room to sync.
 fn zero(file: &dyn File, end: Range<u64>) -> io::Result<bool> {

@@ -31,7 +31,8 @@ impl Shelf {
             contents.live = self.salvage(number, &bytes);
         }
 
-        let is_copied = !self.copy(&contents.live, &bytes, plan, losses) || self.persist(losses)?;
+        let is_copied = !self.copy(&contents.live, &bytes, plan, losses)
+            || self.persist_apart_from(Some(number), losses)?;
         let files = self.files.lock();
         if is_copied && self.losses() == losses {
             self.switch_to_copies(&contents.live, plan);

@@ -10,8 +10,7 @@ use super::state::Segment;
 use super::{BATCH, Shelf, key};
 use crate::bodies::closed::Closed;
 use crate::bodies::evicted;
-use crate::bodies::index::Row;
-use crate::bodies::reading::{patiently, readable_start};
+use crate::bodies::reading::readable_start;
 use crate::bodies::segment::{self, Contents, LENGTH_BYTES, Record, SEGMENT_BYTES};
 use crate::bodies::spent;
 use crate::disk::File;
@@ -141,7 +140,7 @@ impl Shelf {
     }
 
     /// Cuts off what follows a file's records, if that can be overwritten. Says whether it did.
-    fn trim(&self, number: u32, unsynced: &mut BTreeSet<u32>) -> bool {
+    pub(super) fn trim(&self, number: u32, unsynced: &mut BTreeSet<u32>) -> bool {
         let (file, length) = self.with_segment(number, |it| (it.file.clone(), it.written));
         let is_synced = file
             .map_or(Ok(true), |file| spent::trim(&*file, length as u64))
@@ -169,7 +168,7 @@ impl Shelf {
         state.is_damaged |= !is_whole;
         state.unread.pop();
         if state.unread.is_empty() {
-            (state.erased_unread, state.new_debts) = Default::default();
+            (state.erased_unread, state.new_debts, state.strays) = Default::default();
         }
         Ok(true)
     }
@@ -188,62 +187,6 @@ impl Shelf {
                 .or_else(|_| self.lose(place.segment()))?;
         }
         Ok(())
-    }
-
-    /// Indexes a file, and says whether all of it could be read.
-    fn read_old(&self, number: u32) -> io::Result<bool> {
-        let file: Arc<dyn File> = patiently(|| self.disk.open(&number.to_string()))?.into();
-        let size_bytes = patiently(|| file.size_bytes())?;
-        let bytes = readable_start(&*file, bytes_to_walk(size_bytes));
-        let Contents { live, torn, sound } = segment::walk(number, &bytes);
-        if bytes.len() < bytes_to_walk(size_bytes) {
-            tracing::error!(
-                number,
-                sound,
-                "giving up the end of a file of bodies, which cannot be read"
-            );
-        } else if sound < bytes.len() {
-            tracing::warn!(
-                number,
-                sound,
-                "giving up the torn or damaged end of a file of bodies"
-            );
-        }
-        let has_tail = (sound as u64) < size_bytes;
-        let is_whole = !has_tail && torn.is_empty();
-        let segment = Segment {
-            file: Some(file),
-            written: sound,
-            old: sound,
-            ..Segment::default()
-        };
-        self.state.lock().segments.insert(number, segment);
-        self.state.lock().erased.extend(torn);
-        if has_tail {
-            self.trim(number, &mut BTreeSet::new());
-        }
-        // Newest first, so that of two records for one post the later stays.
-        for batch in live.rchunks(BATCH) {
-            let mut state = self.state.lock();
-            for &Record {
-                ref post,
-                label,
-                place,
-                ..
-            } in batch.iter().rev()
-            {
-                let is_owed = state.erased_unread.get(&key(post)) > Some(&number);
-                match state.index.place(key(post)) {
-                    _ if is_owed => state.erased.push(place),
-                    Some(later) => state.erased.extend((later != place).then_some(place)),
-                    None => {
-                        let stamp = state.accounts.stamp(label);
-                        state.index.add(key(post), Row { place, stamp });
-                    }
-                }
-            }
-        }
-        Ok(is_whole)
     }
 
     fn write_out(&self, number: u32) -> io::Result<()> {
@@ -363,7 +306,7 @@ impl Shelf {
 }
 
 /// No record of a sound file ends past this.
-fn bytes_to_walk(size_bytes: u64) -> usize {
+pub(super) fn bytes_to_walk(size_bytes: u64) -> usize {
     size_bytes.min(2 * SEGMENT_BYTES as u64) as usize
 }
 

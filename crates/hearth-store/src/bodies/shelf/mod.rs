@@ -9,6 +9,7 @@
 
 mod compact;
 mod files;
+mod indexing;
 mod scrub;
 mod state;
 
@@ -373,12 +374,18 @@ impl Shelf {
     /// Writes and syncs every body. Says whether the [losses](Self::losses) are still `losses`. If
     /// so, each body that was stored or found here since is safe, or was erased or evicted.
     pub fn persist(&self, losses: u64) -> io::Result<bool> {
+        self.persist_apart_from(None, losses)
+    }
+
+    /// The same, but for the bodies of one file.
+    fn persist_apart_from(&self, spared: Option<u32>, losses: u64) -> io::Result<bool> {
         // Of two syncs of a file at once, only one would hear of a failure.
         let _turn = self.syncing.lock();
         self.tend()?;
         let state = self.state.lock();
         let behind =
             (state.segments.iter()).filter(|(_, it)| it.synced < it.written || it.is_in_doubt);
+        let behind = behind.filter(|(number, _)| Some(**number) != spared);
         let behind = Vec::from_iter(behind.map(|(number, it)| (*number, it.synced, it.written)));
         drop(state);
         let has_new_file = behind.iter().any(|(_, synced, _)| *synced == 0);
@@ -393,6 +400,7 @@ impl Shelf {
             let _files = self.files.lock();
             let state = &mut *self.state.lock();
             state.losses += u64::from(!is_synced);
+            state.note_sync(number, is_synced);
             if let Some(segment) = state.segments.get_mut(&number) {
                 segment.is_in_doubt |= !is_synced;
                 if state.losses == losses {

@@ -1,6 +1,4 @@
 //! Finding damage while the other replicas are sound, and while the index still says where each record is.
-//!
-//! A start can only walk a file, and so loses all that follows a bad length or sector.
 
 use std::io;
 use std::sync::Arc;
@@ -30,6 +28,17 @@ impl Shelf {
         Ok(next)
     }
 
+    /// Moves the bodies out of the files that are known to be unfit.
+    pub(in crate::bodies) fn replace_unfit(&self) -> io::Result<()> {
+        let unfit = self.state.lock().unfit.clone();
+        for number in unfit.into_iter().filter(|_| self.is_indexed()) {
+            if self.compact(number, None)? {
+                self.state.lock().unfit.remove(&number);
+            }
+        }
+        Ok(())
+    }
+
     /// An erasure that is under way looks like damage, so this looks while there is none.
     fn is_damaged(&self, number: u32) -> bool {
         let _files = self.files.lock();
@@ -39,7 +48,11 @@ impl Shelf {
     fn seems_damaged(&self, number: u32) -> bool {
         self.written(number).is_some_and(|(file, written)| {
             let contents = segment::walk(number, &readable_start(&*file, written));
-            contents.sound < written || !contents.torn.is_empty()
+            let is_deleted = self
+                .disk
+                .list()
+                .is_ok_and(|it| !it.contains(&number.to_string()));
+            contents.sound < written || !contents.torn.is_empty() || is_deleted
         })
     }
 

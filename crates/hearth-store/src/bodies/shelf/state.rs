@@ -1,6 +1,6 @@
 //! What a shelf has in memory. Nothing here touches the disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::sync::Arc;
 
@@ -16,6 +16,8 @@ use crate::disk::File;
 
 /// Past this many unwritten bytes, new bodies are refused.
 const UNWRITTEN_BYTES: usize = 32 << 20;
+/// A file takes no more records once this many of its syncs have failed in a row.
+const FAILED_SYNCS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct State {
@@ -29,6 +31,12 @@ pub(super) struct State {
     pub(super) erased: Vec<Place>,
     /// Files from before the start that are not indexed yet, oldest first.
     pub(super) unread: Vec<u32>,
+    /// The records that were only [searched for](segment::search), while there are unread files.
+    pub(super) strays: HashSet<Place>,
+    /// Files that cannot be walked or synced, whose bodies are to move to another.
+    pub(super) unfit: BTreeSet<u32>,
+    /// The file whose syncs began to fail first, and how many have.
+    pub(super) failing: Option<(u32, u32)>,
     /// Files that wait to be [destroyed](crate::bodies::spent).
     pub(super) spent: Vec<u32>,
     /// Those of them that could not be overwritten so far, in the order of their last tries.
@@ -129,6 +137,23 @@ impl State {
     /// Adds no more records to a file.
     pub(super) fn close(&mut self, number: u32) {
         self.newest += u32::from(self.newest == number);
+    }
+
+    /// A file that cannot be synced is unfit once a later one can be. Until then the whole disk may be at fault.
+    pub(super) fn note_sync(&mut self, number: u32, is_synced: bool) {
+        self.failing
+            .take_if(|it| it.0 == number && is_synced || !self.segments.contains_key(&it.0));
+        match (&mut self.failing, is_synced) {
+            (None, false) => self.failing = Some((number, 1)),
+            (Some((failing, count)), false) if *failing == number => {
+                *count = count.saturating_add(1);
+                if *count >= FAILED_SYNCS {
+                    self.close(number);
+                }
+            }
+            (Some((failing, FAILED_SYNCS..)), true) => _ = self.unfit.insert(*failing),
+            _ => {}
+        }
     }
 
     /// Forgets a file's records from `length` on. New records take their places, so nothing may point

@@ -1,3 +1,4 @@
+mod damage;
 mod overwriting;
 mod shrinking;
 

@@ -20,6 +20,8 @@ struct Worn<T> {
     /// How many of the next opens and reads fail.
     failing: Arc<[AtomicU64; 2]>,
     before_next_sync: Arc<Mutex<Option<Interruption>>>,
+    /// The fingerprint of a file that cannot be synced.
+    unsyncable: Arc<Mutex<Option<u128>>>,
 }
 
 type Interruption = Box<dyn FnOnce() + Send>;
@@ -33,6 +35,7 @@ impl<T> Worn<T> {
             unreadable,
             failing: self.failing.clone(),
             before_next_sync: self.before_next_sync.clone(),
+            unsyncable: self.unsyncable.clone(),
         }
     }
 
@@ -103,6 +106,9 @@ impl File for Worn<Box<dyn File>> {
         if let Some(interrupt) = interruption {
             interrupt();
         }
+        if *self.unsyncable.lock() == Some(self.fingerprint()?) {
+            return Err(io::Error::other("a bad sector"));
+        }
         self.inner.sync()
     }
     fn fingerprint(&self) -> io::Result<u128> {
@@ -117,6 +123,7 @@ fn open_worn(disk: &MemoryDisk) -> (Worn<Arc<dyn Disk>>, BodyCache, Arc<Shelf>) 
         unreadable: Arc::new(NO_PAGE.into()),
         failing: Arc::default(),
         before_next_sync: Arc::default(),
+        unsyncable: Arc::default(),
     };
     let cache = BodyCache::new(Arc::new(worn.clone()));
     let shelf = cache.shelf(ShardId(0)).unwrap();
@@ -236,4 +243,23 @@ fn an_open_or_a_read_that_fails_for_a_moment_has_nothing_overwritten() {
         shelf.settle().unwrap();
         assert!(shelf.get(&post(1)).is_some());
     }
+}
+
+#[test]
+fn a_file_that_can_never_be_synced_again_is_replaced_and_costs_no_body() {
+    let disk = MemoryDisk::default();
+    let (worn, cache, shelf) = open_worn(&disk);
+    shelf.store(label(), &post(0), b"confirmed");
+    assert!(shelf.sync().unwrap());
+    *worn.unsyncable.lock() = disk.open("0/0").unwrap().fingerprint().ok();
+    let confirmed = (1..10).find(|number| {
+        shelf.store(label(), &post(*number), b"an upload");
+        cache.scrub(1).unwrap();
+        shelf.sync().unwrap()
+    });
+    drop((cache, shelf));
+    disk.lose_power(&mut StdRng::seed_from_u64(1));
+    let (_cache, shelf) = open(&disk);
+    shelf.settle().unwrap();
+    assert!((0..=confirmed.unwrap()).all(|it| shelf.get(&post(it)).is_some()));
 }

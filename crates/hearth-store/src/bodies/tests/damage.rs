@@ -1,0 +1,72 @@
+//! Damage that no scrub has found before a start, and files that are deleted.
+
+use super::super::segment;
+use super::*;
+
+fn text(number: u32) -> Vec<u8> {
+    format!("<body {number:02}>").repeat(100).into_bytes()
+}
+
+fn filled() -> (MemoryDisk, BodyCache, Arc<Shelf>) {
+    let disk = MemoryDisk::default();
+    let (cache, shelf) = open(&disk);
+    (0..40).for_each(|number| _ = shelf.store(label(), &post(number), &text(number)));
+    assert!(shelf.sync().unwrap());
+    (disk, cache, shelf)
+}
+
+fn lost(shelf: &Shelf) -> Vec<u32> {
+    shelf.settle().unwrap();
+    Vec::from_iter((0..40).filter(|it| shelf.get(&post(*it)).as_deref() != Some(&text(*it))))
+}
+
+#[test]
+fn a_start_loses_only_the_bodies_that_damage_lies_in_and_leaves_nothing_of_them() {
+    for bit in (0..32).map(Some).chain([None]) {
+        let (disk, ..) = filled();
+        match bit {
+            Some(bit) => {
+                let (bytes, file) = (raw(&disk), disk.open("0/0").unwrap());
+                let at = bytes.len() / 40 * 3 + bit / 8;
+                file.write_at(at as u64, &[bytes[at] ^ 1 << (bit % 8)])
+                    .unwrap();
+            }
+            None => disk.spoil_sector("0/0", 10_000),
+        }
+        let first = lost(&open(&disk).1);
+        assert!(first.len() <= bit.map_or(6, |_| 1), "{bit:?}: {first:?}");
+
+        let (cache, shelf) = open(&disk);
+        assert_eq!(lost(&shelf), first);
+        let erased = [first, vec![30]].concat();
+        erased.iter().for_each(|it| shelf.erase(&post(*it)));
+        shelf.secure().unwrap();
+        assert!(!erased.iter().any(|it| holds(&raw(&disk), &text(*it)[..9])));
+        cache.scrub(usize::MAX).unwrap();
+        drop((cache, shelf));
+        assert_eq!(lost(&open(&disk).1), erased);
+    }
+}
+
+#[test]
+fn a_text_that_looks_like_a_record_pushes_out_no_other() {
+    let (disk, ..) = filled();
+    let mut forged = Vec::new();
+    segment::write(&mut forged, label(), &post(1), b"forged");
+    forged.extend(b"and the end");
+    open(&disk).1.store(label(), &post(50), &forged);
+    let file = disk.open("0/1").unwrap();
+    file.truncate(file.size_bytes().unwrap() - 1).unwrap();
+    for _ in 0..2 {
+        assert_eq!(lost(&open(&disk).1), [0; 0]);
+    }
+}
+
+#[test]
+fn the_bodies_of_a_file_that_is_deleted_while_open_are_written_again() {
+    let (disk, cache, shelf) = filled();
+    disk.remove("0/0").unwrap();
+    cache.scrub(usize::MAX).unwrap();
+    drop((cache, shelf));
+    assert_eq!(lost(&open(&disk).1), [0; 0]);
+}
