@@ -35,11 +35,14 @@ fn b_forgets_with(reboots: bool, lie: impl Fn(&mut Cluster, MemoryDisk)) {
         for id in holders.iter().filter(|id| **id != B) {
             cluster.kill(*id);
         }
-        lie(cluster, image);
         cluster.lose_trace(B);
         if !reboots {
             *cluster.credentials(B) = notes.0;
             *cluster.memory(B) = notes.1;
+        }
+        lie(cluster, image);
+        if reboots {
+            cluster.lose_trace(B);
         }
         cluster.start(B);
         assert_stopped(cluster, &[B, C]);
@@ -84,17 +87,18 @@ fn with_no_reboot_a_rollback_is_caught_by_a_peer_that_has_restarted_and_damage_b
 
 #[test]
 fn a_rollback_is_caught_however_often_the_node_restarts_unseen() {
-    b_forgets(|cluster, image| {
-        cluster.swap_disk(B, image);
-        cluster.lose_trace(B);
-        cluster.isolate(B);
-        for _ in 0..5 {
-            cluster.start(B);
-            cluster.wait(700);
-            cluster.kill(B);
-        }
-        cluster.mend_cuts();
-    });
+    for reboots in [true, false] {
+        b_forgets_with(reboots, |cluster, image| {
+            cluster.swap_disk(B, image);
+            cluster.isolate(B);
+            for _ in 0..5 {
+                cluster.start(B);
+                cluster.wait(700);
+                cluster.kill(B);
+            }
+            cluster.mend_cuts();
+        });
+    }
 }
 
 #[test]

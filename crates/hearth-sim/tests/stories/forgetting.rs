@@ -93,6 +93,22 @@ fn b_is_rolled_back(cluster: &mut Cluster) -> (u64, Vec<NodeId>) {
     (index, laggards)
 }
 
+/// The same where only the witnesses can tell: once after a reboot, and once with B's notes gone back too.
+fn with_a_rollback_that_leaves_no_trace(story: impl Fn(&mut Cluster, u64, Vec<NodeId>)) {
+    for reboots in [true, false] {
+        with_3_and_5(|cluster| {
+            let notes = (cluster.credentials(B).image(), cluster.memory(B).image());
+            let (index, laggards) = b_is_rolled_back(cluster);
+            cluster.lose_trace(B);
+            if !reboots {
+                *cluster.credentials(B) = notes.0;
+                *cluster.memory(B) = notes.1;
+            }
+            story(cluster, index, laggards);
+        });
+    }
+}
+
 #[test]
 fn the_trace_catches_a_rollback_whose_witnesses_are_all_away() {
     with_3_and_5(|cluster| {
@@ -107,9 +123,7 @@ fn the_trace_catches_a_rollback_whose_witnesses_are_all_away() {
 
 #[test]
 fn a_witness_that_is_slow_to_be_heard_is_waited_for() {
-    with_3_and_5(|cluster| {
-        let (index, laggards) = b_is_rolled_back(cluster);
-        cluster.lose_trace(B);
+    with_a_rollback_that_leaves_no_trace(|cluster, index, laggards| {
         cluster.start(B);
         laggards.iter().for_each(|id| cluster.start(*id));
         cluster.wait(2_500);
@@ -129,9 +143,7 @@ fn restart_often(cluster: &mut Cluster, id: NodeId) {
 
 #[test]
 fn a_rollback_is_caught_after_any_number_of_restarts() {
-    with_3_and_5(|cluster| {
-        let (index, laggards) = b_is_rolled_back(cluster);
-        cluster.lose_trace(B);
+    with_a_rollback_that_leaves_no_trace(|cluster, index, laggards| {
         restart_often(cluster, B);
         // The witnesses are heard, but hear nothing and so cannot lead.
         for id in cluster.running() {
