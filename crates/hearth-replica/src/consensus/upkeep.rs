@@ -302,6 +302,7 @@ impl Consensus {
         self.host.output.job = job.map(|job| Job {
             trace: is_progress.then(|| self.trace()).flatten(),
             anchor,
+            is_short_of_room: self.host.is_disk_full(),
             ..job
         });
     }

@@ -190,20 +190,14 @@ fn a_full_laggard_beside_a_flaw() -> Cluster {
     cluster
 }
 
-/// A known issue: a running node keeps its spare log segments, and so never has the room.
 #[test]
-#[should_panic = "known issue"]
 fn an_old_state_is_kept_while_the_catalog_catches_up_and_so_frees_room() {
     let mut cluster = a_full_laggard_beside_a_flaw();
     for _ in 0..5_000 {
         cluster.wait(1);
         assert!(cluster.applied(C, SHARD) > 0);
     }
-    assert_eq!(
-        cluster.applied(C, SHARD),
-        cluster.applied(A, SHARD),
-        "known issue"
-    );
+    assert_eq!(cluster.applied(C, SHARD), cluster.applied(A, SHARD));
 }
 
 #[test]

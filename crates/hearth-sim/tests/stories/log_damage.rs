@@ -87,3 +87,20 @@ fn a_log_is_kept_after_damage_only_with_every_item_that_it_needs() {
     }
     assert!((20..70).contains(&kept), "{kept}");
 }
+
+#[test]
+fn files_that_are_deleted_while_a_node_runs_are_written_again() {
+    for nodes in [1, 3] {
+        let cluster = &mut cluster(nodes);
+        write_many(cluster, A, 100);
+        for id in cluster.ids() {
+            let paths = cluster.disk(id).paths();
+            let logs = paths.iter().filter(|it| it.starts_with("wal/"));
+            logs.for_each(|path| cluster.disk(id).remove(path).unwrap());
+        }
+        write_many(cluster, A, 40);
+        cluster.wait(3_000);
+        let index = write(cluster, A);
+        restart_all_and_lose_nothing(cluster, index);
+    }
+}

@@ -56,3 +56,25 @@ pub trait File: Send + Sync {
     /// device. A copy in the system's memory would hide that they have rotted there.
     fn uncache(&self, _offset: u64, _size_bytes: u64) {}
 }
+
+/// Copies an open file that was deleted back to its `name`, durably, and gives the copy.
+pub(crate) fn restore(disk: &dyn Disk, name: &str, file: &dyn File) -> io::Result<Box<dyn File>> {
+    const DRAFT: &str = "restoring";
+    const STEP_BYTES: u64 = 1 << 20;
+    tracing::error!("the file {name} was deleted while in use; writing it again");
+    let size_bytes = file.size_bytes()?;
+    if disk.free_bytes()? < size_bytes {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
+    let copy = disk.create(DRAFT)?;
+    for offset in (0..size_bytes).step_by(STEP_BYTES as usize) {
+        let mut bytes = vec![0; STEP_BYTES.min(size_bytes - offset) as usize];
+        file.read_at(offset, &mut bytes)?;
+        copy.write_at(offset, &bytes)?;
+    }
+    copy.sync()?;
+    disk.rename(DRAFT, name)?;
+    // The name is now the copy's, so no failure here passes for a full disk.
+    disk.sync().map_err(io::Error::other)?;
+    Ok(copy)
+}

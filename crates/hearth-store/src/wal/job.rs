@@ -83,6 +83,8 @@ pub struct Job {
     pub loads: Vec<Load>,
     /// Whether to remove the oldest segment, if little in it is still needed.
     pub reclaim: bool,
+    /// Whether the disk is so full that no file is to be kept for later use.
+    pub is_short_of_room: bool,
     /// Left once the changes are durable.
     pub trace: Option<Trace>,
     /// Has all values written again after the changes, with these bytes. Damage before that is then

@@ -164,14 +164,18 @@ impl Wal {
     /// [`Done::refused`].
     pub fn run(&mut self, job: Job) -> Result<Done, Error> {
         let mut done = Done::default();
-        let written = job.changes.is_empty() || self.write(&job.changes)?;
+        while let Some(spare) = self.spares.pop_if(|_| job.is_short_of_room) {
+            self.remove_segment(spare)?;
+        }
+        let is_ready = fitted(self.files.secure_end())?.is_some();
+        let written = is_ready && (job.changes.is_empty() || self.write(&job.changes)?);
         if let Some(anchor) = job.anchor.as_ref().filter(|_| written) {
             self.anchor(anchor)?;
         }
-        if self.files.damaged.is_some() && self.files.damaged == self.last_segment() {
+        if is_ready && self.files.damaged.is_some() && self.files.damaged == self.last_segment() {
             self.start_segment()?;
         }
-        if job.reclaim {
+        if is_ready && job.reclaim {
             self.reclaim(&mut done.unreadable)?;
         }
         if written {
@@ -327,9 +331,10 @@ impl Wal {
             last.file.truncate(last.size_bytes)?;
             last.file.sync()?;
         }
-        let file = match self.spares.pop() {
-            Some(spare) => (self.disk.rename(&Segment::name(spare), &name))
-                .and_then(|()| self.disk.open(&name)),
+        let spare = self.spares.pop().map(Segment::name);
+        let file = match spare.map(|it| self.disk.rename(&it, &name)) {
+            Some(Err(error)) if error.kind() == ErrorKind::NotFound => self.disk.create(&name),
+            Some(renamed) => renamed.and_then(|()| self.disk.open(&name)),
             None => self.disk.create(&name),
         };
         let Some(file) = fitted(file)? else {
@@ -422,9 +427,16 @@ impl Wal {
         self.files.segments.pop_front();
         match self.spares.len() < SPARES && Some(oldest) > self.files.damaged {
             true => self.spares.push(oldest),
-            false => self.disk.remove(&Segment::name(oldest))?,
+            false => self.remove_segment(oldest)?,
         }
         Ok(())
+    }
+
+    fn remove_segment(&self, number: u64) -> io::Result<()> {
+        match self.disk.remove(&Segment::name(number)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
     }
 }
 

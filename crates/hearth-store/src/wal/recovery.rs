@@ -46,6 +46,8 @@ pub(super) struct Files {
     /// The last segment that was found damaged.
     pub(super) damaged: Option<u64>,
     pub(super) gap: Option<Gap>,
+    /// The end of the last segment, while it is not known to be durable. No job is done meanwhile.
+    pub(super) unsure_end: Option<Vec<u8>>,
 }
 
 impl Files {
@@ -64,6 +66,7 @@ impl Files {
             contents: Contents::default(),
             damaged: None,
             gap: None,
+            unsure_end: None,
         }
     }
 
@@ -81,6 +84,20 @@ impl Files {
         (self.mark, self.mark_file) = (mark, Some(file));
         // The name must not be in doubt once the file is in use, so no failure here passes for a full disk.
         disk.sync().map_err(io::Error::other)
+    }
+
+    /// Makes the last segment durable as it was read, and cuts off what follows its frames.
+    pub(super) fn secure_end(&mut self) -> io::Result<()> {
+        if let Some((end, last)) = self.unsure_end.as_ref().zip(self.segments.back()) {
+            if !end.is_empty() {
+                last.file
+                    .write_at(last.size_bytes - end.len() as u64, end)?;
+            }
+            last.file.truncate(last.size_bytes)?;
+            last.file.sync()?;
+        }
+        self.unsure_end = None;
+        Ok(())
     }
 
     /// Forgets all that was read before some damage in `segment`.
@@ -156,6 +173,11 @@ pub(super) fn recover(disk: &dyn Disk) -> Result<Option<Files>, Error> {
     files.mark.frame = last_frame;
     files.gap = damage.map(|it| it.into_gap(&files.contents)).transpose()?;
     files.mark_file = Some(mark_file);
+    // A copy-on-write file system needs room even for this.
+    if fitted(files.secure_end())?.is_none() {
+        disk.sync()?;
+        return Ok(Some(files));
+    }
     if !is_mark_whole {
         // Its sector may take no more writes.
         fitted(files.create(disk))?;
@@ -237,11 +259,12 @@ fn replay(
         }
         // The last frame may be only in the page cache, and after a failed sync the cache may
         // even take it for written. So it is written again.
-        if *last_frame > Some(mark.frame) {
-            file.write_at(last_start as u64, &bytes[last_start..end])?;
-        }
-        file.truncate(end as u64)?;
-        file.sync()?;
+        let start = if *last_frame > Some(mark.frame) {
+            last_start
+        } else {
+            end
+        };
+        files.unsure_end = Some(bytes[start..end].to_vec());
     }
     files.segments.push_back(Segment {
         number,

@@ -1,11 +1,12 @@
 //! Reading the log again, a little at a time, so that damage is mended before a start meets it.
 //!
 //! The mark is written anew from memory. A damaged segment is given up with all before it, as soon as
-//! checkpoints stand for their items.
+//! checkpoints stand for their items. A deleted one is still open, and is copied back.
 
 use super::frame::Frame;
 use super::mark::{self, Mark};
 use super::{Error, Segment, Wal, fitted};
+use crate::disk::restore;
 use crate::file::is_lost;
 
 /// A pass reads from the device, and not what the system has cached, if the last that did began this many
@@ -16,6 +17,10 @@ impl Wal {
     /// Checks about this many more bytes. Says whether it found damage that consensus has yet to hear
     /// of, which it does from the next job.
     pub fn scrub(&mut self, max_bytes: usize) -> Result<bool, Error> {
+        if self.files.unsure_end.is_some() {
+            return Ok(false);
+        }
+        self.restore_deleted()?;
         let (number, offset) = self.scrubbed;
         self.steps_since_deep += 1;
         let is_next = |it: &&Segment| it.number >= number && Some(it.number) > self.files.damaged;
@@ -55,10 +60,34 @@ impl Wal {
             file.uncache(0, file.size_bytes()?);
         }
         if !matches!(Mark::read(&**file)?, Some((_, true))) {
-            let name = mark::NAME;
-            tracing::error!("the write-ahead log's file {name} is damaged; replacing it");
-            fitted(self.files.create(&*self.disk))?;
-            self.fingerprint = self.files.mark().1.fingerprint()?;
+            self.replace_mark()?;
+        }
+        Ok(())
+    }
+
+    fn replace_mark(&mut self) -> Result<(), Error> {
+        let name = mark::NAME;
+        tracing::error!("the write-ahead log's file {name} is damaged; replacing it");
+        fitted(self.files.create(&*self.disk))?;
+        self.fingerprint = self.files.mark().1.fingerprint()?;
+        Ok(())
+    }
+
+    fn restore_deleted(&mut self) -> Result<(), Error> {
+        // Listing takes a descriptor, and may work next time.
+        let Ok(names) = self.disk.list() else {
+            return Ok(());
+        };
+        for segment in &mut self.files.segments {
+            let name = Segment::name(segment.number);
+            if !names.contains(&name)
+                && let Some(copy) = fitted(restore(&*self.disk, &name, &*segment.file))?
+            {
+                segment.file = copy;
+            }
+        }
+        if self.files.mark_file.is_some() && !names.iter().any(|it| it == mark::NAME) {
+            self.replace_mark()?;
         }
         Ok(())
     }

@@ -466,3 +466,17 @@ fn the_scrub_finds_a_bad_sector_of_which_the_system_has_a_good_copy() {
     disk.spoil_cached_sector(&Segment::name(wal.files.mark.first_segment), 100);
     assert!((0..1_000).any(|_| wal.scrub(500).unwrap()));
 }
+
+#[test]
+fn a_log_whose_last_frame_was_never_marked_opens_on_a_full_disk_and_promises_nothing() {
+    let disk = written_disk();
+    let (mut wal, _) = open(&disk);
+    disk.fill_after(Some(1));
+    assert!(wal.run(job([append(BUSY, 31)])).unwrap().refused.is_some());
+    let (mut wal, recovered) = open(&disk);
+    assert_eq!(recovered.condition, Condition::Intact);
+    assert!(wal.run(job([])).unwrap().refused.is_some());
+    disk.fill_after(None);
+    assert!(wal.run(job([append(BUSY, 32)])).unwrap().refused.is_none());
+    assert_eq!(items_of(&open(&disk).0, BUSY, 31), [item(31), item(32)]);
+}
