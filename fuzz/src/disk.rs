@@ -129,6 +129,7 @@ pub const SNAPSHOTS: Target = Target {
                         chunk,
                         number,
                         last,
+                        is_doubted: false,
                     },
                 );
                 match reports.0.lock().unwrap().pop() {
@@ -151,6 +152,7 @@ pub const SNAPSHOTS: Target = Target {
                     chunk: chunk.into(),
                     number: place as u64,
                     last: place + 1 == CHUNKS.len(),
+                    is_doubted: false,
                 },
             );
         }

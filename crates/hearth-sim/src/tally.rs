@@ -155,6 +155,7 @@ impl Machine for Tally {
                 chunk,
                 number,
                 last,
+                ..
             } => {
                 if number == 0 {
                     self.imports.insert(shard, (index, 0));

@@ -62,6 +62,11 @@ impl BlockFile {
         Self(file.into())
     }
 
+    /// Puts a copy under the `name` that it has lost.
+    pub(crate) fn restore(&self, disk: &dyn Disk, name: &str) -> io::Result<()> {
+        crate::disk::restore(disk, name, &*self.0).map(drop)
+    }
+
     pub(crate) fn size_bytes(&self) -> io::Result<u64> {
         self.0.size_bytes()
     }

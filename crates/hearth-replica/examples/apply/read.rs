@@ -80,6 +80,7 @@ pub(crate) fn rebuild(
                 chunk,
                 number,
                 last,
+                is_doubted: false,
             },
         )?;
         other.work()?;

@@ -40,6 +40,8 @@ pub struct Config {
     pub checkpoint_bytes: usize,
     /// In a cluster of at most this many nodes, each gets every other's heartbeats.
     pub small_cluster_nodes: usize,
+    /// The most compacted terms that a replica remembers, at about 6 bytes each.
+    pub remembered_terms: usize,
 }
 
 impl Default for Config {
@@ -55,6 +57,7 @@ impl Default for Config {
             checkpoint_ms: 4_000,
             checkpoint_bytes: 32 << 20,
             small_cluster_nodes: crate::catalog::NEIGHBOURS + 1,
+            remembered_terms: 1 << 14,
         }
     }
 }

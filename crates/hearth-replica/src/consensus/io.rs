@@ -94,6 +94,8 @@ pub enum Task {
         number: u64,
         /// Whether this ends it.
         last: bool,
+        /// Whether it may be of another history. If it is, keep the old state and report [`Report::Forked`].
+        is_doubted: bool,
     },
     /// Erase the shard's state, durably and with any flush under way, and report
     /// [`Report::Discarded`]. Its flushed index is then 0. The shard has left this node.
@@ -116,7 +118,7 @@ pub enum Task {
 pub struct Mark {
     /// The place of a command or a checkpoint.
     pub index: u64,
-    /// A hash of every answer and entry up to there.
+    /// A hash of every answer, entry and changed row up to there.
     pub hash: Hash,
     /// Whether a group is stopped for want of its rows, so that its runs are left undecided.
     pub is_partial: bool,
@@ -150,6 +152,8 @@ pub enum Report {
         /// `None` refuses the chunk: the old state stands, and another snapshot is fetched.
         next: Option<u64>,
     },
+    /// A snapshot has other entries than this state has shown.
+    Forked,
     /// The answer to [`Task::Discard`], [`Task::MakeRoom`] or [`Task::SetAside`].
     Discarded,
     /// The state is damaged, or differs from the majority's. It stays until a snapshot replaces
@@ -157,9 +161,11 @@ pub enum Report {
     Damaged,
     /// Whether part of the state cannot be read. The rest serves on, but gives no snapshot.
     Flawed(bool),
+    /// These nodes lack that part too, and no other is in reach. They may have a snapshot without it.
+    Lacking(Vec<NodeId>),
     /// The files of a damaged state have been mended, so it is worth reopening. This is repeated.
     Mended,
-    /// No node has the blocks that a damaged state lacks, so it would be reopened without the pages
+    /// No node in reach has the blocks that a damaged state lacks, so it would be reopened without the pages
     /// that need them. This is repeated.
     WrittenOff,
     /// The answer to [`Task::Weigh`]: at most how many bytes the disk would gain if the state were

@@ -114,6 +114,8 @@ pub(super) enum Body {
     Fetch {
         transfer: u64,
         number: u64,
+        /// The last results that the sender may have voted for.
+        vote: Option<Mark>,
     },
     Chunk(Box<Chunk>),
     /// The snapshot with this transfer number is gone.
@@ -171,8 +173,10 @@ pub(super) struct Results {
     pub(super) agreed: u64,
     /// It remembers no mark before this index.
     pub(super) oldest: u64,
-    /// Whether it has yet to reach what it agreed to before a restart, and so counts for no majority.
+    /// Whether it has yet to reach what it voted for before a restart, and so counts for no majority.
     pub(super) abstains: bool,
+    /// Whether it has come that far with other results.
+    pub(super) has_strayed: bool,
     /// The index at which it wants the receiver's mark.
     pub(super) asks: Option<u64>,
 }

@@ -6,7 +6,20 @@ use std::sync::Arc;
 use hearth_store::state::{DeadEnds, Gap, Mend};
 
 use super::{Error, Machine};
-use crate::ShardId;
+use crate::consensus::Report;
+use crate::{NodeId, ShardId};
+
+/// What asking for a copy's bad blocks has come to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Search {
+    /// A node in reach may yet give something better.
+    Open,
+    /// These nodes have nothing better, and the rest are away. The shard goes on without the blocks, but the
+    /// copy still counts as flawed, so that no other is given up for it.
+    Paused(Vec<NodeId>),
+    /// No node has anything better.
+    Failed,
+}
 
 impl Machine {
     /// Starts a pass over each copy that has a flaw.
@@ -31,20 +44,25 @@ impl Machine {
         mend.patch(gap, blocks)
     }
 
-    /// Ends a pass. `is_lost` says that no node has anything better for the gaps that it passed,
-    /// and snapshots then carry those as they are.
-    pub fn end_mend(&self, id: ShardId, is_lost: bool) {
+    /// Ends a pass. Unless the search is still open, snapshots carry the gaps that it passed as they are.
+    pub fn end_mend(&self, id: ShardId, search: Search) {
         let replica = self.replica(id);
         let mut replica = replica.lock();
-        let was_lost = replica.shard.is_written_off();
-        replica.shard.write_off(is_lost);
-        if replica.shard.is_written_off() && !was_lost {
+        let was_lost = replica.shard.is_written_off() && replica.lacking.is_none();
+        replica.shard.write_off(search != Search::Open);
+        if replica.shard.is_written_off() && search == Search::Failed && !was_lost {
             let unreadable = replica.shard.unreadable().join(", ");
             tracing::error!(shard = %id, unreadable, "no node has these blocks; the rest of the shard goes on, and only a backup has what they held");
         }
         let is_settled = replica.shard.flaw().is_none() || replica.shard.is_written_off();
         replica.is_mended = replica.shard.damage().is_some() && is_settled;
+        replica.lacking = match search {
+            Search::Paused(nodes) if replica.shard.is_written_off() => Some(nodes),
+            _ => None,
+        };
         replica.report_damage(&*self.listener);
+        let lacking = replica.lacking.clone().unwrap_or_default();
+        self.listener.report(id, Report::Lacking(lacking));
     }
 
     /// What must not be proposed for a shard, if anything. It never waits for the disk.

@@ -30,6 +30,7 @@ use parking_lot::{Mutex, RwLock};
 pub use self::apply::{Helper, Pause};
 pub use self::command::Command;
 pub use self::io::{Applied, Budget, Digest, Listener, Outcome};
+pub use self::mend::Search;
 use self::replica::Replica;
 use self::work::{Fate, Job, Worker};
 use crate::ShardId;
@@ -177,8 +178,17 @@ impl Machine {
             Task::Export { export, number } => Job::Export { export, number },
             Task::EndExport { export } => Job::EndExport(export),
             Task::Import {
-                index, chunk, last, ..
-            } => Job::Import { index, chunk, last },
+                index,
+                chunk,
+                last,
+                is_doubted,
+                ..
+            } => Job::Import {
+                index,
+                chunk,
+                last,
+                is_doubted,
+            },
             Task::Weigh => Job::Weigh,
             Task::Reopen => Job::Reopen,
             Task::Discard => Job::Discard(Fate::Left),

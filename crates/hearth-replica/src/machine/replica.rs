@@ -6,8 +6,8 @@ use std::sync::Arc;
 use hearth_store::state::Shard;
 
 use super::{Applied, Digest, Listener, Outcome};
-use crate::ShardId;
 use crate::consensus::{Mark, Report, Token};
+use crate::{NodeId, ShardId};
 
 /// How many checkpoints' digests are kept, so that replicas a little apart have one in common.
 const DIGESTS: usize = 8;
@@ -26,6 +26,8 @@ pub(super) struct Replica {
     reported_flaw: bool,
     /// Whether its bad blocks were mended, or written off, only after one had stopped it.
     pub(super) is_mended: bool,
+    /// The nodes that lack its bad blocks, if those were written off while another was away.
+    pub(super) lacking: Option<Vec<NodeId>>,
 }
 
 impl Replica {
@@ -39,6 +41,7 @@ impl Replica {
             reported_damage: false,
             reported_flaw: false,
             is_mended: false,
+            lacking: None,
         };
         replica.note_digest();
         replica
@@ -110,7 +113,8 @@ impl Replica {
 
     /// Says, once, that the copy has a flaw, has lost it, or cannot go on.
     pub(super) fn report_damage(&mut self, listener: &dyn Listener) {
-        let flaw = self.shard.flaw().filter(|_| !self.shard.is_written_off());
+        let is_lost = self.shard.is_written_off() && self.lacking.is_none();
+        let flaw = self.shard.flaw().filter(|_| !is_lost);
         if std::mem::replace(&mut self.reported_flaw, flaw.is_some()) != flaw.is_some() {
             if let Some(why) = flaw {
                 tracing::error!(shard = %self.id, why, "part of a shard cannot be read; it will be mended or rebuilt from other nodes, or else restore a backup");

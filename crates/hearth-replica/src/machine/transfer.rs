@@ -50,6 +50,7 @@ impl Machine {
         worker: &mut Worker,
         id: ShardId,
         (index, chunk, last): (u64, &[u8], bool),
+        is_doubted: bool,
     ) -> Result<(), Error> {
         let begun = worker.imports.remove(&id).map(|(import, _)| import);
         let mut import = begun.unwrap_or_else(|| Import::new(&self.store, id));
@@ -58,8 +59,17 @@ impl Machine {
             false => import.take(index, chunk),
         };
         if last && taken.is_ok() {
-            let finish = |old: &Shard| import.finish(&self.store, index, old);
+            let shown = if is_doubted {
+                self.shard(id).last_entries()
+            } else {
+                Vec::new()
+            };
+            let finish = |old: &Shard| import.finish(&self.store, index, old, &shown);
             taken = self.replace(worker, id, finish).map(|()| 0);
+            if matches!(taken, Err(Error::Damaged(Import::FORKED))) {
+                self.report(id, Report::Forked);
+                return Ok(());
+            }
             import = Import::new(&self.store, id);
         }
         worker.imports.insert(id, (import, 0));
@@ -117,6 +127,7 @@ impl Machine {
 
     pub(super) fn reopen(&self, worker: &mut Worker, id: ShardId) -> Result<(), Error> {
         let is_mended = std::mem::take(&mut self.replica(id).lock().is_mended);
+        let lacking = self.replica(id).lock().lacking.clone();
         let reopen = |old: &Shard| self.store.reopen(old).inspect(Shard::hide_stored);
         let reopened = is_mended.then(|| self.replace(worker, id, reopen));
         let index = match reopened {
@@ -124,6 +135,7 @@ impl Machine {
             Some(Err(error @ Error::Io(_))) if !error.is_disk_full() => return Err(error),
             _ => None,
         };
+        self.replica(id).lock().lacking = lacking;
         self.report(id, Report::Reopened(index));
         Ok(())
     }

@@ -29,6 +29,7 @@ pub(super) enum Job {
         index: u64,
         chunk: Bytes,
         last: bool,
+        is_doubted: bool,
     },
     Discard(Fate),
     Reopen,
@@ -84,6 +85,7 @@ impl Machine {
             self.discard(&mut worker, id, fate)?;
         }
         self.expire_imports(&mut worker)?;
+        self.restore_deleted()?;
         let steps = if worker.has_scrubbed {
             1
         } else {
@@ -97,6 +99,20 @@ impl Machine {
             replica.report_mended(&*self.listener);
         }
         self.trim();
+        Ok(())
+    }
+
+    /// Has each copy go on from new files, if any of its own was deleted. Call it with the worker's lock.
+    fn restore_deleted(&self) -> Result<(), Error> {
+        let Ok(names) = self.store.file_names() else {
+            return Ok(());
+        };
+        for replica in self.all_replicas().values() {
+            let shard = replica.lock().shard.clone();
+            if shard.restore_deleted(&names)? {
+                replica.lock().is_mended = true;
+            }
+        }
         Ok(())
     }
 
@@ -162,7 +178,12 @@ impl Machine {
                 worker.exports.remove(&(id, export));
                 Ok(())
             }
-            Job::Import { index, chunk, last } => self.import(worker, id, (index, &chunk, last)),
+            Job::Import {
+                index,
+                chunk,
+                last,
+                is_doubted,
+            } => self.import(worker, id, (index, &chunk, last), is_doubted),
             Job::Weigh => self.weigh(worker, id),
             Job::Reopen => self.reopen(worker, id),
             Job::Discard(fate) => self.discard(worker, id, fate),

@@ -6,7 +6,7 @@ use hearth_core::{
     Run, Verdict,
 };
 use hearth_replica::consensus::{Report, Task};
-use hearth_replica::machine::{Command, Mending};
+use hearth_replica::machine::{Command, Mending, Search};
 
 use crate::damage::{file, flip};
 use crate::model::Model;
@@ -44,7 +44,12 @@ pub(crate) fn mend(node: &Node, peer: &Node, is_lost: bool) -> usize {
             Mending::Done => break,
         }
     }
-    node.machine.end_mend(SHARD, is_lost);
+    let search = if is_lost {
+        Search::Failed
+    } else {
+        Search::Open
+    };
+    node.machine.end_mend(SHARD, search);
     node.machine.unreadable(SHARD).len()
 }
 

@@ -57,6 +57,7 @@ fn check(disk: &MemoryDisk, copy: &Mirrored, model: &mut Model) {
             chunk,
             number,
             last,
+            is_doubted: false,
         };
         let report = node.ask(task).unwrap();
         assert!(matches!(report, Report::Imported { next: Some(_) }));

@@ -16,6 +16,7 @@ fn export(node: &Node, number: u64) -> Option<Task> {
             chunk,
             number,
             last,
+            is_doubted: false,
         }),
         _ => None,
     }

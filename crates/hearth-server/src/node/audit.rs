@@ -83,7 +83,7 @@ async fn mend_flaws(node: &Arc<Node>) {
             newest.any(|digest| digest.index + 1 >= replica.first_index)
         });
         match mend::mend(node, shard, pass, has_successor).await {
-            Ok(is_lost) => node.machine.end_mend(shard, is_lost),
+            Ok(search) => node.machine.end_mend(shard, search),
             Err(error) => tracing::error!(%shard, %error, "cannot mend a shard"),
         }
     }

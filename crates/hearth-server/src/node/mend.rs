@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use hearth_core::Blob;
 use hearth_replica::catalog::Duty;
-use hearth_replica::machine::{Gap, Mend, Mending};
+use hearth_replica::machine::{Gap, Mend, Mending, Search};
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -35,25 +35,27 @@ pub(super) fn listen(node: &Arc<Node>) {
     });
 }
 
-/// Mends what it can of one copy, and says whether the gaps that are left are lost: every node has
+/// Mends what it can of one copy, and says whether the gaps that are left are lost: every node in reach has
 /// said that it lacks them, and for a layer's, no sound peer can take this copy's place.
 pub(super) async fn mend(
     node: &Arc<Node>,
     shard: ShardId,
     mut mend: Mend,
     has_successor: bool,
-) -> Result<bool> {
+) -> Result<Search> {
     let catalog = node.catalog();
     let is_peer = |id: &NodeId| *id != node.id() && catalog.duty(*id) != Some(Duty::Removed);
     let peers: Vec<_> = catalog.nodes().keys().copied().filter(is_peer).collect();
-    let mut is_lost = true;
+    let (mut is_lost, mut lacking) = (true, peers.clone());
     loop {
         let step;
         (mend, step) = work(mend, |mend| mend.step(STEP_BYTES)).await?;
         let gap = match step? {
             Mending::Reading => continue,
             Mending::Needs(gap) => gap,
-            Mending::Done => return Ok(is_lost),
+            Mending::Done if !is_lost => return Ok(Search::Open),
+            Mending::Done if lacking == peers => return Ok(Search::Failed),
+            Mending::Done => return Ok(Search::Paused(lacking)),
         };
         let (mut is_mended, mut do_all_lack_it) = (false, true);
         for peer in &peers {
@@ -63,6 +65,10 @@ pub(super) async fn mend(
                     let node = node.clone();
                     let patch = move |mend: &mut Mend| node.machine.patch(mend, gap, &blocks);
                     (mend, is_mended) = work(mend, patch).await?;
+                }
+                Err(_) if !node.peers.is_heard(*peer) => {
+                    lacking.retain(|it| it != peer);
+                    continue;
                 }
                 Ok(None) | Err(_) => {}
             }

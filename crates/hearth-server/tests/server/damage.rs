@@ -392,6 +392,65 @@ async fn nor_do_such_rows_stop_the_shard_of_a_node_that_has_the_only_copy() {
     edits_are_committed_before_their_rows_are_found_lost(1).await;
 }
 
+/// Node 3 is down. Node 2 has restarted, and so needs the bad rows. Node 1 has them in memory unless it has too.
+async fn rows_go_bad_while_a_node_is_down(restarted: &[usize]) {
+    let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let damaged = client.found(&owner).await;
+    let mut posts = Vec::new();
+    for _ in 0..12 {
+        let (ids, run) = owner.run(Some(damaged.id), vec![damaged.post(b"a post"); 250]);
+        client.save(&[run]).await;
+        posts.extend(ids);
+    }
+    cluster.until_checkpoint(1, damaged, 3002).await;
+    let sound = client.found(&owner).await;
+    layers_of(&cluster, sound).await;
+    for &node in restarted {
+        cluster.stop(node);
+        cluster.start_node(node);
+        cluster.ready().await;
+    }
+    let leads = async || (cluster.leader(sound.id).await == 1).then_some(());
+    eventually("node 1 leads", leads).await;
+    cluster.kill(3);
+    for node in 1..=2 {
+        let size = |it: &PathBuf| fs::metadata(it).unwrap().len();
+        let path = layers_on(&cluster, node)
+            .into_iter()
+            .max_by_key(size)
+            .unwrap();
+        let layer = fs::OpenOptions::new().write(true).open(&path).unwrap();
+        layer.write_all_at(&[0xa5; 4], size(&path) / 2).unwrap();
+    }
+    let retract = |first: usize| {
+        let posts = posts[first..][..2500].iter().step_by(10);
+        owner
+            .run(
+                Some(damaged.id),
+                posts.map(|&post| Action::Retract { post }),
+            )
+            .1
+    };
+    let (runs, mut client) = ([0, 499].map(retract), cluster.connect(1).await);
+    client.submit(&runs).await;
+    assert_eq!(client.save(&owner.posts(sound, 1)).await, [3]);
+
+    // The node that was away still has the rows, and nothing was given up meanwhile.
+    cluster.start_node(3);
+    assert_eq!(client.save(&runs).await, Vec::from_iter(3003..3503));
+}
+
+#[tokio::test]
+async fn rows_that_only_the_leaders_memory_has_stop_no_other_group_while_a_node_is_down() {
+    rows_go_bad_while_a_node_is_down(&[2]).await;
+}
+
+#[tokio::test]
+async fn nor_do_rows_that_no_running_node_has() {
+    rows_go_bad_while_a_node_is_down(&[1, 2]).await;
+}
+
 /// Every node's layers, once they hold a new group.
 async fn layers_of(cluster: &Cluster, group: Group) -> Vec<PathBuf> {
     let mut layers = Vec::new();

@@ -54,6 +54,7 @@ impl Settings {
             checkpoint_ms: 300,
             checkpoint_bytes: 8 << 10,
             small_cluster_nodes: 3,
+            ..Config::default()
         };
         Self {
             nodes,

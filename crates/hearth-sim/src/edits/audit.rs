@@ -1,7 +1,7 @@
 //! Stands in for the task with which each node mends its bad blocks and compares its digests.
 
 use hearth_replica::NodeId;
-use hearth_replica::machine::{Machine, Mending};
+use hearth_replica::machine::{Machine, Mending, Search};
 
 use super::Server;
 use crate::Cluster;
@@ -41,7 +41,7 @@ fn mend(own: &Machine, peers: &[&Machine]) {
                         pass.pass(gap).expect("reads do not fail");
                     }
                 }
-                Mending::Done => break own.end_mend(shard, false),
+                Mending::Done => break own.end_mend(shard, Search::Open),
             }
         }
     }

@@ -9,6 +9,7 @@ use hearth_replica::NodeId;
 use hearth_replica::consensus::{Refusal, ReplicaStatus, Report};
 use hearth_replica::machine::Command;
 use hearth_sim::{Cluster, Edits, Outcome, Server, Settings, Workload};
+use hearth_store::disk::Disk;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -268,4 +269,47 @@ fn a_leader_whose_only_follower_cannot_apply_says_so_and_goes_on_with_the_third(
     story.until("it goes on", |it| !it.status(A).disputed);
     (story.cluster.consensus(A).unwrap()).report(SHARD, Report::Flawed(false));
     story.end();
+}
+
+#[test]
+fn one_that_crashes_just_after_its_vote_gives_no_other_results_a_majority() {
+    let mut story = Story::new(3, 30_000);
+    story.cluster.kill(C);
+    story.cluster.wait(500);
+    story.read(A);
+    let (last_index, served) = (story.status(A).last_index, story.served.len());
+    story.until("more is served", |it| it.served.len() > served);
+    story.cluster.isolate(A);
+    for id in [B, C] {
+        story.restart(id, Some(misdate));
+        story.cluster.machine(id).unwrap().bend_after = last_index;
+    }
+    story.until("it says so", |it| it.status(B).disputed);
+    story.stands_still();
+    for id in [B, C] {
+        story.restart(id, None);
+    }
+    story.cluster.heal();
+    story.until("it goes on", |it| it.served.len() > served + 50);
+}
+
+#[test]
+fn a_state_whose_files_are_deleted_while_its_node_runs_outlasts_a_restart() {
+    for nodes in [1, 3] {
+        let mut story = Story::new(nodes, 300);
+        for id in story.cluster.ids() {
+            let (disk, paths) = (story.cluster.disk(id), story.cluster.disk(id).paths());
+            let is_state = |it: &&String| it.ends_with(".layer") || it.ends_with(".blocks");
+            paths
+                .iter()
+                .filter(is_state)
+                .for_each(|path| disk.remove(path).unwrap());
+        }
+        story.pass(3_000);
+        for id in story.cluster.ids() {
+            story.restart(id, None);
+        }
+        let served = story.served.len();
+        story.until("it goes on", |it| it.served.len() > served + 50);
+    }
 }

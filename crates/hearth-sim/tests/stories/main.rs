@@ -11,6 +11,7 @@ mod forgetting;
 mod forks;
 mod log_damage;
 mod neighbours;
+mod old_forks;
 mod reboots;
 mod recovery;
 mod replication;

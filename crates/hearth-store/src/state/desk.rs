@@ -255,9 +255,10 @@ impl Ledger for Desk<'_> {
             PageKey::Timeline(..) => size_of::<Wrapper>(),
             _ => CHANGE_BYTES,
         };
-        let is_kept =
-            |it: &Before| matches!(key, PageKey::Timeline(..)) || it.pages.contains_key(&key);
-        if !self.group.hidden.back().is_none_or(is_kept) {
+        let is_kept = |it: &Before| it.pages.contains_key(&key);
+        if let PageKey::Timeline(..) = key {
+            self.keep(|it| &mut it.timelines, key, ());
+        } else if !self.group.hidden.back().is_none_or(is_kept) {
             let page = self.held(key)?.0.share();
             self.keep(|it| &mut it.pages, key, page);
         }

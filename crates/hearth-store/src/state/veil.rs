@@ -41,6 +41,8 @@ pub(super) struct Before {
     pub(super) log: LogTree,
     /// Timelines are left out, since they only grow and their rows are numbered.
     pub(super) pages: HashMap<PageKey, Arc<Page>>,
+    /// The timelines that it has added to.
+    pub(super) timelines: HashMap<PageKey, ()>,
     pub(super) verdicts: HashMap<EditId, Option<Decided>>,
     pub(super) members: HashMap<Did, Option<MemberNo>>,
     /// Whether memory had each tombstone.
@@ -127,17 +129,6 @@ impl Shard {
     /// Whether all that it has stored, or could no longer hide, is agreed.
     pub fn is_readable(&self) -> bool {
         self.live.lock().veil.is_readable()
-    }
-
-    /// A hash of the results of all commands so far. It is stored with each checkpoint.
-    pub fn results(&self) -> Hash {
-        *self.space.results.lock()
-    }
-
-    /// Adds a command's results to that.
-    pub fn add_results(&self, results: &[&[u8]]) {
-        let mut sum = self.space.results.lock();
-        *sum = Hash::of(&[&[&sum.0[..]], results].concat());
     }
 }
 

@@ -44,6 +44,8 @@ pub(super) struct Agreement {
     pub(super) shown: u64,
     /// Its state is of no use to anyone until this index is agreed.
     unchecked: u64,
+    /// The job and the index of each vote that is on its way to the disk.
+    storing: VecDeque<(u64, u64)>,
     /// The newest mark and the agreed index, as last announced.
     announced: (u64, u64),
     /// The last mark that peers were asked about ahead of a heartbeat.
@@ -55,28 +57,56 @@ pub(super) struct Agreement {
     pub(super) is_disputed: bool,
     /// Whether the operator is being told that it is stuck.
     pub(super) is_alarming: bool,
-    /// When each peer last asked for a snapshot.
-    needy_ms: BTreeMap<NodeId, u64>,
+    /// When each peer last asked for a snapshot, and its last vote then.
+    needy: BTreeMap<NodeId, (u64, Option<Mark>)>,
 }
 
 impl Agreement {
     /// Of a state that was found flushed at `flushed`, and known to be agreed up to `agreed`.
-    pub(super) fn found(flushed: u64, agreed: u64, promise: Option<Mark>) -> Self {
-        let promise = promise.filter(|it| it.index > flushed);
+    pub(super) fn found(
+        flushed: u64,
+        agreed: u64,
+        promise: Option<Mark>,
+        vote: Option<Mark>,
+    ) -> Self {
         Self {
-            tally: Tally::new(agreed.min(flushed), promise),
+            tally: Tally::new(agreed.min(flushed), flushed, promise, vote),
             unchecked: flushed,
             ..Self::default()
         }
     }
 
     /// Of a snapshot.
-    pub(super) fn imported(flushed: u64) -> Self {
+    pub(super) fn imported(flushed: u64, vote: Option<Mark>) -> Self {
         Self {
-            tally: Tally::new(flushed, None),
+            tally: Tally::new(flushed, flushed, None, vote),
             told: flushed,
             shown: flushed,
             ..Self::default()
+        }
+    }
+
+    /// Whether it has results that it cannot vote for until it is saved again.
+    pub(super) fn has_new_vote(&self) -> bool {
+        let queued = self.storing.back().map_or(self.tally.stored, |it| it.1);
+        self.tally.storable() > queued.max(self.tally.agreed)
+    }
+
+    /// Notes that `job` will store its last vote.
+    pub(super) fn note_saved(&mut self, job: u64) {
+        if self.has_new_vote() {
+            self.storing.pop_back_if(|it| it.0 == job);
+            self.storing.push_back((job, self.tally.storable()));
+        }
+    }
+
+    pub(super) fn awaits_sync(&self) -> bool {
+        !self.storing.is_empty()
+    }
+
+    pub(super) fn on_synced(&mut self, host: &Host) {
+        while let Some((_, index)) = self.storing.pop_front_if(|it| host.writer.is_synced(it.0)) {
+            self.tally.stored = index;
         }
     }
 
@@ -151,13 +181,15 @@ impl Replica {
                 "this node decided a command differently from the majority; it told nobody, and \
                  its copy will be rebuilt from the others"
             );
+            (tally.is_void, self.must_save) = (true, true);
             return self.on_damaged(host);
         }
         if tally.is_promise_lost(host.node, &self.members) {
             tracing::error!(shard = %self.shard, "after a restart, no replica decides the log as it did before");
             return self.on_contradicted(host);
         }
-        let news = (tally.reached(), tally.agreed);
+        let news = (tally.tellable(), tally.agreed);
+        self.must_save |= agreement.has_new_vote();
         let before = std::mem::replace(&mut agreement.announced, news);
         self.show_agreed(host);
         // Of three, a follower and its leader are a majority, so the leader's mark is all it needs.
@@ -239,11 +271,22 @@ impl Replica {
     }
 
     /// Whether so many voters need this copy that the rest could never make a majority for it.
+    ///
+    /// If none in reach has this copy's bad blocks, an absent voter is not waited for. That is safe if a
+    /// majority has voted for no other results, since then nobody was told any.
     fn is_past_checking(&self, host: &Host) -> bool {
+        let Agreement { needy, tally, .. } = &self.agreement;
+        let asking = |node| needy.get(&node).filter(|it| host.now_ms - it.0 < NEEDY_MS);
+        let defers = |node| {
+            self.lacking.contains(&node) && asking(node).is_some_and(|it| tally.bears_out(it.1))
+        };
+        let is_unopposed = !tally.abstains()
+            && (self.members)
+                .has_majority(|id| id == self.id() || defers(id.node()) && !self.is_given_up(id));
         let is_needy = |node| {
-            let asked_ms = self.agreement.needy_ms.get(&node);
             host.is_present(node) && host.ailment(node, self.shard) == Some(Ailment::Stateless)
-                || asked_ms.is_some_and(|ms| host.now_ms - ms < NEEDY_MS)
+                || asking(node).is_some()
+                || is_unopposed && !host.is_present(node)
         };
         // One that has lost its disk asks only once it is a member again, which may take this snapshot.
         let is_lost = |id| self.is_given_up(id) && !self.agreement.is_disputed;
@@ -252,8 +295,8 @@ impl Replica {
     }
 
     /// Whether `peer`, which asks for a snapshot, may have one.
-    pub(super) fn may_export(&mut self, host: &Host, peer: NodeId) -> bool {
-        self.agreement.needy_ms.insert(peer, host.now_ms);
+    pub(super) fn may_export(&mut self, host: &Host, peer: NodeId, vote: Option<Mark>) -> bool {
+        self.agreement.needy.insert(peer, (host.now_ms, vote));
         self.agreement.tally.agreed >= self.agreement.unchecked || self.is_past_checking(host)
     }
 

@@ -4,10 +4,10 @@ use bytes::Bytes;
 
 use super::{Lineage, Replica};
 use crate::NodeId;
-use crate::consensus::Task;
 use crate::consensus::host::Host;
 use crate::consensus::log::Position;
-use crate::consensus::packet::{Body, Chunk};
+use crate::consensus::packet::{Ailment, Body, Chunk};
+use crate::consensus::{Mark, Task};
 
 /// A snapshot that nobody asks after is dropped after this long.
 const IDLE_MS: u64 = 30_000;
@@ -35,14 +35,20 @@ impl Export {
 }
 
 impl Replica {
-    pub(super) fn on_fetch(&mut self, host: &mut Host, from: NodeId, transfer: u64, number: u64) {
+    pub(super) fn on_fetch(
+        &mut self,
+        host: &mut Host,
+        from: NodeId,
+        (transfer, number): (u64, u64),
+        vote: Option<Mark>,
+    ) {
         let Some(export) = self
             .exports
             .get_mut(&from)
             .filter(|e| e.transfer == transfer)
         else {
             return match number {
-                0 => self.start_export(host, from, transfer),
+                0 => self.start_export(host, from, transfer, vote),
                 _ => host.send(from, self.shard, Body::NoChunk(transfer)),
             };
         };
@@ -62,9 +68,11 @@ impl Replica {
         }
     }
 
-    fn start_export(&mut self, host: &mut Host, to: NodeId, transfer: u64) {
+    fn start_export(&mut self, host: &mut Host, to: NodeId, transfer: u64, vote: Option<Mark>) {
         self.end_exports(host, |_, (peer, _)| peer == to);
-        if self.ailment().is_some() || !self.may_export(host, to) {
+        // A snapshot with bad blocks must not take the place of a copy that has them whole.
+        let is_harmless = |it| it == Ailment::Flawed && self.lacking.contains(&to);
+        if !self.ailment().is_none_or(is_harmless) || !self.may_export(host, to, vote) {
             return host.send(to, self.shard, Body::NoChunk(transfer));
         }
         if self.log().base().task_index == 0 && self.feed.flushed_index == 0 {
@@ -73,7 +81,7 @@ impl Replica {
                 transfer,
                 number: 0,
                 position: self.log().base().clone(),
-                lineage: self.lineage_to(self.log().base().index),
+                lineage: self.lineage_to(host, self.log().base().index),
                 bytes: Bytes::new(),
                 last: true,
             };
@@ -114,7 +122,7 @@ impl Replica {
             transfer,
             number,
             lineage: match last {
-                true => self.lineage_to(position.index),
+                true => self.lineage_to(host, position.index),
                 false => Lineage::default(),
             },
             position,

@@ -3,7 +3,8 @@
 //! Raft finds two histories by the terms of their items. It compares none when a replica is sent a
 //! snapshot, or is told that the shard has moved away, and both end its copy. So each replica
 //! remembers where its compacted terms began, and one that is about to give up its log first asks
-//! the leader for the term of its own last committed item.
+//! the leader for the term of its own last committed item. If the leader does not remember so far back,
+//! the machine holds the snapshot's entries against its own.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,9 +13,6 @@ use crate::NodeId;
 use crate::consensus::host::Host;
 use crate::consensus::packet::Body;
 use crate::consensus::writer::key;
-
-/// The most compacted terms that are remembered, at about 6 bytes each. Only a term with items counts.
-const MAX_TERMS: usize = 1 << 14;
 
 /// The first known index and the term of each of the last runs of compacted items.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,13 +44,13 @@ impl Replica {
     }
 
     /// The lineage of a log whose base is at `index`, which is committed.
-    pub(super) fn lineage_to(&self, index: u64) -> Lineage {
+    pub(super) fn lineage_to(&self, host: &Host, index: u64) -> Lineage {
         let (log, mut runs) = (self.log(), self.compacted_terms().to_vec());
         for at in log.base().index..=index {
             let is_new = |term: &u64| runs.last().is_none_or(|(_, last)| last != term);
             runs.extend(log.term_at(at).filter(is_new).map(|term| (at, term)));
         }
-        Lineage(runs.split_off(runs.len().saturating_sub(MAX_TERMS)))
+        Lineage(runs.split_off(runs.len().saturating_sub(host.config.remembered_terms)))
     }
 
     pub(super) fn set_lineage(&mut self, host: &mut Host, lineage: Lineage) {

@@ -74,11 +74,15 @@ pub(super) struct Replica {
     checkpoint_term: Option<u64>,
     /// Whether part of its state cannot be read.
     is_flawed: bool,
+    /// The nodes that lack that part too, if they are all that can be asked.
+    lacking: Vec<NodeId>,
     /// Whether it went on alone from an old disk. It is set aside under any sound leader.
     may_be_forked: bool,
     lineage: Lineage,
     /// The term of the last leader that was asked whether its log goes on from this one, and its answer.
     kinship: Option<(u64, lineage::Kinship)>,
+    /// Whether the snapshot that is being fetched is from a leader that could not say.
+    doubts_snapshot: bool,
     spare: Spare,
     /// The last item that the write-ahead log could not read. The log is compacted past it.
     unreadable_index: u64,
@@ -144,7 +148,12 @@ impl Replica {
         });
         let agreement = match shard {
             ShardId::CATALOG => Agreement::default(),
-            _ => Agreement::found(flushed, saved.agreed.unwrap_or(flushed), saved.promise),
+            _ => Agreement::found(
+                flushed,
+                saved.agreed.unwrap_or(flushed),
+                saved.promise,
+                saved.vote_for_results,
+            ),
         };
         let mut replica = Self {
             shard,
@@ -154,9 +163,11 @@ impl Replica {
             custody: Custody::Whole,
             checkpoint_term: None,
             is_flawed: false,
+            lacking: Vec::new(),
             may_be_forked: saved.may_be_forked,
             lineage: Lineage::default(),
             kinship: None,
+            doubts_snapshot: false,
             spare: Spare::Unknown,
             unreadable_index: 0,
             caught_up: false,
@@ -254,7 +265,11 @@ impl Replica {
             Body::Resigned(_) | Body::Identity(_) => {}
             Body::Read { read, term, id } => self.on_read(from, read, term, id),
             Body::Confirmed { read, term, index } => self.on_confirmed(from, read, term, index),
-            Body::Fetch { transfer, number } => self.on_fetch(host, from, transfer, number),
+            Body::Fetch {
+                transfer,
+                number,
+                vote,
+            } => self.on_fetch(host, from, (transfer, number), vote),
             Body::Results(results) => self.on_results(host, from, &results),
             Body::Chunk(chunk) => self.on_chunk(host, *chunk),
             Body::NoChunk(transfer) => self.on_no_chunk(transfer),
@@ -283,11 +298,14 @@ impl Replica {
                 last,
             } => self.on_exported(host, export, index, chunk, last),
             Report::Imported { next } => self.on_imported(host, next),
+            Report::Forked => self.on_contradicted(host),
             Report::Damaged => self.on_damaged(host),
             Report::Flawed(is_flawed) => {
                 self.is_flawed = is_flawed;
+                self.lacking.clear();
                 self.fail_exports(host);
             }
+            Report::Lacking(nodes) => self.lacking = nodes,
             Report::Weighed(gain_bytes) => self.spare = Spare::Bytes(gain_bytes),
             Report::Mended => self.on_mended(host),
             Report::WrittenOff => self.on_written_off(host),
@@ -298,11 +316,15 @@ impl Replica {
 
     /// Whether it must hear of the next job that is synced.
     pub(super) fn awaits_sync(&self) -> bool {
-        !self.unsynced.is_empty() || self.fetch.is_some() || self.survey.is_open()
+        !self.unsynced.is_empty()
+            || self.agreement.awaits_sync()
+            || self.fetch.is_some()
+            || self.survey.is_open()
     }
 
     /// Notes that a job is synced.
     pub(super) fn on_synced(&mut self, host: &mut Host) {
+        self.agreement.on_synced(host);
         let waits = !self.unsynced.is_empty();
         while let Some((_, index, term)) = self
             .unsynced

@@ -31,12 +31,14 @@ pub(super) struct Saved {
     pub(super) agreed: Option<u64>,
     /// Those results.
     pub(super) promise: Option<Mark>,
+    /// The last results that it may have voted for.
+    pub(super) vote_for_results: Option<Mark>,
 }
 
 impl Saved {
     /// A value of an earlier format lacks the last fields, and takes zeros for them.
     fn decode(value: &[u8]) -> Option<Self> {
-        decode(&[value, &[0; 4]].concat())
+        decode(&[value, &[0; 5]].concat())
     }
 
     pub(super) fn blank(id: ReplicaId) -> Self {
@@ -52,6 +54,7 @@ impl Saved {
             is_contradicted: false,
             agreed: None,
             promise: None,
+            vote_for_results: None,
         }
     }
 }
@@ -120,11 +123,13 @@ impl Replica {
             is_contradicted: self.custody == Custody::Contradicted,
             agreed: Some(self.agreement.tally.agreed),
             promise: self.agreement.tally.next_promise(),
+            vote_for_results: self.agreement.tally.last_vote(),
         };
         self.write_job = host.writer.put(self.shard.0.into(), &saved);
         self.saved_vote = (saved.term, saved.vote);
         self.saved_commit = saved.commit;
         self.saved_agreed = self.agreement.tally.agreed;
+        self.agreement.note_saved(self.write_job);
         self.must_save = false;
     }
 
@@ -246,7 +251,7 @@ impl Replica {
         }
         if let Some(base) = self.compactable(wanted_index) {
             let index = base.index;
-            self.set_lineage(host, self.lineage_to(index));
+            self.set_lineage(host, self.lineage_to(host, index));
             self.raft.mut_store().compact(base);
             host.writer.push(Change::Compact(self.shard, index));
             self.save(host);

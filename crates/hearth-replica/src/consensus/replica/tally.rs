@@ -2,6 +2,9 @@
 //!
 //! A [`Mark`] sums up every result so far. So replicas that have the same mark at one index had the
 //! same at each before it, and any message may be lost.
+//!
+//! A mark is a vote, and no replica may cast two different ones. So it counts only once it is on disk,
+//! and a replica that applies the same commands again abstains until it has come to the same mark.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -16,7 +19,7 @@ const MARKS: usize = 4096;
 /// What a replica's mark counts for, least first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Weight {
-    /// Nothing, as it has yet to reach what it agreed to before it restarted.
+    /// Nothing, as it has yet to reach what it voted for before it restarted.
     Abstains,
     Vote,
     /// A majority is known to have reached it.
@@ -30,6 +33,12 @@ pub(super) struct Tally {
     pub(super) agreed: u64,
     /// What was agreed before a restart, until it is reached again.
     pub(super) promise: Option<Mark>,
+    /// The same for the last mark that it had voted for, which a majority may have had without its knowing.
+    vote: Option<Mark>,
+    /// Its own marks up to this index are on disk.
+    pub(super) stored: u64,
+    /// Whether it was outvoted, so that its votes have come to nothing.
+    pub(super) is_void: bool,
     own: VecDeque<Mark>,
     peers: BTreeMap<NodeId, Peer>,
 }
@@ -40,13 +49,21 @@ struct Peer {
     marks: BTreeMap<u64, (Mark, Weight)>,
     /// It remembers none before this index.
     oldest: u64,
+    has_strayed: bool,
 }
 
 impl Tally {
-    pub(super) fn new(agreed: u64, promise: Option<Mark>) -> Self {
+    pub(super) fn new(
+        agreed: u64,
+        flushed: u64,
+        promise: Option<Mark>,
+        vote: Option<Mark>,
+    ) -> Self {
         Self {
             agreed,
-            promise,
+            promise: promise.filter(|it| it.index > flushed),
+            vote: vote.filter(|it| it.index > flushed),
+            stored: flushed,
             ..Self::default()
         }
     }
@@ -70,7 +87,39 @@ impl Tally {
         (self.promise).or(self.own_up_to(self.agreed).filter(|it| !it.is_partial))
     }
 
+    /// The last mark that it may have voted for.
+    pub(super) fn last_vote(&self) -> Option<Mark> {
+        let last = self.vote.or(self.own.back().copied());
+        last.filter(|it| !it.is_partial && !self.is_void)
+    }
+
+    /// The index up to which its marks would be on disk if [`Self::last_vote`] were.
+    pub(super) fn storable(&self) -> u64 {
+        self.vote.map_or(self.reached(), |_| 0)
+    }
+
+    pub(super) fn abstains(&self) -> bool {
+        self.promise.or(self.vote).is_some()
+    }
+
+    /// The index of the newest mark that peers may hear of.
+    pub(super) fn tellable(&self) -> u64 {
+        match self.abstains() {
+            true => self.reached(),
+            false => self.reached().min(self.stored.max(self.agreed)),
+        }
+    }
+
+    /// Whether a peer with this last vote has voted for nothing but this replica's results.
+    pub(super) fn bears_out(&self, vote: Option<Mark>) -> bool {
+        vote.is_none_or(|it| it.index <= self.agreed || self.own_at(it.index) == vote)
+    }
+
     pub(super) fn reach(&mut self, mark: Mark) {
+        if self.vote == Some(mark) {
+            self.stored = mark.index;
+        }
+        self.vote.take_if(|it| mark.is_partial || *it == mark);
         self.promise.take_if(|_| mark.is_partial);
         if self.own.len() == MARKS {
             self.own.pop_front();
@@ -83,16 +132,18 @@ impl Tally {
         let marks = [
             self.own_up_to(self.agreed),
             asked.and_then(|index| self.own_at(index)),
-            self.own.back().copied(),
+            self.own_up_to(self.tellable()),
         ];
         let mut marks = Vec::from_iter(marks.into_iter().flatten());
+        marks.retain(|it| it.index <= self.tellable());
         marks.dedup();
         Some(Results {
             term,
             marks,
             agreed: self.agreed,
             oldest: self.own.front()?.index,
-            abstains: self.promise.is_some(),
+            abstains: self.abstains(),
+            has_strayed: self.has_strayed(),
             asks: asks.then(|| self.reached()),
         })
     }
@@ -103,7 +154,7 @@ impl Tally {
         if results.oldest < peer.oldest {
             peer.marks.clear();
         }
-        peer.oldest = results.oldest;
+        (peer.oldest, peer.has_strayed) = (results.oldest, results.has_strayed);
         for &mark in results.marks.iter().filter(|it| it.index > self.agreed) {
             let weight = match results.abstains {
                 _ if mark.index <= results.agreed => Weight::Agreed,
@@ -149,9 +200,11 @@ impl Tally {
         let vouched = (self.peers.keys()).map(|node| self.shared(*node, Weight::Agreed));
         self.agreed = vouched.chain(kept).fold(self.agreed, u64::max);
         self.promise.take_if(|it| it.index <= self.agreed);
+        self.vote.take_if(|it| it.index <= self.agreed);
 
         let vote = |node| match node == here {
-            true => self.promise.map_or(self.reached(), |_| 0),
+            true if self.abstains() => 0,
+            true => self.tellable(),
             false => self.shared(node, Weight::Vote),
         };
         let votes = members.all_voters().map(|id| vote(id.node()));
@@ -167,9 +220,16 @@ impl Tally {
         pairs.filter(|(own, theirs, _)| own != theirs)
     }
 
-    /// Whether its replay has missed what it had agreed to.
+    /// Whether its replay has missed what it had agreed to, or voted for.
     fn has_strayed(&self) -> bool {
-        self.promise.is_some_and(|it| it.index <= self.reached())
+        let is_missed =
+            |it: &Mark| it.index <= self.reached() && self.own_at(it.index) != Some(*it);
+        self.promise.iter().chain(&self.vote).any(is_missed)
+    }
+
+    /// Whether it has yet to come as far as it had before.
+    pub(super) fn is_replaying(&self) -> bool {
+        (self.promise.iter().chain(&self.vote)).any(|it| it.index > self.reached())
     }
 
     /// Whether a result that is not yet agreed is known to differ from another.
@@ -189,17 +249,21 @@ impl Tally {
         )
     }
 
-    /// Whether every voter now has other results than were once agreed.
+    /// Whether every voter now has other results than were once agreed, or than a majority voted for.
     pub(super) fn is_promise_lost(&self, here: NodeId, members: &Members) -> bool {
         let has_too = |index, node| node == here || self.shared(node, Weight::Abstains) >= index;
         let have_all = |it: Mark| members.all_voters().all(|id| has_too(it.index, id.node()));
-        self.has_strayed() && self.promise.is_some_and(have_all)
+        let is_steady =
+            |node| node != here && self.peers.get(&node).is_none_or(|it| !it.has_strayed);
+        let could_outvote = || members.has_majority(|id| is_steady(id.node()));
+        self.has_strayed()
+            && (self.promise.is_some_and(have_all)
+                || self.vote.is_some_and(have_all) && !could_outvote())
     }
 
     /// Whether its newest mark may have to be checked by a later one, as a peer has forgotten it.
     pub(super) fn must_go_further(&self) -> bool {
-        self.promise.is_some_and(|it| it.index > self.reached())
-            || self.peers.values().any(|it| it.oldest > self.reached())
+        self.is_replaying() || self.peers.values().any(|it| it.oldest > self.reached())
     }
 
     /// Whether a peer knows of a majority for a later mark than its newest.

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use hearth_core::{Entry, GroupId};
+
 use super::{BLOCKS, Chunk, END, LIST, Listed, MISFIT, REFUSED};
 use crate::disk::Disk;
 use crate::file::{BlockFile, Extent};
@@ -30,6 +32,9 @@ pub(super) struct Part {
 }
 
 impl Import {
+    /// Why a snapshot of another history is refused.
+    pub const FORKED: &str = "a snapshot is of another history";
+
     /// It takes up whatever parts of the shard are on disk.
     pub fn new(store: &Store, shard: ShardId) -> Self {
         Self {
@@ -75,7 +80,15 @@ impl Import {
     /// Puts an [ended](Import::end) snapshot in the place of `old`, durably and in one step. After
     /// [`Error::Damaged`] or a full disk, `old` stands. It is erased only if both are sound and it is
     /// the start of the snapshot's history, and is set aside otherwise.
-    pub fn finish(self, store: &Store, index: u64, old: &Shard) -> Result<Shard, Error> {
+    ///
+    /// It is refused as [forked](Self::FORKED) if it lacks any of the entries that were `shown`.
+    pub fn finish(
+        self,
+        store: &Store,
+        index: u64,
+        old: &Shard,
+        shown: &[(GroupId, Entry)],
+    ) -> Result<Shard, Error> {
         let (space, disk) = (store.new_space(self.shard), &*self.disk);
         let log = self.parts.first().ok_or(REFUSED)?;
         let open = || {
@@ -86,6 +99,9 @@ impl Import {
             let head = space.recover(&log.name, &Name::list(disk)?)?;
             if (head.index, head.log.size_bytes) != (index, log.held.size_bytes) {
                 return Err(REFUSED);
+            }
+            if shown.iter().any(|(group, entry)| space.lacks(group, entry)) {
+                return Err(Error::Damaged(Self::FORKED));
             }
             let rows = space.rows();
             let written = std::iter::once(head.log).chain(rows.0.iter().map(|it| it.extent));

@@ -1,0 +1,180 @@
+//! The running hash by which replicas agree on each command before anyone sees it.
+//!
+//! Beside the answers and entries, it covers the new value of every row that the [veil](super::veil)
+//! hides. So whatever a reader will see of a command, a majority has computed the same.
+
+use hearth_core::{GroupId, Hash, Page};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::digest::ROWS_SINCE_RULES;
+use super::group::Group;
+use super::veil::Before;
+use super::{Shard, verdicts};
+use crate::codec::encode_into;
+
+impl Shard {
+    /// A hash of the results of all commands so far. It is stored with each checkpoint.
+    pub fn results(&self) -> Hash {
+        *self.space.results.lock()
+    }
+
+    /// Adds the last hidden command's rows to that, and its other `results`.
+    pub fn add_results(&self, results: &[&[u8]]) {
+        let live = self.live.lock();
+        // Under earlier rules, the replicas that a release has left may differ in their memos.
+        let command = live
+            .veil
+            .command
+            .filter(|_| live.progress.rules >= ROWS_SINCE_RULES);
+        let touched = live.veil.touched.iter().rev();
+        let groups = Vec::from_iter(
+            touched
+                .take_while(|it| Some(it.0) == command)
+                .map(|it| it.1),
+        );
+        drop(live);
+        let mut sum = RowSum::default();
+        for id in groups {
+            if let Some(group) = self.live.lock().groups.get(&id)
+                && let Some(before) = group.hidden.back()
+            {
+                sum.add_group(id, group, before);
+            }
+        }
+        let mut all = self.space.results.lock();
+        *all = Hash::of(&[&[&all.0[..], &sum.sum.to_le_bytes()], results].concat());
+    }
+}
+
+/// A sum of rows' hashes, which does not depend on their order.
+#[derive(Default)]
+struct RowSum {
+    sum: u128,
+    row: Vec<u8>,
+}
+
+impl RowSum {
+    /// It names every field, so that a new kind of hidden row does not compile until it is covered.
+    fn add_group(&mut self, id: GroupId, group: &Group, before: &Before) {
+        let Before {
+            command: _,
+            log,
+            pages,
+            timelines,
+            verdicts,
+            members,
+            tombstones,
+            memos,
+        } = before;
+        let mut add = |write: &dyn Fn(&mut Vec<u8>)| {
+            self.row.clear();
+            self.row.extend(id.0);
+            write(&mut self.row);
+            self.sum = self.sum.wrapping_add(xxh3_128(&self.row));
+        };
+        for key in pages.keys().chain(timelines.keys()) {
+            add(&|row| {
+                encode_into(row, key);
+                match group.pages.peek(key).map(|it| it.page()) {
+                    // One replica may have a blank in place of the earlier posts.
+                    Some(Page::Timeline(posts)) => {
+                        let added = posts.iter().rev().take_while(|it| it.seq > log.seq());
+                        row.extend((posts.len() as u32).to_le_bytes());
+                        added.for_each(|it| encode_into(row, it));
+                    }
+                    Some(page) => page.encode_into(row),
+                    None => {}
+                }
+            });
+        }
+        for edit in verdicts.keys() {
+            add(&|row| {
+                row.extend(edit.0);
+                group.decided(edit).inspect(|it| verdicts::put(row, it));
+            });
+        }
+        for did in members.keys() {
+            let member = group.authors.peek(did).map(|it| it.row.author.member);
+            add(&|row| encode_into(row, &(did, member)));
+        }
+        for key in tombstones.keys() {
+            add(&|row| encode_into(row, &(key, group.tombstones.peek(key))));
+        }
+        for key in memos.keys() {
+            add(&|row| encode_into(row, &(key.0, group.memos.peek(key))));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use hearth_core::rules::RULES_VERSION;
+    use hearth_core::{Action, Device, Edit, Nonce, PageKey, Profile, Run, SecretKey};
+
+    use super::super::group::Held;
+    use super::super::{Admission, Store};
+    use super::*;
+    use crate::ShardId;
+    use crate::disk::MemoryDisk;
+    use crate::log::Entries;
+
+    /// The results of a founding, after which `bend` has had each page.
+    fn results(bend: fn(&mut Page)) -> Hash {
+        let owner = Device::root(SecretKey::from_seed(&[1; 32]));
+        let profile = Profile {
+            name: "Makers".into(),
+            about: String::new(),
+            public: true,
+            open: true,
+        };
+        let action = Action::Found {
+            host: owner.key.public(),
+            profile,
+        };
+        let edit = Edit {
+            created_us: 1,
+            nonce: Nonce([0; 8]),
+            after: None,
+            action,
+        };
+        let run = Run::open(&owner.seal(None, [owner.draft(None, &edit).unwrap()].iter())).unwrap();
+        let (store, _) = Store::open(Arc::new(MemoryDisk::default())).unwrap();
+        let (shard, mut entries) = (store.empty_shard(ShardId(0)), Entries::default());
+        let mut admission = Admission {
+            stamp: 1.into(),
+            rules: RULES_VERSION,
+            epoch: 1,
+            strangers: 0,
+        };
+        shard.hide_command(1);
+        shard.admit(&run, &mut admission, &mut entries).unwrap();
+        for key in [PageKey::Core, PageKey::Members(0)] {
+            let mut live = shard.live.lock();
+            let group = live.groups.get_mut(&run.group).unwrap();
+            if let Some(Held::Changed(page)) = group.pages.peek_mut(&key) {
+                bend(page);
+            }
+        }
+        shard.add_results(&[entries.bytes()]);
+        shard.results()
+    }
+
+    #[test]
+    fn a_wrong_page_beside_the_right_entries_gives_other_results() {
+        let right = results(|_| {});
+        assert_eq!(results(|_| {}), right);
+        let without_channels = results(|page| {
+            if let Page::Core(core) = page {
+                core.channels.clear()
+            }
+        });
+        let without_members = results(|page| {
+            if let Page::Members(rows) = page {
+                rows.clear()
+            }
+        });
+        assert!(without_channels != right && without_members != right);
+    }
+}
