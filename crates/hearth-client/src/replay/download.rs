@@ -174,7 +174,10 @@ impl Fetcher {
             let (behind, late) = (proven.log.seq() < head, now_ms() >= until_ms);
             match reply.checkpoint {
                 Some(checkpoint) if !(newest && behind) || late => {
-                    let heading = Heading::new(group, host, checkpoint);
+                    let heading = Heading {
+                        blanks: reply.blanks,
+                        ..Heading::new(group, host, checkpoint)
+                    };
                     return Ok((heading, proven, stale || behind));
                 }
                 None if late => return Err(unavailable("the group has no checkpoint yet")),

@@ -19,8 +19,8 @@ use hearth_core::proof::LogTree;
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::EditPrecedent;
 use hearth_core::{
-    Blob, Checkpoint, Entry, FORMAT_VERSION, Frame, GroupId, Hash, Invalid, OpenRun, PublicKey,
-    Seq, Signed,
+    Blob, Checkpoint, Entry, FORMAT_VERSION, Frame, GroupId, Hash, Invalid, OpenRun, PageKey,
+    PublicKey, Seq, Signed,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,9 @@ pub struct Heading {
     pub host: PublicKey,
     /// The checkpoint at which the log ends.
     pub checkpoint: Signed<Checkpoint>,
+    /// The timelines that the host could not read then, and so left [blank](hearth_core::wire::call::Pages::blanks).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blanks: Vec<PageKey>,
 }
 
 /// A range of a log.
@@ -211,6 +214,7 @@ struct Checker {
     opener: Opener,
     log: LogTree,
     state: State,
+    blanks: Vec<PageKey>,
     /// Present for an audit.
     rules: Option<Rules>,
 }
@@ -235,6 +239,7 @@ impl Checker {
             },
             log: LogTree::default(),
             state: State::default(),
+            blanks: heading.blanks.clone(),
         })
     }
 
@@ -278,7 +283,7 @@ impl Checker {
         if self.log.root() != checkpoint.log_root {
             return Err(differs("the log's root"));
         }
-        if self.state.root() != checkpoint.state_root {
+        if self.state.root(&self.blanks) != checkpoint.state_root {
             return Err(differs("the state's root"));
         }
         Ok(checkpoint)
@@ -293,6 +298,7 @@ impl Heading {
             group,
             host,
             checkpoint,
+            blanks: Vec::new(),
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::hash::BuildHasher;
 
-use foldhash::{HashMap, quality::FixedState};
+use foldhash::{HashMap, HashSet, quality::FixedState};
 use hearth_core::page::PAGE_ROWS;
 use hearth_core::proof::state::{Leaf, state_root};
 use hearth_core::{Entry, Hash, Page, PageKey};
@@ -34,7 +34,7 @@ impl Routes {
 #[derive(Default)]
 struct Share {
     open: HashMap<PageKey, Page>,
-    full: Vec<Leaf>,
+    full: Vec<(PageKey, Leaf)>,
 }
 
 #[derive(Default)]
@@ -52,11 +52,24 @@ impl State {
         });
     }
 
-    pub(super) fn root(self) -> Hash {
+    /// Only a timeline can be among the `blanks`. The root then proves nothing of it.
+    pub(super) fn root(self, blanks: &[PageKey]) -> Hash {
+        let blanks = HashSet::from_iter(
+            blanks
+                .iter()
+                .filter(|it| matches!(it, PageKey::Timeline(..))),
+        );
         let leaves = self.0.into_par_iter().flat_map_iter(|share| {
             let open = share.open.into_iter();
-            let open = open.map(|(key, page)| Leaf::new(key, &page.encode()));
+            let open = open.map(|(key, page)| (key, Leaf::new(key, &page.encode())));
             open.chain(share.full)
+        });
+        let leaves = leaves.map(|(key, leaf)| {
+            if blanks.contains(&key) {
+                Leaf::new(key, &[])
+            } else {
+                leaf
+            }
         });
         state_root(leaves.collect::<Vec<_>>())
     }
@@ -70,7 +83,7 @@ impl Share {
         });
         page.apply(key, entry);
         if matches!(page, Page::Timeline(rows) if rows.len() == PAGE_ROWS as usize) {
-            self.full.push(Leaf::new(key, &page.encode()));
+            self.full.push((key, Leaf::new(key, &page.encode())));
             self.open.remove(&key);
         }
     }

@@ -301,6 +301,7 @@ impl Host {
             peaks: log.peaks().to_vec(),
             pages: keys.into_iter().map(encoded).collect(),
             proof: tree.0.into_values().map(Into::into).collect(),
+            blanks: Vec::new(),
         }
     }
 

@@ -118,6 +118,7 @@ fn pages_that_were_altered_withheld_or_invented_are_refused() {
         peaks: log.peaks().to_vec(),
         pages: vec![page(1, Some(7)), page(5, None)],
         proof: stored.0.into_values().map(Into::into).collect(),
+        blanks: Vec::new(),
     };
     let proven = check_pages(&reply, group, host.public()).unwrap();
     assert_eq!(proven.pages[0], (PageKey::Count(1), Page::Count(7)));

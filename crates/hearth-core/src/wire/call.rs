@@ -341,6 +341,9 @@ pub struct Pages {
     pub pages: Vec<EncodedPage>,
     /// The nodes of the state's tree on the paths to those pages.
     pub proof: Vec<Blob>,
+    /// The timelines that the host could not read, and for which the state's root has the hash of no bytes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blanks: Vec<PageKey>,
 }
 
 /// One page, or the statement that no entry had touched it.

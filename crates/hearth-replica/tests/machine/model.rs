@@ -174,6 +174,7 @@ impl Model {
                 peaks: found.peaks,
                 pages: found.pages,
                 proof: found.proof,
+                blanks: Vec::new(),
             };
             let proven = check_pages(&reply, group, host.public()).unwrap();
             assert!(proven.pages.len() > ledger.pages.len());

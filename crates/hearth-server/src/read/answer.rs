@@ -314,6 +314,7 @@ impl Answerer<'_> {
             peaks: proven.peaks,
             pages: proven.pages,
             proof: proven.proof,
+            blanks: proven.blanks,
         })
     }
 

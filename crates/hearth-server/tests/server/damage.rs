@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use hearth_client::replay::{self, Depth, Download, Failure, Request};
 use hearth_core::wire::call::{GetGroup, GetLog, GetPages, GetView};
 use hearth_core::wire::{ProblemCode, Submission};
 use hearth_core::{Action, EditId, Verdict};
@@ -228,6 +229,51 @@ async fn a_committed_post_that_needs_a_block_that_no_node_has_stops_no_shard() {
 #[tokio::test]
 async fn nor_does_such_a_post_stop_a_node_that_has_the_only_copy() {
     a_post_is_committed_before_its_block_is_found_lost(1).await;
+}
+
+#[tokio::test]
+async fn an_audit_comes_to_the_root_that_was_stored_while_a_block_was_lost() {
+    // A post is not committed if the node has noticed first.
+    let (scene, log, sound) = loop {
+        let mut scene = Neighbours::new(1).await;
+        let log = only_file(&state(&scene.cluster, 1), "blocks");
+        let sound = fs::read(&log).unwrap();
+        scene.cluster.start_node(1);
+        scene.cluster.ready().await;
+        scene.spoil_everywhere();
+        let mut client = scene.cluster.connect(1).await;
+        client.submit(&scene.owner.posts(scene.groups[0], 1)).await;
+        client.save(&scene.owner.posts(scene.groups[1], 1)).await;
+        let opening = Action::CreateChannel {
+            name: "another".into(),
+        };
+        if client
+            .save(&[scene.owner.edit(scene.groups[0].id, opening).1])
+            .await
+            == [5]
+        {
+            break (scene, log, sound);
+        }
+    };
+    scene.cluster.until_checkpoint(1, scene.groups[0], 5).await;
+    let log = fs::OpenOptions::new().write(true).open(log).unwrap();
+    log.write_all_at(&sound, 0).unwrap();
+    let audited = eventually("the log can be read", async || {
+        let request = Request::new(
+            crate::relay::network(&[scene.cluster.address(1)]),
+            scene.groups[0].id,
+        );
+        let audit = || {
+            replay::check(
+                &mut Download::start(request)?,
+                Depth::Replay,
+                &mut |_, _| {},
+            )
+        };
+        let audited = tokio::task::spawn_blocking(audit).await.unwrap();
+        matches!(audited, Ok(_) | Err(Failure::Unsound { .. })).then_some(audited)
+    });
+    assert_eq!(audited.await.unwrap().seq, 5);
 }
 
 #[tokio::test]

@@ -165,6 +165,7 @@ impl Front {
                     peaks,
                     pages,
                     proof,
+                    blanks: Vec::new(),
                 }))
             }
             Call::GetView(get) => {

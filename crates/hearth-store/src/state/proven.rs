@@ -25,6 +25,8 @@ pub struct ProvenPages {
     pub pages: Vec<EncodedPage>,
     /// The nodes of the state's tree on the paths to them.
     pub proof: Vec<Blob>,
+    /// The pages that are blank under that root.
+    pub blanks: Vec<PageKey>,
 }
 
 impl GroupReader {
@@ -77,6 +79,7 @@ impl GroupReader {
                 checkpoint,
                 peaks: row.log.peaks().to_vec(),
                 pages,
+                blanks: Vec::from_iter(row.blanks.iter().map(|it| PageKey::Timeline(it.0, it.1))),
                 proof: witness.nodes.into_values().map(Blob::from).collect(),
             }))
         })?;
