@@ -288,7 +288,7 @@ impl Consensus {
         let (writer, witness) = (&mut self.host.writer, &mut self.record.witness);
         writer.look |= anchor.is_some();
         let is_beat = self.upkeep.next_beat_ms == self.host.now_ms + BEAT_MS;
-        let is_progress = writer.has_changes();
+        let is_progress = writer.has_progress();
         if is_progress {
             witness.record_job(writer.next_job());
             witness.has_acted =
@@ -299,10 +299,15 @@ impl Consensus {
             writer.put(key::NODE, &self.record);
         }
         let job = writer.start(self.host.now_ms);
+        let is_short_of_room = self.host.is_disk_full()
+            && self
+                .replicas
+                .values()
+                .any(|it| it.lacks_items() || it.lacks_state());
         self.host.output.job = job.map(|job| Job {
             trace: is_progress.then(|| self.trace()).flatten(),
             anchor,
-            is_short_of_room: self.host.is_disk_full(),
+            is_short_of_room,
             ..job
         });
     }

@@ -22,6 +22,15 @@ pub(super) mod key {
     pub(crate) fn lineage(shard: super::ShardId) -> u32 {
         2 * NODE + u32::from(shard.0)
     }
+
+    /// The last results that a replica may have voted for.
+    pub(crate) fn results(shard: super::ShardId) -> u32 {
+        3 * NODE + u32::from(shard.0)
+    }
+
+    pub(super) fn is_of_results(key: u32) -> bool {
+        key / NODE == 3
+    }
 }
 
 pub(super) fn encode(value: &impl Serialize) -> Bytes {
@@ -117,6 +126,12 @@ impl Writer {
 
     pub(super) fn has_changes(&self) -> bool {
         !self.changes.is_empty()
+    }
+
+    /// Whether the next job has more than votes for results. Every edit waits for one of those, so they go alone.
+    pub(super) fn has_progress(&self) -> bool {
+        let is_vote = |it: &Change| matches!(it, Change::Put(key, _) if key::is_of_results(*key));
+        !self.changes.iter().all(is_vote)
     }
 
     pub(super) fn can_start(&self) -> bool {

@@ -56,13 +56,15 @@ impl Machine {
         }
         let is_settled = replica.shard.flaw().is_none() || replica.shard.is_written_off();
         replica.is_mended = replica.shard.damage().is_some() && is_settled;
+        let was_paused = replica.lacking.is_some();
         replica.lacking = match search {
             Search::Paused(nodes) if replica.shard.is_written_off() => Some(nodes),
             _ => None,
         };
         replica.report_damage(&*self.listener);
-        let lacking = replica.lacking.clone().unwrap_or_default();
-        self.listener.report(id, Report::Lacking(lacking));
+        if let Some(nodes) = replica.lacking.clone().or(was_paused.then(Vec::new)) {
+            self.listener.report(id, Report::Lacking(nodes));
+        }
     }
 
     /// What must not be proposed for a shard, if anything. It never waits for the disk.

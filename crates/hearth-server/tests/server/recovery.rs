@@ -225,6 +225,7 @@ async fn a_catalog_that_differs_from_the_majoritys_is_fetched_again() {
     let at = catalog.windows(3).position(|it| it == POLICY).unwrap();
     catalog[at + 1] += 1;
     let job = Job {
+        is_short_of_room: false,
         trace: None,
         anchor: None,
         changes: vec![Change::Put(CATALOG_KEY, catalog.into())],

@@ -36,6 +36,7 @@ impl<M: Machine> Cluster<M> {
         }
         let _span = self.span(id);
         self.node(id).life += 1;
+        self.network.drop_cut_off(id);
         let (config, disk) = (self.settings.config.clone(), self.disk(id).clone());
         let node = self.node(id);
         let disks = (&disk, node.credentials.clone(), node.memory.clone());
@@ -268,6 +269,12 @@ impl<M: Machine> Cluster<M> {
     pub fn lose_trace(&mut self, id: NodeId) {
         self.kill(id);
         self.node(id).credentials = MemoryDisk::default();
+    }
+
+    /// Deletes a file, though its node may be running.
+    pub fn delete(&mut self, id: NodeId, path: &str) {
+        self.node(id).is_harmed = true;
+        self.disk(id).remove(path).expect("it is there");
     }
 
     /// Kills a node and harms one of its files whose path starts with `prefix`.

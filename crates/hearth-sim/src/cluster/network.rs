@@ -145,4 +145,11 @@ impl Network {
             .next()?;
         self.in_flight.remove(&{ *key })
     }
+
+    /// Drops the packets for a node that are still on a way which is now cut. Its new process would not get them.
+    pub(super) fn drop_cut_off(&mut self, id: NodeId) {
+        self.in_flight.retain(|(to, ..), (from, arrival)| {
+            *to != id || !matches!(arrival, Arrival::Packet(_)) || !self.cuts.contains(&(*from, id))
+        });
+    }
 }

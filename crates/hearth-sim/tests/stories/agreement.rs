@@ -9,7 +9,6 @@ use hearth_replica::NodeId;
 use hearth_replica::consensus::{Refusal, ReplicaStatus, Report};
 use hearth_replica::machine::Command;
 use hearth_sim::{Cluster, Edits, Outcome, Server, Settings, Workload};
-use hearth_store::disk::Disk;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -298,12 +297,12 @@ fn a_state_whose_files_are_deleted_while_its_node_runs_outlasts_a_restart() {
     for nodes in [1, 3] {
         let mut story = Story::new(nodes, 300);
         for id in story.cluster.ids() {
-            let (disk, paths) = (story.cluster.disk(id), story.cluster.disk(id).paths());
+            let paths = story.cluster.disk(id).paths();
             let is_state = |it: &&String| it.ends_with(".layer") || it.ends_with(".blocks");
             paths
                 .iter()
                 .filter(is_state)
-                .for_each(|path| disk.remove(path).unwrap());
+                .for_each(|path| story.cluster.delete(id, path));
         }
         story.pass(3_000);
         for id in story.cluster.ids() {

@@ -91,6 +91,6 @@ fn a_fork_that_is_older_than_any_remembered_term_halts_the_shard_and_a_long_abse
         let saved = Run::open(&run(Some(group), 1)).unwrap().edits[0].0;
         let (head, verdicts) = reader.decided(&[saved]).unwrap();
         assert!(verdicts[0].is_some());
-        assert_eq!(head, if is_forked { 3 } else { 4 });
+        assert_eq!(head, if is_forked { 2 } else { 3 });
     }
 }

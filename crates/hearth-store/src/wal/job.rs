@@ -83,7 +83,7 @@ pub struct Job {
     pub loads: Vec<Load>,
     /// Whether to remove the oldest segment, if little in it is still needed.
     pub reclaim: bool,
-    /// Whether the disk is so full that no file is to be kept for later use.
+    /// Whether a replica waits for room, so that no file is to be kept for later use.
     pub is_short_of_room: bool,
     /// Left once the changes are durable.
     pub trace: Option<Trace>,

@@ -189,7 +189,6 @@ impl Replica {
             return self.on_contradicted(host);
         }
         let news = (tally.tellable(), tally.agreed);
-        self.must_save |= agreement.has_new_vote();
         let before = std::mem::replace(&mut agreement.announced, news);
         self.show_agreed(host);
         // Of three, a follower and its leader are a majority, so the leader's mark is all it needs.

@@ -40,7 +40,7 @@ use super::host::Host;
 use super::log::{self, Log};
 use super::members::{Members, ReplicaId};
 use super::packet::{Body, RaftMessage};
-use super::{ReplicaStatus, Report, Route};
+use super::{Mark, ReplicaStatus, Report, Route};
 use crate::NodeId;
 use agreement::Agreement;
 use custody::{Custody, Spare};
@@ -94,6 +94,8 @@ pub(super) struct Replica {
     saved_commit: u64,
     /// And the agreed index.
     saved_agreed: u64,
+    /// And the results that it votes for.
+    saved_results: Option<Mark>,
     must_save: bool,
     /// The job that makes that term and vote durable.
     vote_job: u64,
@@ -152,7 +154,7 @@ impl Replica {
                 flushed,
                 saved.agreed.unwrap_or(flushed),
                 saved.promise,
-                saved.vote_for_results,
+                None,
             ),
         };
         let mut replica = Self {
@@ -174,6 +176,7 @@ impl Replica {
             saved_vote: (saved.term, saved.vote),
             saved_commit: saved.commit,
             saved_agreed: agreement.tally.agreed,
+            saved_results: None,
             must_save: false,
             vote_job: 0,
             write_job: 0,
@@ -423,6 +426,8 @@ impl Replica {
         self.note_caught_up();
         if self.must_save {
             self.save(host);
+        } else if self.agreement.has_new_vote() {
+            self.save_results(host);
         }
         self.send_raft_messages(host);
         self.announce_commits(host);
@@ -463,10 +468,14 @@ impl Replica {
         self.log().cache_bytes()
     }
 
+    /// Whether its leader has told of items that it does not have.
+    pub(super) fn lacks_items(&self) -> bool {
+        self.election.leader_last > self.log().last()
+    }
+
     pub(super) fn route(&self, host: &Host) -> Route {
         // It then acknowledges nothing, and so does not hear of what is committed.
-        let is_stopped =
-            is_hung(host) || host.is_disk_full() && self.election.leader_last > self.log().last();
+        let is_stopped = is_hung(host) || host.is_disk_full() && self.lacks_items();
         Route {
             leader: self.leader(),
             answers: host.vouched

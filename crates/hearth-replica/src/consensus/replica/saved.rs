@@ -31,14 +31,12 @@ pub(super) struct Saved {
     pub(super) agreed: Option<u64>,
     /// Those results.
     pub(super) promise: Option<Mark>,
-    /// The last results that it may have voted for.
-    pub(super) vote_for_results: Option<Mark>,
 }
 
 impl Saved {
     /// A value of an earlier format lacks the last fields, and takes zeros for them.
     fn decode(value: &[u8]) -> Option<Self> {
-        decode(&[value, &[0; 5]].concat())
+        decode(&[value, &[0; 4]].concat())
     }
 
     pub(super) fn blank(id: ReplicaId) -> Self {
@@ -54,7 +52,6 @@ impl Saved {
             is_contradicted: false,
             agreed: None,
             promise: None,
-            vote_for_results: None,
         }
     }
 }
@@ -123,14 +120,26 @@ impl Replica {
             is_contradicted: self.custody == Custody::Contradicted,
             agreed: Some(self.agreement.tally.agreed),
             promise: self.agreement.tally.next_promise(),
-            vote_for_results: self.agreement.tally.last_vote(),
         };
         self.write_job = host.writer.put(self.shard.0.into(), &saved);
         self.saved_vote = (saved.term, saved.vote);
         self.saved_commit = saved.commit;
         self.saved_agreed = self.agreement.tally.agreed;
-        self.agreement.note_saved(self.write_job);
         self.must_save = false;
+        self.save_results(host);
+    }
+
+    /// Stores the results that it votes for. No acknowledgment of items waits for that.
+    pub(super) fn save_results(&mut self, host: &mut Host) {
+        let vote = self.agreement.tally.last_vote();
+        if std::mem::replace(&mut self.saved_results, vote) != vote || self.agreement.has_new_vote()
+        {
+            let value = vote.as_ref().map(encode).unwrap_or_default();
+            let job = host
+                .writer
+                .push(Change::Put(key::results(self.shard), value));
+            self.agreement.note_saved(job);
+        }
     }
 
     /// Removes all of a shard from the write-ahead log.
@@ -141,7 +150,10 @@ impl Replica {
         Self::erase_items(host, shard);
     }
 
+    /// Removes a shard's items, and the vote for their results.
     pub(super) fn erase_items(host: &mut Host, shard: ShardId) {
+        host.writer
+            .push(Change::Put(key::results(shard), Bytes::new()));
         host.writer.push(Change::Append(Items {
             shard,
             first_index: 1,
@@ -149,13 +161,13 @@ impl Replica {
         }));
     }
 
-    /// Recovers a replica from its saved `value`, its items, and the machine's flushed index.
+    /// Recovers a replica from its saved `value`, its `vote` for results, its items, and the machine's flushed index.
     /// Gives `None` if the value or the items make no sense.
     pub(in crate::consensus) fn recover(
         host: &mut Host,
         wal: &Wal,
         shard: ShardId,
-        value: &[u8],
+        (value, vote): (&[u8], Option<Mark>),
         (first_index, mut stubs): (u64, Vec<Stub>),
         flushed: u64,
     ) -> Result<Option<Self>, Failure> {
@@ -189,7 +201,9 @@ impl Replica {
             saved.commit = saved.commit.max(flushed);
             Custody::Whole
         };
-        saved.commit = saved.commit.max(base_index);
+        // Only what is committed has results.
+        let voted_index = vote.map(|it| it.index).filter(|it| *it <= last_index);
+        saved.commit = saved.commit.max(base_index).max(voted_index.unwrap_or(0));
         if saved.commit > last_index {
             return Ok(None);
         }
@@ -225,6 +239,8 @@ impl Replica {
         let mut log = Log::new(saved.base.clone(), stubs, memberships);
         log.append(saved.commit + 1, &tail);
         let mut replica = Self::new(host, shard, &saved, log, flushed);
+        replica.saved_results = vote;
+        replica.agreement.tally.vote = vote.filter(|_| voted_index > Some(flushed));
         replica.custody = custody;
         replica.feed.incoming = incoming.map(|at| (replica.epoch(), at));
         if custody != Custody::Whole {

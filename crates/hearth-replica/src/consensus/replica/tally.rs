@@ -34,7 +34,7 @@ pub(super) struct Tally {
     /// What was agreed before a restart, until it is reached again.
     pub(super) promise: Option<Mark>,
     /// The same for the last mark that it had voted for, which a majority may have had without its knowing.
-    vote: Option<Mark>,
+    pub(super) vote: Option<Mark>,
     /// Its own marks up to this index are on disk.
     pub(super) stored: u64,
     /// Whether it was outvoted, so that its votes have come to nothing.
@@ -170,7 +170,7 @@ impl Tally {
 
     /// Drops all that was said of another epoch's log.
     pub(super) fn forget(&mut self) {
-        self.promise = None;
+        (self.promise, self.vote) = (None, None);
         self.peers.clear();
     }
 
