@@ -429,7 +429,33 @@ impl<'a> Board<'a> {
                 nodes = [others, vec![recruit]].concat();
             }
         }
+        self.lead_past_cuts(shard, &mut nodes, voters);
         Some(nodes)
+    }
+
+    /// Gives the lead to a voter that reaches all whom it must feed, if the first of `nodes` does not. Those are
+    /// a shard's newcomers, and for the catalog every node.
+    fn lead_past_cuts(&self, shard: ShardId, nodes: &mut [NodeId], voters: &[NodeId]) {
+        let fed = self.fed(shard, nodes, voters);
+        let reaches_all = |node: &NodeId| !self.outlook.is_cut_off(*node, &fed);
+        let could_lead = |node: &NodeId| {
+            reaches_all(node)
+                && voters.contains(node)
+                && self.health(*node) == Health::Up
+                && !self.outlook.is_cut_off(*node, voters)
+        };
+        if !nodes.first().is_none_or(reaches_all)
+            && let Some(place) = nodes.iter().position(could_lead)
+        {
+            nodes.swap(0, place);
+        }
+    }
+
+    fn fed(&self, shard: ShardId, nodes: &[NodeId], voters: &[NodeId]) -> Vec<NodeId> {
+        match shard {
+            ShardId::CATALOG => self.catalog.nodes.keys().copied().collect(),
+            _ => Vec::from_iter(nodes.iter().copied().filter(|it| !voters.contains(it))),
+        }
     }
 
     /// Whether nothing is surging or waiting for a repair.
@@ -541,14 +567,13 @@ impl<'a> Board<'a> {
         let margin = self.margin(|share| share.led);
         let all = self.movable();
         let all = all.flat_map(|it| it.2.iter().map(move |to| (it, *to)));
-        let worthwhile = all.filter_map(|((shard, weight, nodes), to)| {
-            let gain = gain(self.share(nodes[0]).led, self.share(to).led, weight, margin)?;
-            (self.health(to) == Health::Up && !self.outlook.is_cut_off(to, nodes)).then_some((
-                gain,
-                Reverse(shard),
-                to,
-            ))
-        });
+        let worthwhile =
+            all.filter_map(|((shard, weight, nodes), to)| {
+                let gain = gain(self.share(nodes[0]).led, self.share(to).led, weight, margin)?;
+                let followers = self.fed(shard, nodes, &[]);
+                (self.health(to) == Health::Up && !self.outlook.is_cut_off(to, &followers))
+                    .then_some((gain, Reverse(shard), to))
+            });
         let (_, Reverse(shard), to) = worthwhile.max()?;
         self.place(shard, [vec![to], without(self.placed(shard), to)].concat());
         Some(())

@@ -107,6 +107,12 @@ impl Peers {
         outlets.contains_key(&(node, Lane::Quick)) && outlets.contains_key(&(node, Lane::Bulk))
     }
 
+    /// The other nodes that have a link on one lane, whatever the other does.
+    pub(crate) fn linked_on(&self, lane: Lane) -> Vec<NodeId> {
+        let outlets = self.outlets.read();
+        Vec::from_iter(outlets.keys().filter(|it| it.1 == lane).map(|it| it.0))
+    }
+
     /// The linked nodes that send this one quick heartbeats.
     pub(crate) fn near(&self) -> Vec<NodeId> {
         let mut nodes = self.linked();

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::{Node, Request, trust};
+use super::{Lane, Node, Request, trust};
 use crate::credentials::signing::{KeyDigest, KeyFile, UNFINISHED_UPGRADE};
 
 /// How often a node looks for others that it has not offered its key to.
@@ -43,6 +43,8 @@ struct WhichKeys;
 
 impl Request for WhichKeys {
     const NAME: &'static str = "which keys";
+    /// A share is awaited from whoever is heard, and that is the lane which tells.
+    const LANE: Lane = Lane::Quick;
     type Reply = (Option<KeyDigest>, Option<Hash>);
 }
 
@@ -81,7 +83,7 @@ async fn keep_offering(node: Arc<Node>) {
     let mut offers = BTreeMap::<NodeId, (_, AbortHandle)>::new();
     loop {
         let digest = node.credentials.keyring.file().digest();
-        for peer in node.peers().linked() {
+        for peer in node.peers().linked_on(Lane::Quick) {
             // A link that has been opened anew may lead to a node that has restarted.
             let now = (digest, node.peers().openings_to(peer));
             if offers.get(&peer).is_none_or(|it| it.0 != now) {

@@ -11,6 +11,7 @@ mod cluster;
 mod compact;
 mod conditions;
 mod crowds;
+mod cuts;
 mod damage;
 mod dropping;
 mod evicting;

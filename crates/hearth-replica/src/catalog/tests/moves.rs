@@ -561,3 +561,25 @@ fn a_node_that_stays_stalled_is_replaced_as_a_dead_one_is() {
         assert_eq!(world.held(node) == 0, stalled_s == wait_s);
     }
 }
+
+#[test]
+fn a_leader_that_cannot_reach_the_only_newcomer_gives_way_to_one_that_can() {
+    let [cut, drained, target] = [1, 3, 4].map(NodeId);
+    let mut world = World::new(&[""; 4], 3);
+    world.outlook.cuts.insert((cut, target));
+    amend(
+        &mut world.catalog,
+        Amendment::Assign(drained, Duty::Draining),
+    )
+    .unwrap();
+    for _ in 0..100 {
+        world.start_moves();
+        for (shard, Placement { nodes, .. }) in world.catalog.placements() {
+            let mut newcomers = nodes.clone();
+            newcomers.retain(|it| !world.outlook.shards[shard].voters.contains(it));
+            assert!(!world.outlook.is_cut_off(nodes[0], &newcomers));
+        }
+        world.finish_moves();
+    }
+    assert!(world.is_still() && world.held(drained) == 0);
+}

@@ -28,6 +28,15 @@ impl Request for Question {
     type Reply = Answer;
 }
 
+/// Has the receiver put the question to a node that the sender has no link to.
+#[derive(Serialize, Deserialize)]
+pub(super) struct QuestionOnward(pub(super) NodeId);
+
+impl Request for QuestionOnward {
+    const NAME: &str = "census onward";
+    type Reply = Option<Answer>;
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Answer {
     has_room: bool,
@@ -35,6 +44,8 @@ pub(super) struct Answer {
     is_held_up: bool,
     /// The nodes that it has long had no link to.
     unlinked: Vec<NodeId>,
+    /// Those that it has one to now.
+    linked: Vec<NodeId>,
     erasing: Erasing,
     /// The absent nodes without which it does not vote.
     awaits: BTreeSet<NodeId>,
@@ -125,6 +136,7 @@ impl Steward {
         Answer {
             is_held_up: is_held_up == Some(true),
             unlinked: nodes.filter(is_unlinked).collect(),
+            linked: node.peers().linked(),
             has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
             erasing: self.bodies.erasing(),
             awaits: status.awaits,
@@ -143,6 +155,31 @@ impl Steward {
         }
     }
 
+    /// Fills in the answers of the nodes that only a third has a link to, and names those.
+    async fn ask_onward(&self, answers: &mut [(NodeId, Option<Answer>)]) -> BTreeSet<NodeId> {
+        let (peers, mut ways) = (self.node.peers(), BTreeMap::new());
+        for (via, answer) in answers.iter() {
+            ways.extend(
+                answer
+                    .iter()
+                    .flat_map(|it| &it.linked)
+                    .map(|to| (*to, *via)),
+            );
+        }
+        let unasked = (answers.iter_mut()).filter(|it| it.1.is_none() && !peers.is_linked(it.0));
+        let ask = async |(node, answer): &mut (NodeId, Option<Answer>)| {
+            let reply = timeout(
+                ANSWER_WAIT,
+                peers.ask(*ways.get(node)?, &QuestionOnward(*node)),
+            )
+            .await;
+            *answer = Some(reply.ok()?.ok()??);
+            Some(*node)
+        };
+        let asking = Vec::from_iter(unasked.map(ask));
+        join_all(asking).await.into_iter().flatten().collect()
+    }
+
     pub(super) async fn census(&self) -> Census {
         let catalog = self.node.catalog();
         let ask = async |node: &NodeId| {
@@ -150,6 +187,7 @@ impl Steward {
             (*node, answer.ok().and_then(Result::ok))
         };
         let mut answers = join_all(catalog.nodes().keys().map(ask)).await;
+        let afar = self.ask_onward(&mut answers).await;
         // The caches of a node that is stuck count for no more than those of one that is away.
         let (mut stuck, moves) = (Vec::new(), moves_in(&catalog));
         for (node, answer) in &mut answers {
@@ -186,22 +224,33 @@ impl Steward {
             catalog,
         };
         let (mut inheritances, mut filled) = (Vec::new(), Vec::new());
+        let leads = self.node.route(ShardId::CATALOG).leader == Some(self.node.id());
         for (node, answer) in answers {
             let health = match answer {
                 Some(mut answer) => {
-                    self.note_back(node);
+                    if !afar.contains(&node) {
+                        self.note_back(node);
+                    }
                     inheritances.append(&mut answer.inheritances);
                     filled.extend(answer.filled.iter().map(|shard| (*shard, node)));
                     lacks.extend(answer.unfilled.iter().map(|shard| (*shard, node)));
-                    census.add(node, answer)
+                    let health = census.add(node, answer);
+                    // It does not hear the catalog.
+                    if leads && afar.contains(&node) {
+                        Health::Away(self.away_s(node))
+                    } else {
+                        health
+                    }
                 }
                 None => Health::Away(self.away_s(node)),
             };
             census.outlook.nodes.insert(node, health);
         }
-        // Both must say so, or a node that has just come back would seem cut off.
+        // Both must say so, or a node that has just come back would seem cut off. One that is afar may
+        // have counted no time, for want of the catalog's leader.
         let said = census.outlook.cuts.clone();
-        (census.outlook.cuts).retain(|(one, other)| said.contains(&(*other, *one)));
+        (census.outlook.cuts)
+            .retain(|(one, other)| said.contains(&(*other, *one)) || afar.contains(other));
         // A replica that cannot reach its leader fills nothing, and counts as one that is away.
         let can_fill = |(shard, node): &(ShardId, NodeId)| {
             (census.leaders.get(shard)).is_none_or(|it| !census.outlook.is_cut_off(*node, &[it.1]))

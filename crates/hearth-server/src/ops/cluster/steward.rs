@@ -11,7 +11,7 @@ use hearth_replica::{NodeId, ShardId};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::census::{Laggards, Question};
+use super::census::{Laggards, Question, QuestionOnward};
 use super::door::Door;
 use super::load::Meter;
 use crate::Config;
@@ -54,6 +54,11 @@ impl Steward {
         });
         let this = steward.clone();
         (node.peers()).on_request(move |_, Question| this.clone().answer());
+        let via = node.clone();
+        node.peers().on_request(move |_, QuestionOnward(to)| {
+            let via = via.clone();
+            async move { via.peers().ask(to, &Question).await.ok() }
+        });
         tokio::spawn(steward.clone().count_seconds());
         tokio::spawn(steward.clone().run());
         tokio::spawn(steward.clone().publish_address());
