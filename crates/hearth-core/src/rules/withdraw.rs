@@ -55,7 +55,9 @@ impl<L: Ledger> Case<'_, L> {
             let is_stranger = strangers::is_stranger(self.ledger, self.signer, self.rules);
             ensure(!is_stranger.map_err(Halt::Storage)?, Reason::NotMember)?;
             // Any bytes pass for a key, and no moderator can stop someone who has gone.
-            if self.rules >= strangers::SINCE_RULES && !self.ledger.has_room_for_stranger() {
+            let has_room =
+                strangers::has_room_for_revocation(self.ledger, self.signer.did, self.rules);
+            if !has_room.map_err(Halt::Storage)? {
                 return Err(Halt::Early(Wait::Busy, STRANGER_DELAY_MS.into()));
             }
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hearth_core::rules::RULES_VERSION;
 use hearth_core::{Answer, Run, Seq};
-use hearth_store::state::{Ahead, Doubt, Shard};
+use hearth_store::state::{Ahead, Shard, Spending};
 
 use super::{Applied, Command, Entries, Error};
 
@@ -47,7 +47,7 @@ pub(super) fn apply(
     let mut unpaused_edits = 0;
     let open = |run| Run::open_admitted_shared(&bytes.slice_ref(run));
     let (mut runs, mut opened) = (command.runs().map(open), Vec::new());
-    let (mut encoded, mut doubt) = (command.runs(), Doubt::default());
+    let (mut encoded, mut spending) = (command.runs(), Spending::default());
     loop {
         opened.extend(runs.by_ref().take(helper.map_or(1, |_| AHEAD_RUNS)));
         if opened.is_empty() {
@@ -79,7 +79,7 @@ pub(super) fn apply(
             });
             let entries = &mut applied.groups[place].1;
             let answers =
-                shard.admit_or_hold((bytes, &run), (&mut admission, &mut doubt), entries)?;
+                shard.admit_or_hold((bytes, &run), (&mut admission, &mut spending), entries)?;
             let first = entries.entries().first().map_or(Seq::MAX, |it| it.seq);
             (applied.earlier).extend(answers.iter().filter_map(|answer| match *answer {
                 Answer::Saved(seq) if seq < first => Some((run.group, seq)),
@@ -89,7 +89,7 @@ pub(super) fn apply(
         }
     }
     applied.groups.retain(|(_, entries)| !entries.is_empty());
-    applied.strangers = command.admission.strangers - admission.strangers;
+    applied.strangers = command.admission.strangers - admission.strangers + spending.by_groups();
     Ok(applied)
 }
 

@@ -31,7 +31,7 @@ impl<'a> Command<'a> {
     }
 
     /// Encodes a command. `strangers` is how many rejections of people who never joined it may
-    /// store; past that, they are told to retry.
+    /// store in each group; past that, they are told to retry.
     pub fn encode_in<'r>(
         epoch: u32,
         stamp: impl Into<Stamp>,

@@ -171,7 +171,7 @@ fn a_group_that_was_never_founded_is_empty_and_takes_no_room() {
     assert_eq!((found.checkpoint, &found.pages[0].bytes), (None, &None));
 }
 
-fn stranger(group: GroupId, created_us: u64) -> Blob {
+pub(crate) fn stranger(group: GroupId, created_us: u64) -> Blob {
     let device = Device::root(SecretKey::from_seed(&[3; 32]));
     let edit = Edit {
         created_us,
@@ -186,7 +186,7 @@ fn stranger(group: GroupId, created_us: u64) -> Blob {
 }
 
 #[test]
-fn a_former_members_revocations_use_the_strangers_allowance() {
+fn a_former_members_revocations_use_the_strangers_allowance_and_then_a_reserve_of_their_own() {
     let node = Node::with(&Model::new(1));
     let [owner, leaver] = [1, 2].map(|seed| Device::root(SecretKey::from_seed(&[seed; 32])));
     let run = |device: &Device, group, action| {
@@ -212,13 +212,15 @@ fn a_former_members_revocations_use_the_strangers_allowance() {
         sig: None,
     };
     let join = Action::Join { invitation: None };
-    let actions = [join, revoke(3), Action::Leave {}, revoke(4), revoke(5)];
-    let runs = actions.map(|action| run(&leaver, group, action));
+    let actions = [join, revoke(3), Action::Leave {}]
+        .into_iter()
+        .chain((4..22).map(revoke));
+    let runs = Vec::from_iter(actions.map(|action| run(&leaver, group, action)));
     let runs = [&founding].into_iter().chain(&runs).map(|run| &run[..]);
     let applied = node.apply(9, Command::encode(0, 1, true, runs));
     let answers = applied.answers.concat();
-    assert_eq!(answers[..5], [1, 2, 3, 4, 5].map(Answer::Saved));
-    assert!(matches!(answers[5], Answer::Retry(retry) if retry.why == Wait::Busy));
+    assert_eq!(answers[..21], Vec::from_iter((1..=21).map(Answer::Saved)));
+    assert!(matches!(answers[21], Answer::Retry(retry) if retry.why == Wait::Busy));
 }
 
 #[test]

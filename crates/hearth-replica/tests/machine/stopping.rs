@@ -1,6 +1,6 @@
 //! A group whose rows no node has is stopped, and no verdict of any group changes by that.
 
-use hearth_core::{Action, Blob, Did, Run, SecretKey};
+use hearth_core::{Blob, Run};
 use hearth_replica::consensus::{Report, Task};
 use hearth_replica::machine::{Command, Outcome};
 
@@ -8,6 +8,7 @@ use crate::damage::{file, flip};
 use crate::mending::mend;
 use crate::model::Model;
 use crate::node::{Node, SHARD, TIGHT, agreed};
+use crate::serving::stranger;
 use crate::snapshots::copy;
 
 fn try_apply(node: &Node, command: bytes::Bytes) -> Outcome {
@@ -77,26 +78,31 @@ fn a_copy_that_has_stopped_a_group_takes_no_block_from_a_log_that_has_not() {
 }
 
 #[test]
-fn a_copy_gives_up_if_a_held_run_might_have_spent_what_a_strangers_rejection_needs() {
-    for (allowance, goes_on) in [(1, false), (u16::MAX, true)] {
-        let (model, node, _) = gone_on(0);
-        let runs = Command::decode(&model.commands[0].0).unwrap().runs();
-        let is_stopped = |run: &&[u8]| {
-            node.machine
-                .group(SHARD, Run::open(run).unwrap().group)
-                .is_err()
+fn strangers_get_a_sound_copys_verdicts_beside_held_runs_and_in_them() {
+    let (model, mut node, mut sound) = gone_on(0);
+    let groups = model.groups.keys().copied();
+    let (held, others): (Vec<_>, Vec<_>) =
+        groups.partition(|it| node.machine.group(SHARD, *it).is_err());
+    let runs = [held[0], others[0]]
+        .map(|group| [stranger(group, 1), stranger(group, 2)])
+        .concat();
+    let command = Command::encode(1_000, 1, true, runs.iter().map(|it| &it[..]));
+    assert!(matches!(
+        try_apply(&node, command.clone()),
+        Outcome::Applied(_)
+    ));
+    node.applied += 1;
+    assert_eq!(mend(&node, &sound, false), 0);
+    try_apply(&node, Command::encode(1_000, 0, true, []));
+    sound.catch_up(&model);
+    try_apply(&sound, command);
+    for node in [node, sound] {
+        let is_decided = |run: &Blob| {
+            let run = Run::open(run).unwrap();
+            let group = node.machine.group(SHARD, run.group).unwrap();
+            group.decided(&[run.edits[0].0]).unwrap().1[0].is_some()
         };
-        let (mut held, mut others): (Vec<_>, Vec<_>) = runs.partition(is_stopped);
-        let mut strangers = Run::open(others.pop().unwrap()).unwrap();
-        strangers.edits[0].1.action = Action::CreateChannel {
-            name: "mine".into(),
-        };
-        strangers.edits[0].1.after = None;
-        strangers.run.edits = vec![Blob::of(&strangers.edits[0].1)];
-        strangers.run.author = Did::of(&SecretKey::from_seed(&[99; 32]).public());
-        let runs = [held.pop().unwrap(), &Blob::of(&strangers.run)[..]];
-        let outcome = try_apply(&node, Command::encode(1_000, allowance, true, runs));
-        assert_eq!(matches!(outcome, Outcome::Applied(_)), goes_on);
+        assert!(runs.iter().map(is_decided).eq([true, false, true, false]));
     }
 }
 

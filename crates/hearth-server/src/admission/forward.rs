@@ -61,6 +61,8 @@ struct Batch {
     shard: ShardId,
     tickets: Vec<Ticket>,
     tempo: Tempo,
+    /// Whether its senders have had [many rejections](super::strangers) lately.
+    is_greedy: bool,
     edits: usize,
     /// How much of its window it takes up.
     counted_edits: usize,
@@ -79,6 +81,11 @@ impl Batch {
         if let (Tempo::Backlog, Some(room)) = (self.tempo, rooms.get_mut(&self.shard)) {
             *room = room.saturating_sub(self.edits);
         }
+    }
+
+    fn group_count(&self) -> u16 {
+        let groups = HashSet::from_iter(self.tickets.iter().map(|it| it.group));
+        groups.len().try_into().unwrap_or(u16::MAX)
     }
 
     fn is_barred(&self, catalog: &Catalog) -> bool {
@@ -211,11 +218,14 @@ impl<'a> Forwarder<'a> {
         courier: &mut Courier,
     ) {
         let now = Instant::now();
-        tickets.sort_by_key(|(shard, _)| *shard);
+        let kind = |(shard, ticket): &(ShardId, Ticket)| {
+            (*shard, courier.strangers.is_greedy(ticket, now))
+        };
+        tickets.sort_by_key(kind);
         let mut tickets = tickets.into_iter().peekable();
-        while let Some(&(shard, _)) = tickets.peek() {
-            let same_shard = std::iter::from_fn(|| tickets.next_if(|(next, _)| *next == shard));
-            let tickets: Vec<_> = same_shard.map(|(_, ticket)| ticket).collect();
+        while let Some((shard, is_greedy)) = tickets.peek().map(kind) {
+            let alike = std::iter::from_fn(|| tickets.next_if(|it| kind(it) == (shard, is_greedy)));
+            let tickets: Vec<_> = alike.map(|(_, ticket)| ticket).collect();
             let counted_edits = tickets.iter().map(|ticket| ticket.size.edits).sum();
             self.windows[tempo as usize].used_edits += counted_edits;
             if tempo == Tempo::Live {
@@ -226,6 +236,7 @@ impl<'a> Forwarder<'a> {
                 shard,
                 tickets,
                 tempo,
+                is_greedy,
                 edits: counted_edits,
                 counted_edits,
                 made: now,
@@ -394,6 +405,7 @@ impl<'a> Forwarder<'a> {
                         follows: before.map(|(_, id)| *id),
                         live: is_live,
                         attest: batch.tickets.iter().any(|it| it.to_attest.is_some()),
+                        greedy_groups: batch.is_greedy.then(|| batch.group_count()),
                         screened,
                         runs,
                     });

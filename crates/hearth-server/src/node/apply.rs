@@ -116,7 +116,8 @@ impl Applier {
             (Outcome::Applied(applied), waiter) => {
                 self.herald
                     .announce(|observer| observer.applied(shard, &applied));
-                self.strangers.charge(shard, applied.strangers);
+                self.strangers
+                    .charge(shard, applied.strangers, waiter.is_some());
                 if let Some(Waiter::Proposal(origin, grant)) = waiter {
                     drop(grant);
                     let groups = applied.groups.iter().filter(|_| origin.attest);

@@ -183,7 +183,9 @@ impl Driver {
                 continue;
             }
             let size_bytes = proposal.runs.iter().map(|run| run.len()).sum();
-            let grant = self.strangers.grant(shard, size_bytes);
+            let grant = self
+                .strangers
+                .grant(shard, size_bytes, proposal.greedy_groups);
             if let Some(dead_ends) = self.node.machine.dead_ends(shard) {
                 let open = |group| self.node.machine.unagreed_group(shard, group).ok();
                 for run in (proposal.runs.iter_mut()).filter(|run| dead_ends.stop(run, open)) {

@@ -28,6 +28,8 @@ pub(crate) struct Proposal {
     pub(crate) live: bool,
     /// Whether any of their senders wants proof of the verdicts.
     pub(crate) attest: bool,
+    /// How many groups they are for, if their senders have had many rejections lately.
+    pub(crate) greedy_groups: Option<u16>,
     pub(crate) screened: Screened,
     pub(crate) runs: Vec<Blob>,
 }

@@ -4,6 +4,9 @@
 //! The leader writes a part of what is left into each command, so that all replicas decide alike.
 //! That part is set aside until the command is applied, so commands in flight together cannot spend
 //! it twice. Every replica is charged for what it applies, since it may lead next.
+//!
+//! Each of a command's groups may spend its whole part, so that no verdict depends on another group.
+//! What that takes beyond the part is a debt.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -14,6 +17,8 @@ use parking_lot::Mutex;
 
 /// The most that a shard can save up.
 const BURST: f64 = 256.0;
+/// Senders who have had many rejections leave this much to the others.
+const RESERVE: u16 = 48;
 /// What it earns each second.
 const PER_SECOND: f64 = 4.0;
 /// Even a lone command takes only one of this many parts, since any number may follow before it is applied.
@@ -26,7 +31,7 @@ const LEAST_EDIT_BYTES: usize = 16;
 pub(super) struct Strangers(Mutex<HashMap<ShardId, Account>>);
 
 struct Account {
-    /// What was left at `charged`. A replay applies hours in a moment, so there is never a debt.
+    /// What was left at `charged`. A replay applies hours in a moment, so only a leader runs into debt.
     left: f64,
     charged: Instant,
     /// How many grants are alive, and their sum.
@@ -61,11 +66,19 @@ pub(super) struct Grant {
 
 impl Strangers {
     /// The grant for a command with runs of this size. It takes the less of what is free the more
-    /// commands are in flight, so that a busy shard has some for each.
-    pub(super) fn grant(self: &Arc<Self>, shard: ShardId, size_bytes: usize) -> Grant {
+    /// commands are in flight, so that a busy shard has some for each. If their senders have had many
+    /// rejections, `greedy_groups` says how many groups they are for.
+    pub(super) fn grant(
+        self: &Arc<Self>,
+        shard: ShardId,
+        size_bytes: usize,
+        greedy_groups: Option<u16>,
+    ) -> Grant {
         let mut accounts = self.0.lock();
         let account = accounts.entry(shard).or_default();
         let free = (account.left_now() as u16).saturating_sub(account.granted);
+        let free =
+            greedy_groups.map_or(free, |it| free.saturating_sub(RESERVE).div_ceil(it.max(1)));
         account.grants += 1;
         let share = usize::from(free).div_ceil(PARTS * account.grants);
         let rejections = share.min(size_bytes / LEAST_EDIT_BYTES) as u16;
@@ -77,11 +90,16 @@ impl Strangers {
         }
     }
 
-    pub(super) fn charge(&self, shard: ShardId, stored: u16) {
+    pub(super) fn charge(&self, shard: ShardId, stored: u16, was_granted_here: bool) {
         if stored > 0 {
             let mut accounts = self.0.lock();
             let account = accounts.entry(shard).or_default();
-            account.left = (account.left_now() - f64::from(stored)).max(0.0);
+            let least = if was_granted_here {
+                -BURST
+            } else {
+                account.left_now().min(0.0)
+            };
+            account.left = (account.left_now() - f64::from(stored)).max(least);
             account.charged = Instant::now();
         }
     }
@@ -107,7 +125,7 @@ mod tests {
         let strangers = Arc::new(Strangers::default());
         let mut in_flight = std::collections::VecDeque::new();
         for count in 0..200 {
-            in_flight.push_back(strangers.grant(SHARD, 1 << 20));
+            in_flight.push_back(strangers.grant(SHARD, 1 << 20, None));
             in_flight.pop_front_if(|_| count >= 100);
             assert!(in_flight.iter().map(|it| it.rejections).sum::<u16>() <= 256);
             assert!(in_flight.iter().all(|it| it.rejections > 0), "at {count}");
@@ -117,7 +135,7 @@ mod tests {
     #[test]
     fn a_replay_leaves_no_debt() {
         let strangers = Strangers::default();
-        (0..100).for_each(|_| strangers.charge(SHARD, 256));
+        (0..100).for_each(|_| strangers.charge(SHARD, 256, false));
         assert!(strangers.0.lock()[&SHARD].left_now() >= 0.0);
     }
 }

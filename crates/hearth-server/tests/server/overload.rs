@@ -307,9 +307,7 @@ async fn one_stranger_who_floods_leaves_the_allowance_to_others() {
     eventually("another stranger has verdicts", is_decided).await;
 }
 
-/// A known issue: keys cost nothing, so no device is ever kept away twice.
 #[tokio::test]
-#[should_panic(expected = "most strangers were turned away")]
 async fn one_stranger_who_floods_with_ever_new_keys_leaves_the_allowance_to_others() {
     let cluster = Cluster::start(1).await;
     let (mut client, mut other) = (cluster.connect(1).await, cluster.connect(1).await);

@@ -52,6 +52,6 @@ pub use self::rows::Head;
 pub use self::scrub::Scrub;
 pub use self::shard::{Admission, Shard};
 pub use self::stamp::Stamp;
-pub use self::stopped::Doubt;
+pub use self::stopped::Spending;
 pub use self::store::Store;
 pub use self::transfer::{Decay, Export, Import, LogMark, Mirror, Mirrored, Reading, Sequel};

@@ -7,13 +7,14 @@
 //! shard's next command first has the held runs decided, which gives them the verdicts that they always had.
 //! Leaders propose nothing for a group that they know to have bad rows, so little more is held than a checkpoint's worth.
 //!
-//! Safety: groups share only the shard's time, which a held run still moves, and a command's allowance for
-//! strangers. A copy gives up if what a held run might have spent of that could change a verdict.
+//! Safety: groups share only the shard's time, which a held run still moves. Under earlier rules they also shared a
+//! command's allowance for strangers, and a copy gives up if what a held run might have spent of that could change a verdict.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
+use foldhash::{HashMap, HashSet};
 use hearth_core::rules::Terms;
 use hearth_core::{Answer, GroupId, Hash, OpenRun, Run};
 use parking_lot::Mutex;
@@ -23,6 +24,9 @@ use super::bad_rows::BadRows;
 use super::{Admission, Shard};
 use crate::log::Entries;
 use crate::{Error, codec};
+
+/// The first version of the rules under which each group has a command's allowance to itself.
+const OWN_ALLOWANCE_SINCE_RULES: u16 = 6;
 
 /// One copy's stopped groups.
 #[derive(Default)]
@@ -51,9 +55,25 @@ struct Held {
     doubt: Doubt,
 }
 
-/// How much of a command's allowance for strangers its held runs might have spent.
+/// What a command's runs so far have done to its allowance for strangers.
+#[derive(Default)]
+pub struct Spending {
+    doubt: Doubt,
+    spent: HashMap<GroupId, u16>,
+    held: HashSet<GroupId>,
+}
+
+impl Spending {
+    /// What groups have spent of an allowance that each had to itself.
+    pub fn by_groups(&self) -> u16 {
+        self.spent.values().copied().fold(0, u16::saturating_add)
+    }
+}
+
+/// How much of a run's allowance the held runs before it might have spent. If the group has that to itself,
+/// this only says whether there are any.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Doubt(usize);
+struct Doubt(usize);
 
 impl Doubt {
     /// Judges a run that has taken the allowance from `before` to `after`.
@@ -143,6 +163,37 @@ impl Shard {
     pub fn admit_or_hold(
         &self,
         (bytes, run): (&[u8], &OpenRun),
+        (admission, spending): (&mut Admission, &mut Spending),
+        entries: &mut Entries,
+    ) -> Result<Vec<Answer>, Error> {
+        if admission.rules < OWN_ALLOWANCE_SINCE_RULES
+            && self.live.lock().progress.rules < OWN_ALLOWANCE_SINCE_RULES
+        {
+            return self.admit_or_hold_sharing(
+                (bytes, run),
+                (admission, &mut spending.doubt),
+                entries,
+            );
+        }
+        if self.space.stops.has(&run.group) {
+            let doubt = Doubt(usize::from(!spending.held.insert(run.group)));
+            self.space
+                .guard(|| self.hold(bytes, run, admission, doubt))?;
+            return Ok(Vec::new());
+        }
+        let mut own = *admission;
+        own.strangers -= spending.spent.get(&run.group).unwrap_or(&0);
+        let answers = self.admit(run, &mut own, entries)?;
+        if own.strangers < admission.strangers {
+            (spending.spent).insert(run.group, admission.strangers - own.strangers);
+        }
+        Ok(answers)
+    }
+
+    /// The same where all groups share one allowance.
+    fn admit_or_hold_sharing(
+        &self,
+        (bytes, run): (&[u8], &OpenRun),
         (admission, doubt): (&mut Admission, &mut Doubt),
         entries: &mut Entries,
     ) -> Result<Vec<Answer>, Error> {
@@ -211,6 +262,7 @@ impl Shard {
     fn take_up(&self, group: GroupId, entries: &mut Entries) -> Result<(), Error> {
         let stops = &self.space.stops;
         let all = std::mem::take(stops.noted.lock().groups.entry(group.0).or_default());
+        let mut left = 0;
         for held in &all {
             let Held {
                 now_ms,
@@ -222,11 +274,16 @@ impl Shard {
             } = *held;
             let run = Run::open_admitted(&held.run)
                 .map_err(|_| Error::Damaged("a held run does not decode"))?;
+            let is_own = rules >= OWN_ALLOWANCE_SINCE_RULES;
             let mut admission = Admission {
                 stamp: now_ms.into(),
                 rules,
                 epoch,
-                strangers,
+                strangers: if is_own && doubt.0 > 0 {
+                    left
+                } else {
+                    strangers
+                },
             };
             self.change(|live| {
                 live.admit(
@@ -237,7 +294,10 @@ impl Shard {
                     entries,
                 )
             })?;
-            doubt.check(strangers, admission.strangers)?;
+            left = admission.strangers;
+            if !is_own {
+                doubt.check(strangers, left)?;
+            }
         }
         tracing::warn!(shard = %self.space.shard, %group, "a stopped group has its rows again, and goes on");
         let mut noted = stops.noted.lock();
