@@ -23,7 +23,7 @@ PAGES = ("README.md", "docs/guarantees.md")
 STORY_LIMIT_S = 300
 CLEAN_UP_S = 20
 # These show their bug only on some runs.
-RACES: frozenset[str] = frozenset({"bad-block-stops-whole-shard", "steward-blind-past-broken-link"})
+RACES: frozenset[str] = frozenset()
 EXPECTED = "expected failure"
 LUCKY = "passed, as a race may"
 CONTROLLED = "passed without its trigger"

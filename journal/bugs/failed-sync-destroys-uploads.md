@@ -10,6 +10,8 @@
 - **Tests.** `a_failed_sync_costs_no_confirmed_body_and_undoes_no_erasure` and `an_end_that_cannot_be_read_after_a_failed_sync_costs_no_confirmed_body` in `hearth-store`.
   The checkpoint's second try has no test of its own. Both testers' stories passed with one replica and with three.
 - **Cost.** While syncs fail, each try of an upload writes up to 8 MiB again.
-- **Left.** As before, a file is given up if even its confirmed part cannot be synced at a checkpoint that follows an erasure, a cut or a start. A replica with a file that can never be synced confirms no upload of that shard until it restarts.
+- **Left.** As before, a file is given up if even its confirmed part cannot be synced at a checkpoint that follows an erasure, a cut or a start.
+- **A file that can never be synced** kept its replica from confirming any upload of that shard until a restart. After three failures it now takes no more records. Once a later file has been synced, which shows that the disk works,
+  its bodies move there: `a_file_that_can_never_be_synced_again_is_replaced_and_costs_no_body`.
 - **At a start too** (`restart-on-full-pool`), found by a model testing that fix. A node that was restarted on the full pool gave up the whole file for a read error at its end. It now keeps the part before the first page that
   it cannot read: `nor_does_one_that_cannot_be_read_at_a_start`.

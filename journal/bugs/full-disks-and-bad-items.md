@@ -9,4 +9,7 @@ All four were **found by** models reading the code, and then reproduced by the t
 | A node did not start on such a disk. | The start wrote `wal/synced` again before it removed the log's spare files. | With no room, it leaves them for a later start. | `wal::tests::a_log_with_spare_files_*` |
 | A bad item of the write-ahead log that was yet to be applied stopped the node. | Only the leader's side could do without an item. | The replica fetches a snapshot from past that item, and goes on voting. | `custody::a_replica_that_cannot_read_an_item_*` |
 
-**Left.** On such a disk a node still refuses to start if its last frame was never marked. That frame must be written again before it can be trusted, so free some space first.
+On such a disk a node also refused to start if its last frame was never marked, since that frame must be written again before it can be trusted. The first job now does that, and is refused until there is room.
+The node is silent until then, as on any full disk. The test is `a_log_whose_last_frame_was_never_marked_opens_on_a_full_disk_and_promises_nothing`.
+
+A node with the only copy of a shard still stops at a bad item that it has yet to apply. Nothing can stand in for that item.

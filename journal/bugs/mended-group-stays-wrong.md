@@ -16,8 +16,11 @@ A pass of mending that finds all known bad blocks sound now clears the mark: `me
 
 **Cost:** held runs are written again with each checkpoint, however many they are. A group with a blank reads its bad block again at each of its checkpoints.
 
-**What is left.**
+## A root with a blank
 
-- While the block is lost, and until the group's next entry after that, the root has its blank. No node can compute that page's hash. Withholding the root would take the proofs of all other pages with it.
-- A shard still sticks if a held run might have spent the last of its command's allowance for strangers, and a later run of that command needs it. That verdict depends on rows that nobody has.
-  An allowance for each group would end this, but would let one stranger store as many times more rejections as there are groups.
+While the block is lost, and until the group's next entry after that, the root has its blank. An audit then called an honest host's log unsound.
+No node can compute that page's hash, and withholding the root would take the proofs of all other pages with it. A second root for the same number would look like a host that lies.
+So `getPages` and exports now name the blanks, and a replay puts them in too. A host gains nothing by naming more, since a blank proves nothing.
+The test is `an_audit_comes_to_the_root_that_was_stored_while_a_block_was_lost`.
+
+The shard could also [stick at a stranger's edit](strangers-edit-stops-shard.md).

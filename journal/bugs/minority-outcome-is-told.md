@@ -37,8 +37,5 @@ An unchecked state is given out as a snapshot once too few other states are left
 
 **What is left.**
 
-- The mark covers verdicts and entries. A replica whose pages or memos alone are wrong is found by its first different verdict, or by the checkpoints' digests, and may serve such a page until then.
-  Covering pages would take encoding and hashing each one at every command that changes it.
-- The agreed mark reaches the disk with the next write or heartbeat. A replica that crashes before that, and then replays the first differing command as the outvoted one did, gives that version a majority too.
-  A client's proof then halts the host. Closing that tenth of a second would take a second sync for every edit.
+- The mark at first [covered no pages](wrong-pages-are-served.md), and [reached the disk late](second-vote-after-crash.md). Both are fixed.
 - The catalog gives no verdicts, and is compared only by its checkpoints.

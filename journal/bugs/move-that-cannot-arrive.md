@@ -7,5 +7,4 @@
   A move to one that is stalled or out of the shard's reach goes elsewhere. A replica that cannot reach its leader holds up a lender no more than one that is away.
 - **Test.** `a_drain_goes_around_a_node_that_is_stalled_or_out_of_a_shards_reach`.
 - **What failed.** At first one side's word made a cut, so a node that had just come back could seem cut off. One drain in the tests then ended before the newcomer had its texts. Both must now say so.
-- **Left.** A line that is slow but stays open calls no move off. A model testing this fix found that the census does not see past a broken link of the catalog's own leader, and that no lead passes
-  to a replica that could feed the only newcomer (`steward-blind-past-broken-link`). There was no time to try a fix. The census should ask by way of a third node, as a survey does.
+- **Left.** A line that is slow but stays open calls no move off. A broken link of the catalog's own leader was [fixed later](steward-blind-past-broken-link.md).

@@ -12,5 +12,10 @@ A replica remembers 16,384 terms.
 
 **Cost:** the first old proof after a start can make a node read most of a group's log, on one of the two threads that judge proofs. A shard's terms take up to about 100 KB.
 
-**What is left.** The terms still have a bound, since each segment of the write-ahead log opens with a copy of them. A fork that is over 16,384 leaders old, or from a release that kept no terms,
-is shown only by a client's proof. Halting whenever the leader does not remember would stop a sound shard for a node that had merely been away.
+## Older than any remembered term
+
+The terms still have a bound, since each segment of the write-ahead log opens with a copy of them. Halting whenever the leader does not remember would stop a sound shard for a node that had merely been away.
+
+So a replica that gets no answer first replays all that it had shown. It then holds the snapshot against the last entry of each of its groups. If one is missing or different, it keeps its state and halts the shard.
+That costs two reads for each group, and only in this case. The test is `a_fork_that_is_older_than_any_remembered_term_halts_the_shard_and_a_long_absence_does_not`.
+A node that the shard has left gets no snapshot, and sets its copy aside for the operator.

@@ -6,4 +6,13 @@
 - **Fix.** A device whose edits find the allowance spent is kept away from the group, for up to a second at first and 16 s in the end (`admission/strangers.rs`). The allowance grows back meanwhile.
 - **Test.** `one_stranger_who_floods_leaves_the_allowance_to_others`.
 - **Cost.** An honest stranger who comes just as the allowance is spent is kept away too, usually once.
-- **Left.** Keys cost nothing, so someone who signs each edit with a new one still keeps the allowance spent. Members' edits are not affected.
+
+## With ever new keys
+
+Keys cost nothing, so someone who signed each edit with a new one still kept the allowance spent.
+
+- **Fix.** A connection with over 64 recent rejections has its runs proposed apart, and those commands cannot spend the last 48 of the allowance. A former member has a reserve of 16 revocations in each group, which nobody else can spend.
+- **Tests.** `one_stranger_who_floods_with_ever_new_keys_leaves_the_allowance_to_others`, which was an expected failure, and `a_former_members_revocations_use_the_strangers_allowance_and_then_a_reserve_of_their_own`.
+- **Cost.** A round may make two commands for a shard. A banned member can add 16 more entries.
+- **Not chosen.** Keeping the connection away would hold up the retractions of everyone who shares that personal server.
+- **Beyond any fix.** A new key on a new connection each time is just what a crowd of honest strangers looks like. The host must then either store rejections without bound or delay some. Only rejections wait.

@@ -7,4 +7,4 @@
 - **Tests:** `the_scrub_finds_damage_and_saves_every_sound_body_around_it` and `a_text_that_goes_bad_on_a_running_node_is_copied_from_another_unasked`.
 - **Cost:** Each of the two caches is read at about 8 MiB a second, with a rest of 20 seconds after each round.
 - **What lost:** Having a start search past the damage for the next sound record. A text can hold bytes that look like another post's record, and a torn end would then push that post out.
-- **Left:** A bad length or sector that a start meets first still costs that node the rest of the file, at most 8 MiB.
+- **Later:** A start [does search now](bad-length-costs-rest-of-file.md), in a way that pushes nothing out.

@@ -494,6 +494,7 @@ mod tests {
     fn overdue_backlog_still_fills_its_shard_and_is_not_sent_to_another_node() {
         let shard = ShardId(1);
         let [live, backlog] = [Tempo::Live, Tempo::Backlog].map(|tempo| Batch {
+            is_greedy: false,
             shard,
             tickets: Vec::new(),
             tempo,

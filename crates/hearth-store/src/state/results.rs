@@ -165,9 +165,9 @@ mod tests {
     fn a_wrong_page_beside_the_right_entries_gives_other_results() {
         let right = results(|_| {});
         assert_eq!(results(|_| {}), right);
-        let without_channels = results(|page| {
+        let without_host = results(|page| {
             if let Page::Core(core) = page {
-                core.channels.clear()
+                core.host = None
             }
         });
         let without_members = results(|page| {
@@ -175,6 +175,6 @@ mod tests {
                 rows.clear()
             }
         });
-        assert!(without_channels != right && without_members != right);
+        assert!(without_host != right && without_members != right);
     }
 }

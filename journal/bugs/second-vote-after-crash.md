@@ -1,0 +1,10 @@
+# A replica that crashed just after its vote could give other results a majority too
+
+- **Found by** a model reading the project's records, where [minority-outcome-is-told](minority-outcome-is-told.md) admits it.
+- **How it showed.** In the simulator, nodes 1 and 2 agreed on a command, and node 1 served it. Node 2 crashed at once, and then replayed the command as a faulty node 3 did. Those two served another log.
+- **Cause.** A mark counted as soon as it was computed, and reached the disk only with a later write.
+- **Fix.** A mark is a vote, and is treated as Raft treats its own: it is synced before it counts or is sent. After a restart, a snapshot or a reopening, a replica abstains until it has reached its last vote again, or the others have agreed past it. If a majority misses its votes, the shard halts.
+- **Test.** The simulator's `one_that_crashes_just_after_its_vote_gives_no_other_results_a_majority`.
+- **Cost.** Each edit waits for a second job of the write-ahead log, of about 70 bytes. A node whose disk takes no write at all shows new results only once a majority without it has them.
+- **What failed.** At first the vote went with the replica's whole record and the node's. The log then grew so much faster that three stories failed, two because a follower that was briefly away needed a snapshot. It has a key of its own now.
+- **Not chosen.** A note in memory would cost no sync, but a power cut of all nodes is the likeliest way to make all of them replay.
