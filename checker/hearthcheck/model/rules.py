@@ -269,8 +269,12 @@ class Decision:
         if guard not in self.group.failed:
             return False
         name, fields = choice(self.group.failed[guard].action)
-        if name == "setProfile" or self.core["profile"]["public"]:
-            return bool(name == "setProfile" and self.core["profile"]["public"])
+        is_public = self.core["profile"]["public"]
+        is_ajar = self.core["profile"]["open"] and not self.core["door"]["approval"]
+        if name == "setProfile":
+            return bool(is_public or (is_ajar and not fields["profile"]["open"]))
+        if is_public or name == "setDoor":
+            return bool(is_ajar and not is_public)
         standing = self.group.member(fields["member"])[STANDING]
         return bool(standing == "active" if name == "remove" else standing != "banned")
 

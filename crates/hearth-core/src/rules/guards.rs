@@ -1,4 +1,4 @@
-//! Texts that were written behind a ban, a removal or a change to private that then failed.
+//! Texts that were written behind a ban, a removal, a change to private or a shutting of the door that then failed.
 //!
 //! Their author meant them for fewer readers. So the sender names those edits as the texts'
 //! [guards](crate::Conditions::guards), and a text is rejected if such a reader is in when its turn comes.
@@ -20,19 +20,38 @@ pub enum Exclusion {
     Banned(Did),
     /// A member who is to be removed.
     Removed(Did),
+    /// Strangers and those who would join unasked, by a profile that is neither public nor open.
+    Uninvited,
+    /// Those who would join unasked, by a door that needs approval.
+    Unapproved,
 }
+
+/// The first version of the rules in which the door guards texts.
+const DOOR_SINCE_RULES: u16 = 6;
 
 impl Exclusion {
     /// Whom this action shuts out, if anyone.
     pub fn of(action: &Action) -> Option<Self> {
         match *action {
-            Action::SetProfile { ref profile, .. } if !profile.public => Some(Self::Strangers),
+            Action::SetProfile { ref profile, .. } if !profile.public => match profile.open {
+                true => Some(Self::Strangers),
+                false => Some(Self::Uninvited),
+            },
+            Action::SetDoor {
+                approval: Some(true),
+                ..
+            } => Some(Self::Unapproved),
             Action::Ban { member, on: true } | Action::BanAndHide { member } => {
                 Some(Self::Banned(member))
             }
             Action::Remove { member } => Some(Self::Removed(member)),
             _ => None,
         }
+    }
+
+    /// Whether its edit makes the group private, or keeps it so.
+    pub fn is_private(self) -> bool {
+        matches!(self, Self::Strangers | Self::Uninvited)
     }
 
     /// Whether this rejection may leave a reader in against the author's will. Someone who is banned
@@ -63,8 +82,14 @@ pub(super) fn note(
     action: &Action,
     why: Rejection,
     is_resend: bool,
+    rules: u16,
 ) {
-    if let Some(whom) = Exclusion::of(action).filter(|_| Exclusion::fails_by(why, is_resend)) {
+    let whom = match Exclusion::of(action) {
+        Some(Exclusion::Uninvited) if rules < DOOR_SINCE_RULES => Some(Exclusion::Strangers),
+        Some(Exclusion::Unapproved) if rules < DOOR_SINCE_RULES => None,
+        whom => whom,
+    };
+    if let Some(whom) = whom.filter(|_| Exclusion::fails_by(why, is_resend)) {
         Failed(author, id).put(ledger, &whom);
     }
 }
@@ -79,11 +104,17 @@ impl<L: Ledger> Case<'_, L> {
             None => return Err(Halt::Waiting(Some(guard))),
         };
         let failed = Failed(self.signer.did, guard).get(self.ledger);
-        let is_public = self.core()?.profile.public;
+        let core = self.core()?;
+        let (is_public, is_ajar) = (
+            core.profile.public,
+            core.profile.open && !core.door.approval,
+        );
         match failed.map_err(Halt::Storage)? {
             Some(Exclusion::Strangers) => Ok(is_public),
+            Some(Exclusion::Uninvited) => Ok(is_public || is_ajar),
             // Nobody is kept from reading a public group.
             Some(_) if is_public => Ok(false),
+            Some(Exclusion::Unapproved) => Ok(is_ajar),
             // Someone who is neither in nor banned could still join.
             Some(Exclusion::Banned(did)) => Ok(!self.stands_as(&did, Standing::Banned)?),
             Some(Exclusion::Removed(did)) => self.stands_as(&did, Standing::Active),

@@ -122,6 +122,7 @@ pub(super) fn note<L: Ledger>(
                 &edit.action,
                 why,
                 first.is_some(),
+                rules,
             );
             if let Some(after) = edit.after
                 && first.is_none()

@@ -352,7 +352,6 @@ fn an_edit_that_calls_itself_a_copy_stops_no_withdrawal() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn no_text_passes_a_failed_shutting_of_the_door() {
     let mut s = Stage::new();
     let replaces = s.core().profile_version.unwrap().id;
@@ -370,9 +369,20 @@ fn no_text_passes_a_failed_shutting_of_the_door() {
         },
     );
     s.send(&shut);
-    assert_eq!(
-        post_behind(&mut s, "owner", shut.id),
-        rejected(Reason::DependencyRejected, None),
-        "known issue"
-    );
+    let approval = Action::SetDoor {
+        approval: Some(true),
+        joins_per_minute: None,
+        saw: None,
+    };
+    let failed = [("owner", shut.id), ("ann", fail(&mut s, approval.clone()))];
+    for (name, guard) in failed {
+        assert_eq!(
+            post_behind(&mut s, name, guard),
+            rejected(Reason::DependencyRejected, None)
+        );
+    }
+    s.save("owner", approval);
+    for (name, guard) in failed {
+        assert!(matches!(post_behind(&mut s, name, guard), Answer::Saved(_)));
+    }
 }

@@ -492,7 +492,7 @@ pub(crate) fn changes_to_private(
     group: GroupId,
     seq: Seq,
 ) -> Result<Vec<EditId>, Error> {
-    let closes = |it: &&Stored| Exclusion::of(&it.edit.action) == Some(Exclusion::Strangers);
+    let closes = |it: &&Stored| Exclusion::of(&it.edit.action).is_some_and(Exclusion::is_private);
     let unseen = shaping(db, author, group, seq)?;
     Ok(unseen.iter().filter(closes).map(Stored::id).collect())
 }

@@ -11,29 +11,35 @@ const PUBLIC: &str =
     "You wrote this for a private group, but the group is public. Send it, for anyone to read?";
 const NOT_SHUT_OUT: &str =
     "You wrote this after a ban or removal that failed. Send it, though that person may read it?";
+const AJAR: &str = "You wrote this after shutting the group's door, but anyone can join it. Send it, though they may then read it?";
 
-/// What to ask before a rejected edit is sent again, in a group that `is_public` or not.
+/// What to ask before a rejected edit is sent again. The group `is_ajar` if anyone can join it unasked.
 pub(super) fn question(
     db: &Connection,
     text: &Stored,
-    is_public: bool,
+    (is_public, is_ajar): (bool, bool),
 ) -> Result<Option<&'static str>, Error> {
     if text.edit.action.content().is_none() {
         return Ok(None);
     }
     let (mut is_for_members, mut lets_someone_in) = (text.is_private, false);
+    let mut is_behind_door = false;
     for &guard in &text.guards {
-        match edits::get(db, guard)? {
-            Some(it) if Exclusion::of(&it.edit.action) == Some(Exclusion::Strangers) => {
-                is_for_members = true
-            }
-            Some(it) => lets_someone_in |= !resends::latest(db, it)?.stands(),
-            None => lets_someone_in = true,
+        let Some(guard) = edits::get(db, guard)? else {
+            lets_someone_in = true;
+            continue;
+        };
+        match Exclusion::of(&guard.edit.action) {
+            Some(Exclusion::Strangers) => is_for_members = true,
+            Some(Exclusion::Uninvited) => (is_for_members, is_behind_door) = (true, true),
+            Some(Exclusion::Unapproved) => is_behind_door = true,
+            _ => lets_someone_in |= !resends::latest(db, guard)?.stands(),
         }
     }
     // An earlier release did not note what it stopped a text for.
     is_for_members |= text.is_stopped() && text.guards.is_empty();
     Ok((is_public && is_for_members)
         .then_some(PUBLIC)
-        .or(lets_someone_in.then_some(NOT_SHUT_OUT)))
+        .or(lets_someone_in.then_some(NOT_SHUT_OUT))
+        .or((is_behind_door && is_ajar).then_some(AJAR)))
 }

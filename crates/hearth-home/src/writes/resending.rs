@@ -260,10 +260,11 @@ impl Home {
             return Ok(None);
         }
         let core = self.outlook(member, stored.group).await?;
-        let (is_public, text) = (core.is_some_and(|it| it.profile.public), stored.clone());
+        let access = core.map(|it| (it.profile.public, it.profile.open && !it.door.approval));
+        let (access, text) = (access.unwrap_or_default(), stored.clone());
         let question = self
             .db
-            .read(move |db| audience::question(db, &text, is_public));
+            .read(move |db| audience::question(db, &text, access));
         Ok(question.await?.map(String::from))
     }
 

@@ -38,8 +38,8 @@ pub(super) enum Closing {
 impl Closing {
     fn of(whom: Exclusion) -> Self {
         match whom {
-            Exclusion::Strangers => Self::Private,
-            Exclusion::Banned(_) | Exclusion::Removed(_) => Self::Member,
+            Exclusion::Strangers | Exclusion::Uninvited => Self::Private,
+            Exclusion::Banned(_) | Exclusion::Removed(_) | Exclusion::Unapproved => Self::Member,
         }
     }
 }

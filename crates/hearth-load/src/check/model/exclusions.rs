@@ -15,6 +15,8 @@ pub(in crate::check) struct Exclusions {
 
 enum Whom {
     Strangers,
+    Uninvited,
+    Unapproved,
     Banned(Print),
     Removed(Print),
 }
@@ -30,7 +32,14 @@ impl Exclusions {
 
     pub(super) fn note_rejected(&mut self, request: &Request, reason: Reason) {
         let whom = match &request.edit.action {
+            Action::SetProfile { profile, .. } if !profile.public && !profile.open => {
+                Whom::Uninvited
+            }
             Action::SetProfile { profile, .. } if !profile.public => Whom::Strangers,
+            Action::SetDoor {
+                approval: Some(true),
+                ..
+            } => Whom::Unapproved,
             Action::Ban { member, on: true } | Action::BanAndHide { member } => {
                 Whom::Banned(Print::of(member))
             }
@@ -58,8 +67,11 @@ impl Model {
     /// demanded, since a copy with no guards may have come first.
     pub(super) fn judge_exclusions(&self, request: &Request, judgment: &mut Judgment) {
         let is_public = self.settings.public;
+        let is_ajar = self.settings.open && !self.guards.approval;
         let is_in = |guard| match self.exclusions.failed.get(&(request.author, guard)) {
             Some(Whom::Strangers) => is_public,
+            Some(Whom::Uninvited) => is_public || is_ajar,
+            Some(Whom::Unapproved) => !is_public && is_ajar,
             Some(Whom::Banned(who)) => {
                 !is_public && self.people.standing(*who) != Some(Standing::Banned)
             }
