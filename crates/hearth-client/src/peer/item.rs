@@ -4,7 +4,7 @@ use foldhash::HashSet;
 use hearth_core::rules::RULES_VERSION;
 use hearth_core::{
     Action, Attestation, Blob, Claim, Content, Did, EditId, Grounds, GroupId, Invalid, PostUri,
-    Record, Run, Signature, Signed, Verdict,
+    PublicKey, Record, Run, Signature, Signed, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +91,8 @@ pub struct Genuine {
     pub group: GroupId,
     /// Who signed it.
     pub author: Did,
+    /// With which key.
+    pub key: PublicKey,
     /// What it asks for.
     pub action: Action,
     /// The item.
@@ -137,6 +139,7 @@ impl Genuine {
             id,
             group: open.group,
             author: open.run.author,
+            key: open.run.key,
             action: edit.action,
             item,
         })

@@ -94,6 +94,13 @@ impl Home {
                 for post in posts_named(&change) {
                     let found = self.check_group(member, group, post, may_wait).await?;
                     is_guess = !(found || may_wait);
+                    // It could overtake that post, and would then be saved though it bars nothing.
+                    if is_guess && post.owner != member.did {
+                        return Err(Error::Forbidden(format!(
+                            "only its owner can retract {post}, and you act as {}",
+                            member.did
+                        )));
+                    }
                 }
                 group
             }

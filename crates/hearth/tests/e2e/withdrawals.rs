@@ -19,6 +19,24 @@ fn a_post_that_is_abandoned_in_a_group_founded_offline_never_leaves() {
 }
 
 #[test]
+fn nor_does_a_paired_device_publish_it() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    a.found_with(&[]);
+    let desk = dev.add_paired(&a, "desk");
+    dev.kill("desk");
+    dev.go_offline("home-a");
+    let group = &a
+        .queue(&["group", "create", "Choir", "--public"])
+        .text("group");
+    let post = a.queue(&["post", group, "general", "regretted"]);
+    a.queue(&["abandon", &post.text("id")]);
+    dev.restart("desk");
+    desk.add_peer(&a);
+    assert_eq!(desk.verdict(&post)["reason"], "abandoned");
+}
+
+#[test]
 fn a_server_that_revokes_a_device_stops_delivering_its_retractions_and_gets_a_recovered_text_back()
 {
     let mut dev = Dev::start();
@@ -67,4 +85,22 @@ fn a_sync_stores_a_retraction_no_later_than_it_erases_the_text() {
     let retraction = phone.queue(&["retract", uri]).text("id");
     eventually("it is erased", || a.records(group).is_empty());
     assert!(a.run(&["outbox"]).out.contains(&retraction));
+}
+
+#[test]
+fn a_retraction_of_a_housemates_queued_post_is_refused() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    a.did();
+    let wren = a.housemate("wren");
+    let group = &a.found_with(&[&wren]);
+    dev.go_offline("home-a");
+    let uri = &wren
+        .queue(&["post", group, "general", "regretted"])
+        .text("uri");
+    let ran = a.run(&["retract", uri, "--group", group, "--wait", "0"]);
+    assert!(
+        ran.code == 1 && ran.err.contains("only its owner"),
+        "{ran:?}"
+    );
 }

@@ -2,7 +2,7 @@
 //!
 //! An edit is decided after all that were [written before it](merging). Only these overtake:
 //!
-//! 1. A withdrawal passes anything.
+//! 1. A withdrawal passes anything. What it abandons or revokes waits for it, whichever came here first.
 //! 2. A [guard](Rank::Guard) passes light edits that it does not name.
 //! 3. [Light](Rank::Light) edits pass each other, unless one names the other, they set the same thing,
 //!    or they are posts to a slow channel.
@@ -85,8 +85,6 @@ struct Entry {
     prospect: Prospect,
     /// Whether it is withdrawn itself, and not only by way of its key.
     is_taken_back: bool,
-    /// Its pending abandonment, which it must not overtake.
-    abandonment: Option<EditId>,
     /// How the host's last answer jams it.
     told: Option<Jam>,
     /// Whether it is sent without its `after`, whatever the plan says.
@@ -139,7 +137,7 @@ impl Entry {
 }
 
 /// What a pending withdrawal takes back.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Withdrawn {
     Edit(EditId),
     Key(u64),
@@ -162,6 +160,8 @@ pub(super) struct Order {
     places: HashMap<EditId, Place>,
     next: Place,
     withdrawals: HashMap<EditId, Withdrawn>,
+    /// The abandonments and revocations among those. What they take back may be yet to come.
+    vetoes: BTreeSet<(Withdrawn, EditId)>,
     slow_channels: HashSet<u64>,
     /// Whether any other may be slow too, since the view that says which are is stale.
     doubts_channels: bool,
@@ -193,12 +193,12 @@ impl Order {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.entries.is_empty() && self.vetoes.is_empty()
     }
 
-    /// Whether an edit has a place in an order that is otherwise empty.
+    /// Whether an edit matters to an order that is otherwise empty.
     pub(super) fn takes(edit: &Edit) -> bool {
-        Mark::of(edit, None).has_place()
+        Mark::of(edit, None).has_place() || matches!(edit.action, Action::Abandon { .. })
     }
 
     /// Takes note of a pending edit, unless it is here already.
@@ -213,7 +213,7 @@ impl Order {
             Action::Retract { post } => (self.get(&post))
                 .and_then(|it| it.mark.channel)
                 .map(|_| Withdrawn::Edit(post)),
-            Action::Abandon { edit } => self.get(&edit).map(|_| Withdrawn::Edit(edit)),
+            Action::Abandon { edit } => Some(Withdrawn::Edit(edit)),
             Action::RevokeKey { key, .. } => Some(Withdrawn::Key(subject(key))),
             Action::LimitChannel {
                 channel,
@@ -228,13 +228,9 @@ impl Order {
         if let Some(withdrawn) = withdrawn {
             self.withdrawals.insert(id, withdrawn);
             self.withdraw(withdrawn, Prospect::Doomed);
-        }
-        if let Action::Abandon { edit } = edit.action
-            && let Some(&place) = self.places.get(&edit)
-        {
-            // Without its founding, a group could decide no abandonment.
-            let entry = self.entry_mut(place);
-            entry.abandonment = (entry.mark.moves != Some(Move::Founds)).then_some(id);
+            if !matches!(edit.action, Action::Retract { .. }) {
+                self.vetoes.insert((withdrawn, id));
+            }
         }
         let (mark, place) = (Mark::of(edit, self.author), self.next);
         if mark.has_place() {
@@ -254,15 +250,20 @@ impl Order {
     }
 
     fn insert(&mut self, place: Place, id: EditId, mark: Mark, key: PublicKey, is_own: bool) {
+        let is_taken_back = self.veto(Withdrawn::Edit(id)).is_some();
+        let is_revoked =
+            mark.rank != Rank::Withdrawal && self.veto(Withdrawn::Key(subject(key))).is_some();
         let entry = Entry {
             id,
             mark,
             signer: subject(key),
             is_own,
             unchaining: None,
-            prospect: Prospect::Sound,
-            is_taken_back: false,
-            abandonment: None,
+            prospect: match is_taken_back || is_revoked {
+                true if place >= FIRST_NEW => Prospect::Doomed,
+                _ => Prospect::Sound,
+            },
+            is_taken_back: is_taken_back && place >= FIRST_NEW,
             told: None,
             is_cut: false,
             is_misplaced: false,
@@ -335,7 +336,9 @@ impl Order {
                 Some(_) => Prospect::Void,
                 None => Prospect::Sound,
             };
-            self.withdraw(withdrawn, prospect);
+            self.vetoes.remove(&(withdrawn, id));
+            let least = self.veto(withdrawn).map_or(prospect, |_| Prospect::Doomed);
+            self.withdraw(withdrawn, prospect.max(least));
         }
         let Some(place) = self.places.remove(&id) else {
             return;
@@ -560,6 +563,26 @@ impl Order {
         }
     }
 
+    /// A pending abandonment of this edit, or revocation of this key.
+    fn veto(&self, of: Withdrawn) -> Option<EditId> {
+        let next = self.vetoes.range((of, EditId([0; 28]))..).next();
+        next.filter(|it| it.0 == of).map(|it| it.1)
+    }
+
+    /// The one whose verdict an edit waits for. A founding waits for none, since without it the group
+    /// could decide none. What returns after a loss was saved before its key was revoked.
+    fn veto_on(&self, entry: &Entry) -> Option<EditId> {
+        if entry.mark.moves == Some(Move::Founds) {
+            return None;
+        }
+        let heeds_key = entry.mark.rank != Rank::Withdrawal && !entry.is_apart;
+        let revocation = || {
+            self.veto(Withdrawn::Key(entry.signer))
+                .filter(|_| heeds_key)
+        };
+        self.veto(Withdrawn::Edit(entry.id)).or_else(revocation)
+    }
+
     fn get(&self, id: &EditId) -> Option<&Entry> {
         Some(&self.entries[self.places.get(id)?])
     }
@@ -592,7 +615,6 @@ impl Order {
             }
             if let Withdrawn::Edit(_) = withdrawn {
                 entry.is_taken_back = entry.prospect != Prospect::Sound;
-                entry.abandonment.take_if(|_| prospect != Prospect::Doomed);
             }
             self.is_stale = true;
         }

@@ -11,6 +11,7 @@ use hearth_core::wire::call::{BodyRef, GetVerdicts};
 use hearth_core::wire::{AttachedBody, Call, Reply, Submission};
 use hearth_core::{Answer, EditId, GroupId, Seq, Wait};
 
+use super::vetoes::Vetoes;
 use super::{Cargo, Held, Hold};
 use crate::{Client, Event};
 
@@ -20,7 +21,7 @@ const WINDOW: usize = 512;
 const WAIT_MS: u64 = 30_000;
 /// How long it is then put off. That doubles each time, up to an hour.
 const REST: Backoff = Backoff::new(15_000, 15_000 << 8);
-/// How long a parcel is [left to its author](super::yielding) at a time.
+/// How long a parcel is [left to its author](super::yielding), or [kept back](super::vetoes), at a time.
 const YIELD_MS: u64 = 2_000;
 /// How often a receipt is asked for in vain.
 const RECEIPT_TRIES: u8 = 3;
@@ -188,9 +189,13 @@ impl Hold {
                 }
             }
         }
+        let vetoes = Vetoes::of(self);
         for id in ids {
             match self.parcels.get(&id) {
-                Some(held) if held.is_open() && self.yields(client, group, held) => {
+                Some(held)
+                    if vetoes.hold_back(id, held)
+                        || held.is_open() && self.yields(client, group, held) =>
+                {
                     self.trips.plan(id, held, client.now_ms() + YIELD_MS);
                 }
                 Some(held) if held.is_open() || bare.contains(&id) => {
@@ -226,6 +231,18 @@ impl Hold {
         }
     }
 
+    /// Takes out of the outbox the parcels whose veto has come after them.
+    pub(super) fn recall_vetoed(&mut self, client: &mut Client, group: GroupId) {
+        let vetoes = Vetoes::of(self);
+        for id in Vec::from_iter(self.trips.sent.keys().copied()) {
+            if let Some(held) = self.parcels.get(&id).filter(|it| vetoes.hold_back(id, it)) {
+                client.cancel(group, &held.author, id);
+                self.trips.end(id);
+                self.trips.plan(id, held, client.now_ms() + YIELD_MS);
+            }
+        }
+    }
+
     fn answered(&mut self, client: &mut Client, group: GroupId, id: EditId, answer: Answer) {
         let Answer::Retry(retry) = answer else {
             if let Some(held) = self.parcels.get(&id).filter(|it| !it.is_open()) {
@@ -251,5 +268,56 @@ impl Hold {
         let rest_ms = REST.ms(held.rests.into());
         held.rests = held.rests.saturating_add(1);
         self.trips.plan(id, held, client.now_ms() + rest_ms);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::wire::ProblemCode;
+    use hearth_core::{Action, Device, SecretKey, Verdict};
+
+    use super::*;
+    use crate::peer::Parcel;
+    use crate::{Config, Writing};
+
+    #[test]
+    fn a_parcel_is_not_sent_while_its_abandonment_has_no_verdict() {
+        let (group, ann) = (
+            GroupId([1; 20]),
+            Device::root(SecretKey::from_seed(&[1; 32])),
+        );
+        let (client, mut cargo) = (&mut Client::new(1, Config::default()), Cargo::default());
+        let take = |client: &mut Client, cargo: &mut Cargo, action| {
+            let draft = client
+                .draft(&ann, Some(group), Writing::new(action, 1))
+                .unwrap()
+                .draft;
+            let parcel = Parcel {
+                run: ann.seal(Some(group), [&draft].into_iter()),
+                verdict: None,
+                receipt: None,
+                body: None,
+                is_public: true,
+                from: ann.author,
+                since: 0,
+                serial: 0,
+            };
+            cargo.restore(parcel).unwrap();
+            draft.id
+        };
+        let failure = &Reply::Problem(ProblemCode::Unavailable.because("no majority"));
+        let edit = take(client, &mut cargo, Action::Leave {});
+        let hold = cargo.holds.get_mut(&group).unwrap();
+        hold.looked_up(client, group, vec![edit], failure);
+        assert_eq!(client.pending(), 1);
+
+        let abandonment = take(client, &mut cargo, Action::Abandon { edit });
+        let hold = cargo.holds.get_mut(&group).unwrap();
+        hold.recall_vetoed(client, group);
+        hold.looked_up(client, group, vec![abandonment, edit], failure);
+        assert!(hold.trips.sent.keys().eq([&abandonment]) && client.pending() == 1);
+        hold.decide(abandonment, Verdict::Saved(3));
+        hold.looked_up(client, group, vec![edit], failure);
+        assert!(hold.trips.sent.keys().eq([&edit]));
     }
 }

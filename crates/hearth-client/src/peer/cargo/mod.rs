@@ -11,6 +11,7 @@
 
 mod carrying;
 mod quota;
+mod vetoes;
 mod yielding;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,12 +20,13 @@ use foldhash::HashSet;
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{
     Action, Blob, Cid, Class, Did, EditId, Effect, Entry, GroupId, Invalid, Page, PageKey, PostAt,
-    PostUri, Receipt, Record, Seq, Signed, Verdict,
+    PostUri, PublicKey, Receipt, Record, Seq, Signed, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
 use self::carrying::Trips;
 pub use self::quota::Quota;
+use self::vetoes::Veto;
 use self::yielding::UnderSeal;
 use super::{Genuine, Item, Stamp};
 use crate::{Client, View};
@@ -53,7 +55,9 @@ pub struct Parcel {
 struct Held {
     parcel: Parcel,
     author: Did,
+    key: PublicKey,
     withdraws: bool,
+    veto: Option<Veto>,
     under_seal: UnderSeal,
     /// The post that it retracts, or gives the body with this hash.
     post: Option<(PostUri, Option<Cid>)>,
@@ -68,6 +72,8 @@ impl Held {
         Self {
             parcel,
             author: edit.author,
+            key: edit.key,
+            veto: Veto::of(&edit.action),
             withdraws: edit.action.class() == Class::Withdrawal,
             under_seal: UnderSeal::of(edit),
             post: edit
@@ -307,6 +313,9 @@ impl Cargo {
             }
         }
         self.make_room(&from);
+        if let Some(hold) = self.holds.get_mut(&group) {
+            hold.recall_vetoed(client, group);
+        }
         self.drive(client);
         (taken, left)
     }

@@ -178,3 +178,36 @@ fn such_a_chain_keeps_its_order_past_an_abandoned_link_however_it_is_handed_in()
         assert_saved_in_order(&world, &[first, last]);
     }
 }
+
+#[test]
+fn an_edit_waits_for_its_abandonment_or_its_keys_revocation_whichever_comes_first() {
+    for (revokes, is_reversed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut apart, mut world, owner) = (World::offline(), World::online(), device("owner"));
+        let writing = apart.writing("regretted");
+        let (post, key) = (store(&mut apart, &laptop(), writing), laptop().key.public());
+        let (edit, sig) = (
+            post.draft.id,
+            Device::revocation(&crate::host::key("owner"), key),
+        );
+        let veto = match revokes {
+            true => Action::RevokeKey {
+                key,
+                sig: Some(sig.into()),
+            },
+            false => Action::Abandon { edit },
+        };
+        let veto = store(&mut apart, &owner, Writing::new(veto, 1));
+        if is_reversed {
+            hold(&mut world, &owner, &veto);
+        }
+        bring(&mut world, &post);
+        hold(&mut world, &owner, &veto);
+        world.run(5_000);
+        world.client.carry(alone(&owner, &veto)).unwrap();
+        world.drain();
+        assert!(
+            matches!(world.verdict(edit), Some(Verdict::Rejected(_))),
+            "{revokes}, {is_reversed}"
+        );
+    }
+}
