@@ -1,6 +1,8 @@
 //! Listing, exporting and importing what a member wrote.
 
-use hearth_core::{Blob, Cid, Did, EditId, GroupId, PublicKey, Seq, Signature, Verdict};
+use hearth_core::{
+    Attestation, Blob, Cid, Did, EditId, GroupId, PublicKey, Seq, Signature, Signed, Verdict,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{EditState, KnownDevice};
@@ -67,7 +69,7 @@ pub enum Item {
     Group { group: GroupId },
     /// A signed edit with what became of it, its record and its attachments' parts. `unchaining` frees a pending one from
     /// its `after`, and `private` says that an unsaved one was written for a private group. `guards` are the failed bans and the like
-    /// that it was written behind. `text` is only for people to read.
+    /// that it was written behind. `proofs` are the host's of its verdict, unless an earlier line has them. `text` is only for people to read.
     Edit {
         run: Blob,
         verdict: Option<Verdict>,
@@ -82,6 +84,8 @@ pub enum Item {
         unchaining: Option<Signature>,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         guards: Vec<EditId>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        proofs: Vec<Signed<Attestation>>,
         text: Option<String>,
     },
     /// A version of a post that was fetched from the host, and whose edit is not here. `cid` is its body's hash.

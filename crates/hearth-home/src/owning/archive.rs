@@ -9,7 +9,7 @@ use hearth_core::wire::call::Body;
 use hearth_core::{Action, Cid, Did, EditId, FORMAT_VERSION, GroupId, Invalid, PostUri};
 use rusqlite::Connection;
 
-use super::believing::{is_believed, is_suspect};
+use super::believing::{frees_texts_unproved, is_believed, is_suspect};
 use crate::Error;
 use crate::api::{
     Archive, EditState, Export, Import, Imported, Item, KnownDevice, ListRecords, OwnRecord,
@@ -74,6 +74,13 @@ impl Home {
         let memberships = self.link.lock().memberships(&did);
         let page = self.db.read(move |db| {
             let (mut items, mut place, mut bytes) = (Vec::new(), request.from.unwrap_or(0), 0);
+            let mut given = HashSet::new();
+            let mut proved_item = |stored: Stored| {
+                Ok::<_, Error>(peer::Item {
+                    attestations: attestations::not_given(db, stored.id(), &mut given)?,
+                    ..whole_item(db, stored, false)?
+                })
+            };
             if request.from.is_none() {
                 let known = settings::host(db)?;
                 let (v, host, epoch) = (FORMAT_VERSION, known.key, known.sure_epoch());
@@ -89,9 +96,13 @@ impl Home {
                 items.extend(memberships.iter().map(|it| Item::Group { group: it.group }));
                 // An import sends each part as it comes, so these go ahead of the edits that they withdraw.
                 for stored in edits::unanswered(db)? {
-                    if stored.author == did && matches!(stored.edit.action, Action::Abandon { .. })
+                    if stored.author == did
+                        && matches!(
+                            stored.edit.action,
+                            Action::Abandon { .. } | Action::RevokeKey { .. }
+                        )
                     {
-                        items.push(exported(whole_item(db, stored, false)?));
+                        items.push(exported(proved_item(stored)?));
                     }
                 }
             }
@@ -100,14 +111,14 @@ impl Home {
                     let next = Some(place);
                     return Ok(Archive { items, next });
                 }
-                // An export has no proofs, so after a loss a rejected edit is not sent, and must not be waited for.
+                // After a loss a rejected edit with no proof is not sent, and must not be waited for.
                 if let Some(after) = stored.edit.after.filter(|_| stored.seq().is_some())
                     && stored.key == device.key.public()
                     && edits::get(db, after)?.is_some_and(|it| !it.stands())
                 {
                     stored.unchaining = Some(Grounds::unchaining(&device, stored.id()));
                 }
-                let item = whole_item(db, stored.unchainable_by(&device), false)?;
+                let item = proved_item(stored.unchainable_by(&device))?;
                 (place, bytes) = (at, bytes + item.bytes());
                 items.push(exported(item));
             }
@@ -245,6 +256,7 @@ fn exported(item: peer::Item) -> Item {
         private: item.private,
         unchaining: item.unchaining,
         guards: item.guards,
+        proofs: item.attestations,
         body: item.body,
         parts: item.parts,
     }
@@ -357,6 +369,7 @@ impl Checked {
                     private,
                     unchaining,
                     guards,
+                    proofs,
                     ..
                 } => {
                     let erased = false;
@@ -369,7 +382,7 @@ impl Checked {
                         erased,
                         verdict,
                         refusal,
-                        attestations: Vec::new(),
+                        attestations: proofs,
                         withheld: false,
                         unchaining,
                         guards,
@@ -414,6 +427,9 @@ impl Checked {
             .try_for_each(|it| attestations::put(db, it, true))?;
         for mut edit in self.edits.drain(..) {
             let id = edit.stored.id();
+            if frees_texts_unproved(db, &edit.stored)? {
+                continue;
+            }
             let is_returning = match edit.stored.fate {
                 Fate::Decided(_) => is_outdated,
                 _ => edit.stored.is_stranded() || !attestations::before(db, id, epoch)?.is_empty(),

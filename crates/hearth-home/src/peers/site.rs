@@ -136,9 +136,7 @@ impl Site for Resident {
                     let withheld = stored.withheld || in_doubt.contains(&stored.group);
                     let mut item = whole_item(db, stored, bare)?;
                     item.withheld = withheld;
-                    let attested = attestations::of(db, id)?.into_iter();
-                    let new = attested.filter(|(number, _)| given.insert(*number));
-                    item.attestations = new.map(|(_, signed)| signed).collect();
+                    item.attestations = attestations::not_given(db, id, &mut given)?;
                     bytes += item.bytes();
                     batch.items.push(item);
                 }

@@ -1,5 +1,7 @@
 //! The host's proofs of the verdicts on members' edits.
 
+use std::collections::HashSet;
+
 use hearth_core::{Attestation, Did, EditId, GroupId, Reason, Signed, Verdict, cbor, limits};
 use rusqlite::Connection;
 
@@ -64,6 +66,22 @@ pub(crate) fn of(db: &Connection, id: EditId) -> Result<Vec<(u64, Signed<Attesta
         let signed = cbor::decode(&row.get::<_, Vec<u8>>(1)?).map_err(damaged)?;
         Ok((row.get(0)?, signed))
     })
+}
+
+/// Those of them that are not among the numbers `given`, which gains them.
+pub(crate) fn not_given(
+    db: &Connection,
+    id: EditId,
+    given: &mut HashSet<u64>,
+) -> Result<Vec<Signed<Attestation>>, Error> {
+    let new = of(db, id)?.into_iter().filter(|it| given.insert(it.0));
+    Ok(new.map(|(_, signed)| signed).collect())
+}
+
+/// Whether the host has signed that it gave an edit this verdict.
+pub(crate) fn bear_out(db: &Connection, id: EditId, verdict: Verdict) -> Result<bool, Error> {
+    let said = of(db, id)?.into_iter().flat_map(|it| it.1.unverified());
+    Ok((said.flat_map(|it| it.edits)).any(|it| (it.id, it.verdict) == (id, verdict)))
 }
 
 /// The attestations that came last. A host that has gone back in time has lost those first.

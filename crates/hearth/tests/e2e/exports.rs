@@ -7,6 +7,7 @@ use serde_json::Value;
 use crate::attachments::file;
 use crate::harness::{Cli, Dev, Fields, eventually};
 use crate::keeping::recovered;
+use crate::keys::add_device;
 
 fn export(dev: &Dev, member: &Cli) -> String {
     let path = dev.dir().join("export.jsonl").display().to_string();
@@ -28,6 +29,67 @@ fn an_import_does_not_send_a_post_that_a_later_part_of_the_file_abandons() {
     a.queue(&["abandon", &post.text("id")]);
     new.ok(&["import-records", &export(&dev, &a)]);
     assert_eq!(new.verdict(&post)["status"], "rejected");
+}
+
+#[test]
+fn nor_one_whose_device_a_later_part_revokes() {
+    let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let (a, b) = dev.members();
+    let (group, large) = (&b.found_with(&[&a]), &file(&folder, "large", 2_000_000));
+    let (stolen, new) = (dev.add_paired(&a, "stolen"), dev.add_home("new"));
+    add_device(&a, &new);
+    stolen.texts(group);
+    dev.go_offline("home-a");
+    dev.go_offline("stolen");
+    let post = stolen.queue(&["post", group, "general", "by a thief"]);
+    a.add_peer(&stolen);
+    let key = &stolen.ok(&["whoami"]).text("device");
+    dev.kill("stolen");
+    for _ in 0..5 {
+        a.queue(&["post", group, "general", "a file", "--attach", large]);
+    }
+    a.queue(&["device", "revoke", key]);
+    new.ok(&["import-records", &export(&dev, &a)]);
+    assert_eq!(new.verdict(&post)["reason"], "key_revoked");
+}
+
+#[test]
+fn an_export_has_the_proofs_by_which_a_post_returns_to_a_channel_that_has_closed() {
+    let mut dev = Dev::start();
+    let (a, owner) = dev.members();
+    let (group, new) = (&owner.found_with(&[&a]), recovered(&mut dev, &a, "new"));
+    dev.back_up_host();
+    let post = a.ok(&["post", group, "general", "in time"]);
+    a.ok(&["flush"]);
+    let path = &export(&dev, &a);
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+    owner.ok(&["channel", "close", group, "general"]);
+    new.texts(group);
+    new.ok(&["import-records", path]);
+    assert_eq!(new.verdict(&post)["status"], "saved");
+}
+
+#[test]
+fn no_post_passes_a_ban_on_the_unproved_word_that_it_is_saved() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_private_with(&[&a]);
+    dev.go_offline("home-a");
+    let ban = a.queue(&["ban", group, &b.did()]);
+    let path = &export(&dev, &a);
+    let text = fs::read_to_string(path).unwrap();
+    let lie = format!(
+        r#""verdict":{}"#,
+        serde_json::json!(hearth_core::Verdict::Saved(4))
+    );
+    assert_eq!(text.matches(r#""verdict":null"#).count(), 1);
+    fs::write(path, text.replace(r#""verdict":null"#, &lie)).unwrap();
+    a.ok(&["import-records", path]);
+    let post = a.queue(&["post", group, "general", "about him"]);
+    dev.go_online("home-a");
+    assert_eq!(a.verdict(&post)["reason"], "dependency_rejected");
+    assert_eq!(a.verdict(&ban)["reason"], "not_permitted");
 }
 
 #[test]

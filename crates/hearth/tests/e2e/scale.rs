@@ -66,6 +66,7 @@ impl History {
                 saved.then_some(Verdict::Saved(number + 3)),
             );
             Item::Edit {
+                proofs: Vec::new(),
                 unchaining: None,
                 guards: Vec::new(),
                 parts: Vec::new(),
