@@ -108,6 +108,7 @@ methods! {
     "remove-peer" RemovePeer -> PeerList,
     "list-peers" ListPeers -> PeerList,
     "sync-peers" SyncPeers -> PeerList,
+    "await-devices" AwaitDevices -> AwaitedDevices,
     "write" Write -> Written,
     "write" WriteOnce -> Written,
     "resend" Resend -> Written,

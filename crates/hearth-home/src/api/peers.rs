@@ -61,7 +61,7 @@ pub struct AddPeer {
     pub address: String,
 }
 
-/// Stops dialling a peer that was added or paired.
+/// Stops dialling a peer that was added or paired, or waiting for a device that dials.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RemovePeer {
     /// Its key.
@@ -75,6 +75,20 @@ pub struct ListPeers {}
 /// Syncs with the member's peers now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SyncPeers {}
+
+/// Waits for a new sync with each of the member's devices that dial this server, and that it cannot dial.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitDevices {
+    /// How long to wait at most.
+    pub wait_ms: u32,
+}
+
+/// How that wait ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitedDevices {
+    /// Those with which none has ended well. They may hold records that this server lacks.
+    pub unsynced: Vec<PublicKey>,
+}
 
 /// A member's peers.
 #[derive(Clone, Debug, Serialize, Deserialize)]

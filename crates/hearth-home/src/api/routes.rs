@@ -83,6 +83,7 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             .member(|home, me, it: RemovePeer| async move { home.remove_peer(&me, it.key).await })
             .member(|home, me, _: ListPeers| async move { home.list_peers(&me).await })
             .member(|home, me, _: SyncPeers| async move { home.sync_peers(&me).await })
+            .member(|home, me, it: AwaitDevices| async move { home.await_devices(&me, it).await })
             .member(|home, me, it: WriteOnce| async move { home.write(&me, it).await })
             .member(|home, me, it: Resend| async move { home.resend(&me, it).await })
             .member(|home, me, it: RetractAll| async move { home.retract_all(&me, it).await })

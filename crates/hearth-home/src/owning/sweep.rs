@@ -87,6 +87,46 @@ impl Home {
         self.until(deadline, told).await;
     }
 
+    /// Owes a member's posts again wherever one may have been unhidden unseen: in entries that a view
+    /// has skipped, or in a group that they are not in. Returns the groups that are not done by `deadline`.
+    pub(crate) async fn list_unseen_debts(
+        &self,
+        owner: Did,
+        deadline: Instant,
+    ) -> Result<Vec<GroupId>, Error> {
+        let list = async |group| {
+            let held = self
+                .db
+                .read(move |db| sweeps::oldest_post(db, group, &owner));
+            let Some(oldest) = held.await.ok()? else {
+                return Some(());
+            };
+            let is_inside =
+                (self.link.lock().seat(group, &owner)).is_some_and(|it| it.seems_inside());
+            if !is_inside {
+                return self
+                    .owe_offers(move |db| offers::add_all(db, group, &owner))
+                    .await
+                    .ok();
+            }
+            self.link.lock().doubt_records(group, owner, oldest);
+            self.changed.notify_waiters();
+            let has_heard = |link: &mut Link| {
+                let is_told = !link.client().has_untold(group);
+                let is_idle = !(link.sweeps.running || link.sweeps.due.contains(&(group, owner)));
+                (is_told && (is_idle || link.is_swept(group, &owner, oldest))).then_some(())
+            };
+            self.until(deadline, has_heard).await
+        };
+        let groups = self.link.lock().memberships(&owner);
+        let mut undone = Vec::new();
+        for group in groups.iter().map(|it| it.group) {
+            undone.extend(list(group).await.is_none().then_some(group));
+        }
+        self.save(false).await?;
+        Ok(undone)
+    }
+
     /// Asks for a list of a member's posts, and notes those that are retracted. There is none if the
     /// group does not know the member.
     async fn hear_list(

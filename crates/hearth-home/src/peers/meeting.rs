@@ -187,7 +187,9 @@ impl Resident {
         }
         let mut lingers = false;
         if peer.did == did {
-            lingers = self.sync_own(session, peer).await?;
+            lingers = self
+                .sync_own(session, peer, chosen.is_none() && !session.dialled())
+                .await?;
             let unfinished = db.read(move |db| peers::unfinished(db, &did)).await;
             if unfinished.map_err(io::Error::from)?.contains(&peer.key) {
                 let finished = db.write(move |db| peers::finish(db, peer)).await;

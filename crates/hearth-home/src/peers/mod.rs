@@ -2,8 +2,9 @@
 //!
 //! What passes between two servers is decided by `hearth_client::peer`. This module gives that
 //! this server's data (`site`), knows whom to dial (`contacts`, `published`) and when (`schedule`),
-//! and runs each `meeting`. `pairing` and `own` are for one member's servers.
+//! and runs each `meeting`. `pairing`, `own` and `callers` are for one member's servers.
 
+mod callers;
 mod contacts;
 mod meeting;
 mod nudging;
@@ -66,6 +67,7 @@ pub(crate) struct Peers {
     /// The pairing codes that are good.
     offers: Mutex<Vec<Offer>>,
     schedule: Mutex<Schedule>,
+    calls: callers::Calls,
     /// All the edits of each member who has synced with another server of their own.
     indexes: Arc<Mutex<HashMap<Did, Arc<Index>>>>,
 }
@@ -85,13 +87,14 @@ impl Peers {
                 .local_addr()?;
             args.peer_address.get_or_insert(bound.into());
         }
-        let (offers, schedule, indexes) = Default::default();
+        let (offers, schedule, calls, indexes) = Default::default();
         Ok((
             Self {
                 args,
                 tls: Tls::new()?,
                 offers,
                 schedule,
+                calls,
                 indexes,
             },
             door,

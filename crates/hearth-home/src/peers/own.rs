@@ -8,6 +8,7 @@ use hearth_client::View;
 use hearth_client::peer::{Failure, Genuine, Item, Peer, Session, TlsLine};
 use hearth_core::{Action, Blob, EditId, GroupId, Hash, Invalid, PublicKey, Seq, Standing, limits};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::site::Resident;
 use crate::Error;
@@ -44,18 +45,26 @@ struct Account {
     /// Whether it does that for another.
     #[serde(default)]
     nudges: bool,
+    /// Whether it has no address for the other, which it therefore asks to wait.
+    #[serde(default)]
+    beckons: bool,
     /// The digest of its [recovered](super::recovered) records, if it can exchange those.
     #[serde(default)]
     recovered: Option<Hash>,
 }
 
 impl Resident {
-    /// Returns whether the line is to stay open after the meeting.
+    /// Returns whether the line is to stay open after the meeting. The peer may be a [caller](super::callers).
     pub(super) async fn sync_own(
         &self,
         session: &mut Session<TlsLine>,
         peer: Peer,
+        is_caller: bool,
     ) -> Result<bool, Failure> {
+        let began = Instant::now();
+        if is_caller {
+            self.home.note_caller(peer).await.map_err(io::Error::from)?;
+        }
         let known = self
             .home
             .devices(&self.member)
@@ -77,12 +86,15 @@ impl Resident {
                 return Err(Failure::Refused("this device is revoked".into()));
             }
         }
-        let account = self.account(&known).await.map_err(io::Error::from)?;
+        let account = self
+            .account(&known, is_caller)
+            .await
+            .map_err(io::Error::from)?;
         let mut theirs = session.swap(&account).await?;
         let dropped = Vec::from_iter(theirs.dropped.drain(..).take(forgotten::TOLD));
         let lingers = match session.dialled() {
-            true => account.waits && theirs.nudges,
-            false => theirs.waits,
+            true => account.waits && theirs.nudges || theirs.beckons,
+            false => theirs.waits || is_caller,
         };
         let differs = theirs.recovered.is_some() && theirs.recovered != account.recovered;
         let wanted = self.merge(theirs, &known).await.map_err(io::Error::from)?;
@@ -103,10 +115,12 @@ impl Resident {
         let forgetting = self.home.forget_likewise(&self.member, dropped);
         forgetting.await.map_err(io::Error::from)?;
         let spread = self.home.spread_revocations(&self.member).await;
-        Ok(spread.map(|_| lingers).map_err(io::Error::from)?)
+        spread.map_err(io::Error::from)?;
+        self.home.note_call(peer, began);
+        Ok(lingers)
     }
 
-    async fn account(&self, known: &[KnownDevice]) -> Result<Account, Error> {
+    async fn account(&self, known: &[KnownDevice], beckons: bool) -> Result<Account, Error> {
         let memberships = self.home.link.lock().memberships(&self.member.did);
         let joined = memberships
             .iter()
@@ -124,6 +138,7 @@ impl Resident {
             names: names.collect(),
             waits: self.home.peers.args.peer_listen.is_none(),
             nudges: true,
+            beckons,
             recovered: Some(self.recovered_digest().await?),
             epoch: self.home.db.read(settings::host).await?.epoch,
             devices: known

@@ -3,7 +3,7 @@
 use hearth_core::{Did, EditId, GroupId, PostUri};
 use rusqlite::{Connection, Params};
 
-use super::{did, execute, rows, uploads};
+use super::{did, execute, rows, settings, uploads};
 use crate::Error;
 
 /// A post is struck off once the host has given no word on it this often: its group is gone, this
@@ -22,15 +22,18 @@ pub(crate) struct Offer {
 /// Lists every post whose record may be cached, unless that was done in this epoch. The first epoch
 /// has dropped nothing.
 pub(crate) fn begin(db: &Connection, epoch: u32) -> Result<(), Error> {
-    let sql = "SELECT CAST(value AS INTEGER) FROM settings WHERE name = 'offered'";
-    let listed: Option<u32> = rows(db, sql, [], |row| Ok(row.get(0)?))?.pop();
-    if epoch <= listed.unwrap_or(1) {
+    if epoch <= listed_epoch(db)? {
         return Ok(());
     }
     execute(db, "DELETE FROM offers", [])?;
     list(db, "post NOT NULL", [])?;
     uploads::add_recovered(db, "true", [])?;
     execute(db, "REPLACE INTO settings VALUES ('offered', ?)", [epoch]).map(drop)
+}
+
+fn listed_epoch(db: &Connection) -> Result<u32, Error> {
+    let sql = "SELECT CAST(value AS INTEGER) FROM settings WHERE name = 'offered'";
+    Ok(rows(db, sql, [], |row| Ok(row.get(0)?))?.pop().unwrap_or(1))
 }
 
 /// Lists all of a member's posts in a group.
@@ -72,6 +75,19 @@ pub(crate) fn digest(db: &Connection) -> Result<i64, Error> {
 pub(crate) fn count(db: &Connection, owner: &Did) -> Result<u32, Error> {
     let sql = "SELECT count(DISTINCT o.post) FROM offers AS o CROSS JOIN edits USING (place)
                WHERE o.author = ? AND seq NOT NULL AND misses = 0";
+    Ok(db.query_row(sql, [owner.as_str()], |row| row.get(0))?)
+}
+
+/// How many more a new epoch may come to add: the member's edits that have yet to return, and all
+/// their posts until those are [listed](begin).
+pub(crate) fn count_in_doubt(db: &Connection, owner: &Did) -> Result<u32, Error> {
+    let is_listed = settings::host(db)?.epoch <= Some(listed_epoch(db)?);
+    let sql = match is_listed {
+        true => {
+            "SELECT count(*) FROM returns AS r CROSS JOIN edits USING (place) WHERE r.author = ? AND pending"
+        }
+        false => "SELECT count(DISTINCT post) FROM records WHERE owner = ?",
+    };
     Ok(db.query_row(sql, [owner.as_str()], |row| row.get(0))?)
 }
 

@@ -4,8 +4,9 @@ use hearth_client::peer::{Card, Peer};
 use hearth_core::{Did, Invalid, PublicKey};
 use rusqlite::Connection;
 
-use super::{damaged, did, execute, rows};
+use super::{damaged, did, execute, members, rows};
 use crate::Error;
+use crate::api::KnownDevice;
 
 /// The peers that one member may add.
 const PEERS: usize = 64;
@@ -76,8 +77,26 @@ pub(crate) fn finish(db: &Connection, peer: Peer) -> Result<(), Error> {
 
 /// Removes one of a member's peers, and returns whether there was one.
 pub(crate) fn remove(db: &Connection, member: &Did, key: PublicKey) -> Result<bool, Error> {
+    let params = (key.0, member.as_str());
+    let sql = "UPDATE devices SET calls = 0 WHERE key = ? AND member = ? AND calls";
+    let callers = execute(db, sql, params)?;
     let sql = "DELETE FROM peers WHERE key = ? AND member = ?";
-    Ok(execute(db, sql, (key.0, member.as_str()))? > 0)
+    Ok(callers + execute(db, sql, params)? > 0)
+}
+
+/// The member's own devices that sync with this server, and that it cannot dial.
+pub(crate) fn callers(db: &Connection, member: &Did) -> Result<Vec<PublicKey>, Error> {
+    let sql = "SELECT key FROM devices WHERE member = ?1 AND calls AND NOT revoked
+               AND key NOT IN (SELECT key FROM peers WHERE member = ?1)";
+    rows(db, sql, [member.as_str()], |row| Ok(PublicKey(row.get(0)?)))
+}
+
+/// Notes that a device is one of those.
+pub(crate) fn add_caller(db: &Connection, Peer { did, key }: Peer) -> Result<(), Error> {
+    let (name, revoked) = (String::new(), false);
+    members::note_device(db, &did, &KnownDevice { key, name, revoked })?;
+    let sql = "UPDATE devices SET calls = 1 WHERE key = ? AND member = ?";
+    execute(db, sql, (key.0, did.as_str())).map(drop)
 }
 
 /// Removes a device that its owner revoked from everyone's peers.

@@ -161,11 +161,17 @@ impl Home {
         request: PayTexts,
     ) -> Result<OwedTexts, Error> {
         let (did, wait) = (member.did, Duration::from_millis(request.wait_ms.into()));
-        let count = move |db: &_| Ok(offers::count(db, &did)? + uploads::count(db, &did)?);
+        let count = move |db: &_| {
+            Ok(offers::count(db, &did)?
+                + uploads::count(db, &did)?
+                + offers::count_in_doubt(db, &did)?)
+        };
         let began = Instant::now();
-        let behind = self
-            .catch_up(member, began + wait.max(CONFIRM_PATIENCE))
-            .await?;
+        let deadline = began + wait.max(CONFIRM_PATIENCE);
+        let mut behind = self.catch_up(member, deadline).await?;
+        if behind.is_empty() {
+            behind = self.list_unseen_debts(did, deadline).await?;
+        }
         let watch = async {
             loop {
                 let owed = self.db.read(count).await?;

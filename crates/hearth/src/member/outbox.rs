@@ -119,7 +119,21 @@ impl Session {
         let left = self.wait.saturating_sub(began.elapsed());
         let wait_ms = left.as_millis().try_into().unwrap_or(u32::MAX);
         match self.home.call(&PayTexts { wait_ms }) {
-            Ok(OwedTexts { owed: 0, behind }) if behind.is_empty() => return Ok(code),
+            Ok(OwedTexts { owed: 0, behind }) if behind.is_empty() => {
+                // The server may have heard of a loss only during this command.
+                let (status, limit) = (Some(Status::Lost), Some(1));
+                if self
+                    .home
+                    .call(&ListOutbox { status, limit })?
+                    .edits
+                    .is_empty()
+                {
+                    return Ok(code);
+                }
+                output::note(
+                    "An edit of yours waits for one that the host lost; see `hearth outbox`.",
+                );
+            }
             Ok(OwedTexts { owed: 0, behind }) => output::note(format!(
                 "The host has not confirmed {} of your groups, such as {}, so it may lack texts or \
                  files of yours. Keep your personal server running.",

@@ -10,8 +10,8 @@ use clap::Subcommand;
 use hearth_client::peer::Card;
 use hearth_core::PublicKey;
 use hearth_home::api::{
-    AcceptPairing, AddPeer, Change, GetPeerAddress, ListDevices, ListPeers, Meeting, OfferPairing,
-    PeerInfo, PeerKind, PeerList, RemovePeer, SyncPeers,
+    AcceptPairing, AddPeer, AwaitDevices, Change, GetPeerAddress, ListDevices, ListPeers, Meeting,
+    OfferPairing, PeerInfo, PeerKind, PeerList, RemovePeer, SyncPeers,
 };
 
 use super::identity::{mention_retractions, phrase_if_needed};
@@ -45,7 +45,7 @@ pub(crate) enum Peer {
         /// What `hearth peer address` printed there
         address: String,
     },
-    /// Stop dialling a server
+    /// Stop dialling a server, and have `flush` no longer wait for it
     Remove {
         /// Its address, or only its key
         #[arg(value_parser = key_of)]
@@ -153,6 +153,8 @@ pub(super) fn catch_up(session: &Session) -> Result<bool> {
     for peer in list.peers.iter().filter(has_failed) {
         unsynced.insert(peer.address.parse::<Card>()?.key);
     }
+    let wait_ms = session.wait.as_millis().try_into().unwrap_or(u32::MAX);
+    unsynced.extend(session.home.call(&AwaitDevices { wait_ms })?.unsynced);
     let devices = session.home.call(&ListDevices {})?.devices;
     unsynced.retain(|key| !devices.iter().any(|it| it.key == *key && it.revoked));
     for key in &unsynced {

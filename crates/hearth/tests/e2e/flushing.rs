@@ -1,7 +1,9 @@
 //! `flush` exits with 0 only on evidence, and a recovered record counts like any other.
 
+use std::time::Duration;
+
 use crate::attachments::{file, save, until_cached};
-use crate::harness::{Dev, Fields, NODES, PENDING, eventually};
+use crate::harness::{Dev, Fields, NODES, PENDING, Tap, eventually, slow_link};
 use crate::keeping::recovered;
 
 #[test]
@@ -18,6 +20,111 @@ fn flush_is_pending_while_a_paired_device_cannot_be_reached() {
     );
     dev.restart("home-a");
     laptop.ok(&["flush"]);
+}
+
+#[test]
+fn so_it_is_while_one_that_only_dials_is_off() {
+    let mut dev = Dev::start();
+    let (desk, _) = dev.members();
+    let (group, laptop) = (&desk.found_with(&[]), dev.add_home("laptop"));
+    dev.drop_option("laptop", "--peer-listen");
+    dev.go_online("laptop");
+    laptop.ok(&["pair", &desk.ok(&["pair"]).text("code")]);
+    let key = &laptop.ok(&["whoami"]).text("device");
+    laptop.texts(group);
+    dev.kill("home-a");
+    dev.go_offline("laptop");
+    laptop.queue(&["post", group, "general", "on the train"]);
+    dev.kill("laptop");
+    dev.restart("home-a");
+    let flush = desk.run(&["flush"]);
+    assert!(
+        flush.code == PENDING && flush.err.contains(key),
+        "{flush:?}"
+    );
+
+    dev.restart_offline("laptop");
+    desk.ok(&["flush"]);
+    assert_eq!(desk.records(group), ["on the train"]);
+    dev.kill("laptop");
+    dev.go_online("home-a");
+    desk.ok(&["peer", "remove", key]);
+    desk.ok(&["flush"]);
+}
+
+/// A file is hidden and shown again while its owner is out of the group, and off. They then flush, and are gone for good.
+fn check_flush_gives_back_what_was_unhidden(rejoins: bool) {
+    let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let (a, moderator) = dev.members();
+    let (group, plans) = (
+        &moderator.found_private_with(&[&a]),
+        &file(&folder, "plans", 100),
+    );
+    let post = &a
+        .ok(&["post", group, "general", "the plan", "--attach", plans])
+        .text("uri");
+    until_cached(&dev, "plans 0");
+    a.ok(&["flush"]);
+    a.ok(&["leave", group]);
+    eventually("the view is gone", || a.run(&["read", group]).code != 0);
+    a.ok(&["flush"]);
+    dev.kill("home-a");
+    moderator.ok(&["hide", post]);
+    (NODES.iter()).for_each(|node| dev.until_erased(node, "plans 0"));
+    moderator.ok(&["unhide", post]);
+    if rejoins {
+        dev.restart_offline("home-a");
+        a.queue(&["join", group]);
+        dev.kill("home-a");
+    }
+    let node = dev.process("node-1").address.parse().unwrap();
+    dev.run_against("home-a", slow_link(node, Duration::from_millis(400)));
+    a.ok(&["flush"]);
+    dev.kill("home-a");
+    let holders = NODES
+        .iter()
+        .filter(|it| !dev.files_holding(it, "plans 0").is_empty());
+    assert!(holders.count() >= 2);
+}
+
+#[test]
+fn flush_waits_for_an_unhiding_in_a_group_that_the_member_has_left() {
+    check_flush_gives_back_what_was_unhidden(false);
+}
+
+#[test]
+fn and_for_one_that_the_view_has_skipped() {
+    check_flush_gives_back_what_was_unhidden(true);
+}
+
+#[test]
+fn flush_waits_for_what_is_lost_if_it_begins_before_its_server_hears_of_the_loss() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    dev.back_up_host();
+    let texts = Vec::from_iter((0..10).map(|it| it.to_string().repeat(40_000)));
+    texts.iter().for_each(|it| _ = a.post(group, it));
+    a.ok(&["flush"]);
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+    b.ok(&["name", group, "past the seal"]);
+    let (node, [up, _]) = dev.thin_link();
+    up.bytes_s
+        .store(125_000, std::sync::atomic::Ordering::Relaxed);
+    let line = Tap::to(node);
+    line.cut();
+    dev.run_against("home-a", line.address);
+    std::thread::scope(|scope| {
+        scope.spawn(|| a.ok(&["flush"]));
+        std::thread::sleep(Duration::from_secs(1));
+        line.mend();
+    });
+    dev.kill("home-a");
+    assert_eq!(b.texts(group).len(), texts.len());
+    eventually("all are shown", || {
+        b.texts(group).iter().all(|it| texts.contains(it))
+    });
 }
 
 #[test]
@@ -56,7 +163,7 @@ fn a_recovered_post_goes_to_a_paired_device_which_gives_its_file_back_after_an_u
     let laptop = dev.add_paired(&desk.typing(&phrase), "laptop");
     assert_eq!(laptop.records(group), ["the plan"]);
     assert_eq!(laptop.texts(group), ["the plan"]);
-    laptop.ok(&["peer", "remove", &desk.peer_address()]);
+    let address = desk.peer_address();
     dev.kill("desk");
 
     dev.kill("laptop");
@@ -66,6 +173,7 @@ fn a_recovered_post_goes_to_a_paired_device_which_gives_its_file_back_after_an_u
         .for_each(|node| dev.until_erased(node, "plans 0"));
     moderator.ok(&["unhide", post]);
     dev.restart("laptop");
+    laptop.ok(&["peer", "remove", &address]);
     laptop.ok(&["flush"]);
     dev.kill("laptop");
     assert_eq!(save(&moderator, group, post, "1", plans), Ok(()));

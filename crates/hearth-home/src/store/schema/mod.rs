@@ -107,6 +107,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("12-enforced.sql"),
             // Texts that the host has yet to confirm.
             include_str!("12-unconfirmed.sql"),
+            // Paired devices that cannot be dialled.
+            include_str!("12-callers.sql"),
         ],
     ),
 ];
