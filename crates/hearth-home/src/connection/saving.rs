@@ -7,7 +7,8 @@
 //! wherever it was saved. A read has its view written before it is shown, so what a member saw
 //! never goes back, and a post that they saw retracted is off the disk.
 //!
-//! On a full disk only the notes are written, and a view that holds a withdrawn body is erased.
+//! On a full disk only the notes are written, and those views that are shown or hold a withdrawn body. If the
+//! reserve has no room for such a view it is erased, so that no restart shows an older one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -112,17 +113,26 @@ pub(crate) enum Note {
 }
 
 /// Which views to write, beside those that must not wait.
-pub(crate) enum Wanted<'a> {
+pub(crate) enum Wanted {
     /// Those that have rested, and every erasure.
     Due,
     /// These, which are sorted.
-    These(&'a [GroupId]),
+    These(Vec<GroupId>),
     All,
 }
 
-impl Wanted<'_> {
+impl Wanted {
     pub(crate) fn all_if(all: bool) -> Self {
-        if all { Self::All } else { Self::These(&[]) }
+        if all {
+            Self::All
+        } else {
+            Self::These(Vec::new())
+        }
+    }
+
+    /// Whether the stored view must not stay as it is.
+    fn outdates(&self, (group, changes): &(GroupId, Changes)) -> bool {
+        changes.erases || matches!(self, Self::These(_)) && self.names(*group)
     }
 
     pub(crate) fn names(&self, group: GroupId) -> bool {
@@ -173,7 +183,7 @@ impl Home {
                     self.link.lock().bound_memory();
                     Wanted::Due
                 }
-                () = self.unsaved.notified() => Wanted::These(&[]),
+                () = self.unsaved.notified() => Wanted::These(Vec::new()),
             };
             if let Err(error) = self.save_with(wanted, true).await {
                 tracing::error!("{error}");
@@ -207,12 +217,55 @@ impl Home {
     /// The same for several groups.
     pub(crate) async fn save_views(&self, mut groups: Vec<GroupId>) {
         groups.sort_unstable();
-        if let Err(error) = self.save_with(Wanted::These(&groups), false).await {
+        if let Err(error) = self.save_with(Wanted::These(groups), false).await {
             tracing::error!("{error}");
         }
     }
 
-    async fn save_with(&self, wanted: Wanted<'_>, cargo: bool) -> Result<(), Error> {
+    /// A batch is finished even if its caller is dropped, since nothing else would erase what it names.
+    async fn save_with(&self, wanted: Wanted, cargo: bool) -> Result<(), Error> {
+        let home = (self.itself.upgrade())
+            .ok_or_else(|| Error::Unavailable("the server is stopping".into()))?;
+        crate::home::to_its_end(async move { home.save_batch(wanted, cargo).await }).await
+    }
+
+    /// Writes what must not wait of a batch that the disk has refused. Returns the rest too. An outdated view
+    /// among that has been erased.
+    async fn write_least(
+        &self,
+        batch: &Batch,
+        wanted: &Wanted,
+    ) -> Result<(Vec<Sending>, Batch), Error> {
+        let (mut least, mut rest) = batch.split();
+        let (outdated, others): (Vec<_>, _) = batch
+            .views
+            .iter()
+            .cloned()
+            .partition(|it| wanted.outdates(it));
+        let lost = Vec::from_iter(outdated.iter().map(|it| Note::ViewLost(it.0)));
+        if !lost.is_empty() {
+            // A view must not pass the retractions that it has brought.
+            let is_duty = |note: &Note| matches!(note, Note::ToWitness(..));
+            let duties = rest.notes.iter().filter(|it| is_duty(it));
+            let shown = Batch {
+                notes: least.notes.iter().chain(duties).cloned().collect(),
+                views: outdated,
+                retractions: rest.retractions.clone(),
+            };
+            if let Ok(written) = self.db.write_shown(move |db| shown.write(db)).await {
+                rest.notes.retain(|it| !is_duty(it));
+                (rest.views, rest.retractions) = (others, Vec::new());
+                return Ok((written, rest));
+            }
+        }
+        least.notes.extend(lost);
+        Ok((
+            self.db.write_urgently(move |db| least.write(db)).await?,
+            rest,
+        ))
+    }
+
+    async fn save_batch(&self, wanted: Wanted, cargo: bool) -> Result<(), Error> {
         let _saving = self.saving.lock().await;
         let batch = Arc::new(self.link.lock().take_unsaved(&wanted));
         if batch.notes.is_empty() && batch.views.is_empty() && batch.retractions.is_empty() {
@@ -222,16 +275,15 @@ impl Home {
         let (written, outcome) = match self.db.write(move |db| shared.write(db)).await {
             Ok(written) => (written, Ok(())),
             Err(error) => {
-                let (least, rest) = batch.split();
-                let written = self.db.write_urgently(move |db| least.write(db)).await;
+                let written = self.write_least(&batch, &wanted).await;
                 let mut link = self.link.lock();
-                let written = written.inspect_err(|_| link.put_back(&batch, false))?;
+                let (written, rest) = written.inspect_err(|_| link.put_back(&batch, |_| false))?;
                 // Nobody is promised that a view is written unless they asked for it.
                 let is_wanted = |group| matches!(wanted, Wanted::Due) || wanted.names(group);
                 link.lacked_room = Some(tokio::time::Instant::now());
                 let is_missed = (cargo && !rest.notes.is_empty())
                     || rest.views.iter().any(|it| is_wanted(it.0));
-                link.put_back(&rest, true);
+                link.put_back(&rest, |it| wanted.outdates(it));
                 (written, if is_missed { Err(error) } else { Ok(()) })
             }
         };
@@ -284,18 +336,18 @@ impl Link {
         }
     }
 
-    /// `has_erased` says whether the views that had a body to erase have been erased whole instead.
-    fn put_back(&mut self, batch: &Batch, has_erased: bool) {
+    /// `is_erased` says whether a view has been erased whole instead.
+    fn put_back(&mut self, batch: &Batch, is_erased: impl Fn(&(GroupId, Changes)) -> bool) {
         self.notes.splice(..0, batch.notes.iter().cloned());
         (self.sweeps.heard).splice(..0, batch.retractions.iter().copied());
-        for (group, changes) in &batch.views {
-            self.keep_unwritten(*group, changes, has_erased && changes.erases);
+        for view @ (group, changes) in &batch.views {
+            self.keep_unwritten(*group, changes, is_erased(view));
         }
     }
 }
 
 impl Batch {
-    /// The part that takes next to no room, and the rest. What would have been replaced is erased.
+    /// The part that takes next to no room, and the rest.
     fn split(&self) -> (Self, Self) {
         let needs_room = |note: &&Note| matches!(note, Note::Parcel(..) | Note::ToWitness(..));
         let bare = self.notes.iter().filter_map(|note| match note {
@@ -305,9 +357,9 @@ impl Batch {
             Note::Listed(..) | Note::ToWitness(..) => None,
             note => Some(note.clone()),
         });
-        let lost = (self.views.iter().filter(|it| it.1.erases)).map(|it| Note::ViewLost(it.0));
+
         let least = Self {
-            notes: bare.chain(lost).collect(),
+            notes: bare.collect(),
             ..Self::default()
         };
         let rest = Self {
@@ -531,6 +583,23 @@ fn settle(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn an_erasure_is_finished_though_whoever_began_to_save_it_has_hung_up() {
+        use futures_util::FutureExt;
+
+        let folder = tempfile::tempdir().unwrap();
+        let (home, group) = (Home::unconnected(folder.path()).await, GroupId([1; 20]));
+        let owner = hearth_core::Device::root(hearth_core::SecretKey::from_seed(&[1; 32])).author;
+        let uri = PostUri {
+            owner,
+            post: EditId([2; 28]),
+        };
+        home.link.lock().note(Note::Retracted(group, uri));
+        assert!(home.save(false).now_or_never().is_none());
+        home.save(false).await.unwrap();
+        assert!(home.link.lock().client().is_barred(group, &uri));
+    }
 
     #[test]
     fn on_a_full_disk_other_peoples_leavings_take_none_of_the_reserve() {

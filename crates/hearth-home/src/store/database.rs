@@ -37,6 +37,8 @@ enum Job {
     Write(Write),
     /// A write that may use the [ballast]'s pages, in a transaction of its own.
     Urgent(Write),
+    /// The same, with only those of the pages that are for views.
+    Shown(Write),
 }
 
 /// A handle on the database. Its thread ends with the last handle.
@@ -126,6 +128,22 @@ impl Database {
         }
     }
 
+    /// The same, for views that a member is shown, once a plain write of them has failed.
+    pub(crate) async fn write_shown<T: Send + 'static>(
+        &self,
+        write: impl FnOnce(&Connection) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        self.write_as(Job::Shown, |db| {
+            let before = ballast::pages_in_use(db)?;
+            let written = write(db)?;
+            match ballast::pages_in_use(db)? <= before || ballast::suffices(db)? {
+                true => Ok(written),
+                false => Err(Error::Storage("the disk is full".into())),
+            }
+        })
+        .await
+    }
+
     async fn write_as<T: Send + 'static>(
         &self,
         kind: fn(Write) -> Job,
@@ -188,14 +206,8 @@ impl Writer {
                     Job::Read(read) => reads.push(read),
                     Job::Write(write) if self.lacks_ballast => self.write_sparingly(write),
                     Job::Write(write) => self.write(write),
-                    Job::Urgent(write) => {
-                        self.finish(Ok(()));
-                        self.lacks_ballast = true;
-                        // If this fails, the write may still find room.
-                        drop(ballast::release(&self.db));
-                        self.write(write);
-                        self.finish(Ok(()));
-                    }
+                    Job::Shown(write) => self.write_in_reserve(write, ballast::release_for_views),
+                    Job::Urgent(write) => self.write_in_reserve(write, ballast::release),
                 }
             }
             if self.finish(Ok(())) && ballast::lack(&self.db).is_ok_and(|rows| rows > 0) {
@@ -222,6 +234,15 @@ impl Writer {
         if self.db.is_autocommit() {
             self.finish(Err(Error::Storage("the disk is full or failing".into())));
         }
+    }
+
+    fn write_in_reserve(&mut self, write: Write, release: fn(&Connection) -> Result<(), Error>) {
+        self.finish(Ok(()));
+        self.lacks_ballast = true;
+        // If this fails, the write may still find room.
+        drop(release(&self.db));
+        self.write(write);
+        self.finish(Ok(()));
     }
 
     /// Commits a write at once, and only if it takes none of the ballast's pages or can restore it.

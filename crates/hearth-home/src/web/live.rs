@@ -163,11 +163,9 @@ impl Screen {
                 .min(std::mem::replace(&mut self.took, started.elapsed()));
             self.rested = Instant::now() + (cost * REST.2).clamp(REST.0, REST.1);
             if let Some(group) = page.place.group {
-                // No crash may take back what a page has shown. A write must not be dropped halfway.
-                let (home, saving) = (home.clone(), Instant::now());
-                tokio::spawn(async move { home.save_view(group).await })
-                    .await
-                    .ok();
+                // No crash may take back what a page has shown.
+                let saving = Instant::now();
+                home.save_view(group).await;
                 let rest = (saving.elapsed() * SAVING_REST).min(REST.1);
                 self.rested = self.rested.max(Instant::now() + rest);
             }

@@ -219,3 +219,36 @@ fn on_a_full_disk_a_member_can_sign_in_again_and_again() {
     }
     a.ok(&["retract", &post]);
 }
+
+#[test]
+fn on_a_full_disk_no_restart_shows_less_than_was_shown() {
+    let Some((_volume, mut dev, a)) = start() else {
+        return;
+    };
+    let (_, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let own = a.post(group, "to regret");
+    let mut writer = crate::harness::Writer::new(&dev, &b, group);
+    let author = writer.join();
+    fill(&a);
+    let posts = Vec::from_iter((0..30).map(|_| writer.post(&author, &"x".repeat(2000), None)));
+    for post in [None, Some(posts[0])] {
+        post.map(|post| writer.write(&author, hearth_core::Action::Retract { post }));
+        writer.flush();
+        let shown = a.fresh(&["read", group]);
+        dev.go_offline(HOME);
+        let kept = a.ok(&["read", group]);
+        assert_eq!(kept["seq"], shown["seq"]);
+        assert!(kept["posts"] == shown["posts"]);
+        dev.go_online(HOME);
+    }
+
+    // These are more than the reserve for views holds, so the older view must go.
+    (0..60).for_each(|_| _ = writer.post(&author, &"y".repeat(60_000), None));
+    writer.flush();
+    assert_eq!(a.fresh(&["read", group]).column("posts", "text").len(), 50);
+    dev.go_offline(HOME);
+    assert!(a.fails(&["read", group]).contains("has no copy"));
+    fill(&a);
+    a.queue(&["retract", &own]);
+}
