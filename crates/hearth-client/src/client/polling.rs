@@ -40,7 +40,12 @@ impl Client {
         self.followers.get(&group).is_some_and(|it| it.is_aside())
     }
 
-    /// Whether such a group's summaries are as recent as a fresh view would be. Its channels are then known,
+    /// Whether a group's news waits for the next poll. Its view may then be seconds behind, though it is fresh.
+    pub fn is_resting(&self, group: GroupId) -> bool {
+        self.followers.get(&group).is_some_and(|it| it.is_resting())
+    }
+
+    /// Whether a group is set aside, and its summaries are as recent as a fresh view would be. Its channels are then known,
     /// so it need not be opened for a write.
     pub fn is_summarised(&self, group: GroupId) -> bool {
         (self.followers.get(&group)).is_some_and(|it| it.is_summarised(self.session.now_ms))

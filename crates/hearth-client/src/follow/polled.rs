@@ -140,6 +140,10 @@ impl Follower {
         }
     }
 
+    pub(crate) fn is_resting(&self) -> bool {
+        self.polled.is_resting || self.is_aside()
+    }
+
     /// Whether polls keep it fresh.
     pub(crate) fn is_polled(&self, session: &Session) -> bool {
         self.subscribed && self.is_unwatched(session)

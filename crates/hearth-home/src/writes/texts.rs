@@ -5,7 +5,7 @@ use std::time::Duration;
 use hearth_client::{View, Writing};
 use hearth_core::page::Core;
 use hearth_core::wire::ProblemCode;
-use hearth_core::wire::call::Body;
+use hearth_core::wire::call::{Body, GetGroup};
 use hearth_core::{
     Action, Attachment, Blob, Content, EditId, GroupId, Invalid, Record, Salt, limits, text,
 };
@@ -39,6 +39,7 @@ impl Home {
         if let Some(core) = self.outlook(member, group).await?
             && let Ok(channel) = channel_in(&core, name)
             && channel.closed.is_none()
+            && !self.has_lost_name(member, group, name, channel.id).await
         {
             return Ok(channel.id);
         }
@@ -59,6 +60,27 @@ impl Home {
                     .map_err(|_| unseen)
             }
         }
+    }
+
+    /// Whether the host says that a channel no longer has this name, which a view that rests may not have heard.
+    async fn has_lost_name(
+        &self,
+        member: &Member,
+        group: GroupId,
+        name: &str,
+        channel: EditId,
+    ) -> bool {
+        let may_be_behind = {
+            let mut link = self.link.lock();
+            link.client().is_resting(group)
+                && link.followed(group).is_some_and(|it| !it.was_awaited)
+        };
+        if !may_be_behind || name.parse::<EditId>().is_ok() {
+            return false;
+        }
+        let now = self.call_within(CONFIRM_PATIENCE, &member.device, GetGroup { group });
+        now.await
+            .is_ok_and(|now| !channel_in(&now.core, name).is_ok_and(|it| it.id == channel))
     }
 
     /// Waits for a stale view while the host may be in reach, since a name in it may have passed to

@@ -177,3 +177,20 @@ fn a_server_that_was_away_witnesses_what_no_feed_remembers_and_keeps_the_group_a
     let bytes = tap.take().bytes[1];
     assert!(bytes < 20_000, "{bytes} bytes came");
 }
+
+#[test]
+fn a_post_by_name_goes_to_the_channel_that_has_just_taken_the_name() {
+    let mut dev = Dev::start();
+    let ((owner, _), (member, _tap)) = (dev.members(), lone_home(&mut dev));
+    let group = &owner.found_with(&[&member]);
+    let mut writer = Writer::new(&dev, &owner, group);
+    let bob = writer.join();
+    flood(&dev, &mut writer, &bob, &member, group);
+    // A poll may come in between, which could hide the fault in one round.
+    for round in ["first", "second", "third"] {
+        owner.ok(&["channel", "rename", group, "general", round]);
+        owner.ok(&["channel", "create", group, "general"]);
+        member.post(group, round);
+        assert_eq!(owner.texts(group), [round]);
+    }
+}

@@ -1,0 +1,8 @@
+# A post by name went to the channel that had just lost the name
+
+- **Found by:** a model testing personal servers, which saw it once.
+- **How it showed:** A moderator renamed "general" and made a new one. A post to "general" seconds later went to the old channel, from a server that had set the group aside.
+- **Cause:** Such a group, like any that rests, hears of changes only with the next poll. It counts as current for ten seconds all the same.
+- **Fix:** A post by name to a resting group asks the host for the core. It opens the group only if the name now means another channel.
+- **Test:** `a_post_by_name_goes_to_the_channel_that_has_just_taken_the_name`.
+- **Cost:** One call for such a post. The web app names channels by their ids, and makes none.
