@@ -46,8 +46,7 @@ the large ones get equal shares. A view that was looked at in the last ten secon
 The first bound was 80 MiB, beside SQLite's cache of 32. We expected 130 MiB, and the server did take 127 after a restart. But it reached 243 during the run. The
 rest is probably spare capacity and what the allocator keeps; we did not trace it. The bound is now 64 MiB, and the cache 8.
 
-`experiments/small-home/slow-follower.patch` tests a `follow` that is stopped while 75 MB of posts come. In 20 runs it never missed an entry without being told. But in ten it skipped nothing,
-probably because it went on before the server had added up its memory. The test needs a way to wait for that.
+More than the bound can come within a second, so [what waits for slow listeners](bugs/slow-follower-outgrows-memory.md) is also bounded as each frame comes.
 
 ## Results
 

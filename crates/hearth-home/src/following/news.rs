@@ -15,6 +15,8 @@ use crate::api::{Withdrawal, Withdrawals};
 
 /// Frames that a listener may fall behind by before it skips some.
 const FRAMES: usize = 256;
+/// The same in bytes. The bound on all views' memory is applied only once a second, and far more can come in one.
+const WAITING_BYTES: usize = 48 << 20;
 /// Withdrawals that are remembered. No text from before the oldest is shown.
 const WITHDRAWALS: usize = 16_384;
 
@@ -89,8 +91,13 @@ impl Audience {
         if self.sizes.len() == FRAMES {
             self.sizes.pop_front();
         }
-        self.sizes.push_back(news.size_bytes());
-        self.sender.send(news).is_ok()
+        let size_bytes = news.size_bytes();
+        self.sizes.push_back(size_bytes);
+        let is_heard = self.sender.send(news).is_ok();
+        if size_bytes > 0 {
+            self.shrink(WAITING_BYTES);
+        }
+        is_heard
     }
 
     /// The memory of the news that the slowest listener has yet to take.

@@ -15,10 +15,10 @@ use crate::harness::{Cli, Dev, Fields, NODES, Writer, eventually, post};
 const STALL: Duration = Duration::from_secs(6);
 
 /// A running `follow`, and what it has printed.
-struct Following(Child, Arc<Mutex<Vec<Value>>>);
+pub(crate) struct Following(Child, Arc<Mutex<Vec<Value>>>);
 
 impl Following {
-    fn begin(member: &Cli, args: &[&str]) -> Self {
+    pub(crate) fn begin(member: &Cli, args: &[&str]) -> Self {
         let mut child = member
             .command(&[&["follow", "--json"], args].concat())
             .spawn()
@@ -36,6 +36,23 @@ impl Following {
             });
         });
         Self(child, printed)
+    }
+
+    pub(crate) fn lines(&self) -> Vec<Value> {
+        self.1.lock().unwrap().clone()
+    }
+
+    /// Waits until it has accounted for this entry.
+    #[track_caller]
+    pub(crate) fn until_told(&self, seq: u64) {
+        eventually("it has caught up", || {
+            self.1
+                .lock()
+                .unwrap()
+                .iter()
+                .rev()
+                .any(|it| it["seq"].as_u64() >= Some(seq))
+        });
     }
 
     /// The first line of this kind.
@@ -302,4 +319,35 @@ fn an_attachment_that_is_saved_from_a_stale_view_says_so() {
     dev.go_offline("home-a");
     assert_eq!(a.ok(&["save", uri, &path("second")])["stale"], true);
     assert!(a.run(&["save", uri, &path("third")]).out.contains("STALE"));
+}
+
+#[test]
+fn a_follower_whose_news_outgrows_the_servers_memory_is_told_that_it_skipped() {
+    let mut dev = Dev::start();
+    dev.kill("home-b");
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let mut writer = Writer::new(&dev, &a, group);
+    let member = writer.join();
+    writer.flush();
+    let following = Following::begin(&a, &[group]);
+    following.until_stale_is(false);
+    let pid = Pid::from_child(&following.0);
+    kill_process(pid, Signal::STOP).unwrap();
+    for _ in 0..50 {
+        (0..25).for_each(|_| _ = writer.post(&member, &"x".repeat(60_000), None));
+        writer.flush();
+    }
+    let last = writer.post(&member, "the last", None);
+    writer.flush();
+    a.fresh(&["read", group, "--limit", "1"]);
+    kill_process(pid, Signal::CONT).unwrap();
+    following.until_told(writer.seq(last));
+    let mut told = 0;
+    for line in following.1.lock().unwrap().iter() {
+        let seq = line["seq"].as_u64().unwrap();
+        assert!(line["event"] != "entry" || seq == told + 1, "{told} {seq}");
+        told = seq.max(told);
+    }
+    assert!(following.first("skipped").is_some());
 }
