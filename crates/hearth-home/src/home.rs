@@ -4,7 +4,6 @@ use std::sync::{Arc, Weak};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures_util::future::try_join_all;
-use hearth_client::Network;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
@@ -14,7 +13,6 @@ use crate::keys::KeyFiles;
 use crate::members::Members;
 use crate::peers::Peers;
 use crate::store::members;
-use crate::store::settings::Host;
 use crate::store::{
     Database, attestations, edits, forgotten, groups, parcels, records, removals, retractions,
     returning, sweeps, views,
@@ -54,8 +52,7 @@ impl Home {
     pub(crate) async fn open(
         db: Database,
         keys: KeyFiles,
-        host: Host,
-        network: Network,
+        mut link: Link,
         peers: Peers,
         site: Site,
     ) -> Result<Arc<Self>, Error> {
@@ -64,7 +61,7 @@ impl Home {
             Err(error) => tracing::warn!("removed accounts are left for the next start: {error}"),
         }
         let members = Members::load(&db, &keys).await?;
-        let mut link = Link::new(host, network, peers.quota());
+
         for parcel in db.read(parcels::all).await? {
             link.cargo.restore(parcel)?;
         }
@@ -166,11 +163,22 @@ impl Home {
         let db = Database::open(&folder.join("home.db")).unwrap();
         let defaults = PeerArgs::augment_args(Command::new("home")).get_matches_from(["home"]);
         let peers = Peers::open(PeerArgs::from_arg_matches(&defaults).unwrap());
-        let (peers, mut host) = (peers.await.unwrap().0, Host::default());
+        let (peers, mut host) = (
+            peers.await.unwrap().0,
+            crate::store::settings::Host::default(),
+        );
         host.key = Some(hearth_core::SecretKey::from_seed(&[1; 32]).public());
         let (keys, network) = (KeyFiles(folder.into()), host.network().unwrap());
         let site = Site::new(([127, 0, 0, 1], 0).into(), 0, None, None);
-        (Self::open(db, keys, host, network, peers, site).await).unwrap()
+        (Self::open(
+            db,
+            keys,
+            Link::new(host, network, peers.quota()),
+            peers,
+            site,
+        )
+        .await)
+            .unwrap()
     }
 }
 

@@ -15,6 +15,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::api::routes;
+use crate::connection::Link;
 use crate::folder::{Contact, Folder};
 use crate::home::Home;
 use crate::keys::KeyFiles;
@@ -58,6 +59,9 @@ pub struct HomeArgs {
     /// The Unix socket that the proxy forwards to [default: web.sock, in the server's folder]
     #[arg(long, value_name = "FILE", requires = "web_origin")]
     proxy_socket: Option<PathBuf>,
+    /// How many pages a view keeps that nobody has lately asked for. Tests make it small
+    #[arg(long, hide = true, value_name = "N")]
+    view_pages: Option<usize>,
     #[command(flatten)]
     peers: PeerArgs,
 }
@@ -120,7 +124,9 @@ impl HomeArgs {
         let entrance_address = entrance.as_ref().map(TcpListener::local_addr).transpose()?;
         let site = Site::new(address, browser_port, entrance_address, self.web_origin);
         listeners.extend(entrance);
-        let home = Home::open(db, KeyFiles(folder.keys()), host, network, peers, site).await?;
+        let mut link = Link::new(host, network, peers.quota());
+        link.view_room.pages = self.view_pages.unwrap_or(link.view_room.pages);
+        let home = Home::open(db, KeyFiles(folder.keys()), link, peers, site).await?;
         tokio::spawn(home.clone().check_addresses(new_servers));
         let methods = routes::router(home.clone(), token);
         let routes = |way| web::around(home.clone(), methods.clone(), way);

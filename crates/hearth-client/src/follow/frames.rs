@@ -147,7 +147,7 @@ impl Follower {
             let bodies = incoming.iter().filter_map(|it| it.body);
             let room = &mut BytesMut::with_capacity(bodies.map(<[u8]>::len).sum());
             entries.extend(incoming.into_iter().map(|it| self.view.apply(it, room)));
-            self.view.pages.trim(self.options.max_pages);
+            self.view.pages.trim(self.options.max_pages, session.now_ms);
             self.view.bodies.trim(self.options.max_body_bytes);
         }
         (self.view.seq, self.view.epoch) = (last, Some(header.epoch));

@@ -62,6 +62,8 @@ pub(super) struct Loading {
     wanted: Vec<PageKey>,
     /// Pages as of a number, which are not yet in the view.
     pub(super) arrived: Option<(Seq, Vec<(PageKey, Page)>)>,
+    /// Those of them that were wanted.
+    granted: Vec<PageKey>,
     /// What an earlier release's view held, and this one does not yet.
     pub(super) regaining: Option<Regaining>,
     call: Option<Asked>,
@@ -175,7 +177,10 @@ impl Follower {
                 self.view.pages.install(key, page, seq);
             }
         }
-        self.view.pages.trim(self.options.max_pages);
+        for key in self.loading.granted.drain(..) {
+            self.view.pages.need(key, session.now_ms);
+        }
+        self.view.pages.trim(self.options.max_pages, session.now_ms);
         self.give_bodies_back();
         let group = self.view.group;
         session.events.push_back(Event::Loaded { group });
@@ -367,6 +372,7 @@ impl Follower {
         } else if seq >= self.view.pages.floor() {
             self.loading.wanted.retain(|key| !asked.keys.contains(key));
             self.loading.arrived = Some((seq, proven.pages));
+            self.loading.granted = asked.keys;
         } else if proven.checkpoint.is_some() || seq == 0 {
             // This server's checkpoint is too old, so the head is asked for next.
             self.loading.checkpoint = seq;

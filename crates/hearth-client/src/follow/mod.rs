@@ -203,7 +203,7 @@ impl Follower {
     pub(crate) fn load(&mut self, now_ms: u64, keys: &[PageKey]) -> bool {
         let mut held = true;
         for &key in keys {
-            if self.view.pages.touch(key) {
+            if self.view.pages.need(key, now_ms) {
                 continue;
             }
             held = false;

@@ -31,7 +31,7 @@ pub struct Following {
     /// Whether the caller has other members to try if this one is refused. The view then keeps its bodies,
     /// and the caller must unfollow the group once nobody is left.
     pub is_shared: bool,
-    /// The most pages to hold, of about 10 KB each.
+    /// The most pages to hold, of about 10 KB each, beside those that were asked for in the last 15 seconds.
     pub max_pages: usize,
     /// The most bytes of bodies to hold.
     pub max_body_bytes: usize,

@@ -152,6 +152,12 @@ impl View {
         self.pages.get(key).ok_or(Unheld)
     }
 
+    /// No entry after this one has changed a page, whether or not it is held. So what a caller has worked out
+    /// from the page holds for as long as this and the epoch stay the same.
+    pub fn last_change(&self, key: PageKey) -> Seq {
+        self.pages.last_change(key).unwrap_or(self.seq)
+    }
+
     /// Every page that is held, in no order. What is on none of them may still exist.
     pub fn pages(&self) -> impl Iterator<Item = (PageKey, &Page)> {
         self.pages.iter()

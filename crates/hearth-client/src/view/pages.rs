@@ -4,6 +4,9 @@
 //! as of `floor` or later, because `tail` has every entry since then that touches it: an
 //! entry is left out only if its pages were held, and letting go of a page raises `floor` to its
 //! last change.
+//!
+//! Many readers share a view, and together they may need more pages than it keeps. So a page that was lately
+//! asked for stays, whatever the count, and only a bound on memory lets them push out each other's.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,6 +18,12 @@ use hearth_core::{ChannelNo, Effect, Entry, Page, PageKey, Seq};
 
 /// The most entries kept for pages that are not held.
 const TAIL_ENTRIES: usize = 16_384;
+/// How long a page is in use after it was asked for.
+const IN_USE_MS: u64 = 15_000;
+/// The most memory that pages may take because they are in use.
+const IN_USE_BYTES: usize = 32 << 20;
+/// How often a view that has too many for that reason looks for pages to let go of.
+const RETRIM_MS: u64 = 1_000;
 
 #[derive(Clone, Debug)]
 struct Held {
@@ -24,6 +33,8 @@ struct Held {
     changed: Seq,
     /// When it was last read or changed, on the counter `uses`.
     used: u64,
+    /// Until when it is in use.
+    needed_ms: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -32,6 +43,11 @@ pub(crate) struct Pages {
     tail: VecDeque<Entry>,
     floor: Seq,
     uses: u64,
+    /// The number that it began at, and the last entry after that to change each [family](family_of) of pages.
+    began: Seq,
+    changes: HashMap<PageKey, Seq>,
+    /// How many pages were left by the last trimming, and when that was.
+    trimmed: (usize, u64),
 }
 
 impl Pages {
@@ -39,6 +55,7 @@ impl Pages {
     pub(crate) fn at(seq: Seq) -> Self {
         Self {
             floor: seq,
+            began: seq,
             ..Self::default()
         }
     }
@@ -72,8 +89,20 @@ impl Pages {
         self.floor
     }
 
+    /// No entry after this one has changed a page, whether or not it is held. Only some kinds have one.
+    pub(crate) fn last_change(&self, key: PageKey) -> Option<Seq> {
+        Some(*self.changes.get(&family_of(key)?).unwrap_or(&self.began))
+    }
+
     /// Marks a page as in use. Returns whether it is held.
-    pub(crate) fn touch(&mut self, key: PageKey) -> bool {
+    pub(crate) fn need(&mut self, key: PageKey, now_ms: u64) -> bool {
+        self.held
+            .entry(key)
+            .and_modify(|held| held.needed_ms = now_ms + IN_USE_MS);
+        self.touch(key)
+    }
+
+    fn touch(&mut self, key: PageKey) -> bool {
         self.uses += 1;
         let held = self.held.get_mut(&key);
         held.map(|held| held.used = self.uses).is_some()
@@ -100,6 +129,7 @@ impl Pages {
                 page: page.into(),
                 changed,
                 used,
+                needed_ms: 0,
             },
         );
     }
@@ -119,11 +149,14 @@ impl Pages {
                 page: opened(key).into(),
                 changed: entry.seq,
                 used: self.uses,
+                needed_ms: 0,
             };
             self.held.insert(key, held);
         }
         let mut missed = false;
         for key in entry.touches().into_iter().filter(followed) {
+            self.changes
+                .extend(family_of(key).map(|it| (it, entry.seq)));
             match self.held.get_mut(&key) {
                 Some(held) => {
                     Arc::make_mut(&mut held.page).apply(key, entry);
@@ -156,14 +189,23 @@ impl Pages {
     }
 
     /// If there are more than `max` pages, lets go of the least recently used quarter. The core and
-    /// the counts stay.
-    pub(crate) fn trim(&mut self, max: usize) {
-        if self.held.len() <= max {
+    /// the counts stay, and so do the pages in use.
+    pub(crate) fn trim(&mut self, max: usize, now_ms: u64) {
+        let (left, then_ms) = self.trimmed;
+        let is_crowded = left > max - max / 8 && now_ms < then_ms + RETRIM_MS;
+        if self.held.len() <= if is_crowded { left + max / 4 } else { max } {
             return;
         }
-        let mut loose = self.loose();
+        let (mut loose, mut room_bytes) = (self.loose(), IN_USE_BYTES);
         loose.truncate(loose.len().saturating_sub(max - max / 4));
-        loose.into_iter().for_each(|key| _ = self.let_go(key));
+        for key in loose.into_iter().rev() {
+            let in_use = self.held.get(&key).filter(|held| now_ms < held.needed_ms);
+            match in_use.and_then(|held| room_bytes.checked_sub(size_bytes(&held.page))) {
+                Some(rest) => room_bytes = rest,
+                None => _ = self.let_go(key),
+            }
+        }
+        self.trimmed = (self.held.len(), now_ms);
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
@@ -203,6 +245,15 @@ impl Pages {
         let held = self.held.remove(&key).expect("just listed");
         self.raise_floor(held.changed);
         held.page
+    }
+}
+
+/// The key under which a page's changes are noted, if they are. A channel's marks share one, so there are few.
+fn family_of(key: PageKey) -> Option<PageKey> {
+    match key {
+        PageKey::Marks(channel, _) => Some(PageKey::Marks(channel, 0)),
+        PageKey::Names(_) => Some(key),
+        _ => None,
     }
 }
 

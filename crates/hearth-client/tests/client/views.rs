@@ -560,6 +560,32 @@ fn a_saved_view_reads_offline_and_goes_on_where_it_stopped() {
 }
 
 #[test]
+fn readers_who_need_more_pages_than_a_view_keeps_have_them_until_they_stop_asking() {
+    let max_pages = 64;
+    let mut world = World::following(
+        Host::new(),
+        Following {
+            max_pages,
+            ..Following::default()
+        },
+    );
+    let (group, keys) = (
+        world.host.group,
+        Vec::from_iter(PageKey::all_names().take(200)),
+    );
+    world.until(|it| {
+        keys.chunks(20)
+            .filter(|some| it.client.load(group, some))
+            .count()
+            == 10
+    });
+    world.run(20_000);
+    world.host.chatter(1);
+    world.sync();
+    assert!(world.view().pages().count() <= max_pages);
+}
+
+#[test]
 fn a_view_holds_a_bounded_number_of_pages() {
     let max_pages = 64;
     let mut world = World::following(

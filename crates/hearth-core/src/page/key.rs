@@ -79,6 +79,11 @@ impl PageKey {
         Self::Names(u16::from_be_bytes([high, low]) % NAME_PAGES)
     }
 
+    /// Every page of display names.
+    pub fn all_names() -> impl Iterator<Item = Self> {
+        (0..NAME_PAGES).map(Self::Names)
+    }
+
     /// The number of the audit page that covers an entry, and that of the index which covers it.
     pub fn audit_numbers(seq: Seq) -> (u32, u32) {
         let page = (seq / AUDIT_SEQS) as u32;

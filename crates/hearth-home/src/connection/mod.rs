@@ -82,6 +82,8 @@ pub(crate) struct Link {
     /// What is carried for other members.
     pub(crate) cargo: Cargo,
     pub(crate) files: Files,
+    /// How much each view keeps.
+    pub(crate) view_room: hearth_client::home::Room,
     /// Whether this server listens for peers, or dials any of another member's.
     pub(crate) has_peers: bool,
     /// Whether posts have been listed to be offered again since the last round began.
@@ -132,6 +134,7 @@ impl Link {
             sweeps: Sweeps::default(),
             unfetched: Default::default(),
             files: Default::default(),
+            view_room: hearth_client::home::Room::HOME,
             cargo: Cargo::new(quota),
             has_peers: false,
             has_new_offers: false,

@@ -279,7 +279,7 @@ impl Link {
         }
         let client = self.connection.client();
         let device_of = |reader: &Did| self.devices.get(reader).cloned();
-        if !followed.follow(client, group, saved, Room::HOME, device_of) {
+        if !followed.follow(client, group, saved, self.view_room, device_of) {
             self.cargo.forget(group);
             self.files.forget(group);
             if client.unfollow(group).is_some_and(|view| view.seq() > 0) {

@@ -21,8 +21,7 @@ pub(super) fn name_in(view: &View, did: &Did) -> Option<String> {
     (view.core()?.hides(did).is_none()).then(|| name.to_owned())
 }
 
-/// These members' names as far as they are held, and whether that is all. The rest are asked for,
-/// from the last.
+/// These members' names as far as they are held, and whether that is all. The rest are asked for.
 pub(crate) fn held_names(
     link: &mut Link,
     group: GroupId,
@@ -32,12 +31,7 @@ pub(crate) fn held_names(
     let Some(client) = link.client_for(group, reader) else {
         return (Names::new(), true);
     };
-    let mut keys = HashSet::new();
-    for did in members.iter().rev() {
-        if keys.len() < NAME_PAGES {
-            keys.insert(PageKey::names(did));
-        }
-    }
+    let keys = HashSet::<_>::from_iter(members.iter().map(PageKey::names));
     let complete = client.load(group, &Vec::from_iter(keys));
     let name = |did: &Did| Some((*did, name_in(client.view(group)?, did)?));
     (members.iter().filter_map(name).collect(), complete)

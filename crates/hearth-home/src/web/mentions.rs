@@ -38,6 +38,11 @@ impl Called {
         Self { name, ids, longer }
     }
 
+    /// Whether any of the others' names could take a mention from this member.
+    pub(super) fn has_rivals(&self) -> bool {
+        !self.longer.is_empty()
+    }
+
     /// Whether a post has, outside its code and links, `@` and then what reads as the member's name,
     /// their tag or their DID. Where a longer name fits too, that member is meant.
     pub(super) fn in_post(&self, text: &str) -> bool {

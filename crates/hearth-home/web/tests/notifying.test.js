@@ -113,3 +113,23 @@ test("a push address in a private network is refused", async () => {
   await service.subscribe(olive);
   await olive.sees("is not on the open internet");
 });
+
+test("a group that was forgotten sends no notice, though a housemate still follows it", async () => {
+  const { home, invite } = await openHouse("loft", [], LOOPBACK);
+  const [{ tab: wren }, olive] = [await signUp(await invite(), "Wren"), await signIn(home)];
+  await home.run("account", "add", "kim");
+  const { group } = await home.run("--as", "kim", "group", "create", "Band", "--public");
+  await home.run("join", group);
+  const { uri } = await home.run("post", group, "general", "goodbye");
+  await home.run("leave", group);
+  await home.run("group", "forget", group);
+  const service = await PushService.start();
+  await service.subscribe(olive);
+  await olive.sees("Stop notifying me here");
+  await home.run("--as", "kim", "post", group, "general", "come back", "--reply-to", uri);
+  for (const text of ["@Olive hello", "@Olive again"]) {
+    await send(wren, text);
+    assert.equal(JSON.parse(await service.next()).title, "Choir");
+  }
+  assert.deepEqual(service.requests, []);
+});

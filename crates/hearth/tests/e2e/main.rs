@@ -13,6 +13,7 @@ mod clocks;
 mod commands;
 mod cut_off;
 mod dev;
+mod differential;
 mod disasters;
 mod durability;
 mod duties;

@@ -1,5 +1,7 @@
 //! The counts of unread posts and mentions in the web app, where a view holds only part of a channel.
 
+use hearth_core::Action;
+
 use crate::harness::{Cli, Dev, Fields, Tab, Writer, eventually};
 
 /// A tab at the group's list of members, which reads no post.
@@ -99,4 +101,29 @@ fn many_posts_of_ones_own_leave_no_later_post_unread() {
     let (mut tab, place) = (Tab::open(&a), format!("group={group}"));
     eventually("it is shown", || tab.look(&place).1.contains("an answer"));
     assert!(!tab.look(&place).1.contains("First unread"));
+}
+
+#[test]
+fn a_late_channel_has_its_marks_and_a_late_members_longer_name_is_no_mention() {
+    let mut dev = Dev::start();
+    let a = dev.add_home("ann");
+    let group = &a.found_with(&[]);
+    a.ok(&["name", group, "Wren"]);
+    let (mut writer, owner) = (Writer::new(&dev, &a, group), a.root());
+    let members = Vec::from_iter((0..200).map(|_| writer.join()));
+    writer.flush();
+    let (potter, name) = (writer.join(), "Wren Potter".into());
+    writer.write(&potter, Action::SetName { name });
+    for text in ["@Wren Potter, hello", "@Wren, hello"] {
+        writer.post(&members[0], text, None);
+    }
+    for name in (0..260).map(|it| format!("topic-{it}")) {
+        writer.channel = writer.write(&owner, Action::CreateChannel { name });
+    }
+    writer.flush();
+    let mut expect = watching(&dev.add_paired(&a, "phone"), group);
+    expect(1);
+    writer.post(&members[0], "@Wren, over here", None);
+    writer.flush();
+    expect(2);
 }

@@ -410,6 +410,9 @@ impl Listener {
             let mut shown = shown(view, entry, body.as_ref());
             shown.subject = self.subjects.remove(&entry.seq).flatten();
             shown.text_missing = is_owed;
+            if subjects::is_unnamed(view, entry, shown.subject) {
+                updates.extend(self.turn_stale());
+            }
             let mut update = Update::Entry(shown);
             is_whole &= !withdrawn.skips(&update, self.checked);
             withdrawn.apply_to(&mut update, self.checked);

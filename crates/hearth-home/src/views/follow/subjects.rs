@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use futures_util::future::join_all;
-use hearth_client::Applied;
+use hearth_client::{Applied, View};
 use hearth_core::{Effect, Entry, PageKey, PostAt, PostUri, Seq};
 
 use super::Listener;
@@ -26,6 +26,12 @@ fn place_of(entry: &Entry) -> Option<PostAt> {
         Effect::Pin { at, .. } | Effect::Hide { at, .. } => Some(at),
         _ => None,
     }
+}
+
+/// Whether an entry is about a post or a member that cannot be named for want of a page. `post` is what was found.
+pub(super) fn is_unnamed(view: &View, entry: &Entry, post: Option<PostUri>) -> bool {
+    place_of(entry).is_some() && post.is_none()
+        || subject_number(entry).is_some_and(|it| view.page(PageKey::member(it)).is_err())
 }
 
 impl Listener {

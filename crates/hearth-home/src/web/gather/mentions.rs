@@ -3,18 +3,18 @@
 //! Looking through a text is slow, so it is done once for each, and never while the link is held.
 //! Others' names are asked for only in a group where some post seems to mention the member.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use hearth_core::page::PAGE_ROWS;
-use hearth_core::{Cid, GroupId, Page, PageKey};
+use hearth_client::{Unheld, View};
+use hearth_core::page::{DisplayName, PAGE_ROWS};
+use hearth_core::{Cid, GroupId, PageKey, Seq};
 
 use super::Look;
-use crate::views::names::held_names;
+
 use crate::web::mentions::Called;
 
-/// The pages of members whose names are asked for. Beyond them, the names that a view holds are those
-/// of the authors who were shown, which are also the ones that the composer offers.
+/// In a group with no more pages of members than this, only those members' pages of names are asked for.
 const MEMBER_PAGES: usize = 2;
 /// Answers that are kept for one group.
 const KEPT: usize = 4096;
@@ -28,7 +28,17 @@ pub(in crate::web) struct Found {
     /// It rises whenever `called` changes.
     version: u64,
     others: Others,
+    rivals: Rivals,
     answers: HashMap<Cid, bool>,
+}
+
+/// The names that begin with the member's. They are kept, so that the view need not keep all pages of names.
+#[derive(Default)]
+struct Rivals {
+    /// The epoch, and the member's name.
+    of: (Option<u32>, String),
+    /// Those on each page, by its path, with the page's last change.
+    pages: BTreeMap<u64, (Seq, Vec<DisplayName>)>,
 }
 
 /// How far others' names are known.
@@ -81,7 +91,9 @@ impl Mentions<'_> {
         let name = self.look.name_in(self.group, did);
         if found.others != Others::Needless {
             let is_all;
-            (others, is_all) = self.others().unwrap_or_default();
+            (others, is_all) = self
+                .rivals(&name, &mut found.rivals)
+                .unwrap_or((Vec::new(), true));
             match is_all {
                 true => found.others = Others::Held,
                 false => self.look.note_loading(true),
@@ -98,31 +110,47 @@ impl Mentions<'_> {
         }
     }
 
-    /// The names that the view holds, and whether no more are on their way.
-    fn others(&self) -> Option<(Vec<String>, bool)> {
+    /// The names that begin with the member's `own`, and whether no more are on their way.
+    fn rivals(&self, own: &str, rivals: &mut Rivals) -> Option<(Vec<String>, bool)> {
         let (group, did) = (self.group, &self.look.me.did);
         let mut link = self.look.home.link.lock();
         let view = link.view_for(group, did)?;
-        let numbers = (0..view.core()?.known).step_by(PAGE_ROWS as usize);
-        let pages = Vec::from_iter(numbers.take(MEMBER_PAGES).map(PageKey::member));
-        let (mut members, mut names) = (Vec::new(), Vec::new());
-        for (key, page) in view.pages() {
-            match page {
-                Page::Members(rows) if pages.contains(&key) => {
-                    members.extend(rows.iter().map(|row| row.did));
+        if std::mem::replace(&mut rivals.of, (view.epoch(), own.into())) != rivals.of {
+            rivals.pages.clear();
+        }
+        let (mut wanted, mut changed) = (Vec::new(), Vec::new());
+        for key in name_pages(view, view.core()?.known, &mut wanted) {
+            let seq = view.last_change(key);
+            if rivals.pages.get(&key.path()).is_none_or(|it| it.0 != seq) {
+                match view.page(key) {
+                    Ok(page) => changed.push((key, seq, page.names().to_vec())),
+                    Err(Unheld) => wanted.push(key),
                 }
-                Page::Names(rows) => {
-                    let core = view.core()?;
-                    let shown = rows.iter().filter(|row| core.hides(&row.did).is_none());
-                    names.extend(shown.map(|row| row.name.clone()));
-                }
-                _ => {}
             }
         }
-        let is_all = link.client().load(group, &pages)
-            & held_names(&mut link, group, &self.look.me.did, &members).1;
-        Some((names, is_all || link.trouble().is_some()))
+        let is_all = link.client().load(group, &wanted) || link.trouble().is_some();
+        drop(link);
+        for (key, seq, mut rows) in changed {
+            rows.retain(|row| Called::new(did, own, std::slice::from_ref(&row.name)).has_rivals());
+            rows.shrink_to_fit();
+            rivals.pages.insert(key.path(), (seq, rows));
+        }
+        let mut link = self.look.home.link.lock();
+        let core = link.view_for(group, did)?.core()?;
+        let rows = rivals.pages.values().flat_map(|it| &it.1);
+        let shown = rows.filter(|row| core.hides(&row.did).is_none());
+        Some((shown.map(|row| row.name.clone()).collect(), is_all))
     }
+}
+
+/// The pages that may have a name, in a group of `known` members. It adds those that it takes to tell to `wanted`.
+fn name_pages(view: &View, known: u32, wanted: &mut Vec<PageKey>) -> Vec<PageKey> {
+    if known as usize > MEMBER_PAGES * PAGE_ROWS as usize {
+        return PageKey::all_names().collect();
+    }
+    wanted.extend((0..known.div_ceil(PAGE_ROWS)).map(PageKey::Members));
+    let rows = (0..known).filter_map(|it| view.page(PageKey::member(it)).ok()?.member(it));
+    rows.map(|row| PageKey::names(&row.did)).collect()
 }
 
 impl Found {

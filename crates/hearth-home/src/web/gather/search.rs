@@ -252,7 +252,8 @@ impl Group<'_> {
                 sweep.matches.consider(&mut sieve, channel, post);
             }
             sweep.passed += posts.len() as u64;
-            sweep.reached.insert(channel, (posts[0].1.seq, start));
+            let oldest = posts.first().map_or(0, |it| it.1.seq);
+            sweep.reached.insert(channel, (oldest, start));
         }
         false
     }

@@ -16,8 +16,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hearth_client::View;
-use hearth_core::page::PAGE_ROWS;
-use hearth_core::{ChannelNo, Did, GroupId, PageKey, PostAt};
+use hearth_core::page::{Core, HiddenAuthor, PAGE_ROWS, Seal};
+use hearth_core::{ChannelNo, Did, GroupId, PageKey, PostAt, Seq};
 use parking_lot::Mutex;
 
 use super::Look;
@@ -29,13 +29,12 @@ use crate::store::read_marks::{self, ReadMark, ReadMarks, ReadReply};
 
 /// How often read marks are written, while a channel is busy.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
-/// The channels of a group that have marks.
-const CHANNELS: usize = 256;
+
 /// Counting stops here, since a badge shows only that there are more than 99.
 const COUNTED: u32 = 100;
 /// The most posts that counting passes over because they do not count. All before those count.
 const PASSED: u32 = 12_800;
-/// The most pages that a group's marks keep in its view, beside the channels' counts.
+/// How many of the pages that a group's marks lack are asked for at a time.
 const PAGES: usize = 512;
 /// How many that its mentions lack are asked for at a time, in each channel.
 const LACKING_PAGES: usize = 96;
@@ -72,6 +71,36 @@ struct State {
     saved_at: Option<Instant>,
     opened: Option<Stay>,
     watches: HashMap<Channel, Watch>,
+    counted: HashMap<GroupId, Counted>,
+}
+
+/// The counts of unread posts that were made with every page at hand. They are kept, since a view cannot
+/// hold the pages of thousands of channels.
+#[derive(Default)]
+struct Counted {
+    /// The epoch, and what the core said of which posts may be shown.
+    under: (Option<u32>, Vec<HiddenAuthor>, Option<Box<Seal>>),
+    channels: HashMap<ChannelNo, (Grounds, u32)>,
+}
+
+/// What else a channel's count depends on.
+#[derive(PartialEq)]
+struct Grounds {
+    unread: Range<u32>,
+    marks: Seq,
+    read_replies: usize,
+}
+
+impl Counted {
+    /// Drops the counts if the core has changed what may be shown, and says whether it has.
+    fn review(&mut self, view: &View, core: &Core) -> bool {
+        let under = (view.epoch(), core.hidden.clone(), core.seal.clone());
+        let has_changed = std::mem::replace(&mut self.under, under) != self.under;
+        if has_changed {
+            self.channels.clear();
+        }
+        has_changed
+    }
 }
 
 /// The member's stay in the open channel.
@@ -115,6 +144,7 @@ impl Reading {
         let mut state = self.state.lock();
         if blocked != state.blocked {
             state.watches.clear();
+            state.counted.clear();
         }
         marks.extend(&state.unsaved);
         replies.extend(&state.unsaved_replies);
@@ -293,14 +323,29 @@ impl Look<'_> {
             return Vec::new();
         };
         let channels = view.core().map_or(0, |core| core.channels.len());
-        let channels = 0..channels.min(CHANNELS) as ChannelNo;
+        let channels = 0..channels as ChannelNo;
         link.client().attend(group);
         let counts = Vec::from_iter(channels.clone().map(|it| link.client().count(group, it)));
-        let view = link.view_for(group, &did).expect("it was just seen");
-        let (mut state, mut pages) = (self.tab.reading.state.lock(), Vec::new());
-        let gather = |channel| {
-            let state = &mut *state;
-            let count = counts[usize::from(channel)]?;
+        let is_online = link.trouble().is_none();
+        let Some((view, core)) = link
+            .view_for(group, &did)
+            .and_then(|it| Some((it, it.core()?)))
+        else {
+            return Vec::new();
+        };
+        let mut state = self.tab.reading.state.lock();
+        let mut pages = Vec::from_iter(channels.clone().map(PageKey::Count));
+        let mut counted = state.counted.remove(&group).unwrap_or_default();
+        if counted.review(view, core) {
+            let watches = state.watches.iter_mut().filter(|it| it.0.0 == group);
+            watches.for_each(|(_, watch)| watch.doubt());
+        }
+        let mut read_replies = HashMap::<Channel, usize>::new();
+        for (channel, ..) in &state.replies {
+            *read_replies.entry(*channel).or_default() += 1;
+        }
+        let gather = |(channel, count): (_, Option<u32>)| {
+            let (state, count) = (&mut *state, count?);
             let mark = state.mark(view, (group, channel), count, &mut pages);
             let unread = mark.unwrap_or(0)..count;
             let watch = state.watches.entry((group, channel)).or_default();
@@ -334,20 +379,42 @@ impl Look<'_> {
             let counts = |index, owner: &Did| {
                 *owner != did && !state.blocked.contains(owner) && is_unseen(index)
             };
-            let posts = worth_reading(view, channel, unread, counts, &mut pages);
+            let grounds = Grounds {
+                unread: unread.clone(),
+                marks: view.last_change(PageKey::Marks(channel, 0)),
+                read_replies: read_replies.get(&(group, channel)).map_or(0, |it| *it),
+            };
+            let known = counted
+                .channels
+                .get(&channel)
+                .filter(|it| it.0 == grounds)
+                .map(|it| it.1);
+            let posts = known.unwrap_or_else(|| {
+                let (posts, is_sure) = worth_reading(view, channel, unread, counts, &mut pages);
+                counted
+                    .channels
+                    .extend(is_sure.then_some((channel, (grounds, posts))));
+                posts
+            });
             pages.extend(lacks.pages.iter().take(LACKING_PAGES));
             Some((posts, clues, lacks))
         };
-        let gathered = Vec::from_iter(channels.clone().map(gather));
-        pages.truncate(PAGES);
-        pages.extend(channels.clone().map(PageKey::Count));
-        link.client().load(group, &pages);
+        let gathered = Vec::from_iter(channels.clone().zip(counts).map(gather));
+        state.counted.insert(group, counted);
+        let mut lacking = 0;
+        pages.retain(|key| {
+            let is_held = view.page(*key).is_ok();
+            lacking += usize::from(!is_held);
+            is_held || lacking <= PAGES
+        });
+        self.note_loading(!link.client().load(group, &pages) && is_online);
         let mut seek = |(posts, clues, lacks): (_, _, Lacks)| {
             let nowhere = match lacks.bodies.is_empty() {
                 true => Vec::new(),
                 false => link.client().seek(group, 0, &lacks.bodies),
             };
             let waiting = lacks.pageless + nowhere.into_iter().filter(|it| !it).count();
+            self.note_loading(waiting > 0 && is_online);
             (posts, clues, waiting)
         };
         let gathered = Vec::from_iter(gathered.into_iter().map(|it| it.map(&mut seek)));
@@ -370,15 +437,15 @@ impl Look<'_> {
 }
 
 /// How many of the `unread` posts count and may be shown, up to [`COUNTED`]. Those that cannot
-/// be looked at yet all count. It adds the pages that it needs to `pages`.
+/// be looked at yet all count, and it then says that it is not sure. It adds the pages that it needs to `pages`.
 fn worth_reading(
     view: &View,
     channel: ChannelNo,
     mut unread: Range<u32>,
     counts: impl Fn(u32, &Did) -> bool,
     pages: &mut Vec<PageKey>,
-) -> u32 {
-    let count = unread.end;
+) -> (u32, bool) {
+    let (count, mut is_sure) = (unread.end, true);
     let (mut posts, oldest) = (0, unread.end.saturating_sub(PASSED));
     while posts < COUNTED && unread.end > unread.start.max(oldest) {
         let index = unread.end - 1;
@@ -400,11 +467,12 @@ fn worth_reading(
                 let at = PostAt { channel, index };
                 pages.extend([PageKey::timeline(at), PageKey::marks(at)]);
             }
+            is_sure = false;
             break;
         };
         let is_shown = post.showable(marks.mark(at), core).is_some();
         posts += u32::from(is_shown && counts(index, &post.owner));
         unread.end = index;
     }
-    (posts + unread.len() as u32).min(COUNTED)
+    ((posts + unread.len() as u32).min(COUNTED), is_sure)
 }

@@ -37,6 +37,9 @@ pub(super) struct Watch {
     seq: Seq,
     /// Those that are for the member, each with the version that is.
     found: BTreeMap<u32, Cid>,
+    /// The last change to the channel's marks, and the last as of which those were all verified.
+    marks: Seq,
+    verified: Option<Seq>,
     /// Those that may yet turn out to be.
     unknown: Vec<u32>,
     /// How many of those wait for something that is on its way.
@@ -87,6 +90,7 @@ impl Watch {
             self.scanned = self.scanned.min(newest);
         }
         self.found.retain(|index, _| unread.contains(index));
+        self.marks = view.last_change(PageKey::Marks(channel, 0));
         let step = match self.found.len() {
             ..FOUND => STEP.saturating_sub(self.waiting),
             _ => 0,
@@ -98,6 +102,11 @@ impl Watch {
         let again = self.unknown.drain(..).chain(self.found.keys().copied());
         let again = BTreeSet::from_iter(again.chain(revised).filter(|it| old.contains(it)));
         again.into_iter().chain(new).collect()
+    }
+
+    /// Has the posts that were found looked at again, though their marks are the same.
+    pub(super) fn doubt(&mut self) {
+        self.verified = None;
     }
 
     /// The posts that are known to be for the member, oldest first.
@@ -115,6 +124,9 @@ impl Watch {
         lacks: &mut Lacks,
     ) -> Clue {
         let found = self.found.get(&at.index).copied();
+        if let Some(cid) = found.filter(|_| self.verified == Some(self.marks)) {
+            return Clue::Plain(Answer::Yes(cid));
+        }
         let (Ok(Some((post, mark))), Some(core)) = (view.marked(at), view.core()) else {
             lacks
                 .pages
@@ -161,6 +173,9 @@ impl Watch {
     /// posts are known to be for the member.
     pub(super) fn keep(&mut self, answers: Vec<(u32, Answer)>, waiting: usize) -> u32 {
         (self.found, self.waiting) = (BTreeMap::new(), waiting as u32);
+        if waiting == 0 {
+            self.verified = Some(self.marks);
+        }
         let mut room = UNKNOWN;
         for (index, answer) in answers.into_iter().rev() {
             match answer {
@@ -176,18 +191,21 @@ impl Watch {
     }
 }
 
-/// The posts with a revision after the entry `seq`, on the pages that hold these indexes.
+/// The posts that may have a revision after the entry `seq`, on the pages that hold these indexes.
 fn revised_since(view: &View, channel: ChannelNo, indexes: Range<u32>, seq: Seq) -> Vec<u32> {
-    let pages = indexes.start / PAGE_ROWS..indexes.end.div_ceil(PAGE_ROWS);
-    let pages = pages.filter(|_| view.seq() > seq);
-    let marks = pages.filter_map(
-        |page| match view.page(PageKey::Marks(channel, page)).ok()? {
-            Page::Marks(marks) => Some(marks.iter()),
-            _ => None,
-        },
-    );
     let is_new = |mark: &&Mark| (mark.revision.iter()).any(|it| it.history.last() > Some(&seq));
-    Vec::from_iter(marks.flatten().filter(is_new).map(|mark| mark.index))
+    let mut revised = Vec::new();
+    for page in indexes.start / PAGE_ROWS..indexes.end.div_ceil(PAGE_ROWS) {
+        let key = PageKey::Marks(channel, page);
+        match view.page(key) {
+            _ if view.last_change(key) <= seq => {}
+            Ok(Page::Marks(marks)) => {
+                revised.extend(marks.iter().filter(is_new).map(|it| it.index))
+            }
+            _ => revised.extend(page * PAGE_ROWS..(page + 1) * PAGE_ROWS),
+        }
+    }
+    revised
 }
 
 pub(super) fn wrapper(view: &View, at: PostAt) -> Option<&Wrapper> {

@@ -104,6 +104,7 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
             header.bar {
                 button.tool.open-menu type="button" aria-label="Menu" data-adjust="menu=true" { (icon("menu")) }
                 (icon(pane.symbol)) h1.clip.grow { bdi { (pane.title) } }
+                @if look.is_loading() { small #partial .unhurried { "Loading…" } }
                 @if let Some(group) = &group { (unsent::tally(group)) }
                 (pane.tools)
             }

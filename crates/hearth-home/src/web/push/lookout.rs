@@ -42,7 +42,7 @@ struct Notice {
 
 struct Lookout {
     tab: Tab,
-    /// Each group's number, and when its view reached that.
+    /// Each group's number, and when its view reached that or last lacked something.
     changed: HashMap<GroupId, (Seq, Instant)>,
     /// Since when each channel has had a post to tell of.
     waiting: HashMap<(GroupId, ChannelNo), Instant>,
@@ -69,6 +69,13 @@ pub(super) async fn keep(home: Arc<Home>, did: Did) -> Result<(), Error> {
             );
             let mut due = block_in_place(|| newest_mentions(&look, &groups));
             rest = rest.max(began.elapsed() * REST.1);
+            if look.is_loading() {
+                let unsettled = lookout
+                    .changed
+                    .iter_mut()
+                    .filter(|it| groups.contains(it.0));
+                unsettled.for_each(|(_, last)| last.1 = Instant::now() + rest);
+            }
             if !due.is_empty() {
                 let all = browsers(&look).await?;
                 due.retain(|channel, post| {
@@ -97,6 +104,9 @@ impl Lookout {
         let mut link = home.link.lock();
         let mut groups = link.visible(&self.tab.did);
         groups.retain(|&group| {
+            if link.has_forgotten(group, &self.tab.did) {
+                return false;
+            }
             // Only a text tells whom it mentions.
             link.client().attend(group);
             let now = (

@@ -4,9 +4,10 @@ use std::collections::HashMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use hearth_client::{Config, Connection, Event, Network, Writing};
-use hearth_core::wire::call::Body;
+use hearth_core::wire::call::{Body, GetLog};
+use hearth_core::wire::{Call, Reply};
 use hearth_core::{
-    Action, Answer, Blob, Content, Device, EditId, GroupId, Record, Salt, SecretKey, Seq,
+    Action, Answer, Blob, Content, Device, EditId, Entry, GroupId, Record, Salt, SecretKey, Seq,
 };
 use tokio::runtime::Runtime;
 
@@ -16,7 +17,8 @@ pub(crate) struct Writer {
     connection: Connection,
     runtime: Runtime,
     group: GroupId,
-    channel: EditId,
+    /// Where its posts go.
+    pub(crate) channel: EditId,
     saved: HashMap<EditId, Seq>,
 }
 
@@ -107,6 +109,32 @@ impl Writer {
                 self.saved.insert(id, seq);
             }
         }
+    }
+
+    /// Every entry of the group, as the host gives them.
+    pub(crate) fn log(&mut self) -> Vec<Entry> {
+        let (mut entries, last) = (Vec::new(), *self.saved.values().max().unwrap());
+        while (entries.len() as Seq) < last {
+            let question = GetLog {
+                group: self.group,
+                after: entries.len() as Seq,
+                limit: Some(1000),
+                evidence: false,
+            };
+            self.connection.client().call(Call::GetLog(question), None);
+            let reply = loop {
+                if let Event::Reply { reply, .. } = self.next_event() {
+                    break reply;
+                }
+            };
+            if let Reply::GetLog(log) = reply
+                && let Some(frame) = log.frame
+            {
+                let opened = frame.entries(&frame.header.unverified().unwrap(), None);
+                entries.extend(opened.unwrap().into_iter().map(|it| it.entry));
+            }
+        }
+        entries
     }
 
     /// The number of an edit that has been flushed.
