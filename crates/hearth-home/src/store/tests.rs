@@ -159,7 +159,8 @@ async fn on_a_full_disk_exactly_the_writes_that_were_reported_done_are_kept() {
     let (_folder, db) = open();
     let limit =
         |pages: u32| db.read(move |db| Ok(db.pragma_update(None, "max_page_count", pages)?));
-    limit(400).await.unwrap();
+    // The reserve for views takes 512 pages.
+    limit(400 + 512).await.unwrap();
     let put = |number| db.write(move |db| records::put(db, GROUP, &record(number, 5000)));
     let mut results = Vec::new();
     for batch in 0..40 {
