@@ -26,7 +26,7 @@ fn start_on(disk_bytes: u64) -> Option<(Volume, Dev, Cli)> {
     Some((volume, dev, member))
 }
 
-fn fill(member: &Cli) {
+pub(crate) fn fill(member: &Cli) {
     let mut options = File::options();
     let path = member.home.join("filler");
     let mut file = options.create(true).append(true).open(path).unwrap();

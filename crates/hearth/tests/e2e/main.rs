@@ -48,6 +48,7 @@ mod outranking;
 mod owing;
 mod ownership;
 mod pairing;
+mod pairs;
 mod private;
 mod processes;
 mod proofs;

@@ -35,7 +35,7 @@ pub(crate) use self::writer::Writer;
 pub(crate) const HEARTH: &str = env!("CARGO_BIN_EXE_hearth");
 pub(crate) const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
 /// How long anything may take. No test asserts a speed.
-const PATIENCE: Duration = Duration::from_secs(90);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Waits until `condition` holds.
 #[track_caller]
