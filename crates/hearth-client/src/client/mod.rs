@@ -229,6 +229,11 @@ impl Client {
         self.session.outbox.hold_on((group, author), &id)
     }
 
+    /// That, or else a pending edit which it follows or names.
+    pub fn ahead_of(&mut self, group: GroupId, author: Did, id: EditId) -> Option<EditId> {
+        self.session.outbox.ahead_of((group, author), &id)
+    }
+
     /// The posts and revisions that are [held for](Client::held_for) an edit.
     pub fn texts_behind(&mut self, group: GroupId, author: Did, id: EditId) -> Vec<EditId> {
         self.session.outbox.texts_behind((group, author), id)
@@ -241,7 +246,7 @@ impl Client {
     }
 
     /// Whether two of an author's edits are both pending here, and were written in this order.
-    pub(crate) fn comes_before(
+    pub fn comes_before(
         &mut self,
         group: GroupId,
         author: Did,

@@ -72,6 +72,10 @@ impl Outbox {
         }
     }
 
+    pub(crate) fn ahead_of(&mut self, pair: Pair, id: &EditId) -> Option<EditId> {
+        (self.hold_on(pair, id)).or_else(|| self.orders.get(&pair)?.needed_by(id))
+    }
+
     pub(crate) fn texts_behind(&mut self, pair: Pair, id: EditId) -> Vec<EditId> {
         self.replan(pair);
         (self.orders.get(&pair)).map_or(Vec::new(), |it| it.texts_behind(id))

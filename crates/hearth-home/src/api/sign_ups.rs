@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 pub struct SetSignUps {
     /// The group's id or name. The member who calls must be able to read it.
     pub group: String,
-    /// How many may sign up in all. With 0, nobody more can.
-    pub people: u32,
+    /// How many may sign up in all. With 0, nobody more can. Without it, an open group keeps its number.
+    pub people: Option<u32>,
     /// The room that each of them has.
     pub disk_bytes: Option<u64>,
 }

@@ -139,13 +139,13 @@ impl Site {
         Hash::of(&[self.page_origin().as_bytes()])
     }
 
-    /// Where links lead.
+    /// Where sign-in links lead.
     pub(crate) fn origin(&self) -> &str {
         self.proxy.as_ref().unwrap_or(&self.origins[0])
     }
 
-    /// The one origin at which a browser is given the app.
-    pub(super) fn page_origin(&self) -> &str {
+    /// The one origin at which a browser is given the app. Later runs redirect from it, so invites lead there.
+    pub(crate) fn page_origin(&self) -> &str {
         self.own.as_deref().unwrap_or(self.origin())
     }
 

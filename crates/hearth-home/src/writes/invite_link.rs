@@ -21,7 +21,7 @@ impl Home {
     pub(super) async fn invite_link(&self, group: GroupId, code: &str) -> String {
         let terms = self.db.read(move |db| sign_ups::terms(db, group)).await;
         let base = match terms {
-            Ok(Some(terms)) if terms.people > 0 => format!("{}/join", self.site.origin()),
+            Ok(Some(terms)) if terms.people > 0 => format!("{}/join", self.site.page_origin()),
             _ => "web+hearth://join/".into(),
         };
         let link = self.link.lock();

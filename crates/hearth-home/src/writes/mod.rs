@@ -9,6 +9,7 @@ mod changes;
 mod confirming;
 mod files;
 mod guesses;
+mod holdups;
 mod invite;
 mod invite_link;
 mod offering;

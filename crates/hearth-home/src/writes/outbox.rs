@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hearth_client::View;
-use hearth_core::{Action, Class, Did, EditId, Invalid, Reason, Retry, Verdict, Wait};
+use hearth_core::{Action, Did, EditId, Invalid, Reason, Verdict};
 use tokio::time::{Instant, timeout_at};
 
 use super::writing;
@@ -21,7 +21,7 @@ use crate::views::intents::{about, action_name, intent};
 const WITHHELD: &str = "Its text is withheld, because the host lost data and cannot yet tell who may \
     read it. `hearth group show` says what the group waits for.";
 /// What is said of a post that is in the log, while the host may still lose its text.
-const UNCONFIRMED: &str = "The group has it, but has not said that most of its nodes have the text on \
+pub(super) const UNCONFIRMED: &str = "The group has it, but has not said that most of its nodes have the text on \
     disk; it is saved when they do.";
 /// What is said of the retraction of a post that is not in its group.
 const NEVER_SAVED: &str = "The post was never saved, and its text is erased.";
@@ -193,6 +193,9 @@ impl EditState {
                     (Action::RequestJoin {}, Reason::NotPermitted) => {
                         "This group takes no requests; try to join it, or use an invite."
                     }
+                    (Action::Approve { .. }, Reason::NoSuchMember) => {
+                        "That person is not asking to join; someone may have let them in or turned them away already."
+                    }
                     (_, reason) => reason.sentence(),
                 };
                 state.message = Some(message.into());
@@ -246,75 +249,5 @@ impl Link {
             (state.why, state.message) = (Some(why.into()), Some(message));
         }
         state
-    }
-
-    fn why_pending(&mut self, stored: &Stored) -> (&'static str, String) {
-        if let Some((_, why)) = self.trouble() {
-            let message =
-                format!("No group server can be reached ({why}); it is sent when one can.");
-            return ("offline", message);
-        }
-        let id = stored.id();
-        if stored.edit.action.class() != Class::Withdrawal
-            && let Some(earlier) = self.client().held_for(stored.group, stored.author, id)
-        {
-            let message = format!(
-                "It waits for your earlier edit {earlier}; `hearth outbox` says what holds that up."
-            );
-            return ("waiting", message);
-        }
-        let (code, message) = match self.retry(&id) {
-            Some(Retry {
-                why: Wait::Waiting,
-                edit: Some(edit),
-                ..
-            }) => {
-                let message = format!(
-                    "It waits for the edit {edit}; if that is lost for good, abandon this one."
-                );
-                return ("waiting", message);
-            }
-            Some(retry) => match retry.why {
-                Wait::Waiting => ("waiting", "It waits for another edit."),
-                Wait::Text => ("text", UNCONFIRMED),
-                Wait::Busy => (
-                    "busy",
-                    "The group server is busy; it is sent again by itself.",
-                ),
-                Wait::NoMajority => (
-                    "no_majority",
-                    "Too few of the group's nodes are up; it is saved when enough are back.",
-                ),
-                Wait::SlowMode => (
-                    "slow_mode",
-                    "The channel is in slow mode; it is saved when its turn comes.",
-                ),
-                Wait::JoinLimit => (
-                    "join_limit",
-                    "The group lets in only so many at a time; it is saved when there is room.",
-                ),
-                Wait::Suspended => (
-                    "suspended",
-                    "The host's operator has suspended the group; it is saved if that ends.",
-                ),
-                Wait::Sealed => (
-                    "sealed",
-                    "The host lost data, so the group is sealed until its moderators are back; it is sent again by itself.",
-                ),
-                Wait::OldHost => (
-                    "old_host",
-                    "The host is too old for this edit, or for one before it; it is saved once the operator upgrades the host.",
-                ),
-                Wait::UnknownGroup => (
-                    "unknown_group",
-                    "The host knows of no such group yet; if the id is wrong, run `hearth group forget`.",
-                ),
-            },
-            None => (
-                "unanswered",
-                "It is on its way, and is sent again until it has a verdict.",
-            ),
-        };
-        (code, message.into())
     }
 }

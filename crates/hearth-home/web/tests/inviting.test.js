@@ -14,6 +14,25 @@ test("the invite that `hearth dev` prints leads into its sample group", async ()
   await tab.sees("Welcome!");
 });
 
+test("without a proxy, an invite's link outlasts a restart of its server", async () => {
+  const { group } = await dev.b.run("group", "create", "Band");
+  await dev.b.run("sign-up", "open", group);
+  const { link } = await dev.b.run("invite", "create", group);
+  await dev.kill("home-b");
+  await dev.restart("home-b");
+  const { tab } = await signUp(link, "Wren");
+  await send(tab, "found you");
+  await tab.until("found you", "saved");
+});
+
+test("changing the newcomers' room leaves their number as it is", async () => {
+  const { group } = await dev.a.run("group", "create", "Trio");
+  await dev.a.run("sign-up", "open", group, "--people=3");
+  /** @type {{ groups: { group: string, people: number }[] }} */
+  const { groups } = await dev.a.run("sign-up", "open", group, "--disk=5");
+  assert.equal(groups.find((it) => it.group === group)?.people, 3);
+});
+
 test("only an invite in force, to a group that the operator has named, makes a member", async () => {
   const { home, group, invite, origin } = await openHouse("hall", ["--people=1"]);
   const [link, revoked] = [await invite("--uses=5"), await invite()];

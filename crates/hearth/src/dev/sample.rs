@@ -75,7 +75,7 @@ pub(super) fn prepare(plan: &Plan) -> Result<Sample> {
 fn invite(home: &Client, group: &str) -> Result<String> {
     home.call(&SetSignUps {
         group: group.into(),
-        people: NEWCOMERS,
+        people: Some(NEWCOMERS),
         disk_bytes: None,
     })?;
     let change = Change::CreateInvite {

@@ -15,9 +15,9 @@ pub(crate) enum Command {
     Open {
         /// The group's id or name
         group: String,
-        /// How many people may sign up in all
-        #[arg(long, default_value_t = 100)]
-        people: u32,
+        /// How many people may sign up in all [default: as it is while sign-ups are open, or 100]
+        #[arg(long)]
+        people: Option<u32>,
         /// The room that each of them has [default: as it was, or 200]
         #[arg(long, value_name = "MIB")]
         disk: Option<u32>,
@@ -55,7 +55,7 @@ impl Command {
                 people,
                 disk,
             } => set(group, people, disk),
-            Self::Close { group } => set(group, 0, None),
+            Self::Close { group } => set(group, Some(0), None),
             Self::Remove {
                 name,
                 erase_records,

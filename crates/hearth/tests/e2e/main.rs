@@ -30,6 +30,7 @@ mod formats;
 mod founders;
 mod fresh_marks;
 mod harness;
+mod holdups;
 mod home_disks;
 mod host_keys;
 mod impostors;

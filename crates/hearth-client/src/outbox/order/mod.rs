@@ -504,6 +504,13 @@ impl Order {
         (self.get(id)).is_some_and(|it| !matches!(it.gate, Gate::Held(_)) && !it.is_bound)
     }
 
+    /// An earlier edit here that this one follows or names.
+    pub(super) fn needed_by(&self, id: &EditId) -> Option<EditId> {
+        let Mark { after, names, .. } = self.get(id)?.mark;
+        let mut needed = after.into_iter().chain(names.into_iter().flatten());
+        needed.find(|it| self.comes_before(it, id))
+    }
+
     /// Whether both edits are here, and in this order.
     pub(super) fn comes_before(&self, earlier: &EditId, later: &EditId) -> bool {
         (self.places.get(later)).is_some_and(|it| self.before(*it, earlier).is_some())

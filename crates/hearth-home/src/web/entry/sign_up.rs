@@ -28,6 +28,8 @@ use crate::writes::InviteCode;
 
 /// Each newcomer's room, unless the operator says otherwise, and the most that they can say.
 const DISK_BYTES: u64 = 200 << 20;
+/// How many may sign up, unless the operator says.
+const PEOPLE: u32 = 100;
 const MOST_DISK_MIB: usize = 1 << 20;
 /// How long the reply waits for the join's verdict, so that the newcomer's first page is the group.
 const JOINING_MS: u32 = 5000;
@@ -90,15 +92,19 @@ impl Home {
         let group = self.group_named(member, &request.group).await?;
         let mib = request.disk_bytes.unwrap_or(0) >> 20;
         Invalid::within("a member's room in MiB", mib as usize, MOST_DISK_MIB)?;
-        if request.people > 0 {
+        if request.people != Some(0) {
             self.current_outlook(member, group, CONFIRM_PATIENCE)
                 .await?;
         }
         let sponsor = member.did;
         let set = move |db: &_| {
-            let old = sign_ups::terms(db, group)?.map(|it| it.disk_bytes);
-            let disk_bytes = request.disk_bytes.or(old).unwrap_or(DISK_BYTES);
-            let people = request.people;
+            let old = sign_ups::terms(db, group)?;
+            let (people, disk_bytes) = old.map(|it| (it.people, it.disk_bytes)).unzip();
+            let people = request
+                .people
+                .or(people.filter(|it| *it > 0))
+                .unwrap_or(PEOPLE);
+            let disk_bytes = request.disk_bytes.or(disk_bytes).unwrap_or(DISK_BYTES);
             sign_ups::set_terms(
                 db,
                 &SignUpTerms {
