@@ -21,6 +21,9 @@ pub struct AsOf {
     /// The epoch that the view's numbers belong to. In a later one they may be given again.
     #[serde(default)]
     pub epoch: Option<u32>,
+    /// When the server looked at the view, on its own clock. It is not sent.
+    #[serde(skip)]
+    pub looked_ms: u64,
 }
 
 impl AsOf {
@@ -29,6 +32,7 @@ impl AsOf {
         seq: 0,
         stale: true,
         epoch: None,
+        looked_ms: 0,
     };
 }
 

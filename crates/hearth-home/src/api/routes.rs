@@ -20,6 +20,7 @@ use super::*;
 use crate::Error;
 use crate::home::{Home, to_its_end};
 use crate::members::Member;
+use crate::views::timely::{self, Dated};
 use crate::web::Way;
 
 /// The hash of the member's token that a request came with.
@@ -102,21 +103,21 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             })
             .member(|home, me, it: Import| async move { home.import(&me, it).await })
             .member(|home, me, it: FetchRecords| async move { home.fetch_records(&me, it).await })
-            .member(|home, me, _: GetStatus| async move { home.status(&me).await })
-            .member(|home, me, _: ListGroups| async move { home.list_groups(&me).await })
-            .member(|home, me, it: ShowGroup| async move { home.show_group(&me, &it.group).await })
+            .view(|home, me, _: GetStatus| async move { home.status(&me).await })
+            .view(|home, me, _: ListGroups| async move { home.list_groups(&me).await })
+            .view(|home, me, it: ShowGroup| async move { home.show_group(&me, &it.group).await })
             .member(|home, me, it: LocateLog| async move { home.locate_log(&me, &it.group).await })
             .member(
                 |home, me, it: ForgetGroup| async move { home.forget_group(&me, &it.group).await },
             )
-            .member(|home, me, it: ListMembers| async move { home.list_members(&me, it).await })
-            .member(|home, me, it: ListRequests| async move { home.requests(&me, it).await })
-            .member(|home, me, it: ListAudit| async move { home.audit(&me, it).await })
-            .member(|home, me, it: GetAttachment| async move { home.attachment(&me, it).await })
+            .view(|home, me, it: ListMembers| async move { home.list_members(&me, it).await })
+            .view(|home, me, it: ListRequests| async move { home.requests(&me, it).await })
+            .view(|home, me, it: ListAudit| async move { home.audit(&me, it).await })
+            .view(|home, me, it: GetAttachment| async move { home.attachment(&me, it).await })
             .member(|home, me, it: FindGroups| async move { home.find_groups(&me, it).await })
             .member(|home, me, it: ListWithdrawals| async move { home.withdrawals(&me, it) })
-            .member(|home, me, it: ListPins| async move { home.pins(&me, it).await })
-            .member(|home, me, it: Read| async move { home.read(&me, it).await });
+            .view(|home, me, it: ListPins| async move { home.pins(&me, it).await })
+            .view(|home, me, it: Read| async move { home.read(&me, it).await });
     let unknown = async || Error::NotFound("there is no such method; use a matching hearth".into());
     (routes.0.route(&path::<Follow>(), post(follow)))
         .fallback(unknown)
@@ -147,6 +148,22 @@ impl Routes {
             move |home: Arc<Home>, named: Option<String>, input| async move {
                 let member = home.member(named.as_deref()).await?;
                 handle(home, member, input).await
+            },
+        )
+    }
+
+    /// The same, for one that shows a view.
+    fn view<M: Method<Output: Dated> + Clone + Sync, F>(
+        self,
+        handle: fn(Arc<Home>, Arc<Member>, M) -> F,
+    ) -> Self
+    where
+        F: Future<Output = Result<M::Output, Error>> + Send + 'static,
+    {
+        self.add(
+            move |home: Arc<Home>, named: Option<String>, input: M| async move {
+                let member = home.member(named.as_deref()).await?;
+                timely::answer(|| handle(home.clone(), member.clone(), input.clone())).await
             },
         )
     }

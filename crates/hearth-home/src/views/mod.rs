@@ -20,6 +20,7 @@ mod naming;
 mod posts;
 mod standing;
 mod tallies;
+pub(crate) mod timely;
 mod whole;
 
 use std::time::Duration;
@@ -57,7 +58,12 @@ pub(crate) struct Visit<'a> {
 
 fn as_of(view: &View, stale: bool) -> AsOf {
     let (seq, epoch) = (view.seq(), view.epoch());
-    AsOf { seq, stale, epoch }
+    AsOf {
+        seq,
+        stale,
+        epoch,
+        looked_ms: hearth_client::now_ms(),
+    }
 }
 
 impl Visit<'_> {

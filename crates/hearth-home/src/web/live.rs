@@ -23,6 +23,7 @@ use super::place::{Page, Place};
 use super::resuming::Secret;
 use super::socket::Socket;
 use super::tab::Tab;
+use crate::api::STALE_LAG;
 use crate::home::Home;
 use crate::members::Member;
 
@@ -145,6 +146,7 @@ impl Screen {
     async fn answer(&mut self, home: &Arc<Home>, member: &Arc<Member>, asked: &Question) -> Answer {
         let place = asked.place();
         let (began, moved) = (Instant::now(), self.place.as_ref() != Some(&place));
+        let mut may_repeat = true;
         loop {
             if !moved {
                 sleep_until(self.rested).await;
@@ -168,6 +170,10 @@ impl Screen {
                 home.save_view(group).await;
                 let rest = (saving.elapsed() * SAVING_REST).min(REST.1);
                 self.rested = self.rested.max(Instant::now() + rest);
+            }
+            // It has waited so long for the disk that it may show what was retracted since.
+            if started.elapsed() > STALE_LAG && std::mem::take(&mut may_repeat) {
+                continue;
             }
             let patience = if moved { LOADING } else { HEARTBEAT };
             let overdue = began.elapsed() >= patience;

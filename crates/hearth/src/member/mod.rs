@@ -180,7 +180,9 @@ impl Session {
         rows: &[T],
         row: impl Fn(&T) -> String,
     ) -> Result<ExitCode> {
-        let AsOf { seq, stale, epoch } = as_of;
+        let AsOf {
+            seq, stale, epoch, ..
+        } = as_of;
         let result = serde_json::json!({"seq": seq, "stale": stale, "epoch": epoch, name: rows});
         self.show(&result, |_| {
             rows.iter().map(row).try_for_each(output::line)?;

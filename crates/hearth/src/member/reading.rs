@@ -223,6 +223,7 @@ fn show_update(update: &Update) -> io::Result<()> {
             seq,
             stale,
             epoch: None,
+            ..AsOf::NOTHING
         }),
         Update::Skipped { seq } => output::line(format!("-- skipped ahead to entry {seq}")),
         Update::Rewound { seq } => output::line(format!(

@@ -110,3 +110,32 @@ fn a_fresh_line_names_a_member_whose_page_the_view_did_not_hold() {
         .unwrap();
     assert!(line.to_string().contains(&late), "{line}");
 }
+
+#[test]
+fn a_read_that_has_waited_long_for_a_hung_disk_shows_no_text_that_was_retracted_meanwhile() {
+    let mut dev = Dev::start();
+    dev.kill("home-a");
+    dev.preload("home-a", include_str!("hung_disk.c"), "-DMARK=\"hung\"");
+    dev.restart("home-a");
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let post = b.post(group, "regretted");
+    a.texts(group);
+    // The view rests after writing so much, so that the read is the first to meet the disk.
+    (0..8).for_each(|_| _ = b.post(group, &"x".repeat(60_000)));
+    eventually("it is written", || {
+        !dev.files_holding("home-a", "xxxxxxxx").is_empty()
+    });
+    std::fs::write(dev.dir().join("hung"), "").unwrap();
+    b.post(group, "news");
+    std::thread::scope(|scope| {
+        let read = scope.spawn(|| a.ok(&["read", group]));
+        // These pauses are the fault. Longer ones would do as well.
+        std::thread::sleep(Duration::from_secs(2));
+        b.ok(&["retract", &post]);
+        std::thread::sleep(Duration::from_millis(hearth_core::limits::FRESH_MS + 500));
+        std::fs::remove_file(dev.dir().join("hung")).unwrap();
+        let read = read.join().unwrap();
+        assert!(read["stale"] == true || read["posts"][0]["status"] == "retracted");
+    });
+}

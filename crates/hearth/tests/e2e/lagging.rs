@@ -351,3 +351,47 @@ fn a_follower_whose_news_outgrows_the_servers_memory_is_told_that_it_skipped() {
     }
     assert!(following.first("skipped").is_some());
 }
+
+#[test]
+fn a_follower_keeps_its_channel_when_a_new_epoch_gives_that_another_number() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let (mut writer, owner) = (Writer::new(&dev, &a, group), a.root());
+    dev.back_up_host();
+    // No personal server has this edit, so its channel does not return.
+    writer.write(
+        &owner,
+        hearth_core::Action::CreateChannel {
+            name: "lost".into(),
+        },
+    );
+    writer.flush();
+    drop(writer);
+    for name in ["orders", "chat"] {
+        a.ok(&["channel", "create", group, name]);
+    }
+    b.fresh(&["channel", "list", group]);
+    let following = Following::begin(&b, &[group, "orders"]);
+    following.until_stale_is(false);
+    dev.lose_all_since_the_backup();
+    eventually("the channels are back", || {
+        let shown = a.fresh(&["group", "show", group]);
+        following.first("rewound").is_some()
+            && shown["epoch"] != 1
+            && shown.column("channels", "name").len() == 3
+    });
+    for name in ["chat", "orders"] {
+        a.verdict(&a.queue(&["post", group, name, name]));
+    }
+    let texts = || {
+        Vec::from_iter(
+            following
+                .lines()
+                .iter()
+                .filter_map(|it| Some(it["text"].as_str()?.to_owned())),
+        )
+    };
+    eventually("a post comes", || !texts().is_empty());
+    assert_eq!(texts(), ["orders"]);
+}

@@ -15,7 +15,7 @@ use futures_util::{Stream, stream};
 use hearth_client::{Applied, View};
 use hearth_core::log::frame::follows;
 use hearth_core::wire::PostStatus;
-use hearth_core::{Blob, ChannelNo, Effect, Entry, GroupId, Place, PostAt, Seq};
+use hearth_core::{Blob, ChannelNo, EditId, Effect, Entry, GroupId, Place, PostAt, Seq};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep, timeout};
@@ -47,8 +47,8 @@ struct Listener {
     home: Arc<Home>,
     member: Arc<Member>,
     group: GroupId,
-    /// The only channel wanted.
-    channel: Option<[ChannelNo; 1]>,
+    /// The only channel wanted, and its number if the stream's epoch has given it one.
+    channel: Option<(EditId, Option<ChannelNo>)>,
     news: Receiver<News>,
     /// A frame that waits for bodies, ahead of the other news.
     held: Option<News>,
@@ -94,7 +94,7 @@ impl Home {
                 .as_ref()
                 .map(|name| channel_in(core, name))
                 .transpose()?;
-            let channel = named.and_then(|named| Some([core.channel(&named.id)?.0]));
+            let channel = named.map(|named| (named.id, core.channel(&named.id).map(|it| it.0)));
             (
                 now,
                 view.epoch(),
@@ -235,9 +235,21 @@ impl Listener {
         Ok(updates)
     }
 
+    /// A new epoch may have lost the channel, and gives it another number when it returns.
+    fn find_channel(&mut self) {
+        if let Some((id, number @ None)) = &mut self.channel {
+            let mut link = self.home.link.lock();
+            let view = link
+                .client()
+                .view(self.group)
+                .filter(|it| it.epoch() == self.epoch);
+            *number = view.and_then(|it| Some(it.core()?.channel(id)?.0));
+        }
+    }
+
     /// Whether the member is to be told of an entry.
     fn wants(&self, entry: &Entry) -> bool {
-        let channels = self.channel.as_ref().map(|only| &only[..]);
+        let channels = self.channel.as_ref().map(|only| only.1.as_slice());
         entry.seq > self.told.seq && follows(channels, entry.section())
     }
 
@@ -301,6 +313,7 @@ impl Listener {
             Ok(Err(RecvError::Closed)) => return Err(forgotten()),
             Ok(news) => news.unwrap_or(News::Changed),
         };
+        self.find_channel();
         if let News::Entries(entries, ..) = &news {
             self.look_up_subjects(entries).await;
         }
@@ -363,6 +376,7 @@ impl Listener {
             (self.owed, self.held) = (Owed::default(), None);
             (self.is_resuming, self.checked) = (false, now.seq);
             self.subjects.clear();
+            self.channel = self.channel.map(|(id, _)| (id, None));
             return Ok(vec![Update::Rewound { seq: now.seq }, now.into()]);
         }
         let (entries, from, to, is_behind) = match news {
