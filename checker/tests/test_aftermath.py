@@ -455,6 +455,11 @@ def a_seal_waits_for_a_device_that_is_back(record: Record) -> None:
 
 
 @breaks("seals")
+def a_seal_waits_for_a_moderator_whose_ban_waits_for_nobody(record: Record) -> None:
+    record.seals.append(Seal("g", ["ann", "bob"], [], ["ann", "bob"], moderating=["ann", "bob"]))
+
+
+@breaks("seals")
 def a_seal_waits_for_a_closing_whose_author_is_back(record: Record) -> None:
     record.seals.append(Seal("g", [], ["removal"], ["ann", "bob"]))
 

@@ -19,4 +19,4 @@ A personal server that holds the root key makes that report by itself, after its
 - So it does while the owner's server runs an earlier release.
 - One more entry for each sealed group, and one more call for each member who reports and holds their root key. That key also takes one of the four places in which a group remembers the owner's last keys.
 
-**What is left.** A moderator's stolen device can still report for that moderator. The same rule would stop that, but every moderator with only a browser would then need a waiver.
+The same rule was [later applied to moderators](dismissed-moderator-moderates.md).

@@ -113,6 +113,8 @@ class Seal:
     """The devices that were back."""
     names: list[str] = field(default_factory=list)
     """What all that is waived by."""
+    moderating: list[str] = field(default_factory=list)
+    """The devices whose moderation it held."""
 
 
 @dataclass

@@ -1,11 +1,12 @@
 """A seal lasts only for those who are away, and the operator then ends it in two steps."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from time import monotonic, time
 
 from ..model.formats import base32, did_of
+from ..model.seal import CAN_BE_UNDONE, TIGHTENING
 from ..run.cluster import Stuck, until
 from ..run.connection import LOST
 from .devices import Home
@@ -15,6 +16,7 @@ from .record import Seal
 
 ENDED_S = 2.0
 """How long readers get to pry after the seals are ended, and before anything is waived."""
+MODERATION = {*CAN_BE_UNDONE, *TIGHTENING, "approve", "timeout", "setProfile"} - {"leave"}
 
 
 def check_seals(facts: Facts) -> Iterator[str]:
@@ -27,8 +29,16 @@ def needless_waits(facts: Facts, seal: Seal) -> Iterator[str]:
     record = facts.record
     where = f"the seal of {record.groups[seal.group]}"
     back = set(seal.returned) - facts.revoked
+
+    def standing_for(devices: Iterable[str]) -> set[str]:
+        return {name for it in devices for name in (it, f"any of {record.members[it]}")}
+
+    due = standing_for(back)
+    if set(seal.awaited) - due:
+        # A device reports after its moderation, which may wait for whoever is away.
+        due -= standing_for(seal.moderating)
     for who in seal.awaited:
-        if who in back or who in {f"any of {record.members[it]}" for it in back}:
+        if who in due:
             yield f"{where} still waits for a report from {who}"
     for id in seal.missing:
         holders = {claim.device for claim in facts.told[id]} & back
@@ -97,4 +107,10 @@ class Warden:
         names = [*sorted({it["did"] for it in seal["awaited"]}), *missing]
         names += [base32(it["id"]) for it in claimed]
         missing += [base32(it["closing"]["id"]) for it in claimed]
-        return Seal(group, awaited, missing, returned, names)
+        moderating = [it.name for it in self.homes if await self._moderates(it, group)]
+        return Seal(group, awaited, missing, returned, names, moderating)
+
+    async def _moderates(self, home: Home, group: str) -> bool:
+        edits = await home.outbox() if home.online else []
+        held = {it.action for it in edits if (it.group, it.reason) == (group, "sealed")}
+        return bool(held & MODERATION)

@@ -9,7 +9,7 @@ from ..model.state import Entry
 from .facts import Facts
 from .replay import Replay
 from .report import Promise
-from .seals import is_hosts
+from .seals import is_hosts, is_operators
 
 
 class Decisions:
@@ -31,7 +31,7 @@ class Decisions:
 
     def plan(self) -> None:
         for entry in self.facts.log[1:]:
-            if not is_hosts(self.facts, entry):
+            if not (is_hosts(self.facts, entry) or is_operators(self.facts, entry)):
                 self.replay.at(entry.seq - 1, partial(self.check_entry, entry))
         for id in self.rejections:
             first = max(1, self.facts.at_least(self.facts.first_sent[id]))

@@ -3,7 +3,7 @@
 from functools import partial
 
 from ..model.formats import choice, did_of
-from ..model.seal import CLOSING, step_of
+from ..model.seal import CLOSING, is_root, step_of
 from ..model.state import Entry
 from .facts import Facts
 from .replay import Replay
@@ -14,6 +14,14 @@ def is_hosts(facts: Facts, entry: Entry) -> bool:
     """Whether this is a step that the host takes by itself."""
     is_named = entry.author == did_of(facts.host) and entry.id[8:] == entry.seq.to_bytes(20)
     return is_named and bool((step_of(entry.effect) or {}).keys() & {"waits", "met"})
+
+
+def is_operators(facts: Facts, entry: Entry) -> bool:
+    """Whether this ends a seal, under a key that signs the host's frames."""
+    if "ended" not in (step_of(entry.effect) or {}):
+        return False
+    warrants = (it.get("frame", {}).get("header", {}).get("by") for _, it in facts.replies)
+    return any(it and did_of(it["key"]) == entry.author for it in warrants)
 
 
 class Seals:
@@ -36,8 +44,8 @@ class Seals:
         self.facts.expect(Promise.RULES, begins, what, survived, first)
         members = filter(group.is_member, group.numbers)
         closers = {did for did in members if group.permissions(did) & CLOSING}
-        awaited = {it["did"] for it in waits.get("awaited", [])}
-        what = "the seal waits for {}, but {} can close"
+        awaited = {it["did"] for it in waits.get("awaited", []) if is_root(it)}
+        what = "the seal waits for the root keys of {}, but {} can close"
         self.facts.expect(Promise.PRIVACY, closers <= awaited, what, awaited, closers)
 
     def check_step(self, entry: Entry) -> None:

@@ -15,6 +15,7 @@ from .seal import (
     Setting,
     Tightened,
     closes,
+    is_root,
     outlasts_a_closing,
     step_of,
     strictness,
@@ -173,6 +174,8 @@ class Group:
         match choice(entry.effect):
             case "abandon", {"seal": {"waits": {"after": after}}} if after == entry.seq - 1:
                 self.settings.clear()
+            case "abandon", {"seal": {"ended": _}}:
+                self.resumed = entry.time
             case "found", _:
                 self.numbers[entry.author] = 0
             case "post", [[channel, _], *_] if self.state.core["channels"][channel]["slow"]:
@@ -258,12 +261,29 @@ class Decision:
             raise Waiting
         try:
             if seal["ended"] or self.tightens():
-                return self.or_void()
+                effect = self.or_void()
+                if seal["ended"] or self.name == "leave" or not self.is_doubted(seal):
+                    return effect
         except Rejected as rejection:
             may_lack = not seal["ended"] or closes(self.name, self.fields)
             if not (may_lack and rejection.reason in MAY_BE_RETURNING):
                 raise
         raise Waiting
+
+    def is_doubted(self, seal: Map) -> bool:
+        """Whether someone is awaited who could have revoked this key or dismissed its member."""
+        author = self.edit.author
+        for awaited in seal["awaited"]:
+            did, key = awaited["did"], awaited["key"]
+            if did == author:
+                if is_root(awaited) and key != self.edit.key:
+                    return True
+            elif self.group.specs(did) or self.group.is_owner(did):
+                if self.rank(did) > self.rank(author):
+                    return True
+            elif not self.group.is_owner(author):
+                return True
+        return seal["more"] and not self.group.is_owner(author)
 
     def lets_a_reader_in(self, guard: bytes) -> bool:
         if guard not in self.group.failed:
@@ -337,16 +357,11 @@ class Decision:
         return bool(self.end("until") > max(until, self.time))
 
     def seal_step(self) -> Map:
-        """Of an awaited member's report that names no device, or the end by the owner's root."""
-        seal = self.core.get("seal", {})
-        awaited = {it["did"] for it in seal.get("awaited", [])}
-        if self.name == "report":
-            refuse_if(self.edit.author not in awaited, "no_change")
-            return {"reported": {"key": self.edit.key, "others": []}}
-        refuse_if(not self.group.is_owner(self.edit.author), "not_permitted")
-        members = [did for did in self.fields["waive"]["members"] if did in awaited]
-        refuse_if(not seal or (seal["ended"] and not members), "no_change")
-        return {"ended": {"waive": {"members": members, "closings": []}}}
+        """Of an awaited member's report that names no device. No member ends a seal."""
+        refuse_if(self.name == "endSeal", "not_permitted")
+        awaited = {it["did"] for it in self.core.get("seal", {}).get("awaited", [])}
+        refuse_if(self.edit.author not in awaited, "no_change")
+        return {"reported": {"key": self.edit.key, "others": []}}
 
     def past_the_seal(self) -> Map:
         edit, name = self.edit, self.name

@@ -5,7 +5,7 @@ No edit of a run comes back with a proof, so no closing is ever known to be miss
 
 from typing import Any, NamedTuple
 
-from .formats import Map, choice
+from .formats import Map, choice, did_of
 
 CLOSING = {"profile", "roles", "invite", "remove", "ban"}
 """Whoever has one of these permissions is waited for."""
@@ -22,6 +22,10 @@ MAY_BE_RETURNING = ("not_member", "not_permitted", "no_such_member")
 def step_of(effect: Map) -> Map | None:
     step: Map | None = effect.get("abandon", {}).get("seal")
     return step
+
+
+def is_root(awaited: Map) -> bool:
+    return bool(awaited["key"] and did_of(awaited["key"]) == awaited["did"])
 
 
 def take_step(core: Map, seq: int, author: str, step: Map) -> None:

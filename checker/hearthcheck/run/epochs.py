@@ -152,7 +152,7 @@ class Disaster:
             writers.send(community, drafts)
         await asyncio.sleep(SEALED_S)
         for number, community in enumerate(writers.communities):
-            await end_seal(writers, community, by_reports=number != 1)
+            await end_seal(writers, community, self.cluster if number == 1 else None)
         await writers.drain("the verdicts on edits that were lost")
 
     async def _is_told(self, server: str, community: Community) -> bool:

@@ -1,10 +1,10 @@
-"""The members end a seal: by reporting, or by the owner's word."""
+"""A seal ends: by the members' reports, or by the operator's word."""
 
 import logging
 from contextlib import suppress
 
-from ..model.formats import Map
-from .cluster import until
+from ..model.formats import Map, base32
+from .cluster import Cluster, Stuck, until
 from .community import Community
 from .connection import LOST, Caller
 from .writers import Writers
@@ -12,8 +12,8 @@ from .writers import Writers
 log = logging.getLogger(__name__)
 
 
-async def end_seal(writers: Writers, community: Community, by_reports: bool) -> None:
-    """An owner first ends it and then waives, and edits that waited pass in between."""
+async def end_seal(writers: Writers, community: Community, operated: Cluster | None) -> None:
+    """An operator first ends it and then waives, and edits that waited pass in between."""
 
     async def is_gone() -> bool:
         with suppress(*LOST):
@@ -21,12 +21,14 @@ async def end_seal(writers: Writers, community: Community, by_reports: bool) -> 
             output = (await line.call(founder, "getGroup", community.group)).output
             if not output or output["stale"]:
                 return False
-            if seal := output["core"].get("seal"):
-                await (report if by_reports else give_up)(writers, community, seal)
+            if (seal := output["core"].get("seal")) and operated:
+                await give_up(writers, community, seal, operated)
+            elif seal:
+                await report(writers, community, seal)
             return not seal and bool(community.made["report"] or community.made["endSeal"])
         return False
 
-    log.info("  ending a seal by %s", "reports" if by_reports else "its owner")
+    log.info("  ending a seal by %s", "the operator" if operated else "reports")
     await until(is_gone, "a seal to begin and end")
 
 
@@ -38,8 +40,12 @@ async def report(writers: Writers, community: Community, seal: Map) -> None:
     await writers.carry(community, [draft])
 
 
-async def give_up(writers: Writers, community: Community, seal: Map) -> None:
+async def give_up(writers: Writers, community: Community, seal: Map, cluster: Cluster) -> None:
+    """The owner tries first, in vain."""
     members = sorted({it["did"] for it in seal["awaited"]}) if seal["ended"] else []
     waive = {"members": members, "closings": []}
     draft = community.write(community.owner.root, "endSeal", epoch=seal["epoch"], waive=waive)
     await writers.carry(community, [draft])
+    with suppress(Stuck):  # The seal is then seen again.
+        waivers = [f"--waive={did}" for did in members]
+        await cluster.operate("unseal", base32(community.group), *waivers)

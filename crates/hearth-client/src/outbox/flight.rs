@@ -543,7 +543,10 @@ impl Outbox {
         let mut delay_ms = u64::from(retry.delay_ms).clamp(DELAY_MS.start, DELAY_MS.end);
         if let Wait::Waiting | Wait::UnknownGroup | Wait::Sealed = retry.why {
             queue.sealed |= retry.why == Wait::Sealed;
-            let most_ms = if queue.sealed {
+            let most_ms = if retry.is_doubted() {
+                // The seal waits for this edit in turn.
+                WAIT_MAX_MS
+            } else if queue.sealed {
                 SEALED_MAX_MS
             } else if id.1 == Kind::Backlog {
                 (WAIT_BACKLOG_MS.0 * u64::from(queue.waits)).clamp(WAIT_MAX_MS, WAIT_BACKLOG_MS.1)
@@ -576,7 +579,9 @@ impl Outbox {
         let halts = !matches!(retry.why, Wait::Waiting | Wait::SlowMode | Wait::OldHost)
             && !may_be_passed
             && !queue.halted;
-        let sooner = |at_ms| retry.why == Wait::SlowMode && now_ms + delay_ms < at_ms;
+        let sooner = |at_ms| {
+            (retry.why == Wait::SlowMode || retry.is_doubted()) && now_ms + delay_ms < at_ms
+        };
         if halts
             || queue
                 .resume_ms

@@ -16,7 +16,7 @@ pub struct Seal {
     pub epoch: u32,
     /// The last entry that survived.
     pub after: Seq,
-    /// The entry by which the owner or the operator reopened the group to writes.
+    /// The entry by which the operator reopened the group to writes.
     pub ended: Option<Seq>,
     /// Those who could have made a closing, and have yet to report.
     pub awaited: Vec<Awaited>,
@@ -49,7 +49,7 @@ pub struct Awaited {
 }
 
 impl Awaited {
-    /// Whether it is the root key of an owner.
+    /// Whether it is its member's root key.
     pub fn is_root(&self) -> bool {
         self.key.is_some_and(|it| Did::of(&it) == self.did)
     }

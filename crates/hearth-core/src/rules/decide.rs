@@ -26,6 +26,8 @@ pub(super) enum Halt<E> {
     Waiting(Option<EditId>),
     /// It is too early, and may be decided after this many milliseconds.
     Early(Wait, u64),
+    /// It would be saved, but a [seal](super::seal) doubts its author's power.
+    Doubted,
     Storage(E),
 }
 

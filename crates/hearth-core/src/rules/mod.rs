@@ -218,6 +218,13 @@ fn admit_edit<L: Ledger>(
                 edit: None,
             }));
         }
+        Err(Halt::Doubted) => {
+            return Ok(Answer::Retry(Retry {
+                why: Wait::Sealed,
+                delay_ms: seal::DELAY_MS,
+                edit: Some(id),
+            }));
+        }
         Err(Halt::Storage(error)) => return Err(error),
     };
 

@@ -150,8 +150,16 @@ pub struct Retry {
     pub why: Wait,
     /// How long to wait first.
     pub delay_ms: u32,
-    /// The edit that is waited for.
+    /// The edit that is waited for, or the one that is [doubted](Self::is_doubted).
     pub edit: Option<EditId>,
+}
+
+impl Retry {
+    /// Whether a seal holds the edit only until those have reported who could have taken its author's power.
+    /// The author's own report is to follow its verdict.
+    pub fn is_doubted(&self) -> bool {
+        self.why == Wait::Sealed && self.edit.is_some()
+    }
 }
 
 /// A seal is written as a kind of suspension, and a text's wait as a lack of a majority. A client may pass

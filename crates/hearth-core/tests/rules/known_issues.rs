@@ -1,44 +1,33 @@
 //! What still goes wrong after a loss. Each test states the right outcome, and is expected to fail.
 
-use hearth_core::page::Waiver;
 use hearth_core::*;
 
 use crate::losses::Host;
-use crate::sealing::ban;
+use crate::sealing::{ban, revoke};
 use crate::stage::{device, did};
 
 #[test]
 #[should_panic = "known issue"]
-fn a_moderator_whose_ban_is_away_bans_nobody() {
-    let mut host = Host::new();
-    let mut dismissal = host.keep("owner", ban("mod", true));
-    host.restore_sealed();
-    host.attempt("mod", ban("bob", true));
-    host.take_back(&mut dismissal);
-    assert_eq!(host.standing("bob"), Some(Standing::Active), "known issue");
-}
-
-#[test]
-#[should_panic = "known issue"]
-fn an_earlier_owner_ends_no_seal() {
+fn an_earlier_owner_who_keeps_back_the_hand_over_does_not_rule() {
     let mut host = Host::new();
     host.keep("owner", Action::HandOver { member: did("ann") });
     host.restore_sealed();
-    host.end_seal("owner/root", &["owner", "mod"].map(did).map(Waiver::Member));
-    assert!(host.seal().is_some(), "known issue");
+    host.report("ann");
+    host.report_moderators();
+    host.attempt("owner", ban("ann", true));
+    assert_eq!(host.standing("ann"), Some(Standing::Active), "known issue");
 }
 
 #[test]
 #[should_panic = "known issue"]
-fn a_moderators_stolen_device_does_not_report_for_them() {
+fn an_absent_members_stolen_device_reads_nothing() {
     let mut host = Host::new();
-    let (key, sig) = (device("mod/stolen").key.public(), None);
-    host.keep("mod/root", Action::RevokeKey { key, sig });
-    host.keep("mod", ban("bob", true));
+    host.keep("ann", revoke("ann/stolen"));
     host.restore_sealed();
-    host.report("owner");
-    host.report("mod/stolen");
-    assert!(host.seal().is_some(), "known issue");
+    host.report_moderators();
+    let stolen = device("ann/stolen").key.public();
+    let Ok(reads) = rules::is_member(&mut host.ledger, &did("ann"), stolen);
+    assert!(!reads || host.seal().is_some(), "known issue");
 }
 
 #[test]
@@ -46,6 +35,7 @@ fn a_moderators_stolen_device_does_not_report_for_them() {
 fn a_slow_clock_does_not_get_a_later_unban_rejected() {
     let mut host = Host::new();
     host.restore_sealed();
+    host.confirm("owner");
     let slow_us = host.now_ms * 1000;
     host.keep("owner", ban("bob", true));
     host.report_moderators();

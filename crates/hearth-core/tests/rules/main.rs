@@ -1,6 +1,7 @@
 //! The rules, told as short stories about one group.
 
 mod any_order;
+mod doubting;
 mod invites;
 mod known_issues;
 mod late_edits;

@@ -104,6 +104,7 @@ fn a_lifting_does_not_outrank_a_new_limit_whenever_that_comes() {
         let mut host = Host::new();
         let [limit, mut lifting] = host.slows([60, 0]);
         host.restore_sealed();
+        host.trust_moderator();
         let limit_anew =
             |host: &mut Host, now| (now == turn).then(|| host.keep("owner", host.slow(60)));
         limit_anew(&mut host, 0);
@@ -121,6 +122,7 @@ fn a_new_removal_is_in_force_again_once_an_old_ban_is_lifted() {
     let [mut banning, mut unban] = [true, false].map(|on| host.keep("mod", ban("bob", on)));
     let mut join = host.keep("bob", JOIN);
     host.restore_sealed();
+    host.confirm("owner");
     host.keep("owner", Action::Remove { member: did("bob") });
     assert!(host.take_back(&mut banning) && host.take_back(&mut unban));
     assert!(!host.take_back(&mut join));
@@ -132,6 +134,7 @@ fn a_late_proof_moves_a_copy_to_where_its_edit_was() {
     let mut host = Host::new();
     let [mut high, low] = host.slows([600, 5]);
     host.restore_sealed();
+    host.trust_moderator();
     host.replay(&low);
     host.take_back(&mut high);
     assert_eq!(host.slowness(), 600);
@@ -154,6 +157,7 @@ fn an_unban_does_not_lift_a_ban_that_stands_in_for_a_later_one() {
             [true, false, true].map(|on| host.keep("mod", ban("bob", on)));
         let recall = host.word_on(&last);
         host.restore_sealed();
+        host.trust_moderator();
         is_listed_first.then(|| host.keep("ann", recall.clone()));
         host.replay(&first);
         // The seal will not wait for the last ban, since Bob is banned already.

@@ -31,14 +31,26 @@ impl Host {
         all.filter(|it| !it.is_root()).map(|it| it.did).collect()
     }
 
-    /// A member's first device has their root key, and reports with that too if it is awaited.
+    /// A member's first device has their root key, and reports with that too.
     pub(crate) fn report(&mut self, name: &str) -> Answer {
-        let (epoch, devices) = (self.trust().epoch, Vec::new());
-        let answer = self.attempt(name, Action::Report { epoch, devices });
-        if !name.contains('/') && self.seal().is_some_and(|it| it.awaits_root_of(&did(name))) {
-            self.report(&format!("{name}/root"));
+        if !name.contains('/') && self.rules >= 6 {
+            self.confirm(name);
         }
-        answer
+        let (epoch, devices) = (self.trust().epoch, Vec::new());
+        self.attempt(name, Action::Report { epoch, devices })
+    }
+
+    /// Reports with a member's root key, and leaves the seal waiting for their first device.
+    pub(crate) fn confirm(&mut self, name: &str) {
+        let first = crate::stage::device(name).key.public();
+        let (epoch, devices) = (self.trust().epoch, vec![first]);
+        self.attempt(&format!("{name}/root"), Action::Report { epoch, devices });
+    }
+
+    /// Leaves the seal waiting only for the moderator's first device, so that it doubts nobody's power.
+    pub(crate) fn trust_moderator(&mut self) {
+        self.report("owner");
+        self.confirm("mod");
     }
 
     pub(crate) fn report_moderators(&mut self) {
@@ -66,12 +78,12 @@ impl Host {
         Action::Recall { closings }
     }
 
-    /// Has the operator end the seal, and waive nothing.
-    fn reopen(&mut self) {
+    /// Has the operator end the seal.
+    pub(crate) fn reopen(&mut self, waive: &[Waiver]) {
         let signer = SigningKey::issue(&key("host"), 1, crate::stage::device("node").key);
         let end = Action::EndSeal {
             epoch: self.trust().epoch,
-            waive: Box::default(),
+            waive: Box::new(waive.iter().copied().collect()),
             by: Some(signer.warrant().into()),
         };
         self.keep("node", end);
@@ -131,6 +143,7 @@ fn a_seal_takes_only_what_returns_or_tightens_until_the_moderators_have_reported
     assert!(is_sealed(host.submit(&mut new)));
     assert!(is_sealed(host.attempt("eve", JOIN)));
     assert_eq!(host.awaited(), [did("owner"), did("mod")]);
+    host.trust_moderator();
     for tighter in [timeout(60_000), limit(true), ban("eve", true)] {
         host.keep("mod", tighter);
     }
@@ -189,6 +202,7 @@ fn someone_who_is_out_reports_before_their_role_is_back_and_cannot_hold_the_seal
     let mut banned = host.keep("owner", ban("bob", true));
     host.restore_sealed();
     host.take_back(&mut banned);
+    host.confirm("bob");
     let (epoch, devices) = (host.trust().epoch, vec![key("made up").public()]);
     host.keep("bob", Action::Report { epoch, devices });
     host.take_back(&mut promotion);
@@ -300,15 +314,15 @@ fn ending_a_seal_releases_nothing_until_all_is_waived_by_name() {
     host.keep("ann", recall.clone());
     host.report("owner");
     assert!(is_rejected(host.end_seal("mod", &[]), Reason::NotPermitted));
-    host.end_seal("owner", &[]);
+    host.reopen(&[]);
     let mut new = host.posts("owner");
     assert!(host.withholds(&mut early) && host.withholds(&mut new));
 
-    host.end_seal("owner", &[Waiver::Closing(banned.written.id)]);
+    host.reopen(&[Waiver::Closing(banned.written.id)]);
     assert!(is_rejected(host.attempt("ann", recall), Reason::NoChange));
     assert!(host.withholds(&mut early) && !host.withholds(&mut new));
     assert!(is_sealed(host.submit(&mut late)));
-    host.end_seal("owner", &[Waiver::Member(did("mod"))]);
+    host.reopen(&[Waiver::Member(did("mod"))]);
     assert!(!host.withholds(&mut early) && !host.withholds(&mut late));
 }
 
@@ -417,7 +431,7 @@ fn an_edit_from_between_two_losses_follows_all_that_its_log_shares_whatever_the_
     assert_eq!(host.standing("eve"), Some(Standing::Left));
 }
 
-fn revoke(name: &str) -> Action {
+pub(crate) fn revoke(name: &str) -> Action {
     let (member, _) = name.split_once('/').unwrap();
     let sig = Some(Device::revocation(&key(member), key(name).public()).into());
     let key = key(name).public();
@@ -453,14 +467,14 @@ fn a_device_whose_revocation_is_missing_has_no_say() {
         assert!(is_sealed(host.report("owner/phone")));
         assert_eq!(host.awaited(), [did("owner"), did("mod")]);
         if host.seal().unwrap().ended.is_none() {
-            host.reopen();
+            host.reopen(&[]);
         }
     }
 }
 
 #[test]
 fn an_owners_device_ends_no_seal_while_another_may_know_that_it_is_revoked() {
-    let mut host = Host::new();
+    let mut host = Host::under(5);
     host.restore_sealed();
     let (epoch, devices) = (host.trust().epoch, vec![key("owner/laptop").public()]);
     host.keep("owner", Action::Report { epoch, devices });
@@ -485,7 +499,7 @@ fn a_moderator_whose_ban_is_missing_has_no_say() {
     assert!(is_sealed(host.submit(&mut closing)), "it cannot be undone");
     host.keep("ann", recall);
     assert!(is_sealed(host.attempt("mod", ban("bob", true))));
-    host.reopen();
+    host.reopen(&[]);
     let post = host.post();
     assert!(is_sealed(host.attempt("mod", post)));
     host.take_back(&mut banned);
@@ -510,7 +524,7 @@ fn a_seal_that_has_ended_lets_nobody_in_until_it_has_gone() {
         },
     );
     host.restore_sealed();
-    host.reopen();
+    host.reopen(&[]);
     host.posts("ann");
     let mut join = host.draft("eve", JOIN);
     assert!(is_sealed(host.submit(&mut join)));
@@ -543,6 +557,7 @@ fn a_closing_that_was_made_again_before_its_recall_seals_nothing_once_that_is_li
     let banned = host.keep("mod", ban("bob", true));
     let recall = host.word_on(&banned);
     host.restore_sealed();
+    host.confirm("owner");
     host.keep("owner", ban("bob", true));
     host.attempt("ann", recall.clone());
     host.report_moderators();
@@ -592,6 +607,7 @@ fn a_false_claim_does_not_meet_a_proven_closing() {
     let banned = host.keep("owner", ban("mod", true));
     let recall = host.word_on(&banned);
     host.restore_sealed();
+    host.trust_moderator();
     host.claim("mod", &banned, banning("eve"));
     host.keep("mod", ban("eve", true));
     assert_eq!(host.seal().unwrap().claimed, []);
@@ -705,6 +721,7 @@ fn an_unban_with_no_proof_does_not_undo_the_ban_of_another_who_came_after_it() {
     host.take_back(&mut unban);
     let again = host.keep("mod", ban("bob", true));
     host.restore_sealed();
+    host.trust_moderator();
 
     assert!(is_sealed(host.replay(&unban)));
     host.replay(&again);
@@ -734,6 +751,7 @@ fn what_is_tightened_under_a_seal_yields_only_to_later_edits() {
     ];
     let lost = actions.map(|it| host.draft("owner", it));
     host.restore_sealed();
+    host.confirm("owner");
     for tighter in &lost[2..4] {
         assert!(matches!(host.replay(tighter), Answer::Saved(_)));
     }

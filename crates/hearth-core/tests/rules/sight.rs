@@ -195,6 +195,7 @@ fn nor_do_two_changes_add_up_across_a_loss() {
             host.back_up();
         }
         host.restore_sealed();
+        host.confirm("owner");
         let answer = host.attempt("owner", access(&host, false, true, saw));
         assert_eq!(is_rejected(answer, Reason::Conflict), !is_lost);
         host.take_back(&mut opening);

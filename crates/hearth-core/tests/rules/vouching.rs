@@ -57,6 +57,7 @@ fn a_live_device_brings_back_a_revoked_ones_edits_in_their_order() {
         host.restore_sealed();
         host.replace_key();
         host.revoke("mod", "mod/phone");
+        host.trust_moderator();
         for (at, edit) in lost.iter_mut().enumerate().rev() {
             assert_eq!(is_sealed(host.vouch("mod", edit)), at == 1);
         }
@@ -208,6 +209,7 @@ fn a_vouched_unban_does_not_lift_a_new_ban_that_a_copy_of_the_old_one_followed()
         let mut host = Host::new();
         let [banning, mut unban] = [true, false].map(|on| host.keep("mod", ban("bob", on)));
         host.restore_sealed();
+        host.trust_moderator();
         host.replace_key();
         is_banned_anew.then(|| host.keep("owner", ban("bob", true)));
         assert!(matches!(host.replay(&banning), Answer::Saved(_)));

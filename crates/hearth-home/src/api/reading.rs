@@ -109,7 +109,7 @@ pub struct ForgetGroup {
     pub group: String,
 }
 
-/// Gives a group's seal the report by its owner's root key.
+/// Gives a group's seal the report by the member's root key.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ConfirmOwner {
     /// The group.

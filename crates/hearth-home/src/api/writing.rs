@@ -147,6 +147,7 @@ pub enum Change {
     /// Gives up on a pending edit that waits for one that is lost.
     Abandon { edit: EditId },
     /// Reopens a sealed group to writes, and stops waiting for the members and closings in `waive`.
+    /// Only a host with rules before version 6 takes that from the owner.
     EndSeal {
         #[serde(default)]
         waive: Vec<Waiver>,

@@ -1,26 +1,61 @@
-//! The report by an owner's root key. A seal waits for it, since any device may be a stolen one.
+//! The report by a member's root key. A seal waits for it, and holds their moderation meanwhile, since any
+//! device may be a stolen one.
 
-use hearth_core::{Action, Device};
+use hearth_core::{Action, Device, EditId};
 
 use super::Pair;
 use crate::Error;
+use crate::connection::Link;
 use crate::home::Home;
+use crate::store::edits;
+
+impl Link {
+    /// Whether the view shows that the seal has had the report by a member's root key.
+    fn is_confirmed(&self, (group, author): Pair) -> bool {
+        let view = self.connection.peek().view(group);
+        let seal = view.and_then(|it| it.core()?.seal.as_deref());
+        seal.is_some_and(|it| {
+            Some(it.epoch) == self.host.epoch && it.awaits(&author) && !it.awaits_root_of(&author)
+        })
+    }
+}
 
 impl Home {
-    /// Repeats this device's report with the member's root key, if that is here and the seal still wants one.
+    /// Reports with the member's root key, if that is here. The report names this device, so the seal
+    /// goes on waiting for it.
     pub(super) async fn report_by_root(
         &self,
         pair: Pair,
         epoch: Option<u32>,
         report: Action,
     ) -> Result<bool, Error> {
-        let (group, author) = pair;
-        let Some(seed) = self.keys.load(author.root_key()?)? else {
+        let Some(seed) = self.keys.load(pair.1.root_key()?)? else {
             return Ok(true);
         };
-        let ((), is_wanted) = self.ask_about(group, author, Vec::new(), |_, _| ()).await?;
-        let reports = Vec::from_iter((is_wanted == Some(true)).then_some((report, Vec::new())));
+        let is_due = !self.link_in(epoch)?.is_confirmed(pair);
+        let reports = Vec::from_iter(is_due.then_some((report, Vec::new())));
         self.tell_as(Some(&Device::root(seed.key())), pair, epoch, reports)
             .await
+    }
+
+    /// The member's edits that wait only for the reports of others. They must be in force before the seal goes.
+    pub(super) async fn doubted_edits(
+        &self,
+        (group, author): Pair,
+        epoch: Option<u32>,
+    ) -> Result<Vec<EditId>, Error> {
+        let pending = self
+            .db
+            .read(move |db| edits::pending_in(db, &author, group));
+        let (pending, mut link) = (pending.await?, self.link_in(epoch)?);
+        let is_doubted = |id: &EditId| {
+            link.retry(id).is_some_and(|it| it.is_doubted())
+                && link.client().held_for(group, author, *id).is_none()
+        };
+        Ok(pending
+            .iter()
+            .map(|it| it.id())
+            .filter(is_doubted)
+            .collect())
     }
 }

@@ -289,10 +289,12 @@ impl Home {
                 return Ok(Some(Vec::new()));
             }
             let report = self.report_of(author, of).await?;
-            if !(self.tell_seal(pair, epoch, vec![report.clone()]).await?
-                && self.report_by_root(pair, epoch, report).await?)
-            {
+            if !self.report_by_root(pair, epoch, report.clone()).await? {
                 return Ok(Some(Vec::new()));
+            }
+            let doubted = self.doubted_edits(pair, epoch).await?;
+            if !(doubted.is_empty() && self.tell_seal(pair, epoch, vec![report]).await?) {
+                return Ok(Some(doubted));
             }
         }
         self.link_in(epoch)?.note(Note::Reported(group, author));
@@ -300,13 +302,20 @@ impl Home {
         Ok(None)
     }
 
-    /// A report that names the member's devices.
+    /// A report that names the member's devices, beginning with this one.
     pub(crate) async fn report_of(&self, author: Did, epoch: u32) -> Result<Action, Error> {
         let known = self
             .db
             .read(move |db| members::devices(db, &author))
             .await?;
         let keys = known.iter().filter(|it| !it.revoked).map(|it| it.key);
+        let own = self
+            .link
+            .lock()
+            .devices
+            .get(&author)
+            .map(|it| it.key.public());
+        let keys = own.into_iter().chain(keys.filter(|it| Some(*it) != own));
         let devices = keys.take(limits::REPORTED_DEVICES).collect();
         Ok(Action::Report { epoch, devices })
     }

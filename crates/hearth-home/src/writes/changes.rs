@@ -332,11 +332,6 @@ impl Home {
                 if let Some(name) = waive.iter().find(|it| !seal.waits_for(it)) {
                     return Err(Error::Invalid(format!("the seal does not wait for {name}")));
                 }
-                if seal.awaits_root_of(&member.did) && self.root(member, None).is_err() {
-                    return Err(Error::Invalid(
-                        "this seal waits for your root key, which is not on this server; give your recovery phrase to `hearth group confirm` on a personal server of your own, or ask the host's operator".into(),
-                    ));
-                }
                 Action::EndSeal {
                     epoch: seal.epoch,
                     waive: Box::new(waive.into_iter().collect()),

@@ -1,4 +1,4 @@
-//! An owner's word to a seal, for which a server that lacks their root key takes their phrase.
+//! An owner's or moderator's word to a seal, for which a server that lacks their root key takes their phrase.
 
 use hearth_core::Device;
 

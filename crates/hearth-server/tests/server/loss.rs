@@ -77,17 +77,18 @@ pub(crate) async fn start_epoch(cluster: &Cluster, node: usize) {
     cluster.ready().await;
 }
 
-/// Has the owner end the seal, which takes the number before their edit's.
+/// Has the operator waive the owner. The seal takes the number before that edit's.
 pub(crate) async fn end_seal(cluster: &Cluster, owner: &Member, group: Group) -> u64 {
     let mut client = cluster.connect(1).await;
+    let key = key_with_serial(cluster, client.hello.warrant.as_ref().unwrap().serial);
     let end = Action::EndSeal {
         epoch: client.hello.epoch.unwrap(),
         waive: Box::new([Waiver::Member(owner.device.author)].into_iter().collect()),
-        by: None,
+        by: Some(key.warrant().into()),
     };
-    client
-        .save(&[owner.by_root_key().edit(group.id, end).1])
-        .await[0]
+    let mut operator = Member::new();
+    operator.device = key.device();
+    client.save(&[operator.edit(group.id, end).1]).await[0]
 }
 
 pub(crate) fn back_up(cluster: &mut Cluster) {
@@ -465,6 +466,13 @@ async fn a_needless_ban_that_a_seal_saves_is_attested_to_whoever_asks() {
     cluster.connect(1).await.save(&[first]).await;
     start_epoch(&cluster, 1).await;
     let mut client = cluster.connect(1).await;
+    let report = Action::Report {
+        epoch: client.hello.epoch.unwrap(),
+        devices: Vec::new(),
+    };
+    client
+        .save(&[owner.by_root_key().edit(group.id, report).1])
+        .await;
     client.save(&[again]).await;
     let get = GetAttestations {
         group: group.id,

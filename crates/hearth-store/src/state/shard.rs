@@ -237,7 +237,7 @@ impl Live {
         if desk.entries.entries().len() > first {
             desk.keep_evidence(run, first, terms.rules)?;
         }
-        let step = seal::after_run(&mut desk, run, epoch, head == 0)?;
+        let step = seal::after_run(&mut desk, run, epoch, terms.rules, head == 0)?;
         desk.take_step(step, now_ms)?;
         if group.log.seq() > head {
             group.upgrades.note(head + 1, terms.rules);

@@ -103,14 +103,15 @@ pub(crate) enum Group {
     },
     /// Make another member the owner
     HandOver { group: String, member: Did },
-    /// Reopen a group that is sealed since its host lost data. That shows no withheld post
+    /// Reopen a sealed group on a host of release 0.2.0. On a later one, only the operator can
+    #[command(hide = true)]
     Unseal {
         group: String,
         /// Stop waiting for a member or a closing, by the name that `group show` gives. That may show posts to someone who was shut out
         #[arg(long, value_name = "NAME")]
         waive: Vec<Waiver>,
     },
-    /// Show a sealed group of yours that this is no stolen device. It asks for your recovery phrase
+    /// Show a sealed group that you own or moderate that this is no stolen device. It asks for your recovery phrase
     Confirm { group: String },
     /// Stop following a group that you never joined
     Forget { group: String },

@@ -477,6 +477,8 @@ fn a_devices_pending_limit_does_not_outrank_the_lifting_that_its_sibling_saved()
 
     dev.restart_offline("phone");
     dev.go_online("phone");
+    until(&phone, &pending, "why", "sealed");
+    assert_eq!(dev.on_first_node(&["unseal", group]).code, 0);
     until(&phone, &pending, "status", "saved");
     dev.kill("phone");
     let is_limited = || member.fresh(&["group", "show", group])["channels"][0]["read_only"] == true;

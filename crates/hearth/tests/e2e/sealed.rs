@@ -310,7 +310,7 @@ fn of_a_members_edits_with_no_proof_the_last_prevails() {
 }
 
 #[test]
-fn the_owner_ends_a_seal_and_waives_an_absent_moderator() {
+fn only_the_operator_ends_a_seal_and_waives_an_absent_moderator() {
     let mut dev = Dev::start();
     let (owner, moderator) = dev.members();
     let group = &owner.found_with(&[&moderator]);
@@ -327,10 +327,11 @@ fn the_owner_ends_a_seal_and_waives_an_absent_moderator() {
     let invite = owner.queue(&["invite", "create", group]);
     let post = owner.queue(&["post", group, "general", "we are back"]);
     eventually("it waits", || owner.edit(&invite)["why"] == "sealed");
-    owner.ok(&["group", "unseal", group]);
+    assert_eq!(owner.rejected(&["group", "unseal", group]), "not_permitted");
+    assert_eq!(dev.on_first_node(&["unseal", group]).code, 0);
     assert_eq!(owner.verdict(&post)["status"], "saved");
     assert_eq!(owner.edit(&invite)["status"], "pending");
-    owner.ok(&["group", "unseal", group, "--waive", &away]);
+    dev.waive_seal(group);
     assert_eq!(owner.verdict(&invite)["status"], "saved");
     assert_eq!(wanted(&owner, group), [""; 0]);
 }
@@ -626,12 +627,51 @@ fn a_seal_outlasts_the_owners_only_device_and_ends_by_their_phrase() {
     eventually("only the root key is awaited", || {
         dev.seals(group).contains("the root key") && wanted(&owner, group) == [owner.did()]
     });
-    let refusal = owner.fails(&["group", "unseal", group, "--waive", &owner.did()]);
-    assert!(refusal.contains("waits for your root key"), "{refusal}");
+    let reason = owner.rejected(&["group", "unseal", group, "--waive", &owner.did()]);
+    assert_eq!(reason, "not_permitted");
     let other = &member.ok(&["key", "phrase"]).text("phrase");
     owner.typing(other).fails(&["group", "confirm", group]);
     owner.typing(phrase).ok(&["group", "confirm", group]);
     eventually("the seal has gone", || {
         dev.seals(group).contains("Nothing is sealed")
     });
+}
+
+#[test]
+fn a_moderators_ban_waits_for_the_owner_and_is_decided_before_the_seal_goes() {
+    let mut dev = Dev::start();
+    let (owner, moderator) = dev.members();
+    let victim = &Did::of(&PublicKey([7; 32])).to_string();
+    let groups = [(); 2].map(|()| owner.found_with(&[&moderator]));
+    for group in &groups {
+        owner.ok(&["role", "create", group, "mod", "--permissions", "ban"]);
+        owner.ok(&["role", "give", group, "mod", &moderator.did()]);
+        moderator.fresh(&["members", group]);
+    }
+    dev.back_up_host();
+    dev.go_offline("home-b");
+    owner.ok(&["role", "take", &groups[1], "mod", &moderator.did()]);
+    let bans = groups
+        .each_ref()
+        .map(|it| moderator.queue(&["ban", it, victim]));
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+    dev.go_online("home-b");
+    for ban in &bans {
+        eventually("it waits", || moderator.edit(ban)["why"] == "sealed");
+    }
+
+    let away = [moderator.did()];
+    dev.kill("home-b");
+    dev.restart("home-a");
+    dev.until_noticed("home-a");
+    eventually("the seal waits for the ban's author", || {
+        wanted(&owner, &groups[0]) == away
+    });
+    dev.restart("home-b");
+    assert_eq!(moderator.verdict(&bans[0])["status"], "saved");
+    assert_eq!(moderator.verdict(&bans[1])["reason"], "not_permitted");
+    for group in &groups {
+        eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
+    }
 }

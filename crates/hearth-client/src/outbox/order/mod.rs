@@ -390,6 +390,8 @@ impl Order {
                 mark.channel.into_iter().for_each(|it| self.note_slow(it));
                 Some(Jam::Slow)
             }
+            // It passes the seal once others have reported, so it must keep ahead of what does not.
+            _ if retry.is_doubted() => None,
             (Wait::Sealed, _) if mark.may_open => Some(Jam::Doubted),
             (Wait::Sealed | Wait::Suspended, _) => Some(Jam::Sealed),
             (Wait::OldHost, _) => Some(Jam::Early),

@@ -1,7 +1,7 @@
 //! What members and the operator ask of a seal. None of it waits for another edit.
 
 use super::passing::sealed;
-use super::{Reported, Waived, is_unlisted, lineage};
+use super::{Reported, Waived, doubt, is_unlisted, lineage};
 use crate::page::{Awaited, Seal, SealStep, Waiver, Waivers};
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Decided, Ledger, Memo, returning};
@@ -104,7 +104,8 @@ impl<L: Ledger> Case<'_, L> {
         Ok(SealStep::Reported { key, others }.into_effect(self.id))
     }
 
-    /// Only the owner may, by a device that the seal does not [doubt](Seal::doubts), or a key that the host has warranted.
+    /// Only a key that the host has warranted may, since the owner may have handed the group over. Earlier
+    /// rules also let the owner, by a device that the seal did not [doubt](Seal::doubts).
     pub(in crate::rules) fn end_seal(
         &mut self,
         epoch: u32,
@@ -112,12 +113,13 @@ impl<L: Ledger> Case<'_, L> {
         by: Option<&Warrant>,
     ) -> Ruling<Effect, L> {
         let (did, key, number) = (self.signer.did, self.signer.key, self.signer.known.member);
+        let heeds_owner = self.rules < doubt::SINCE_RULES;
         let core = self.core()?;
         let is_operator = by
             .zip(core.host)
             .is_some_and(|(warrant, host)| warrant.key == key && warrant.verify(host).is_ok());
         ensure(
-            is_operator || number == Some(core.owner),
+            is_operator || heeds_owner && number == Some(core.owner),
             Reason::NotPermitted,
         )?;
         let seal = self.seal_of(epoch)?;

@@ -3,7 +3,7 @@
 //! They depend on what an audit cannot see: the epoch, edits that only waited, and which devices
 //! each member has used. So an audit takes them as they are, if they [may be taken](may_take).
 
-use super::{LineageOf, is_unlisted, lineage, state};
+use super::{LineageOf, doubt, is_unlisted, lineage, state};
 use crate::page::{Awaited, Claimed, PAGE_ROWS, Role, SealStep};
 use crate::rules::{Barred, Decided, Ledger, Memo, Twin, reset, returning};
 use crate::{
@@ -19,9 +19,6 @@ const CLOSING: [Permission; 5] = [
     Permission::Remove,
     Permission::Ban,
 ];
-
-/// The first version of the rules in which a seal waits for the owner's root key.
-const ROOT_SINCE_RULES: u16 = 6;
 
 /// The step that must precede a run: the one that seals the group in `epoch`, or that adds someone
 /// whom the run shows to have had the power to make a closing.
@@ -53,8 +50,6 @@ pub fn before_run<L: Ledger>(
     };
     let mut devices = Vec::new();
     if begins.is_some() {
-        let owner = holders(ledger, |_| false)?.pop();
-        devices.extend(owner.and_then(|it| root_of(it, rules)));
         devices.extend(closers(ledger)?);
     }
     let is_closer = devices.iter().any(|it| it.did == run.run.author);
@@ -64,22 +59,22 @@ pub fn before_run<L: Ledger>(
         // A revoked device cannot ask what has survived, and sends it all. That shows nothing lost.
         let may_be_old = rules >= 4 && !shown.is_empty();
         if !(may_be_old && matches!(ledger.decided(id)?, Some(Decided::Saved { .. }))) {
-            if let Action::HandOver { member } = edit.action {
-                devices.extend(root_of(member, rules));
-            }
             devices.extend(shown);
         }
     }
-    let step = wait_for(ledger, since, devices, false)?;
+    let step = wait_for(ledger, since, with_roots(devices, rules), false)?;
     let is_news = matches!(&step, SealStep::Waits { awaited, .. } if !awaited.is_empty());
     Ok((is_news || begins.is_some()).then_some(step))
 }
 
-/// An owner's root key. Any device that the host knows of may be one whose revocation it has lost, and only
-/// this key cannot be.
-fn root_of(did: Did, rules: u16) -> Option<Awaited> {
-    let key = did.root_key().ok().filter(|_| rules >= ROOT_SINCE_RULES);
-    key.is_some().then_some(Awaited { did, key })
+/// Puts each member's root key before their devices. Any device that the host knows of may be one whose
+/// revocation it has lost, and only that key cannot be.
+fn with_roots(devices: Vec<Awaited>, rules: u16) -> Vec<Awaited> {
+    let both = |device @ Awaited { did, .. }| {
+        let key = did.root_key().ok().filter(|_| rules >= doubt::SINCE_RULES);
+        [key.map(|_| Awaited { did, key }), Some(device)]
+    };
+    devices.into_iter().flat_map(both).flatten().collect()
 }
 
 /// Whether a run's key is known to be revoked, though that edit may not be back.
@@ -95,6 +90,7 @@ pub fn after_run<L: Ledger>(
     ledger: &mut L,
     run: &OpenRun,
     epoch: u32,
+    rules: u16,
     founds: bool,
 ) -> Result<Option<SealStep>, L::Error> {
     if epoch <= 1 || ledger.head() == 0 {
@@ -131,7 +127,7 @@ pub fn after_run<L: Ledger>(
     };
     awaited.retain(|it| (it.key).is_some_and(|key| is_touched(&Closes::Key { did: it.did, key })));
     if needs_more {
-        let devices = closers(ledger)?;
+        let devices = with_roots(closers(ledger)?, rules);
         let step = wait_for(ledger, Place { epoch, seq: after }, devices, true)?;
         return Ok(Some(step));
     }

@@ -9,8 +9,9 @@
 //! Until then it holds only what survived, which needs no guard.
 //!
 //! `host` makes the steps that follow from a run, as entries in the host's name. `edits` decides
-//! what members and the operator ask of a seal, and `passing` what else may pass it.
+//! what members and the operator ask of a seal, `passing` what else may pass it, and `doubt` from whom.
 
+mod doubt;
 mod edits;
 mod host;
 mod lineage;
@@ -20,6 +21,7 @@ use serde::Serialize;
 
 pub use self::host::{after_run, before_run, entry_for, may_take};
 pub use self::lineage::{Lineage, LineageOf};
+pub(super) use self::passing::DELAY_MS;
 pub use self::passing::outlasts_a_closing;
 use super::{Barred, Ledger, Memo, returning};
 use crate::page::{Awaited, Seal, SealStep};

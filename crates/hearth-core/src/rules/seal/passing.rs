@@ -1,6 +1,6 @@
 //! What may pass a seal. The rest waits, and gets no verdict from a state that is known to be partial.
 
-use super::Vouched;
+use super::{Vouched, doubt};
 use crate::page::Seal;
 use crate::rules::decide::{Case, Halt, Ruling};
 use crate::rules::returning::{tightened, twins, void};
@@ -8,10 +8,10 @@ use crate::rules::{Ledger, Memo};
 use crate::{Action, Class, Closes, Did, Effect, Profile, PublicKey, Reason, Wait};
 
 /// How long an edit that meets a seal is told to stay away.
-const DELAY_MS: u64 = 1000;
+pub(in crate::rules) const DELAY_MS: u32 = 1000;
 
 pub(super) fn sealed<E>() -> Halt<E> {
-    Halt::Early(Wait::Sealed, DELAY_MS)
+    Halt::Early(Wait::Sealed, DELAY_MS.into())
 }
 
 /// Whether a closing that the seal waits for would stop an edit, were it back.
@@ -85,7 +85,10 @@ impl<L: Ledger> Case<'_, L> {
             return Err(sealed());
         }
         let may_lack = !is_ended || lasts || action.closes(did).is_some();
+        let is_doubted = self.rules >= doubt::SINCE_RULES
+            && !(is_ended || is_missing || matches!(action, Action::Leave {}));
         match usual(self).or_else(|halt| self.void_if_needless(action, halt)) {
+            Ok(effect) if is_doubted => self.await_superiors().map(|()| effect),
             // The joining or the role that it lacks may be on its way back.
             Err(Halt::Rejected(it))
                 if may_lack

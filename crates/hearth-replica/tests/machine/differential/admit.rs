@@ -18,7 +18,7 @@ pub(super) fn admit(
     let Ok(step) = seal::before_run(ledger, &run, epoch, rules);
     take(ledger, step);
     let Ok(answers) = rules::admit(ledger, &run, Terms { rules, now_ms });
-    let Ok(step) = seal::after_run(ledger, &run, epoch, founds);
+    let Ok(step) = seal::after_run(ledger, &run, epoch, rules, founds);
     take(ledger, step);
     answers
 }
