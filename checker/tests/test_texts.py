@@ -11,9 +11,8 @@ from hearthcheck.model.rules import Edit
 
 @pytest.fixture
 def lost(history: History) -> Edit:
-    """A post that was never hidden, whose owner paid for it, and whose text no node has now."""
+    """A post whose owner paid for it, and whose text no node has now."""
     live = texts.live_texts(history) & {payment.edit for payment in history.payments}
-    live -= {edit.action["hide"]["post"] for edit in history.edits if "hide" in edit.action}
     post = next(edit for edit in history.edits if edit.id in live and "post" in edit.action)
     for found in history.cached:
         if texts.is_texts(found.file) and post.id in found.edits:

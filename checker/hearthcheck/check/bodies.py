@@ -165,7 +165,6 @@ def forbidden_texts(history: History) -> dict[bytes, str]:
     saved = history.saved()
     reasons = {edit.id: "rejected" for edit in history.edits if edit.id not in saved}
     current: dict[bytes, bytes] = {}
-    hidden: set[bytes] = set()
     owners = {edit.id: edit.author for edit in history.edits}
     for edit in sorted((e for e in history.edits if e.id in saved), key=lambda e: saved[e.id]):
         name, fields = choice(edit.action)
@@ -175,9 +174,6 @@ def forbidden_texts(history: History) -> dict[bytes, str]:
             current[post] = edit.id
         elif name == "retract" and owners[post] == edit.author:
             reasons[current.get(post, post)] = "retracted"
-        elif name == "hide":
-            hidden.add(post) if fields["on"] else hidden.discard(post)
-    reasons |= {current.get(post, post): "hidden" for post in hidden}
     return dict.fromkeys(history.uncached, "uncached") | reasons
 
 

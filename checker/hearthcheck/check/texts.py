@@ -53,29 +53,23 @@ def check_disks(history: History, report: Report) -> None:
 
 def excuses(history: History) -> dict[bytes, str]:
     """The texts that the host has had to erase, each with the reason. No crash is one."""
-    seqs, away, excused = history.saved(), set(history.away), {}
-    saved = sorted((edit for edit in history.edits if edit.id in seqs), key=lambda it: seqs[it.id])
-    hidings = {it.action["hide"]["post"]: seqs[it.id] for it in saved if "hide" in it.action}
-    for edit in saved:
-        seq, post = seqs[edit.id], choice(edit.action)[1].get("post", edit.id)
-        losses = {
-            "the disaster": seq <= history.survived.get(edit.group, 0),
-            "a hiding": seq < hidings.get(post, 0),
-        }
-        if edit.author in away and (loss := next(filter(losses.get, losses), None)):
-            excused[edit.id] = f"owner away since {loss}"
-    return excused
+    seqs, away = history.saved(), set(history.away)
+    return {
+        edit.id: "owner away since the disaster"
+        for edit in history.edits
+        if edit.author in away and 0 < seqs.get(edit.id, 0) <= history.survived.get(edit.group, 0)
+    }
 
 
 def check_needless(history: History, report: Report) -> None:
-    """A debt ends unpaid only once something has been sent that withdraws or replaces the text."""
+    """A debt ends unpaid only once something has been sent that retracts or replaces the text."""
     seqs, sent = history.saved(), history.first_sent()
     posts: dict[bytes, bytes] = {}
     changes: dict[bytes, list[bytes]] = defaultdict(list)
     for edit in (edit for edit in history.edits if edit.id in seqs):
         name, fields = choice(edit.action)
         posts[edit.id] = fields.get("post", edit.id)
-        if name in ("revise", "retract") or (name == "hide" and fields["on"]):
+        if name in ("revise", "retract"):
             changes[fields["post"]].append(edit.id)
     for paid in history.payments:
         report.seen[f"debts ended as {paid.word}"] += 1

@@ -55,7 +55,7 @@ class Debts:
         """By post: the debt for its last cacheable version, paid or not."""
 
     def learn(self, community: Community, draft: Draft, seq: int) -> None:
-        """Takes note of a saved edit. Hiding a post erases it, so it is owed again once shown."""
+        """Takes note of a saved edit. A post is owed again once it is no longer hidden."""
         edit, due = draft.edit, monotonic() + DUE_S
         owner = community.connected.get(edit.author)
         if owner and draft.body and "uncached" not in draft.body:

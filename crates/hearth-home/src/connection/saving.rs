@@ -89,7 +89,7 @@ pub(crate) enum Note {
     LastChannels(GroupId, Did, Vec<Channel>),
     /// A member has seen that a group has this name.
     LastName(GroupId, Did, String),
-    /// A post is no longer hidden, and the host's caches have dropped its bodies.
+    /// A post is no longer hidden, and the host's caches may lack its bodies.
     Reshown(GroupId, EditId),
     /// A member's edit has revised this post, and the caches have dropped its files.
     Revised(EditId, EditId),

@@ -23,7 +23,7 @@ const LABEL_BYTES: usize = 24;
 /// The one thing for which a node's word is taken.
 const EVICTIONS_METRIC: &str = "hearth_texts_evicted_total";
 
-/// The current version of a post that is neither retracted nor hidden.
+/// The current version of a post that is not retracted.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Text {
     /// Stands for the post and the hash of the text together.
@@ -58,9 +58,7 @@ impl LiveTexts {
                 sent_us,
             };
             self.0.insert(Print::of(&post), text);
-        } else if let Effect::Retract { post, at: Some(_) } | Effect::Hide { post, on: true, .. } =
-            &entry.effect
-        {
+        } else if let Effect::Retract { post, at: Some(_) } = &entry.effect {
             self.0.remove(&Print::of(post));
         }
     }

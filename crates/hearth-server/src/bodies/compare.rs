@@ -1,7 +1,7 @@
 //! Comparing the cache with the state, for the posts that some entries touch.
 //!
 //! This is the one place that says what a replica should hold: the current version of each post that
-//! stands, and the parts that it pins, but for what was evicted.
+//! is not retracted, and the parts that it pins, but for what was evicted.
 //!
 //! Safety: a body is erased only under the lock that every way in takes, by a state that was read
 //! under it too. So it cannot be one that a later entry has just brought.
@@ -104,8 +104,7 @@ impl Bodies {
         let (head, (_, posts)) = (reader.head().ok()?, reader.posts(posts).ok()?);
         let standing = |post: Post| {
             let version = Version::current(&post.wrapper, post.mark.as_ref());
-            let kept = version.standing().filter(|_| door.may_keep(&version));
-            let kept = kept.map(|shown| (version.seq, shown));
+            let kept = (door.may_keep(&version)).then_some((version.seq, version.shown));
             Standing { post, kept }
         };
         Some((head, posts.into_iter().map(|it| it.map(standing)).collect()))

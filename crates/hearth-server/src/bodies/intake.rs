@@ -104,9 +104,7 @@ impl Bodies {
                 continue;
             }
             let mut marks = ward.marks.lock();
-            // After a crash the hiding might be replayed without the unhiding, and erase it again.
-            let is_early = marks.of(group).reshown.iter().any(|it| it.1 == uri.post);
-            if is_early || !shelf.restock(tickets[number], label, &uri.post, &id, body) {
+            if !shelf.restock(tickets[number], label, &uri.post, &id, body) {
                 is_whole = false;
                 continue;
             }
@@ -133,7 +131,7 @@ fn revised_blind(ward: &Ward, entry: &Entry, transit: &Waiting) -> Option<EditId
 }
 
 /// Erases what `entry` has outdated for certain, and leaves the rest to a sweep. Unless the state
-/// `is_level`, the cache may hold a later version, or a text that was offered after an unhiding.
+/// `is_level`, the cache may hold a later version.
 /// Gives the post that it has seen to, if any.
 fn erase_outdated(
     ward: &Ward,
@@ -144,13 +142,12 @@ fn erase_outdated(
 ) -> Option<EditId> {
     let (post, erases_text, erases_parts) = match &entry.effect {
         Effect::Retract { post, at: Some(_) } => (*post, true, true),
-        Effect::Hide { post, on: true, .. } => (*post, is_level, is_level),
-        Effect::Hide { post, .. } => {
-            mark.reshown.retain(|it| it.1 != *post);
-            mark.reshown.push((entry.seq, *post));
-            ward.to_store.notify_one();
-            (*post, false, false)
+        Effect::Hide { on: true, .. } => {
+            mark.hidden_to = entry.seq;
+            return None;
         }
+        // Earlier releases erased a hidden post, so a sweep must look for its hole.
+        Effect::Hide { post, .. } => (*post, false, false),
         Effect::Revise(revised) => {
             // The new version may pin the same files.
             let has_parts = transit.kind_of(&entry.id) == Some(Kind::WithParts);

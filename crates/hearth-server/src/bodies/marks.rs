@@ -62,9 +62,9 @@ pub(super) struct GroupMark {
     /// The holes that some fellow may be able to fill, and the entries that may have ended one.
     #[serde(skip)]
     pub(super) unasked: Seqs,
-    /// The unhidings that no stored mark has passed, with their posts.
+    /// The last entry since the start that may have hidden a post. A hidden post stays in the cache.
     #[serde(skip)]
-    pub(super) reshown: Vec<(Seq, EditId)>,
+    pub(super) hidden_to: Seq,
     /// A fellow has asked for bodies up to this entry, perhaps before they were here.
     #[serde(skip)]
     pub(super) asked_to: Seq,
@@ -147,7 +147,7 @@ impl GroupMark {
     pub(super) fn skip_to(&mut self, seq: Seq) {
         if seq > self.seq {
             self.unswept.insert_range(self.seq + 1..=seq);
-            (self.seq, self.id) = (seq, None);
+            (self.seq, self.id, self.hidden_to) = (seq, None, seq);
         }
     }
 
@@ -156,6 +156,11 @@ impl GroupMark {
         (self.inherited + 1..=self.seq).contains(&seq)
             && !self.holes.contains(seq)
             && !self.unswept.contains(seq)
+    }
+
+    /// Whether no post of this entry or a later one is both cached and withdrawn.
+    pub(super) fn is_clean_from(&self, seq: Seq) -> bool {
+        self.unswept.is_empty() && self.inherited.max(self.hidden_to) < seq
     }
 
     pub(super) fn add_hole(&mut self, seq: Seq) {

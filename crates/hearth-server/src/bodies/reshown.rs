@@ -1,8 +1,8 @@
-//! Getting back what a hiding took from the caches, if the post's owner has gone from the group.
+//! Getting back what the caches lack, if the post's owner has gone from the group.
 //!
-//! A member's server offers a post again when its view shows the unhiding. A former member may have no
-//! view, but asks for the list of their posts at each start and every ten minutes. The replica then
-//! fetches those of its [holes](super::marks) that are theirs, however old.
+//! Earlier releases erased a hidden post, so a member's server offers one again when its view shows the
+//! unhiding. A former member may have no view, but asks for the list of their posts at each start and every
+//! ten minutes. The replica then fetches those of its [holes](super::marks) that are theirs, however old.
 
 use std::sync::Arc;
 use std::time::Duration;

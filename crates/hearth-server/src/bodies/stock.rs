@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hearth_core::wire::Problem;
-use hearth_core::{Blob, EditId, GroupId};
+use hearth_core::{Blob, EditId, GroupId, Seq};
 use hearth_replica::ShardId;
 use hearth_store::bodies::Shelf;
 
@@ -58,11 +58,11 @@ impl Stock for OfShard<'_> {
         self.bodies.is_caught_up(self.shard) && self.bodies.is_in(self.epoch)
     }
 
-    fn is_swept(&self) -> bool {
+    fn is_clean_from(&self, seq: Seq) -> bool {
         self.bodies.ward(self.shard).is_some_and(|ward| {
             let marks = ward.marks.lock();
             let mark = marks.groups.get(&self.group);
-            marks.is_surveyed && mark.is_some_and(|it| it.unswept.is_empty())
+            marks.is_surveyed && mark.is_some_and(|it| it.is_clean_from(seq))
         })
     }
 

@@ -47,7 +47,6 @@ pub(super) struct Ward {
     pub(super) fetched_back: [AtomicU64; 2],
     pub(super) to_sweep: Notify,
     pub(super) to_mend: Notify,
-    pub(super) to_store: Notify,
     /// One for each shelf and one for the file, so that a hung disk ties up only a thread for each.
     turns: [Arc<tokio::sync::Mutex<()>>; 3],
     disk: Arc<dyn Disk>,
@@ -103,7 +102,6 @@ impl Ward {
             fetched_back: Default::default(),
             to_sweep: Notify::new(),
             to_mend: Notify::new(),
-            to_store: Notify::new(),
             turns: Default::default(),
             disk,
             stored: Mutex::new(stored),
@@ -174,10 +172,6 @@ impl Ward {
             return Ok(false);
         }
         if stored.as_ref() != Some(&draft) && self.write(&draft).is_ok() {
-            let mut marks = self.marks.lock();
-            for (group, passed) in &draft.groups {
-                (marks.of(*group).reshown).retain(|(seq, _)| *seq > passed.seq);
-            }
             *stored = Some(draft);
         }
         Ok(true)
@@ -229,10 +223,9 @@ impl Bodies {
         let mut sync_in = SYNC_PERIOD.mul_f64(rand::random());
         let mut stored_at = Instant::now();
         loop {
-            let is_urgent = timeout(sync_in, ward.to_store.notified()).await.is_ok();
-            let is_awaited = (ward.marks.lock().groups.values()).any(|it| !it.reshown.is_empty());
+            tokio::time::sleep(sync_in).await;
             self.sync(&ward, false, ward.records.losses()).await;
-            if is_urgent || is_awaited || stored_at.elapsed() >= STORE_PERIOD {
+            if stored_at.elapsed() >= STORE_PERIOD {
                 // Attachments may be on another disk, which must not stop the syncing of texts.
                 timeout(SYNC_PERIOD, self.store(&ward)).await.ok();
                 stored_at = Instant::now();

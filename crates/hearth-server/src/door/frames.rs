@@ -32,7 +32,8 @@ impl Door<'_> {
         if !self.stock.is_caught_up() {
             return Unsealed::bare(entries);
         }
-        let (all, leads) = (entries.entries(), leads && self.stock.is_swept());
+        let all = entries.entries();
+        let leads = leads && (all.first()).is_some_and(|it| self.stock.is_clean_from(it.seq));
         let withdrawn: HashSet<_> = all.iter().filter_map(Entry::withdraws).collect();
         let in_transit = self.stock.in_transit(&mut all.iter().map(|it| &it.id));
         let (mut doubtful, mut posts) = (Vec::new(), Vec::new());

@@ -32,7 +32,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef};
-use hearth_core::{Blob, EditId, GroupId, Page, PageKey};
+use hearth_core::{Blob, EditId, GroupId, Page, PageKey, Seq};
 use hearth_replica::catalog::Catalog;
 use hearth_replica::machine::GroupReader;
 
@@ -80,8 +80,8 @@ pub(crate) trait Stock {
     /// Whether the replica was confirmed lately, and the cache is of the present epoch. Otherwise either may
     /// have missed a retraction that readers have seen.
     fn is_caught_up(&self) -> bool;
-    /// Whether the cache has followed every entry of the group, and so holds nothing that is withdrawn.
-    fn is_swept(&self) -> bool;
+    /// Whether the cache has followed every entry of the group, and holds nothing withdrawn of those from `seq` on.
+    fn is_clean_from(&self, seq: Seq) -> bool;
     /// The body that came with each edit, and whether it is uncached, while it is in transit.
     fn in_transit(&self, edits: &mut dyn Iterator<Item = &EditId>) -> Vec<Option<(Blob, bool)>>;
     /// Each post's cached record. This may read the disk.

@@ -38,11 +38,13 @@ impl Refusal {
 /// One version of a post, as far as the rule needs to know it.
 #[derive(Clone, Copy)]
 pub(crate) struct Version {
-    pub(super) shown: Shown,
+    pub(crate) shown: Shown,
     /// The entry that made it.
     pub(crate) seq: Seq,
     /// Whether the post is known to be retracted or hidden.
     pub(super) is_withdrawn: bool,
+    /// Whether it is known to be retracted, which alone cannot be undone.
+    is_retracted: bool,
 }
 
 impl Version {
@@ -54,12 +56,8 @@ impl Version {
             shown: Shown::record(wrapper.uri(), edit, content),
             seq: revised.copied().unwrap_or(wrapper.seq),
             is_withdrawn: mark.is_some_and(|mark| mark.retracted.or(mark.hidden).is_some()),
+            is_retracted: mark.is_some_and(|mark| mark.retracted.is_some()),
         }
-    }
-
-    /// What names it, unless its post is retracted or hidden.
-    pub(crate) fn standing(&self) -> Option<Shown> {
-        (!self.is_withdrawn).then_some(self.shown)
     }
 
     /// The version that an entry made. An entry does not say what has become of it since.
@@ -69,6 +67,7 @@ impl Version {
             shown: Shown::record(PostUri { owner, post }, entry.id, content),
             seq: entry.seq,
             is_withdrawn: false,
+            is_retracted: false,
         })
     }
 }
@@ -147,11 +146,11 @@ impl Door<'_> {
     /// Whether replicas may keep a version's body.
     pub(crate) fn may_keep(&self, version: &Version) -> bool {
         let post = &version.shown.reference.uri.post;
-        !version.is_withdrawn && !self.catalog.orders().purged.contains_key(post)
+        !version.is_retracted && !self.catalog.orders().purged.contains_key(post)
     }
 
     /// Each post's current version, if replicas may keep its body, or `None` if the state cannot be
-    /// read. They keep what is only held back for now, by a suspension, a seal or a hiding ban.
+    /// read. They keep what is only held back for now, by a suspension, a seal, a hiding or a ban.
     pub(crate) fn kept(&self, posts: &[EditId]) -> Option<Vec<Option<Shown>>> {
         let versions = self.read_versions(posts)?.into_iter();
         Some(

@@ -239,7 +239,7 @@ async fn a_checkpoint_between_two_replayed_revisions_costs_no_text() {
 }
 
 #[tokio::test]
-async fn a_replayed_hiding_erases_a_text_only_if_it_still_stands() {
+async fn a_replay_erases_a_hidden_text_only_if_it_was_retracted_too() {
     let mut cluster = Cluster::start(1).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
     let group = client.found(&owner).await;
@@ -249,12 +249,14 @@ async fn a_replayed_hiding_erases_a_text_only_if_it_still_stands() {
     until_copies(&cluster, TEXT, 1).await;
     let [bodies, cached] = ["bodies", "../cached"].map(|it| cluster.configs[&1].data.join(it));
     copy_folder(&bodies, &cached);
+    let hide = |post, on| Action::Hide { post, on };
     let runs = [
-        (shown.uri.post, true),
-        (shown.uri.post, false),
-        (hidden, true),
+        hide(shown.uri.post, true),
+        hide(shown.uri.post, false),
+        hide(hidden, true),
+        Action::Retract { post: hidden },
     ]
-    .map(|(post, on)| owner.edit(group.id, Action::Hide { post, on }).1);
+    .map(|action| owner.edit(group.id, action).1);
     let earlier = save_with_checkpoints(&cluster, (group, seq), runs).await;
     // As if the one text had been offered again, and the other's erasure had not reached the disk.
     cluster.kill(1);
@@ -268,7 +270,7 @@ async fn a_replayed_hiding_erases_a_text_only_if_it_still_stands() {
 }
 
 #[tokio::test]
-async fn a_replayed_hiding_erases_its_text_without_a_majority() {
+async fn a_replayed_retraction_erases_its_text_without_a_majority() {
     let (mut cluster, mut client, owner, group) = setting().await;
     let (post, _) = client.post(&owner, group, TEXT).await;
     until_copies(&cluster, TEXT, 3).await;
@@ -280,9 +282,9 @@ async fn a_replayed_hiding_erases_its_text_without_a_majority() {
     copy_folder(&bodies, &cached);
     copy_folder(&state, &earlier);
     cluster.start_node(1);
-    let hide = owner.edit(group.id, Action::Hide { post, on: true }).1;
+    let retraction = owner.edit(group.id, Action::Retract { post }).1;
     let later = || owner.posts(group, 1).remove(0);
-    for run in [hide, later(), later()] {
+    for run in [retraction, later(), later()] {
         let run = [run];
         let is_saved = async || verdicts(&cluster.connect(1).await.submit(&run).await);
         eventually("it is saved", is_saved).await;

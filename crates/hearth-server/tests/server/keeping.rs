@@ -109,19 +109,14 @@ async fn a_text_that_is_withdrawn_or_replaced_is_needless_and_a_call_takes_in_on
         texts.push(save(&mut client, &owner, group, &long, true).await);
     }
     let [first, second, post] = [0, 1, 2].map(|it| texts[it].edit);
-    client
-        .act(&owner, group, Action::Retract { post: first })
-        .await;
-    client
-        .act(
-            &owner,
-            group,
-            Action::Hide {
-                post: second,
-                on: true,
-            },
-        )
-        .await;
+    let hiding = Action::Hide {
+        post: second,
+        on: true,
+    };
+    client.act(&owner, group, hiding).await;
+    for post in [first, second] {
+        client.act(&owner, group, Action::Retract { post }).await;
+    }
     let content = Content::of(TEXT);
     let (edit, run) = owner.edit(
         group.id,

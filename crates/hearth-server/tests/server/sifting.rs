@@ -150,7 +150,8 @@ impl Scene {
 
     /// Checks that node 1 comes to hold just what stands, and serves that.
     async fn assert_sifted(&self, seq: u64) {
-        (self.until_erased(&[RETRACTED, HIDDEN, OUTDATED, STRAY])).await;
+        (self.until_erased(&[RETRACTED, OUTDATED, STRAY])).await;
+        assert_ne!(self.cluster.copies_on(1, HIDDEN), 0);
         let copies = [TEXT, REVISED, FILE].map(|it| self.cluster.copies_on(1, it));
         assert_eq!(copies, [1; 3]);
         let is_served = async || body(&self.cluster, 1, self.group, seq, self.kept).await;
@@ -282,7 +283,7 @@ async fn sifting_goes_on_after_a_restart_and_erases_without_a_majority() {
     fs::remove_file(bodies.join("marks-0")).ok();
     scene.cluster.cache(1, 0, STRAY);
     scene.cluster.start_node(1);
-    scene.until_erased(&[RETRACTED, HIDDEN, OUTDATED]).await;
+    scene.until_erased(&[RETRACTED, OUTDATED]).await;
     assert_eq!(scene.cluster.copies_on(1, STRAY), 1);
     scene.cluster.start_node(2);
     scene.assert_sifted(seq).await;

@@ -193,7 +193,7 @@ fn erases_beside_a_hung_disk(folder: &str, kind: &str) {
     dev.restart("node-3");
     let (a, _) = dev.members();
     let group = &a.found_with(&[]);
-    let ways = ["purge", "purge", "retract", "hide"];
+    let ways = ["purge", "purge", "retract", "retract"];
     let post = |number| {
         let file = dev.dir().join("notes.txt");
         std::fs::write(&file, format!("the file of regret {number}")).unwrap();
@@ -212,6 +212,7 @@ fn erases_beside_a_hung_disk(folder: &str, kind: &str) {
         .process("node-3")
         .dir
         .join(format!("data/{folder}/hung"));
+    a.ok(&["hide", &posts[3]]);
     std::fs::write(&mark, "").unwrap();
     for (number, (way, post)) in ways.into_iter().zip(&posts).enumerate() {
         match way {

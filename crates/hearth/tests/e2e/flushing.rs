@@ -70,7 +70,7 @@ fn check_flush_gives_back_what_was_unhidden(rejoins: bool) {
     a.ok(&["flush"]);
     dev.kill("home-a");
     moderator.ok(&["hide", post]);
-    (NODES.iter()).for_each(|node| dev.until_erased(node, "plans 0"));
+    dev.empty_caches();
     moderator.ok(&["unhide", post]);
     if rejoins {
         dev.restart_offline("home-a");
@@ -168,9 +168,7 @@ fn a_recovered_post_goes_to_a_paired_device_which_gives_its_file_back_after_an_u
 
     dev.kill("laptop");
     moderator.ok(&["hide", post]);
-    NODES
-        .iter()
-        .for_each(|node| dev.until_erased(node, "plans 0"));
+    dev.empty_caches();
     moderator.ok(&["unhide", post]);
     dev.restart("laptop");
     laptop.ok(&["peer", "remove", &address]);

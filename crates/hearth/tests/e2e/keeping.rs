@@ -171,17 +171,43 @@ fn a_pairing_that_breaks_off_fails_and_so_does_flush_until_a_sync_is_whole() {
 }
 
 #[test]
-fn what_a_hiding_took_from_the_caches_is_copied_there_again() {
-    let (dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+fn a_file_that_the_caches_lack_is_copied_there_again_after_an_unhiding() {
+    let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
     let (a, b) = dev.members();
     let (group, plans) = (&b.found_with(&[&a]), &file(&folder, "plans", 100));
     let post = a.ok(&["post", group, "general", "", "--attach", plans]);
     until_cached(&dev, "plans 0");
     a.texts(group);
     b.ok(&["hide", &post.text("uri")]);
-    (NODES.iter()).for_each(|node| dev.until_erased(node, "plans 0"));
+    dev.empty_caches();
     b.ok(&["unhide", &post.text("uri")]);
     until_cached(&dev, "plans 0");
+}
+
+#[test]
+fn a_hidden_post_is_given_to_nobody_and_is_whole_when_shown_again_while_its_owner_is_away() {
+    let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let (a, b) = dev.members();
+    let (group, plans) = (&b.found_with(&[&a]), &file(&folder, "plans", 100));
+    let post = ["post", group, "general", "by mistake", "--attach", plans];
+    let uri = &a.ok(&post).text("uri");
+    a.ok(&["flush"]);
+    dev.kill("home-a");
+    b.ok(&["hide", uri]);
+    // A later erasure shows that any of the hidden post has had its turn.
+    let later = b.post(group, "regretted");
+    until_cached(&dev, "regretted");
+    b.ok(&["retract", &later]);
+    (NODES.iter()).for_each(|node| dev.until_erased(node, "regretted"));
+    let cold = dev.add_home("cold");
+    assert_eq!(cold.texts(group)[0], "(hidden)");
+    assert!(save(&cold, group, uri, "1", plans).is_err());
+    assert!(dev.files_holding("cold", "by mistake").is_empty());
+
+    b.ok(&["unhide", uri]);
+    eventually("it is whole", || {
+        cold.texts(group)[0] == "by mistake" && save(&cold, group, uri, "1", plans).is_ok()
+    });
 }
 
 #[test]
@@ -206,14 +232,14 @@ fn an_upload_stays_owed_however_long_the_host_has_no_majority() {
 
 #[test]
 fn the_text_of_a_post_that_was_hidden_is_copied_to_the_caches_again() {
-    let dev = Dev::start();
+    let mut dev = Dev::start();
     let (a, b) = dev.members();
     let group = &b.found_with(&[&a]);
     let uri = &a.post(group, "hidden by mistake");
     until_cached(&dev, "by mistake");
     a.texts(group);
     b.ok(&["hide", uri]);
-    (NODES.iter()).for_each(|node| dev.until_erased(node, "by mistake"));
+    dev.empty_caches();
     b.ok(&["unhide", uri]);
     until_cached(&dev, "by mistake");
 }

@@ -135,7 +135,7 @@ fn the_host_takes_what_is_offered_during_a_suspension_or_a_hiding_ban_and_shows_
 
 #[test]
 fn a_post_that_was_unhidden_while_its_owner_was_out_of_the_group_is_offered_again() {
-    let (dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
     let (owner, author) = dev.members();
     let (group, plans) = (
         &owner.found_private_with(&[&author]),
@@ -145,7 +145,7 @@ fn a_post_that_was_unhidden_while_its_owner_was_out_of_the_group_is_offered_agai
     until_cached(&dev, "plans 0");
     author.ok(&["records"]);
     owner.ok(&["hide", &post.text("uri")]);
-    (NODES.iter()).for_each(|node| dev.until_erased(node, "plans 0"));
+    dev.empty_caches();
     author.ok(&["leave", group]);
     eventually("the view is gone", || {
         author.run(&["read", group]).code != 0
@@ -181,7 +181,7 @@ fn check_a_former_members_post_is_fetched(is_removed: bool) {
     }
     dev.kill("home-b");
     owner.ok(&["hide", &post.text("uri")]);
-    (NODES.iter()).for_each(|node| dev.until_erased(node, "plans 0"));
+    dev.empty_caches();
     owner.ok(&["unhide", &post.text("uri")]);
     if is_removed {
         owner.ok(&["remove", group, &did]);

@@ -108,6 +108,16 @@ impl Dev {
             self.files_holding(folder, text).is_empty()
         });
     }
+
+    /// Takes every text and file from the nodes, as an earlier release took those of a hidden post.
+    pub(crate) fn empty_caches(&mut self) {
+        for node in NODES {
+            self.kill(node);
+            std::fs::remove_dir_all(self.process(node).dir.join("data/bodies")).unwrap();
+        }
+        NODES.iter().for_each(|node| self.restart(node));
+        NODES.iter().for_each(|node| self.until_ready(node));
+    }
 }
 
 impl Cli {
