@@ -82,15 +82,23 @@ pub(super) async fn for_any_origin(request: Request, next: Next) -> Response {
 
 /// Reads a procedure's JSON input, within the limits of size and silence.
 pub async fn input<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {
+    input_within(body, CLIENT_MESSAGE_BYTES).await
+}
+
+/// The same, with another limit of size.
+pub(crate) async fn input_within<T: DeserializeOwned>(
+    body: Body,
+    most_bytes: usize,
+) -> Result<T, Failure> {
     let invalid = |message| Failure(ProblemCode::InvalidRequest.because(message));
     let ear = Ear::default();
     let heard = ear.clone();
     let chunks = body.into_data_stream();
     let body = Body::from_stream(chunks.inspect_ok(move |chunk| heard.arriving(chunk.len())));
-    let read = ear.within(SILENCE, to_bytes(body, CLIENT_MESSAGE_BYTES));
+    let read = ear.within(SILENCE, to_bytes(body, most_bytes));
     let Ok(Ok(bytes)) = read.await else {
         return Err(invalid(format!(
-            "a request must be at most {CLIENT_MESSAGE_BYTES} bytes, and must not stall for {} \
+            "a request must be at most {most_bytes} bytes, and must not stall for {} \
              seconds; split it",
             SILENCE.as_secs()
         )));

@@ -12,6 +12,11 @@ use super::HostKey;
 use super::shares::{ProofKeys, nodes_from};
 use super::signing::KeyFile;
 
+/// The most earlier proof keys that a key spares, which is those of over 600 replacements. The oldest go first.
+const SPARED_KEYS: usize = 16 << 10;
+/// A request that carries such a key fits into this, and so into a packet between nodes.
+pub(crate) const WITH_KEY_BYTES: usize = 8 << 20;
+
 /// What may be in other hands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub(crate) enum Exposed {
@@ -120,6 +125,8 @@ impl Succession {
             Exposed::OneDisk => spared.serials.clear(),
             Exposed::All => spared = Spared::default(),
         }
+        spared.keys.sort_by_key(|it| it.serial);
+        (spared.keys).drain(..spared.keys.len().saturating_sub(SPARED_KEYS));
         spared.as_of = file.warrant.serial;
         file.spared = spared;
         file

@@ -177,3 +177,25 @@ fn the_authority_from_before_a_restore_does_not_bring_its_token_back() {
     let ran = dev.on_first_node(&["replace-key", "--exposed=one-disk", &old]);
     assert!(ran.code == 0 && token() == before, "{ran:?}");
 }
+
+#[test]
+fn a_key_can_be_replaced_and_a_host_recovered_after_any_number_of_replacements() {
+    let mut dev = start();
+    let key = key_of(&dev, "node-1").warrant().key;
+    let spared = |serial| format!(r#"{{serial = {serial}, key = "{key}", disks = [1, 2]}},"#);
+    let many = format!("keys = [{}]", String::from_iter((1..20_000).map(spared)));
+    dev.kill("node-1");
+    let path = dev.dir().join("node-1/credentials/signing.key");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text.replace("keys = []", &many)).unwrap();
+    dev.restart("node-1");
+    dev.until_ready("node-1");
+    let ran = replace_key(&dev).output().unwrap();
+    assert!(ran.status.success(), "{ran:?}");
+    let text = fs::read_to_string(path).unwrap();
+    assert_eq!(text.matches("[[spared.keys]]").count(), 16 << 10);
+    dev.order(
+        "node-1",
+        &["recover", "--accept-loss", "--replaced-keys=safe"],
+    );
+}

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::Admin;
 use crate::api::xrpc::{self, Failure};
 use crate::credentials::signing::{KeyFile, OVERTAKEN};
-use crate::credentials::succession::Succession;
+use crate::credentials::succession::{Succession, WITH_KEY_BYTES};
 use crate::node::orders::Extent;
 use crate::node::orders::book::Addressed;
 use crate::node::signing::{self, Spread};
@@ -72,7 +72,7 @@ pub(super) async fn epoch(
         without_groups: query.without_groups,
         without_backup: query.without_backup,
         last_node: query.last_node,
-        notes: xrpc::input::<Option<_>>(body).await?.unwrap_or_default(),
+        notes: (xrpc::input_within::<Option<_>>(body, WITH_KEY_BYTES).await?).unwrap_or_default(),
     };
     // It goes on if the caller hangs up.
     let ran = tokio::spawn(recovery::run(node, terms)).await;
@@ -164,7 +164,7 @@ pub(super) async fn signing_key(
     Query(Predecessor { after }): Query<Predecessor>,
     body: Body,
 ) -> Result<Json<Spread>, Failure> {
-    let file: KeyFile = xrpc::input(body).await?;
+    let file: KeyFile = xrpc::input_within(body, WITH_KEY_BYTES).await?;
     file.open(node.host()).map_err(Problem::from)?;
     if file.warrant.serial > node.signing_key().warrant().serial && !is_marked(file.warrant.key) {
         let why = "an earlier release drew this key, and a restore could take it for a proof key; \
