@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use hearth_client::now_ms;
 use hearth_core::Hash;
 use hearth_replica::NodeId;
 use hearth_replica::catalog::{Amendment, Catalog};
@@ -40,7 +41,8 @@ pub(super) struct Deposit {
 struct Invitation {
     /// Hashes are compared, so the time that this takes says nothing of the secret.
     secret: Hash,
-    until: Instant,
+    /// On a clock that counts time asleep.
+    until_ms: u64,
     files: BTreeMap<String, String>,
 }
 
@@ -59,7 +61,7 @@ impl Door {
 
     fn invitations(&self) -> MutexGuard<'_, BTreeMap<NodeId, Invitation>> {
         let mut invitations = self.invitations.lock();
-        invitations.retain(|_, invitation| Instant::now() < invitation.until);
+        invitations.retain(|_, invitation| now_ms() < invitation.until_ms);
         invitations
     }
 
@@ -128,7 +130,7 @@ impl Steward {
         };
         let invitation = Invitation {
             secret: Hash::of(&[&token.secret]),
-            until: Instant::now() + valid,
+            until_ms: now_ms() + valid.as_millis() as u64,
             files,
         };
         invitations.insert(node, invitation);
