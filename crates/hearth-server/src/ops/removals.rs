@@ -4,12 +4,13 @@
 //! its intent before it acts. Whichever command next replaces the secrets strikes it off, and until then
 //! `status` fails.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use hearth_replica::NodeId;
+use serde::{Deserialize, Serialize};
 
 use super::admin::AdminClient;
 use super::cluster::admin::Overview;
@@ -18,9 +19,17 @@ use crate::files;
 
 const NOTE: &str = "removing";
 
+/// What the replacement must know of a removal.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct Intent {
+    /// Whether the operator has said that a thief may have had the node running.
+    pub(crate) is_stolen: bool,
+}
+
 pub(crate) struct Removals {
     paths: Vec<PathBuf>,
-    begun: BTreeSet<NodeId>,
+    begun: BTreeMap<NodeId, Intent>,
     /// Those that the cluster has removed.
     unfinished: BTreeSet<NodeId>,
 }
@@ -28,8 +37,11 @@ pub(crate) struct Removals {
 impl Removals {
     pub(crate) fn load(record: &OrderArgs, client: &AdminClient) -> Result<Self> {
         let paths = record.beside_orders(client, NOTE)?;
-        let begun = BTreeSet::from_iter(paths.iter().flat_map(|it| noted(it)));
-        let mut unfinished = begun.clone();
+        let mut all = Vec::from_iter(paths.iter().flat_map(|it| noted(it)));
+        // Of two copies that differ, the one that knows of a theft prevails.
+        all.sort_by_key(|(_, it)| it.is_stolen);
+        let begun = BTreeMap::from_iter(all);
+        let mut unfinished = BTreeSet::from_iter(begun.keys().copied());
         if !begun.is_empty() {
             let listed = client.get::<Overview>("/cluster")?.nodes;
             unfinished.retain(|node| listed.iter().all(|it| it.node != *node));
@@ -46,29 +58,38 @@ impl Removals {
         self.unfinished.first().copied()
     }
 
-    /// Notes whether the secrets must be replaced once `node` is removed.
-    pub(crate) fn set(&mut self, node: NodeId, must_replace: bool) -> Result<()> {
-        let is_news = match must_replace {
-            true => self.begun.insert(node),
-            false => self.unfinished.remove(&node) | self.begun.remove(&node),
+    /// Whether any such node was called stolen.
+    pub(crate) fn has_theft(&self) -> bool {
+        (self.unfinished.iter()).any(|node| self.intent(*node).is_some_and(|it| it.is_stolen))
+    }
+
+    pub(crate) fn intent(&self, node: NodeId) -> Option<&Intent> {
+        self.begun.get(&node)
+    }
+
+    /// Notes how the secrets must be replaced once `node` is removed, or that they need not be.
+    pub(crate) fn set(&mut self, node: NodeId, intent: Option<Intent>) -> Result<()> {
+        if self.intent(node) == intent.as_ref() {
+            return Ok(());
+        }
+        let change = |all: &mut BTreeMap<NodeId, Intent>| match intent.clone() {
+            Some(intent) => all.insert(node, intent),
+            None => all.remove(&node),
         };
+        change(&mut self.begun);
+        self.unfinished.retain(|it| self.begun.contains_key(it));
         let write = |path: &PathBuf| {
             make_room(path)?;
             // Another removal may be under way.
             let _turn = files::lock_folder_of(path)?;
-            let mut nodes = noted(path);
-            nodes.retain(|it| *it != node);
-            nodes.extend(must_replace.then_some(node));
-            files::write_private(path, &serde_json::to_vec(&nodes)?)
+            let mut all = noted(path);
+            change(&mut all);
+            files::write_private(path, &serde_json::to_vec(&all)?)
                 .with_context(|| format!("cannot write {}", path.display()))
         };
-        if is_news {
-            let written = self.paths.iter().map(write).reduce(Result::or);
-            let advice =
-                "cannot note the removal; name a folder that you can write to with --orders";
-            written.context(advice)?.context(advice)?;
-        }
-        Ok(())
+        let written = self.paths.iter().map(write).reduce(Result::or);
+        let advice = "cannot note the removal; name a folder that you can write to with --orders";
+        written.context(advice)?.context(advice)
     }
 
     /// Both secrets have been replaced since this was loaded.
@@ -76,10 +97,10 @@ impl Removals {
         self.unfinished
             .clone()
             .into_iter()
-            .try_for_each(|node| self.set(node, false))
+            .try_for_each(|node| self.set(node, None))
     }
 }
 
-fn noted(path: &Path) -> Vec<NodeId> {
+fn noted(path: &Path) -> BTreeMap<NodeId, Intent> {
     serde_json::from_slice(&fs::read(path).unwrap_or_default()).unwrap_or_default()
 }

@@ -281,3 +281,22 @@ fn a_removal_that_is_cut_short_fails_the_status_until_a_command_has_finished_it(
     dev.order("node-1", &["status"]);
     assert_refused(&dev, &stolen);
 }
+
+#[test]
+fn whichever_command_finishes_the_removal_of_a_stolen_node_spares_no_proof() {
+    for again in [&["replace-key"][..], &["remove", "4", "--keep-secrets"]] {
+        let mut dev = Dev::start();
+        join(&mut dev);
+        let stolen = steal_token(&dev);
+        let [authority, offline] = ["authority", "offline"].map(|it| dev.dir().join(it));
+        fs::rename(&authority, &offline).unwrap();
+        let cut_short = dev.operate("node-1", &["remove", "4", "--replaced-keys=stolen"]);
+        assert!(cut_short.err.contains("still valid"), "{cut_short:?}");
+        fs::rename(&offline, &authority).unwrap();
+        let flag = format!("--authority={}", authority.display());
+        dev.order("node-1", &[again, &[&flag]].concat());
+        assert_refused(&dev, &stolen);
+        let key = fs::read_to_string(authority.join("signing.key")).unwrap();
+        assert!(!key.contains("[[spared.keys]]"), "old proofs still count");
+    }
+}

@@ -100,8 +100,10 @@ pub(crate) fn replace_key(record: &OrderArgs, terms: &Replacement) -> Result<()>
     host_key(&client, authority)?;
     // An authority may have only the host's key. Any note then stays until the next replacement.
     let removals = Removals::load(record, &client).ok();
+    let theft = removals.iter().any(Removals::has_theft);
     let terms = Replacement {
         with_token: terms.with_token || removals.iter().any(|it| it.unfinished().is_some()),
+        exposed: theft.then_some(Exposed::All).or(terms.exposed),
         ..terms.clone()
     };
     replace(record, client, authority, &terms)?;

@@ -240,15 +240,18 @@ impl Removal {
         let (node, admin) = (NodeId(self.emptying.node), self.record.node.client()?);
         let listed = admin.get::<Overview>("/cluster")?.nodes;
         let is_listed = listed.iter().any(|it| it.node == node);
-        let fate = self.fate.replaced_keys;
-        let keeps_secrets = self.keep_secrets && fate != Some(Fate::Stolen);
+        let mut removals = Removals::load(&self.record, &admin)?;
+        let mut intent = removals.intent(node).cloned().unwrap_or_default();
+        intent.is_stolen |= self.fate.replaced_keys == Some(Fate::Stolen);
+        let theft = (intent.is_stolen || removals.has_theft()).then_some(Fate::Stolen);
+        let fate = theft.or(self.fate.replaced_keys);
+        let keeps_secrets = self.keep_secrets && !intent.is_stolen;
         ensure!(
             keeps_secrets || !self.emptying.no_wait,
             "the secrets of node {node} can be replaced only once it is removed. Leave out --no-wait, \
              or add --keep-secrets if no thief can have had it"
         );
-        let mut removals = Removals::load(&self.record, &admin)?;
-        removals.set(node, !keeps_secrets)?;
+        removals.set(node, (!keeps_secrets).then_some(intent))?;
         let ending = match is_listed {
             true => self
                 .emptying
@@ -277,7 +280,7 @@ impl Removal {
                 secrets::replace_after_removal(&self.record, earlier, false, fate)?
             }
         }
-        removals.set(node, false)?;
+        removals.set(node, None)?;
         removals.finish()
     }
 }
