@@ -70,7 +70,7 @@ async fn recover_whole_cluster(has_rebooted: bool, images: Option<&str>, keeps: 
         let unasked = cluster.admin_client(1).post::<Value>("/epoch", &());
         assert!(format!("{:#}", unasked.unwrap_err()).contains("--images"));
     }
-    let notes = json!({"backup": {"epoch": 0, "indexes": []}, "images": images});
+    let notes = json!({"backups": [], "images": images});
     (cluster.admin_client(1).post::<Value>("/epoch", &notes)).unwrap();
     assert!(keeps || body(&cluster, 1, group, seq, reference).await.is_none());
     // A later recovery that spares all brings back nothing on the node that has missed both.
@@ -149,8 +149,7 @@ async fn recover_without_two_disks(has_rebooted: bool) {
         let refusal = || format!("{:#}", admin.post::<Value>("/epoch", &()).unwrap_err());
         eventually("it asks", async || refusal().find("--images")).await;
     }
-    let notes =
-        json!({"backup": {"epoch": 0, "indexes": []}, "images": has_rebooted.then_some("no")});
+    let notes = json!({"backups": [], "images": has_rebooted.then_some("no")});
     let recover = async || admin.post::<Value>("/epoch", &notes).ok();
     eventually("it is recovered", recover).await;
     cluster.ready().await;

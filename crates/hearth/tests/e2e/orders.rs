@@ -302,3 +302,21 @@ fn a_recovery_asks_before_it_goes_on_with_no_copy_of_the_orders_in_reach() {
         .order("node-1", &["recover", "--accept-loss", &record]);
     scene.until_new_epoch(&orders);
 }
+
+#[test]
+fn a_restore_asks_before_it_goes_on_with_no_record_of_the_later_orders() {
+    let mut scene = Scene::new();
+    scene.dev.back_up("authority");
+    let [backup, key, usual, elsewhere] =
+        ["backup", "authority.backup/host.key", "orders", "elsewhere"]
+            .map(|it| scene.dev.dir().join(it));
+    (scene.dev).order("node-1", &["backup", backup.to_str().unwrap()]);
+    let orders = scene.give_orders();
+    NODES.iter().for_each(|node| scene.dev.kill(node));
+    fs::rename(&usual, &elsewhere).unwrap();
+    assert!(restore(&scene.dev, &backup, &key).contains("--without-orders"));
+    fs::rename(elsewhere, usual).unwrap();
+    assert_eq!(restore(&scene.dev, &backup, &key), "");
+    (NODES.iter()).for_each(|node| start_restored(&mut scene.dev, node));
+    scene.until_new_epoch(&orders);
+}

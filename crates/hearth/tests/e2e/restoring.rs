@@ -280,6 +280,38 @@ fn a_recovery_asks_before_it_goes_on_from_less_than_a_backup_has() {
     dev.order("node-1", &[&recover[..], &["--without-backup"]].concat());
 }
 
+#[test]
+fn a_recovery_asks_about_a_full_backup_though_a_lesser_one_was_taken_since() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    for node in NODES {
+        dev.kill(node);
+        dev.back_up(node);
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+    for _ in 0..40 {
+        a.post(group, "only in the first backup");
+    }
+    back_up(&dev);
+
+    for name in NODES.into_iter().chain(["home-a", "home-b"]) {
+        dev.kill(name);
+    }
+    NODES.iter().for_each(|node| dev.restore(node));
+    NODES.iter().for_each(|node| dev.restart(node));
+    dev.say_moved("node-1");
+    let lesser = dev.dir().join("lesser");
+    eventually("a second backup is taken", || {
+        (dev.operate("node-1", &["backup", lesser.to_str().unwrap()])).code == 0
+    });
+    eventually("it asks", || {
+        let refused = dev.operate("node-1", &["recover", "--accept-loss", "--images=yes"]);
+        assert_ne!(refused.code, 0);
+        refused.err.contains("a backup has more")
+    });
+}
+
 /// With no command on the real cluster since, a trial looks like a real restore that was lost too.
 /// Gives the real cluster's status, and the earlier restore's. The next is made on the operator's `word`.
 fn restore_after_another(dev: &mut Dev, word: &str) -> (Value, Value) {

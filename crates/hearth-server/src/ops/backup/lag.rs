@@ -41,20 +41,20 @@ impl Message for Report {
     const NAME: &str = "backup's report";
 }
 
-/// Asks how far the furthest backup reaches that has reported to a node.
+/// Asks how far the backups reach that have reported to a node.
 #[derive(Serialize, Deserialize)]
 struct GetReach;
 
 impl Request for GetReach {
     const NAME: &str = "backup's reach";
-    type Reply = Reach;
+    type Reply = Vec<Reach>;
 }
 
 /// What each running node has heard.
 pub(crate) async fn reaches(node: &Node) -> Vec<Reach> {
     let nodes = node.peers().linked().into_iter().chain([node.id()]);
     let replies = join_all(nodes.map(|it| node.peers().ask(it, &GetReach))).await;
-    replies.into_iter().flatten().collect()
+    replies.into_iter().flatten().flatten().collect()
 }
 
 /// The reports so far.
@@ -67,8 +67,8 @@ struct Heard {
     last: Option<(Instant, Hash)>,
     /// When the freshest backup reported, its lag then, and its name.
     best: Option<(Instant, Duration, u32)>,
-    /// How far the furthest backup reaches, and its name.
-    furthest: (Reach, u32),
+    /// How far each backup reaches that no other covers, and its name.
+    furthest: Vec<(Reach, u32)>,
 }
 
 impl Heard {
@@ -84,8 +84,9 @@ impl Heard {
         if !self.best.is_some_and(stands) || lag.is_some() && lag < self.lag() {
             self.best = lag.map(|lag| (now, lag, report.name));
         }
-        if report.name == self.furthest.1 || report.reach.rank() >= self.furthest.0.rank() {
-            self.furthest = (report.reach, report.name);
+        (self.furthest).retain(|(reach, name)| *name != report.name && !report.reach.covers(reach));
+        if !self.furthest.iter().any(|it| it.0.covers(&report.reach)) {
+            self.furthest.push((report.reach, report.name));
         }
     }
 }
@@ -98,8 +99,10 @@ impl Lag {
             this.0.send_modify(|heard| heard.hear(report));
         });
         let this = lag.clone();
-        (node.peers())
-            .on_request(move |_, GetReach| std::future::ready(this.0.borrow().furthest.0.clone()));
+        node.peers().on_request(move |_, GetReach| {
+            let heard = this.0.borrow();
+            std::future::ready(heard.furthest.iter().map(|it| it.0.clone()).collect())
+        });
         lag
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use hearth_replica::ShardId;
@@ -13,10 +13,10 @@ use super::take::data_shards;
 use crate::files;
 use crate::node::Node;
 use crate::ops::admin::AdminClient;
-use crate::ops::orders::OrderArgs;
+use crate::ops::orders::{OrderArgs, make_room};
 
-/// The extension of the operator's note of the last backup that they took.
-const NOTE: &str = "backed-up";
+/// The extension of the operator's note of the backups that they took.
+pub(super) const NOTE: &str = "backed-up";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Reach {
@@ -41,30 +41,84 @@ impl Reach {
         (reach, terms.collect())
     }
 
-    /// Of two backups, the greater has the later edits.
-    pub(super) fn rank(&self) -> (u64, u64) {
-        let indexes = self.indexes.iter().map(|(_, index)| *index);
-        (self.epoch, indexes.fold(0, u64::saturating_add))
+    /// Whether it has come to `index` of `shard` in `epoch`, or has that shard as of a later epoch.
+    fn has(&self, epoch: u64, (shard, index): (ShardId, u64)) -> bool {
+        (self.indexes.iter()).any(|it| it.0 == shard && (self.epoch, it.1) >= (epoch, index))
     }
 
-    /// Writes it down beside the operator's orders, and fails if it can nowhere.
+    /// Whether it is behind `other` in no shard.
+    pub(super) fn covers(&self, other: &Self) -> bool {
+        other.indexes.iter().all(|it| self.has(other.epoch, *it))
+    }
+
+    /// Adds it to the notes beside the operator's orders, and fails if it can nowhere.
     pub(crate) fn note(&self, record: &OrderArgs, client: &AdminClient) -> Result<()> {
-        let bytes = serde_json::to_vec(self)?;
-        let write = |path: &Path| files::write_private(path, &bytes);
-        let paths = record.beside_orders(client, NOTE)?.into_iter();
-        let written = paths.map(|it| write(&it).context(format!("cannot write {}", it.display())));
+        let write = |path: PathBuf| {
+            (self.note_at(&path)).with_context(|| format!("cannot write {}", path.display()))
+        };
+        let written = record.beside_orders(client, NOTE)?.into_iter().map(write);
         (written.reduce(Result::or)).context("there is no folder for the note")?
     }
 
-    /// The furthest that is written down there.
-    pub(crate) fn noted(record: &OrderArgs, client: &AdminClient) -> Result<Option<Self>> {
-        let load = |path: &Path| -> Result<Self> {
-            serde_json::from_slice(&fs::read(path)?).context("it is damaged; move it away")
-        };
-        let paths = record.beside_orders(client, NOTE)?.into_iter();
-        let notes = (paths.filter(|it| it.exists()))
-            .map(|it| load(&it).context(format!("cannot use {}", it.display())));
-        let notes = notes.collect::<Result<Vec<Self>>>()?;
-        Ok(notes.into_iter().max_by_key(Self::rank))
+    fn note_at(&self, path: &Path) -> Result<()> {
+        make_room(path)?;
+        let _turn = files::lock_folder_of(path)?;
+        let mut further = Self::noted_at(path)?;
+        for other in &mut further {
+            other.indexes.retain(|it| !self.has(other.epoch, *it));
+        }
+        further.retain(|it| !it.indexes.is_empty());
+        let last = self.clone();
+        let bytes = serde_json::to_vec(&Note { last, further })?;
+        Ok(files::write_private(path, &bytes)?)
     }
+
+    /// All that is written down there.
+    pub(crate) fn noted(record: &OrderArgs, client: &AdminClient) -> Result<Vec<Self>> {
+        let load = |path: PathBuf| {
+            Self::noted_at(&path).with_context(|| format!("cannot use {}", path.display()))
+        };
+        let notes = record.beside_orders(client, NOTE)?.into_iter().map(load);
+        Ok(notes.collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    fn noted_at(path: &Path) -> Result<Vec<Self>> {
+        if !path.exists() {
+            return Ok(Vec::new());
+        }
+        let Note { last, further } =
+            serde_json::from_slice(&fs::read(path)?).context("it is damaged; move it away")?;
+        Ok(further.into_iter().chain([last]).collect())
+    }
+
+    /// Whether the note at `path` was written for this backup, or for a later one.
+    pub(super) fn is_noted_at(&self, path: &Path) -> bool {
+        Self::noted_at(path).is_ok_and(|all| all.iter().any(|it| it.covers(self)))
+    }
+}
+
+/// The operator's note. Each backup may be in a file of its own, so a later one strikes out only what it has too.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    #[serde(flatten)]
+    last: Reach,
+    /// The shards in which earlier backups had come further.
+    #[serde(default)]
+    further: Vec<Reach>,
+}
+
+#[test]
+fn a_note_keeps_the_furthest_that_any_backup_has_of_each_shard() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join(NOTE);
+    let note = |epoch, indexes: &[u64]| {
+        let indexes = Vec::from_iter((0..).map(ShardId).zip(indexes.iter().copied()));
+        Reach { epoch, indexes }.note_at(&path).unwrap();
+        let all = Reach::noted_at(&path).unwrap().into_iter();
+        Vec::from_iter(all.map(|it| (it.epoch, Vec::from_iter(it.indexes.iter().map(|it| it.1)))))
+    };
+    fs::write(&path, r#"{"epoch":1,"indexes":[[0,9],[1,5]]}"#).unwrap();
+    assert_eq!(note(1, &[4, 70]), [(1, vec![9]), (1, vec![4, 70])]);
+    assert_eq!(note(2, &[3]), [(1, vec![70]), (2, vec![3])]);
+    assert_eq!(note(2, &[3, 1]), [(2, vec![3, 1])]);
 }

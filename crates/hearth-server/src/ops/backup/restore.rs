@@ -20,6 +20,7 @@ use hearth_store::state::{Import, Store};
 
 use super::file::{DAMAGED, Reader, Record};
 use super::purpose::{Purpose, Sites};
+use super::reach::{self, Reach};
 use crate::credentials::shares::nodes_from;
 use crate::credentials::signing::KeyFile;
 use crate::credentials::{FIRST_EPOCH, HostKey, succession, write_all};
@@ -36,6 +37,11 @@ use crate::{Config, files};
 
 /// Nodes of this format and later ones take only [marked](hearth_core::format::trust::is_marked) signing keys.
 const MARKS_KEYS: u32 = 7;
+
+const NO_ORDERS: &str = "no record of your orders is here that has been in use since this backup, so any later \
+    purge, suspension, removal, revocation or replacement of the key would be undone. Name such a record with \
+    --orders, or give the host.key in the authority that you have been using. If you have given no order since, \
+    or will give them again, add --without-orders";
 
 /// Stops a node of a restored cluster whose data folder is still that of the cluster before it.
 /// It must be called inside the server's runtime.
@@ -137,7 +143,17 @@ pub(crate) fn restore(
         epoch: restored.heritage.epoch,
         serial: backed_up,
     };
+    let backed_up_orders = orders.clone();
     earlier.add_orders(host, &old_authority, origin, is_trial, &mut orders)?;
+    let reach = Reach {
+        epoch: origin.epoch,
+        indexes: Vec::from_iter(restored.indexes.clone()),
+    };
+    // A backup that follows the cluster is such a record itself. A safe copy of the authority is not.
+    let has_record = recency.is_some()
+        || orders != backed_up_orders
+        || reach.is_noted_at(&old_authority.join(book::FILE).with_extension(reach::NOTE));
+    ensure!(has_record || is_trial || earlier.without_orders, NO_ORDERS);
     let serials = [backed_up, noted, reached.serial];
     let serial = serials.into_iter().fold(orders.last_serial(), u32::max);
     let mut signing_key = match is_trial {

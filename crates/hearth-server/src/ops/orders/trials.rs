@@ -26,6 +26,9 @@ pub(crate) const INHERITED: &str = "orders.inherited";
 pub(crate) struct EarlierRestores {
     #[command(flatten)]
     pub(crate) record: OwnRecord,
+    /// Goes on though a purge or another order since the backup may have no copy in reach.
+    #[arg(long)]
+    pub(crate) without_orders: bool,
     #[command(flatten)]
     word: Word,
 }

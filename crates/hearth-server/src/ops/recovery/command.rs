@@ -75,7 +75,7 @@ impl RecoverArgs {
         );
         let notes = Notes {
             key,
-            backup: Reach::noted(record, &client)?.unwrap_or_default(),
+            backups: Reach::noted(record, &client)?,
             replacements: Replacements::load(&record.of_host(&client, replaced::NOTE)?),
             fate: self.fate.replaced_keys,
             images: self.images,

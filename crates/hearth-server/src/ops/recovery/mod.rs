@@ -60,8 +60,8 @@ pub(crate) struct Terms {
 pub(crate) struct Notes {
     /// The authority's newest signing key.
     key: Option<KeyFile>,
-    /// The last backup that was taken there.
-    backup: Reach,
+    /// The backups that were taken there.
+    backups: Vec<Reach>,
     #[serde(default)]
     replacements: Replacements,
     /// The operator's word on the keys that those replaced.
@@ -192,7 +192,7 @@ async fn take_stock(node: &Node) -> Result<BTreeMap<NodeId, Inventory>, Problem>
 async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<NodeId>), Problem> {
     // These come first, so that no backup is ahead only because it was asked later.
     let mut backups = backup::reaches(node).await;
-    backups.push(terms.notes.backup.clone());
+    backups.extend_from_slice(&terms.notes.backups);
     let (deadline, mut before) = (Instant::now() + STOCK_WAIT, None);
     let (mut shards, mut nodes, mut plans) = (BTreeSet::new(), Vec::new(), 0);
     while plans < LEAST_PLANS || Instant::now() < deadline {

@@ -145,6 +145,7 @@ impl Dev {
         self.lay_out(&[
             "restore",
             "--real",
+            "--without-orders",
             &backup,
             "--host-key",
             &key,
