@@ -44,8 +44,8 @@ pub struct HomeArgs {
     /// Trust the system's certificates again
     #[arg(long, conflicts_with = "ca")]
     system_ca: bool,
-    /// Connect again to a host that has gone back to a release whose servers do not prove who they
-    /// are. Give this once, and only on the operator's word
+    /// Connect to a host of an earlier release, whose servers cannot fully prove who they are. Give this
+    /// once, and only on the operator's word
     // It is off since whoever holds a revoked relay's certificate could pose as such a release (journal/who-answers.md).
     #[arg(long)]
     older_host: bool,

@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::ensure;
 use aws_lc_rs::hmac;
 use hearth_core::wire::{
-    ANY_PROXY, Approach, CHALLENGE_BYTES, Hello, Identity, Pass, Problem, ProblemCode,
+    Approach, CHALLENGE_BYTES, Endorsement, Hello, Identity, Pass, Problem, ProblemCode,
     RevokedRelays, issuer_of,
 };
 use hearth_core::{Blob, Device, Did, GroupId, Hash, PublicKey, SecretKey, Signed, Warrant, cbor};
@@ -26,6 +26,8 @@ use crate::node::{Node, RevokedList};
 
 /// How far a challenge's time may lie from the checker's, either way, since clocks differ.
 const LIFETIME: Duration = Duration::from_secs(600);
+/// How long a node that may have missed an order waits to hear from the others, before it refuses to endorse.
+const ENDORSE_WAIT: Duration = Duration::from_secs(1);
 /// The time in seconds (8 bytes), the issuer (32), the nonce (8), then the stamp.
 const STATEMENT_BYTES: usize = 48 + size_of::<Stamp>();
 // A challenge is the statement, then its tag.
@@ -175,14 +177,7 @@ impl Passes {
     }
 
     /// Adds this server's identity to its greeting.
-    pub(crate) fn identify(&self, hello: &mut Hello, mut approach: Approach) {
-        let has_heard = match &self.orders {
-            Orders::Node(_) => true,
-            Orders::Relay(heard) => !heard.read().clocks.is_empty(),
-        };
-        if !has_heard || !self.with_revoked(BTreeSet::is_empty) {
-            approach.urls.retain(|it| it != ANY_PROXY);
-        }
+    pub(crate) fn identify(&self, hello: &mut Hello, approach: Approach) {
         hello.identity = Some(Box::new(match &self.orders {
             Orders::Node(node) => {
                 // The key may have been replaced since the greeting was made.
@@ -192,6 +187,34 @@ impl Passes {
             }
             Orders::Relay(_) => Identity::of_relay(&self.operator, approach, &hello.challenge),
         }));
+    }
+
+    /// Refuses a greeting's challenge unless it is recent, and names no relay that is known to be revoked.
+    pub(crate) fn check_endorsable(&self, challenge: &[u8]) -> Result<(), Problem> {
+        let age_s = |(made_s, _): (u64, _)| made_s.abs_diff(unix_s(self.now()));
+        if (self.open(challenge).map(age_s)).is_none_or(|it| it > LIFETIME.as_secs()) {
+            return Err(
+                ProblemCode::Forbidden.because("its greeting is no recent one of this host")
+            );
+        }
+        match issuer_of(challenge).is_some_and(|it| self.is_revoked(&it)) {
+            true => Err(ProblemCode::Forbidden.because("it is a relay that is revoked")),
+            false => Ok(()),
+        }
+    }
+
+    /// A node's word on a greeting, given once it has every order from before the question.
+    pub(crate) async fn endorse(
+        &self,
+        asked: &Endorsement,
+    ) -> Result<Signed<Endorsement>, Problem> {
+        match &self.orders {
+            Orders::Node(node) if node.catch_up_with_orders(ENDORSE_WAIT).await => {
+                self.check_endorsable(&asked.challenge)?;
+                Ok(Signed::new(asked, &node.signing_key()))
+            }
+            _ => Err(ProblemCode::Unavailable.because("it reaches no majority of the nodes")),
+        }
     }
 
     pub(crate) fn is_revoked(&self, relay: &PublicKey) -> bool {

@@ -24,7 +24,9 @@ use crate::pass::Passes;
 use crate::priority::Priority;
 use crate::read::{Caller, Origin, Reads, Replicas, Source};
 use crate::schedule::Scheduler;
-use crate::session::{ForNodes, Guests, KeyWatch, LeapWatch, Session, UnservedWatch, xrpc};
+use crate::session::{
+    Endorsing, ForNodes, Guests, KeyWatch, LeapWatch, Session, UnservedWatch, xrpc,
+};
 use crate::turns::Turns;
 
 /// How long a stopping node waits for others to take its shards.
@@ -88,6 +90,7 @@ impl Service for Host {
         let mut parts: Vec<Box<dyn Part>> = vec![
             self.reads.epoch().part(),
             Box::new(KeyWatch::new(self.reads.clone())),
+            Box::new(Endorsing::new(caller.clone())),
             Box::new(Guide::new(self.node.clone())),
             Box::new(LeapWatch::new(self.node.clone())),
         ];

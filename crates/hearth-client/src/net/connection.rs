@@ -14,22 +14,32 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use futures_util::{SinkExt, StreamExt};
 use hearth_core::PublicKey;
-use hearth_core::wire::ServerMessage;
+use hearth_core::wire::{Hello, ServerMessage};
 use tokio::time::{Instant, Sleep};
 use tokio_websockets::Message;
 
 use super::network::Dialling;
-use super::{Address, Network, WebSocket, now_ms};
+use super::{Address, Network, Probation, WebSocket, now_ms};
 use crate::{Client, Config, Event, Output, Socket};
 
 /// How many messages are read before the client may send again.
 const READ_BATCH: usize = 16;
 /// The WebSocket queues a pong for every ping, with no bound. A server is left once this many wait.
 const UNSENT_PONGS: u16 = 1_000;
+/// A server on probation is left once it has sent more messages than this, which no sound one does.
+const HELD_MESSAGES: usize = 8;
 
 enum State {
     Dialing(BoxFuture<'static, io::Result<WebSocket>>, Arc<Dialling>),
     Open(Box<WebSocket>),
+}
+
+/// How far a server has shown that it is the host's.
+enum Trust {
+    Ungreeted,
+    /// The client is given the greeting, and the messages behind it, only once this has ended.
+    OnProbation(Box<(Probation, Hello, Vec<Message>)>),
+    Vetted,
 }
 
 struct Line {
@@ -39,8 +49,7 @@ struct Line {
     /// Whether messages are waiting to be written.
     unflushed: bool,
     unsent_pongs: u16,
-    /// Whether the server's greeting has come, and has been vetted.
-    is_vetted: bool,
+    trust: Trust,
 }
 
 /// A [`Client`] and its sockets. It makes progress only while [`Connection::next`] is awaited.
@@ -192,7 +201,7 @@ impl Connection {
             state: State::Dialing(Box::pin(open), dialling),
             unflushed: false,
             unsent_pongs: 0,
-            is_vetted: false,
+            trust: Trust::Ungreeted,
         });
     }
 
@@ -274,15 +283,45 @@ impl Line {
                 Poll::Pending => return Ok(false),
                 Poll::Ready(Some(Err(error))) => return Err(io::Error::other(error)),
                 Poll::Ready(Some(Ok(message))) if message.is_binary() => {
-                    let first =
-                        (!self.is_vetted).then(|| ServerMessage::decode(message.as_payload()));
-                    let Some(Ok(Some(ServerMessage::Hello(hello)))) = first else {
-                        client.receive(self.socket, message.as_payload());
-                        continue;
+                    let (hello, messages) = match std::mem::replace(&mut self.trust, Trust::Vetted)
+                    {
+                        Trust::Vetted => {
+                            client.receive(self.socket, message.as_payload());
+                            continue;
+                        }
+                        Trust::Ungreeted => {
+                            let first = ServerMessage::decode(message.as_payload());
+                            let Ok(Some(ServerMessage::Hello(hello))) = first else {
+                                self.trust = Trust::Ungreeted;
+                                client.receive(self.socket, message.as_payload());
+                                continue;
+                            };
+                            let address = &network.servers()[self.server];
+                            if let Some(probation) = network.vet(address, websocket, &hello)? {
+                                let question = Message::binary(probation.question());
+                                self.unflushed |= websocket.start_send_unpin(question).is_ok();
+                                self.trust =
+                                    Trust::OnProbation((probation, hello, vec![message]).into());
+                                continue;
+                            }
+                            (hello, vec![message])
+                        }
+                        Trust::OnProbation(mut waiting) => {
+                            let (probation, _, held) = &mut *waiting;
+                            if !probation.ends_with(message.as_payload())? {
+                                held.push(message);
+                                if held.len() > HELD_MESSAGES {
+                                    return Err(io::Error::other("the server talks unasked"));
+                                }
+                                self.trust = Trust::OnProbation(waiting);
+                                continue;
+                            }
+                            (waiting.1, waiting.2)
+                        }
                     };
-                    network.vet(&network.servers()[self.server], websocket, &hello)?;
-                    self.is_vetted = true;
-                    client.receive(self.socket, message.as_payload());
+                    for message in messages {
+                        client.receive(self.socket, message.as_payload());
+                    }
                     if client.host() == Some(hello.host) {
                         network.greeted(&hello);
                     }

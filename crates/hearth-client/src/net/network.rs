@@ -21,7 +21,7 @@ use tokio_websockets::{ClientBuilder, Limits, WebSocketStream};
 
 use super::buffered::Buffered;
 use super::roots::SystemRoots;
-use super::{Address, Vetting, addresses_of, first_to_answer};
+use super::{Address, Probation, Vetting, addresses_of, first_to_answer};
 use crate::silence::Ear;
 
 /// The most servers that are learned from a host.
@@ -173,13 +173,13 @@ impl Network {
     }
 
     /// Checks that the greeting on `socket` is from a server of the host that it names, with no stranger
-    /// between. Nothing may be sent before that.
+    /// between. Nothing may be sent before that, nor until any probation that this gives has ended.
     pub fn vet(
         &self,
         address: &Address,
         socket: &WebSocket,
         hello: &wire::Hello,
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<Probation>> {
         (self.vetting.read()).check(address, socket.get_ref().sessions, hello)
     }
 

@@ -62,6 +62,8 @@ fn join(op: i8, t: Option<&str>, payload: &impl Serialize) -> Vec<u8> {
 messages! {
     /// From a client to a group server or relay.
     ClientMessage {
+        /// Asks for the host's word on a greeting.
+        Endorse(Box<super::Endorse>) = "#endorse",
         /// Submits runs. Those of one group and class are decided in the order sent.
         Submit(Submit) = "#submit",
         /// Starts following a group, or starts again with other settings.
@@ -107,6 +109,8 @@ messages! {
     ServerMessage {
         /// The first message of a connection.
         Hello(Hello) = "#hello",
+        /// Answers an `#endorse`.
+        Endorsed(Box<super::Endorsed>) = "#endorsed",
         /// What became of submissions.
         Answers(Answers) = "#answers",
         /// The texts of some submissions are no longer owed.

@@ -15,7 +15,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::{FutureExt, TryFutureExt};
 use hearth_client::Address;
-use hearth_core::wire::{ANY_PROXY, Approach, CONNECT_PATH, ProblemCode};
+use hearth_core::wire::{Approach, CONNECT_PATH, ProblemCode};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -82,17 +82,13 @@ impl Listener {
         })
     }
 
-    /// Tells clients that whatever ends their TLS at these URLs is the operator's own. A server that
-    /// may have a proxy and names none vouches for any, as long as no relay is revoked.
+    /// Tells clients that whatever ends their TLS at these URLs is the operator's own.
     pub(crate) fn name_proxies(&mut self, urls: &[String], behind_proxy: bool) -> Result<()> {
         self.proxy_urls = proxy_urls(urls)?;
-        if urls.is_empty() && (behind_proxy || self.tls.is_none()) {
-            self.proxy_urls.push(ANY_PROXY.into());
-        }
         if urls.is_empty() && behind_proxy {
             tracing::warn!(
-                "if a proxy ends clients' TLS, give its URL with --proxy-url; once any relay is \
-                 revoked, clients refuse a proxy that is not named"
+                "if a proxy ends clients' TLS, give its URL with --proxy-url; clients refuse a \
+                 proxy that is not named"
             );
         }
         Ok(())

@@ -5,16 +5,16 @@ use std::time::Instant;
 
 use futures_util::future::BoxFuture;
 use hearth_core::wire::call::GetParts;
-use hearth_core::wire::{Call, CatchUp, Problem, ProblemCode, Reply};
-use hearth_core::{Frame, GroupId};
+use hearth_core::wire::{Call, CatchUp, Endorsement, Problem, ProblemCode, Reply};
+use hearth_core::{Frame, GroupId, Signed};
 use tokio::sync::SemaphorePermit;
 
 use super::fresh::Asked;
 use super::replica::{Replica, Replicas};
 use crate::door::{self, Attachments, Cleared};
-use crate::pass::Asker;
+use crate::pass::{Asker, Passes};
 use crate::turns::{Kind, Line, Turns, patiently};
-use crate::upstream::{Routes, Upstream};
+use crate::upstream::{Lane, Routes, Upstream};
 
 /// Where this process gets what it serves.
 pub(crate) enum Source {
@@ -218,6 +218,24 @@ impl Source {
                 reply => return reply,
             }
         }
+    }
+
+    /// The host's word on a greeting.
+    pub(crate) async fn endorse(
+        &self,
+        passes: &Passes,
+        asked: &Endorsement,
+    ) -> Result<Signed<Endorsement>, Problem> {
+        // No client can make a relay pass on what is not a challenge.
+        passes.check_endorsable(&asked.challenge)?;
+        let Self::Relay(routes, _) = self else {
+            return passes.endorse(asked).await;
+        };
+        let ask = |upstream: Arc<Upstream>| async move {
+            let link = upstream.link(Lane::Checks).await?;
+            link.endorse(asked.clone()).await
+        };
+        ask_in_turn(&routes.to_any(), ask).await
     }
 
     /// A frame for a reader who is let in already. It brings the same bodies however many servers

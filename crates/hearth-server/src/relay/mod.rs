@@ -33,7 +33,7 @@ use crate::feed::{Cores, Feeds, SendThreads};
 use crate::priority::Priority;
 use crate::read::{Caller, Origin, Reads, Source};
 use crate::schedule::Scheduler;
-use crate::session::{Guests, KeyWatch, Session, UnservedWatch, xrpc};
+use crate::session::{Endorsing, Guests, KeyWatch, Session, UnservedWatch, xrpc};
 use crate::upstream::{Carriers, Routes, Upstream};
 
 /// A relay's settings.
@@ -211,6 +211,7 @@ impl Service for Front {
             self.reads.epoch().part(),
             self.clients.part(),
             Box::new(KeyWatch::new(self.reads.clone())),
+            Box::new(Endorsing::new(caller.clone())),
         ];
         parts.extend(welcome());
         let session = Session::new(caller.clone(), self.feeds.clone());

@@ -1,6 +1,7 @@
 //! The reading half of one WebSocket: its follows, its probes and its calls.
 
 mod calls;
+mod endorsing;
 mod for_nodes;
 mod guests;
 mod leap;
@@ -29,6 +30,7 @@ use hearth_core::{GroupId, Invalid, limits};
 use tokio::runtime::Handle;
 
 use self::calls::{Calls, Question};
+pub(crate) use self::endorsing::Endorsing;
 pub(crate) use self::for_nodes::ForNodes;
 pub(crate) use self::guests::Guests;
 pub(crate) use self::leap::LeapWatch;

@@ -13,11 +13,11 @@ use hearth_client::silence::Ear;
 use hearth_client::{WebSocket, count};
 use hearth_core::log::seen::Seen;
 use hearth_core::wire::{
-    Audience, Beat, Call, Carried, CatchUp, ClientMessage, Follow, GroupHead, Head, Locate,
-    Located, Pass, Poll, Probe, Problem, ProblemCode, Reply, Request, ServerMessage, Unfollow,
-    WatchRevoked,
+    Audience, Beat, Call, Carried, CatchUp, ClientMessage, Endorse, Endorsement, Follow, GroupHead,
+    Head, Locate, Located, Pass, Poll, Probe, Problem, ProblemCode, Reply, Request, ServerMessage,
+    Unfollow, WatchRevoked,
 };
-use hearth_core::{Frame, GroupId, Seq, limits};
+use hearth_core::{Frame, GroupId, Seq, Signed, limits};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -217,6 +217,15 @@ impl Link {
         let question = |token| ClientMessage::CatchUp(CatchUp { token, ..ask });
         match self.ask(question, self.call_wait()).await {
             Some(ServerMessage::Range(range)) => range.problem.map_or(Ok(range.frame), Err),
+            _ => Err(self.unanswered()),
+        }
+    }
+
+    /// The host's word on a greeting.
+    pub(crate) async fn endorse(&self, asked: Endorsement) -> Result<Signed<Endorsement>, Problem> {
+        let question = |token| ClientMessage::Endorse(Endorse { token, asked }.into());
+        match self.ask(question, self.call_wait()).await {
+            Some(ServerMessage::Endorsed(it)) => it.signed.ok_or(it.problem.unwrap_or_else(lost)),
             _ => Err(self.unanswered()),
         }
     }
@@ -544,6 +553,7 @@ async fn deliver(
         }
         ServerMessage::Unserved(unserved) => return excuse(Some(unserved.group)),
         ServerMessage::CutOff(_) => return excuse(None),
+        ServerMessage::Endorsed(word) => return answer(word.token, message),
         ServerMessage::Range(range) => return answer(range.token, message),
         ServerMessage::Replicas(located) => return answer(located.token, message),
         ServerMessage::Carried(Carried { guest, bytes, .. }) => {

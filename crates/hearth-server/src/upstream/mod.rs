@@ -17,13 +17,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures_util::StreamExt;
+use futures_util::{SinkExt, StreamExt};
 use hearth_client::{Address, Network, WebSocket};
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::{Call, Hello, Problem, ProblemCode, Reply, ServerMessage};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
+use tokio_websockets::Message;
 
 pub(crate) use self::carriers::{Carrier, Carriers, Errand};
 pub(crate) use self::guest::Guest;
@@ -210,7 +211,10 @@ impl Upstream {
         let Some(ServerMessage::Hello(hello)) = ServerMessage::decode(first.as_payload())? else {
             anyhow::bail!("it did not say hello");
         };
-        self.network.vet(&self.address, &socket, &hello)?;
+        if let Some(probation) = self.network.vet(&self.address, &socket, &hello)? {
+            socket.send(Message::binary(probation.question())).await?;
+            while !probation.ends_with(socket.next().await.context("it hung up")??.as_payload())? {}
+        }
         self.passes.hear(&hello)?;
         self.network.greeted(&hello);
         Ok((socket, hello))

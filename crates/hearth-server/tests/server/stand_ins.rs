@@ -6,7 +6,10 @@ use std::sync::Arc;
 use aws_lc_rs::hmac;
 use futures_util::{SinkExt, StreamExt};
 use hearth_client::{Address, Config, Connection, Event, Network, Vetting};
-use hearth_core::wire::{Approach, Hello, Identity, Pass, ProblemCode, ServerMessage};
+use hearth_core::wire::{
+    ANY_PROXY, Approach, ClientMessage, Endorse, Endorsement, Hello, Identity, Pass, ProblemCode,
+    ServerMessage,
+};
 use hearth_core::{Blob, Device, Hash};
 use hearth_replica::catalog::Order;
 use hearth_server::relay::RelayCredentials;
@@ -85,12 +88,32 @@ impl Front {
         .await
     }
 
-    async fn greet_with(&self, hello: Hello) -> Result<(), String> {
+    /// Greets with `hello`, and has the first node answer what the client asks then.
+    async fn greet_with(&self, cluster: &Cluster, hello: Hello) -> Result<(), String> {
+        self.greet_and_ask(cluster, hello, |_| {}).await
+    }
+
+    /// The same, with a `change` to the client's question.
+    async fn greet_and_ask(
+        &self,
+        cluster: &Cluster,
+        hello: Hello,
+        change: impl Fn(&mut Endorsement),
+    ) -> Result<(), String> {
         let greeting = ServerMessage::Hello(hello).encode();
         self.is_used(async |near| {
-            if let Ok((_, mut socket)) = ServerBuilder::new().accept(near).await {
-                socket.send(Message::binary(greeting.clone())).await.ok();
-                socket.next().await;
+            let Ok((_, mut socket)) = ServerBuilder::new().accept(near).await else {
+                return;
+            };
+            socket.send(Message::binary(greeting.clone())).await.ok();
+            while let Some(Ok(message)) = socket.next().await {
+                if let Ok(Some(ClientMessage::Endorse(mut it))) =
+                    ClientMessage::decode(message.as_payload())
+                {
+                    change(&mut it.asked);
+                    let answer = endorsed(cluster.address(1), it.asked).await;
+                    socket.send(Message::binary(answer.encode())).await.ok();
+                }
             }
         })
         .await
@@ -102,6 +125,22 @@ impl Front {
         let identity = Identity::of_relay(relay, Approach { session, urls }, &hello.challenge);
         let identity = Some(identity.into());
         Hello { identity, ..hello }
+    }
+}
+
+/// A server's answer to an `#endorse`.
+async fn endorsed(server: SocketAddr, asked: Endorsement) -> ServerMessage {
+    let network = Network::new(Vec::new());
+    let mut socket = network.open(&server.into()).await.unwrap();
+    let question = ClientMessage::Endorse(Endorse { token: 0, asked }.into()).encode();
+    socket.send(Message::binary(question)).await.unwrap();
+    loop {
+        let message = socket.next().await.unwrap().unwrap();
+        if let Ok(Some(it @ ServerMessage::Endorsed(_))) =
+            ServerMessage::decode(message.as_payload())
+        {
+            return it;
+        }
     }
 }
 
@@ -147,43 +186,43 @@ async fn a_client_uses_only_a_proxy_that_the_operator_has_named() {
     }
     let mut altered = cluster.connect(1).await.hello;
     altered.identity.as_mut().unwrap().approach.urls = vec![stand_in.address.to_string()];
-    let why = stand_in.greet_with(altered).await.unwrap_err();
+    let why = stand_in.greet_with(&cluster, altered).await.unwrap_err();
     assert!(why.contains("signature"), "{why}");
 }
 
 #[tokio::test]
-async fn a_proxy_needs_no_name_until_a_relay_is_revoked() {
+async fn a_server_that_names_no_proxy_vouches_for_none() {
     let (cluster, proxy) = (Cluster::start(1).await, Front::new().await);
     let relay = cluster.relay(&[cluster.address(1)]);
-    let servers = [cluster.address(1), relay.address()];
-    for server in servers {
-        eventually("it is used", async || proxy.pass_on_to(server).await.ok()).await;
-    }
-    let from_before = cluster.connect(1).await.hello;
-
-    cluster.revoke(&cluster.operator());
-    for server in servers {
-        let has_heard = async || (!connect(server).await.hello.revoked.is_empty()).then_some(());
-        eventually("the server has heard", has_heard).await;
+    for server in [cluster.address(1), relay.address()] {
         let why = proxy.pass_on_to(server).await.unwrap_err();
         assert!(why.contains("--proxy-url"), "{why}");
+        let identity = connect(server).await.hello.identity.unwrap();
+        assert!(identity.approach.urls.is_empty());
     }
-    proxy.network.greeted(&cluster.connect(1).await.hello);
-    let why = proxy.greet_with(from_before).await.unwrap_err();
+    let sound = cluster.operator();
+    let mut hello = cluster.greeting_naming(&sound).await;
+    let (session, urls) = (None, vec![ANY_PROXY.into()]);
+    let identity = Identity::of_relay(&sound, Approach { session, urls }, &hello.challenge);
+    hello.identity = Some(identity.into());
+    let why = proxy.greet_with(&cluster, hello).await.unwrap_err();
     assert!(why.contains("--proxy-url"), "{why}");
 }
 
 #[tokio::test]
 async fn a_client_that_has_seen_a_new_signing_key_takes_no_holder_of_the_old_one_for_a_node() {
-    let (cluster, front) = (Cluster::start(1).await, Front::new().await);
+    let (mut cluster, front) = (Cluster::write(1, |_| {}), Front::new().await);
+    cluster.configs.get_mut(&1).unwrap().proxy_urls = vec![front.address.to_string()];
+    cluster.start_node(1);
+    cluster.ready().await;
     let old = cluster.connect(1).await.hello;
-    assert_eq!(front.greet_with(old.clone()).await, Ok(()));
+    assert_eq!(front.greet_with(&cluster, old.clone()).await, Ok(()));
 
     let warrant = Some(replace_key(&cluster).await.warrant());
     let greets = async || Some(cluster.connect(1).await.hello).filter(|it| it.warrant == warrant);
     let new = eventually("the node signs with the new key", greets).await;
-    assert_eq!(front.greet_with(new).await, Ok(()));
-    let why = front.greet_with(old).await.unwrap_err();
+    assert_eq!(front.greet_with(&cluster, new).await, Ok(()));
+    let why = front.greet_with(&cluster, old).await.unwrap_err();
     assert!(why.contains("replaced"), "{why}");
 }
 
@@ -192,22 +231,22 @@ async fn a_new_client_signs_no_working_challenge_that_comes_without_an_identity(
     let (cluster, front) = (Cluster::start(1).await, Front::new().await);
     let mut hello = cluster.connect(1).await.hello;
     hello.identity = None;
-    let why = front.greet_with(hello).await.unwrap_err();
+    let why = front.greet_with(&cluster, hello).await.unwrap_err();
     assert!(why.contains("does not show"), "{why}");
 }
 
 #[tokio::test]
-async fn a_client_takes_a_host_that_has_gone_back_to_an_earlier_release_only_when_told_to() {
+async fn a_client_takes_a_host_of_an_earlier_release_only_when_told_to() {
     let (cluster, mut front) = (Cluster::start(1).await, Front::new().await);
     let mut hello = cluster.connect(1).await.hello;
-    front.network.greeted(&hello);
+    hello.rules = Some(4);
     (hello.identity, hello.challenge) = (None, hello.challenge[..68].to_vec().into());
-    let why = front.greet_with(hello.clone()).await.unwrap_err();
+    let why = front.greet_with(&cluster, hello.clone()).await.unwrap_err();
     assert!(why.contains("--older-host"), "{why}");
     let mut vetting = front.network.vetting();
     vetting.allow_older_host();
     front.network = front.network.with_vetting(vetting);
-    assert_eq!(front.greet_with(hello).await, Ok(()));
+    assert_eq!(front.greet_with(&cluster, hello).await, Ok(()));
 }
 
 #[tokio::test]
@@ -215,7 +254,7 @@ async fn a_client_that_has_heard_from_the_host_refuses_a_revoked_relay_however_i
     let (cluster, mut front) = (Cluster::start(1).await, Front::new().await);
     let (stolen, other) = (cluster.operator(), cluster.relay(&[cluster.address(1)]));
     let hello = front.as_relay(&stolen, cluster.greeting_naming(&stolen).await);
-    assert_eq!(front.greet_with(hello.clone()).await, Ok(()));
+    assert_eq!(front.greet_with(&cluster, hello.clone()).await, Ok(()));
 
     cluster.revoke(&stolen);
     let has_heard =
@@ -223,10 +262,12 @@ async fn a_client_that_has_heard_from_the_host_refuses_a_revoked_relay_however_i
     (front.network).greeted(&eventually("the other relay has heard", has_heard).await);
     let remembered: Vetting = from_value(json!(front.network.vetting())).unwrap();
     front.network = front.network.with_vetting(remembered);
-    let why = front.greet_with(hello.clone()).await.unwrap_err();
+    let why = front.greet_with(&cluster, hello.clone()).await.unwrap_err();
     assert!(why.contains("revoked"), "{why}");
     let identity = None;
-    let why = front.greet_with(Hello { identity, ..hello }).await;
+    let why = front
+        .greet_with(&cluster, Hello { identity, ..hello })
+        .await;
     assert!(why.unwrap_err().contains("does not show"));
 }
 
@@ -237,7 +278,10 @@ async fn a_thief_of_a_revoked_relays_credentials_gets_no_pass_that_works() {
     let [stolen, sound] = [cluster.operator(), cluster.operator()];
     cluster.revoke(&stolen);
     let with_a_nodes_challenge = front.as_relay(&stolen, cluster.connect(1).await.hello);
-    let why = front.greet_with(with_a_nodes_challenge).await.unwrap_err();
+    let why = front
+        .greet_with(&cluster, with_a_nodes_challenge)
+        .await
+        .unwrap_err();
     assert!(why.contains("challenge"), "{why}");
     for (relay, outcome) in [(stolen, Err(ProblemCode::AuthRequired)), (sound, Ok(()))] {
         let hello = cluster.greeting_naming(&relay).await;
@@ -248,15 +292,48 @@ async fn a_thief_of_a_revoked_relays_credentials_gets_no_pass_that_works() {
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
 async fn a_client_that_hears_only_the_thief_of_a_revoked_relays_credentials_sends_it_nothing() {
     let (cluster, front) = (Cluster::start(1).await, Front::new().await);
     let stolen = cluster.operator();
     let hello = front.as_relay(&stolen, cluster.greeting_naming(&stolen).await);
+    let earlier_word = |it: &mut Endorsement| it.nonce = Hash([0; 32]);
+    let why = front
+        .greet_and_ask(&cluster, hello.clone(), earlier_word)
+        .await;
+    assert!(why.unwrap_err().contains("does not vouch"));
+
     cluster.revoke(&stolen);
-    let is_used = front.greet_with(hello).await.is_ok();
+    let why = front.greet_with(&cluster, hello.clone()).await.unwrap_err();
     assert!(
-        !is_used,
-        "known issue: the client would send its posts to the thief"
+        why.contains("does not vouch") && why.contains("revoked"),
+        "{why}"
     );
+    let of_a_node = cluster.connect(1).await.hello.challenge;
+    let anothers_word = |it: &mut Endorsement| it.challenge = of_a_node.clone();
+    let why = front
+        .greet_and_ask(&cluster, hello.clone(), anothers_word)
+        .await;
+    assert!(why.unwrap_err().contains("does not vouch"));
+    let rules = Some(5);
+    let why = front.greet_with(&cluster, Hello { rules, ..hello }).await;
+    assert!(why.unwrap_err().contains("--older-host"));
+}
+
+#[tokio::test]
+async fn a_relay_is_endorsed_only_while_it_reaches_a_majority() {
+    let mut cluster = Cluster::start(3).await;
+    let near = cluster.relay(&[cluster.address(3), cluster.address(1)]);
+    let relay = cluster.relay(&[near.address()]);
+    let is_endorsed = async |wanted| {
+        let (nonce, challenge) = (
+            Hash([1; 32]),
+            connect(relay.address()).await.hello.challenge,
+        );
+        let answer = endorsed(relay.address(), Endorsement { nonce, challenge }).await;
+        matches!(answer, ServerMessage::Endorsed(it) if it.signed.is_some() == wanted).then_some(())
+    };
+    cluster.kill(3);
+    eventually("it is endorsed", async || is_endorsed(true).await).await;
+    cluster.kill(2);
+    eventually("it is not", async || is_endorsed(false).await).await;
 }

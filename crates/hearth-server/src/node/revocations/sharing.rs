@@ -115,6 +115,15 @@ impl Message for Part {
     const LANE: Lane = Lane::Quick;
 }
 
+async fn holds_within(wait: Duration, holds: impl Fn() -> bool) -> bool {
+    let learn = async {
+        while !holds() {
+            sleep(READ_PAUSE).await;
+        }
+    };
+    holds() || Box::pin(timeout(wait, learn)).await.is_ok()
+}
+
 impl Node {
     /// For how long a node may serve on the others' [word](super::lease).
     pub(crate) const LEASE: Duration = Duration::from_millis(LEASE_MS);
@@ -285,12 +294,13 @@ impl Node {
     /// `came_ms`, and says whether it has.
     pub(crate) async fn catch_up(&self, shard: ShardId, came_ms: u64, wait: Duration) -> bool {
         let has_all = || self.has_all(shard, came_ms) & self.is_on_main_side(came_ms);
-        let learn = async {
-            while !has_all() {
-                sleep(READ_PAUSE).await;
-            }
-        };
-        has_all() || Box::pin(timeout(wait, learn)).await.is_ok()
+        holds_within(wait, has_all).await
+    }
+
+    /// The same for the orders that concern no one shard, as of now.
+    pub(crate) async fn catch_up_with_orders(&self, wait: Duration) -> bool {
+        let came_ms = now_ms();
+        holds_within(wait, || self.is_on_main_side(came_ms)).await
     }
 
     /// The leases are read first, so that the list and the digest have all that they stand for.

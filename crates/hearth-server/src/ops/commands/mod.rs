@@ -36,7 +36,7 @@ pub(crate) struct TlsArgs {
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     #[arg(value_parser = BoolishValueParser::new())]
     pub(crate) behind_proxy: Option<bool>,
-    /// The URLs at which clients reach that proxy. Once any relay is revoked, they refuse one that is not named.
+    /// The URLs at which clients reach that proxy. They refuse one that is not named.
     #[arg(long = "proxy-url", env = "HEARTH_PROXY_URLS", value_name = "URL")]
     #[arg(value_delimiter = ',')]
     pub(crate) proxy_urls: Vec<String>,

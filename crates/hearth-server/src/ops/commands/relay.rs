@@ -93,10 +93,7 @@ impl RelayArgs {
             } => {
                 let in_file = |_| RelayCredentials::load(credentials.as_ref()).map(|it| it.key());
                 let key = credentials.parse().or_else(in_file)?;
-                let done = format!(
-                    "The credentials with the key {key} are revoked.\nFrom now on, clients use a proxy \
-                     that ends their TLS only if the server behind it names it with --proxy-url."
-                );
+                let done = format!("The credentials with the key {key} are revoked.");
                 record.give(&record.node.client()?, Order::RevokeRelay(key), &done)
             }
             Command::Run(args) => run(Duration::from_secs(args.drain_s.into()), args.config()?),
