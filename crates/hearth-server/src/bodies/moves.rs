@@ -63,6 +63,11 @@ impl Bodies {
             .collect()
     }
 
+    /// Whether another node may still have the only copies of bodies that this one is to hold.
+    pub(crate) fn is_filling(&self) -> bool {
+        !self.unfilled().is_subset(self.node.catalog().given_up())
+    }
+
     /// The shards whose caches this node has filled.
     pub(crate) fn filled(&self) -> Vec<ShardId> {
         let filled = self

@@ -245,3 +245,24 @@ async fn a_text_that_goes_bad_on_a_running_node_is_copied_from_another_unasked()
     file.write_all_at(&[!TEXT[0]], at as u64).unwrap();
     until_copies(&cluster, TEXT, 3).await;
 }
+
+#[tokio::test]
+async fn a_node_on_a_new_disk_is_ready_only_once_it_has_every_text() {
+    let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    let long = [TEXT, &[b'x'; 50_000]].concat();
+    for _ in 0..100 {
+        client.post(&owner, group, &long).await;
+    }
+    until_copies(&cluster, TEXT, 300).await;
+    for node in 1..=3 {
+        cluster.kill(node);
+        std::fs::remove_dir_all(&cluster.configs[&node].data).unwrap();
+        cluster.start_node(node);
+        let is_ready = async || cluster.admin_client(node).download("/ready").ok().map(drop);
+        eventually("it is ready", is_ready).await;
+        assert_eq!(cluster.copies_on(node, TEXT), 100);
+        cluster.ready().await;
+    }
+}

@@ -11,7 +11,7 @@ use crate::metrics::{LIVE_WAIT, LOG_WRITE, REJECTED, SAVED};
 
 pub(super) async fn metrics(State(admin): State<Admin>) -> impl IntoResponse {
     let (node, load) = (&admin.node, admin.admission.load());
-    let (status, catalog) = (node.status().await, node.catalog());
+    let (status, catalog) = (admin.status().await, node.catalog());
     let led_by = |leader| {
         let is_led = |shard: &&ShardId| node.route(**shard).leader == leader;
         catalog.placements().keys().filter(is_led).count()

@@ -37,7 +37,7 @@ use crate::api::xrpc::Failure;
 use crate::api::{Listener, Places};
 use crate::bodies::Bodies;
 use crate::feed::Feeds;
-use crate::node::Node;
+use crate::node::{Node, Status};
 use crate::ops::cluster::{self, Steward};
 use crate::ops::{backup, going_on};
 
@@ -53,6 +53,15 @@ pub(crate) struct Admin {
     /// The clients' connections.
     pub(crate) places: Arc<Places>,
     pub(crate) pulse: Arc<page::Pulse>,
+}
+
+impl Admin {
+    /// The node's status. It is ready only once its caches are, since the operator may then take the next disk.
+    async fn status(&self) -> Status {
+        let mut status = self.node.status().await;
+        status.ready = status.ready && !self.bodies.is_filling();
+        status
+    }
 }
 
 /// The bound admin port.
@@ -132,8 +141,8 @@ async fn health(State(Admin { node, .. }): State<Admin>) -> &'static str {
     "alive\n"
 }
 
-async fn ready(State(Admin { node, .. }): State<Admin>) -> (StatusCode, &'static str) {
-    if node.status().await.ready {
+async fn ready(State(admin): State<Admin>) -> (StatusCode, &'static str) {
+    if admin.status().await.ready {
         (StatusCode::OK, "ready\n")
     } else {
         (StatusCode::SERVICE_UNAVAILABLE, "not ready; see /status\n")

@@ -12,17 +12,16 @@ use super::{Admin, short_id};
 use crate::api::xrpc::Failure;
 use crate::node::Node;
 
-pub(super) async fn status(
-    State(Admin {
+pub(super) async fn status(State(admin): State<Admin>) -> Json<Value> {
+    let (status, catalog) = (admin.status().await, admin.node.catalog());
+    let Admin {
         node,
         admission,
         bodies,
         places,
         backup_lag,
         ..
-    }): State<Admin>,
-) -> Json<Value> {
-    let (status, catalog) = (node.status().await, node.catalog());
+    } = admin;
     let shards = catalog.placements().keys().map(|shard| {
         let mut view = whereabouts(&node, *shard);
         view["answers"] = node.route(*shard).answers.into();

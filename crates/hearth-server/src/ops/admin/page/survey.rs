@@ -50,14 +50,14 @@ struct Replica {
 
 /// Has this node answer the others' questions.
 pub(crate) fn answer_peers(admin: &Admin) {
-    let (node, places) = (admin.node.clone(), admin.places.clone());
+    let own = admin.clone();
     admin
         .node
         .peers()
         .on_request(move |_, Question { groups }| {
-            let (node, connections) = (node.clone(), places.occupancy().open as u64);
+            let (own, connections) = (own.clone(), own.places.occupancy().open as u64);
             async move {
-                let status = node.status().await;
+                let (status, node) = (own.status().await, own.node);
                 let replicas = status.replicas.iter().map(|(shard, status)| {
                     let route = node.route(*shard);
                     let replica = Replica {
