@@ -54,6 +54,9 @@ pub(crate) struct DatedToken {
     serial: u32,
     drawn_s: u32,
     text: String,
+    /// The hashes of the passes with which backups may go on following.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    backups: Vec<Hash>,
 }
 
 type Version = (u32, Option<DatedToken>);
@@ -113,12 +116,17 @@ impl KeyFile {
         self
     }
 
-    pub(crate) fn draw_admin_token(&mut self) {
+    pub(crate) fn draw_admin_token(&mut self, backups: Vec<Hash>) {
         self.admin_token = Some(DatedToken {
             serial: self.warrant.serial,
             drawn_s: above(self.admin_token.as_ref().map_or(0, |it| it.drawn_s)),
             text: new_admin_token().trim().into(),
+            backups,
         });
+    }
+
+    pub(crate) fn backups(&self) -> &[Hash] {
+        self.admin_token.as_ref().map_or(&[], |it| &it.backups)
     }
 
     pub(crate) fn admin_token(&self) -> Option<&str> {

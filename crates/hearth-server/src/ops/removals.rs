@@ -9,6 +9,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use hearth_core::Hash;
 use hearth_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,8 @@ const NOTE: &str = "removing";
 pub(crate) struct Intent {
     /// Whether the operator has said that a thief may have had the node running.
     pub(crate) is_stolen: bool,
+    /// The [passes](super::backup::passes) that the nodes knew when it began.
+    pub(crate) backups: Vec<Hash>,
 }
 
 pub(crate) struct Removals {

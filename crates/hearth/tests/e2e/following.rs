@@ -741,3 +741,31 @@ fn once_dead_shards_are_given_up_foundings_and_backups_go_on_and_keep_their_last
         assert_eq!(posts_in(&mut dev, &[doomed, kept]), [1, 1]);
     }
 }
+
+#[test]
+fn it_goes_on_after_a_dead_node_is_removed_and_one_that_began_after_the_death_does_not() {
+    let mut dev = Dev::start();
+    let copy = dev.dir().join("admin.token");
+    fs::copy(token_file(&dev), &copy).unwrap();
+    let backup = Backup::through(&dev, admin_address(&dev), &copy);
+    until_caught_up(&dev, "node-1");
+    crate::removing::join(&mut dev);
+    let elsewhere = Dev::empty();
+    fs::create_dir_all(elsewhere.dir().join("logs")).unwrap();
+    let _late = Backup::through(&elsewhere, admin_address(&dev), &copy);
+    eventually("the other follows", || {
+        !files(&elsewhere).is_empty() || folder(&elsewhere).join("sites").exists()
+    });
+
+    dev.order("node-1", &["remove", "4"]);
+    until_caught_up(&dev, "node-1");
+    let is_refused = |dev| log(dev).contains("not this node's admin token");
+    eventually("the other is refused", || is_refused(&elsewhere));
+    drop(backup);
+    let _backup = Backup::through(&dev, admin_address(&dev), &copy);
+    until_caught_up(&dev, "node-1");
+
+    let authority = format!("--authority={}/authority", dev.dir().display());
+    dev.order("node-1", &["replace-key", "--with-token", &authority]);
+    eventually("it is refused too", || is_refused(&dev));
+}

@@ -21,6 +21,7 @@ use hearth_core::wire::ProblemCode;
 use crate::api::xrpc::Failure;
 use crate::credentials::{ADMIN_TOKEN, new_admin_token};
 use crate::node::Node;
+use crate::ops::backup::passes;
 use crate::{Config, files};
 
 const SHORTEST: usize = 32;
@@ -92,6 +93,15 @@ pub(super) async fn to_act(
         None => "send credentials/admin.token in the header `Authorization: Bearer TOKEN`",
     };
     Err(ProblemCode::AuthRequired.because(why).into())
+}
+
+/// A backup that follows the cluster may show its [pass](passes) instead.
+pub(super) async fn to_follow(access: State<Access>, request: Request) -> Result<Request, Failure> {
+    let key = access.node.credentials.keyring.file();
+    match passes::shown_in(request.headers()).is_some_and(|it| key.backups().contains(&it)) {
+        true => Ok(request),
+        false => to_act(access, request).await,
+    }
 }
 
 pub(super) async fn to_look(access: State<Access>, request: Request) -> Result<Request, Failure> {

@@ -114,9 +114,13 @@ impl AdminClient {
     }
 
     /// Shows this token from now on.
-    pub(super) fn use_token(&mut self, token: &str) {
+    pub(crate) fn use_token(&mut self, token: &str) {
         (self.view_token, self.authorization) =
             (access::view_token(token), format!("Bearer {token}"));
+    }
+
+    pub(crate) fn authorization(&self) -> &str {
+        &self.authorization
     }
 
     /// The link that opens the status page, signed in.

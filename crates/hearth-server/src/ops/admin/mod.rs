@@ -99,8 +99,7 @@ impl AdminListener {
             .route("/blank", get(blank::blank))
             .route("/backup", get(actions::backup))
             .route("/reach", get(actions::reach))
-            .route("/backup/look", post(backup::look::look))
-            .route("/backup/chunk", post(backup::look::chunk))
+            .route("/backup/passes", get(backup::passes::list))
             .route(
                 "/signing-key",
                 get(actions::succession).post(actions::signing_key),
@@ -110,8 +109,12 @@ impl AdminListener {
             .route("/seals", post(seals::list))
             .route("/seals/end", post(seals::end))
             .route("/orders", post(actions::order))
-            .route("/orders/book", get(actions::book).post(actions::remind))
             .route_layer(map_request_with_state(guard.clone(), access::to_act));
+        let following = Router::new()
+            .route("/backup/look", post(backup::look::look))
+            .route("/backup/chunk", post(backup::look::chunk))
+            .route("/orders/book", get(actions::book).post(actions::remind))
+            .route_layer(map_request_with_state(guard.clone(), access::to_follow));
         let views = Router::new()
             .route("/status", get(status::status))
             .route("/metrics", get(metrics::metrics))
@@ -123,7 +126,7 @@ impl AdminListener {
         let content = get(page::content);
         let content = content.route_layer(map_request_with_state(guard.clone(), access::to_view));
         let unknown = async || Failure(ProblemCode::NotFound.because("there is no such request"));
-        let router = (actions.merge(views).merge(page::files()))
+        let router = (actions.merge(following).merge(views).merge(page::files()))
             .route("/groups/{group}", group)
             .route("/cluster", cluster)
             .route("/page", content)

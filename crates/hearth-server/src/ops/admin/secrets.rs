@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use hearth_core::Warrant;
+use hearth_core::{Hash, Warrant};
 use hearth_replica::NodeId;
 use hearth_replica::catalog::{Given, Order};
 use serde_json::Value;
@@ -43,6 +43,9 @@ pub(crate) struct Replacement {
     /// For a removal, whether the node's copy of the key is known to be gone.
     #[arg(skip)]
     is_erased: Option<bool>,
+    /// For a removal, the passes of the backups that were following before it.
+    #[arg(skip)]
+    backups: Vec<Hash>,
 }
 
 impl Replacement {
@@ -54,6 +57,7 @@ impl Replacement {
                 Fate::Stolen => Exposed::All,
             }),
             is_erased: Some(is_erased),
+            backups: Vec::new(),
             disks: Vec::new(),
         }
     }
@@ -117,6 +121,7 @@ pub(crate) fn replace_after_removal(
     node: NodeId,
     has_erased: bool,
     fate: Option<Fate>,
+    mut backups: Vec<Hash>,
 ) -> Result<()> {
     let client = record.node.client()?;
     let authority = record.authority_of(&client)?.with_context(|| {
@@ -126,12 +131,12 @@ pub(crate) fn replace_after_removal(
              and no thief can have had the node"
         )
     })?;
-    replace(
-        record,
-        client,
-        &authority,
-        &Replacement::after_removal(has_erased, fate),
-    )
+    backups.retain(|_| fate != Some(Fate::Stolen));
+    let terms = Replacement {
+        backups,
+        ..Replacement::after_removal(has_erased, fate)
+    };
+    replace(record, client, &authority, &terms)
 }
 
 /// Deals new shares, if too few of the nodes that a removal has left hold one.
@@ -177,8 +182,9 @@ fn spread_with_new_token(
     client: &mut AdminClient,
     path: &str,
     file: &mut KeyFile,
+    backups: &[Hash],
 ) -> Result<Spread> {
-    file.draw_admin_token();
+    file.draw_admin_token(backups.into());
     let token = file.admin_token().expect("it was just drawn");
     let write = |step: fn(&Path, &str) -> io::Result<()>| {
         if let Some(path) = &record.node.token_file
@@ -202,6 +208,9 @@ fn spread_with_new_token(
         "The admin token is new. Give credentials/admin.token to `hearth cluster follow`, and the \
          new view token to Prometheus."
     );
+    if !backups.is_empty() {
+        println!("A backup that was following while every node was up goes on without it.");
+    }
     Ok(spread)
 }
 
@@ -259,7 +268,7 @@ fn replace(
     record.note_spared(&file);
     let is_begun = (record.node.token_file.iter()).any(|it| !new_tokens::noted(it).is_empty());
     let spread = match terms.with_token || is_begun || exposed == Exposed::All {
-        true => spread_with_new_token(record, &mut client, &path, &mut file)?,
+        true => spread_with_new_token(record, &mut client, &path, &mut file, &terms.backups)?,
         false => client.post(&path, &file)?,
     };
     if is_own && let Err(error) = file.save(authority) {
@@ -329,6 +338,7 @@ fn a_plain_replacement_on_one_node_leaves_its_proofs_to_the_operators_word() {
             exposed,
             disks: Vec::new(),
             is_erased: None,
+            backups: Vec::new(),
         };
         let exposed = terms.exposed(&succession).unwrap();
         let file = succession.issue(&host, exposed, &[]);

@@ -7,6 +7,7 @@
 //! | `shard-N/` | A [mirror](hearth_store::state::Mirror) of a shard |
 //! | `given-up` | The shards that the index's time does not hold for, one number a line |
 //! | `sites` | Where the nodes are. Without it a restore [asks](super::purpose) whether it is real. |
+//! | `pass` | Half of what it takes to [go on after a removal](super::passes) |
 //! | `orders.json` | The operator's [orders](crate::node::orders) |
 //! | `epoch-EPOCH/` | A folder like this one, with the backup of an epoch whose end was lost |
 //! | `before-damage/` | Another, with the backup from before a file came with blocks that no node can read |

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, anyhow};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{PublicKey, Warrant};
+use hearth_core::{Hash, PublicKey, Warrant};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::state::{Mirror, Mirrored};
 use parking_lot::Mutex;
@@ -26,6 +26,7 @@ use super::copy::{self, Job, News};
 use super::folder::{Folder, Lock, Whole};
 use super::lag::Report;
 use super::look::{Cluster, Look, Sight};
+use super::passes::{self, Secret};
 use super::records::Records;
 use super::source::Head;
 use super::track::{OTHER_HISTORY, Track};
@@ -57,6 +58,9 @@ pub(super) struct Follower {
     lock: Lock,
     /// What tells its reports from those of another backup.
     name: u32,
+    secret: Secret,
+    /// The hash of the pass that goes with the token in use.
+    pass: Option<Hash>,
     records: Records,
     /// The newest epoch that has been seen. The index stays in its own until every shard is in this.
     epoch: u64,
@@ -84,6 +88,8 @@ impl Follower {
             epoch: whole.map_or(0, |it| it.epoch),
             as_of: whole.map(|it| it.as_of),
             name: rand::random(),
+            secret: Secret::of(&folder.0),
+            pass: None,
             older_format: folder.older_format()?,
             folder,
             lock,
@@ -104,8 +110,16 @@ impl Follower {
         thread::spawn(move || copy::scrub(&folder, &tell));
 
         let (mut complaints, mut followed) = (vec![String::new(); nodes.len()], Instant::now());
+        let mut shows_pass = vec![false; nodes.len()];
         for (turn, node) in nodes.iter().enumerate().cycle() {
-            let client = node.client().map(Arc::new);
+            let client = node.client().map(|mut client| {
+                let pass = self.secret.pass(&client);
+                self.pass = Some(passes::hash_of(&pass));
+                if shows_pass[turn] {
+                    client.use_token(&pass);
+                }
+                Arc::new(client)
+            });
             let (mut complete_at, mut is_partial) = (Instant::now(), false);
             let error = loop {
                 news.try_iter().for_each(|news| self.hear(news));
@@ -133,7 +147,12 @@ impl Follower {
                 }
                 thread::sleep(LOOK_PERIOD);
             };
-            if is_a_copy && refuses_the_token(&error) && followed.elapsed() > REFUSED_WAIT {
+            let is_refused = refuses_the_token(&error);
+            shows_pass[turn] ^= is_refused;
+            if is_refused && shows_pass[turn] {
+                continue;
+            }
+            if is_a_copy && is_refused && followed.elapsed() > REFUSED_WAIT {
                 return Err(error.context("stopping, so that the next start loads the token again"));
             }
             if !is_partial {
@@ -206,6 +225,7 @@ impl Follower {
         Look {
             format: crate::format::FORMAT,
             host: self.records.host(),
+            pass: self.pass,
             report: Report {
                 name: self.name,
                 lag_ms: lag.map(|lag| lag.as_millis() as u64),
@@ -259,6 +279,7 @@ impl Follower {
         // The answer may have been long in coming, and what follows writes.
         self.inspect().map_err(Setback::Folder)?;
         self.records.claim(sight.host).map_err(Setback::Folder)?;
+        self.secret.save();
         // Until the folder is whole, nothing in it would say that its orders are a trial's.
         let may_share = !is_trial || holds_trial.is_some();
         if may_share && (sight.orders != look.report.orders || self.records.lacks_orders()) {

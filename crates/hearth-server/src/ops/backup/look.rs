@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use futures_util::future::join_all;
 use hearth_core::wire::ProblemCode;
 use hearth_core::{Hash, PublicKey};
@@ -32,6 +33,8 @@ pub(super) struct Look {
     /// The backup's cluster, once it has one. Another ignores the report.
     pub(super) host: Option<PublicKey>,
     pub(super) report: Report,
+    /// The hash of its [pass](super::passes).
+    pub(super) pass: Option<Hash>,
     /// The epoch and the number of groups in the catalog that the backup has.
     pub(super) catalog: Option<(u64, usize)>,
     /// The replicas that it would like to go on with, since each has layers of its own.
@@ -86,6 +89,7 @@ impl Sight {
 /// Answers a [`Look`] with a [`Sight`].
 pub(crate) async fn look(
     State(Admin { node, .. }): State<Admin>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Vec<u8>, Failure> {
     let look: Look = xrpc::input(body).await?;
@@ -96,6 +100,7 @@ pub(crate) async fn look(
     if look.host == Some(node.host()) {
         let peers = node.peers();
         peers.send_to_all(peers.linked().into_iter().chain([node.id()]), &look.report);
+        (look.pass).inspect(|pass| super::passes::spread(&node, *pass, &headers));
     }
     let cluster = cluster(&node, &look).await;
     Ok(encode(&Sight {

@@ -12,6 +12,7 @@ mod follow;
 mod lag;
 pub(crate) mod look;
 mod older;
+pub(crate) mod passes;
 mod purpose;
 mod reach;
 mod records;

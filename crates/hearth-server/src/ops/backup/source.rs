@@ -96,6 +96,7 @@ type Exports = Mutex<HashMap<u32, (Export, Instant)>>;
 
 /// Has this node answer those that take a backup. It must be called inside the server's runtime.
 pub(crate) fn serve(node: &Arc<Node>) -> Arc<Lag> {
+    super::passes::serve(node);
     let this = node.clone();
     node.peers()
         .on_request(move |_, Heads(shards)| heads(this.clone(), shards));

@@ -242,6 +242,12 @@ impl Removal {
         let is_listed = listed.iter().any(|it| it.node == node);
         let mut removals = Removals::load(&self.record, &admin)?;
         let mut intent = removals.intent(node).cloned().unwrap_or_default();
+        let passes: Vec<_> = admin.get("/backup/passes")?;
+        match is_listed && removals.unfinished().is_none() {
+            true => intent.backups = passes,
+            // The thief of a node that is not listed can report a pass while all the others are heard.
+            false => intent.backups.retain(|it| passes.contains(it)),
+        }
         intent.is_stolen |= self.fate.replaced_keys == Some(Fate::Stolen);
         let theft = (intent.is_stolen || removals.has_theft()).then_some(Fate::Stolen);
         let fate = theft.or(self.fate.replaced_keys);
@@ -251,6 +257,7 @@ impl Removal {
             "the secrets of node {node} can be replaced only once it is removed. Leave out --no-wait, \
              or add --keep-secrets if no thief can have had it"
         );
+        let backups = intent.backups.clone();
         removals.set(node, (!keeps_secrets).then_some(intent))?;
         let ending = match is_listed {
             true => self
@@ -273,11 +280,15 @@ impl Removal {
         // An earlier removal that was cut short is finished too.
         match (removals.unfinished(), keeps_secrets) {
             (None, true) => secrets::deal_after_removal(&self.record, fate)?,
-            (None, false) => {
-                secrets::replace_after_removal(&self.record, node, ending == Ending::Left, fate)?
-            }
+            (None, false) => secrets::replace_after_removal(
+                &self.record,
+                node,
+                ending == Ending::Left,
+                fate,
+                backups,
+            )?,
             (Some(earlier), _) => {
-                secrets::replace_after_removal(&self.record, earlier, false, fate)?
+                secrets::replace_after_removal(&self.record, earlier, false, fate, backups)?
             }
         }
         removals.set(node, None)?;
