@@ -34,6 +34,7 @@ mod holdups;
 mod home_disks;
 mod host_keys;
 mod impostors;
+mod interrupted;
 mod keeping;
 mod keys;
 mod lagging;

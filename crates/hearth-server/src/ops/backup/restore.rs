@@ -5,9 +5,9 @@
 //! catch up by snapshot.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::BufReader;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use anyhow::{Result, bail, ensure};
 use hearth_core::Warrant;
 use hearth_replica::catalog::{Catalog, Given, OrderBook};
 use hearth_replica::{NodeId, ShardId};
-use hearth_store::disk::{Disk, RealDisk};
+use hearth_store::disk::Disk;
 use hearth_store::state::{Import, Store};
 
 use super::file::{DAMAGED, Reader, Record};
@@ -29,7 +29,7 @@ use crate::node::clock::own_ms;
 use crate::node::orders::book;
 use crate::node::restored::{NOTE, Restored};
 use crate::node::{Folder, Node, epoch_after};
-use crate::ops::cluster::{Layout, ensure_empty};
+use crate::ops::cluster::Layout;
 use crate::ops::orders::reached::Reached;
 use crate::ops::orders::trials::{EarlierRestores, INHERITED, Origin};
 use crate::ops::replaced::{self, Fate, Note, Replacements};
@@ -63,8 +63,7 @@ pub(crate) fn refuse_older_data(node: &Arc<Node>) -> Result<()> {
     Ok(())
 }
 
-/// Writes the cluster into `folder`, which stays empty if that fails. Returns each
-/// node's configuration file.
+/// Writes the cluster into `draft`.
 pub(crate) fn restore(
     backup: &Path,
     host_key: &Path,
@@ -72,8 +71,8 @@ pub(crate) fn restore(
     earlier: &EarlierRestores,
     fate: Option<Fate>,
     mut layout: Layout,
-    folder: &Path,
-) -> Result<Vec<PathBuf>> {
+    draft: &Path,
+) -> Result<()> {
     let (mut next, recency, format): (Box<dyn FnMut() -> Result<Record>>, _, _) = if backup.is_dir()
     {
         crate::files::raise_descriptor_limit();
@@ -116,11 +115,8 @@ pub(crate) fn restore(
     let record = &earlier.record;
     // A damaged record is found before the backup is read.
     record.read(host, 0, Some(&old_authority))?;
-    ensure_empty(folder)?;
-    RealDisk::new(folder)?;
-    let draft = tempfile::TempDir::with_prefix_in(files::DRAFT, folder)?;
     layout.shards = shards;
-    let paths = layout.write(draft.path())?;
+    let paths = layout.write(draft)?;
     let configs = paths.iter().map(|path| Config::load(path));
     let configs = configs.collect::<Result<Vec<_>>>()?;
     let holders = configs.iter().map(|config| config.credentials.clone());
@@ -198,7 +194,7 @@ pub(crate) fn restore(
     for (holder, node) in holders.clone().zip(nodes_from(NodeId(1))) {
         write_all(&holder, signing_key.share_file(node).into_iter().collect())?;
     }
-    let (authority, mut shared) = (draft.path().join("authority"), key.for_nodes(&signing_key));
+    let (authority, mut shared) = (draft.join("authority"), key.for_nodes(&signing_key));
     write_all(&authority, [key.file()].into())?;
     // The epoch is chosen here and not at the founding, so that the note below is exact.
     let last = restored.heritage.epoch.max(orders.last_epoch());
@@ -224,19 +220,6 @@ pub(crate) fn restore(
     std::thread::sleep(Duration::from_millis(1000 - own_ms() % 1000));
     files::write_private(&data.path.join(NOTE), &serde_json::to_vec(&restored)?)?;
 
-    // Nothing is founded without the first node, so its folder goes last.
-    let mut paths = paths
-        .into_iter()
-        .map(|path| Ok(path.strip_prefix(draft.path())?.to_owned()))
-        .collect::<Result<Vec<_>>>()?;
-    let homes = paths.iter().rev().filter_map(|path| path.parent());
-    for name in [Path::new("authority")].into_iter().chain(homes) {
-        fs::rename(draft.path().join(name), folder.join(name))?;
-        File::open(folder)?.sync_all()?;
-    }
-    paths
-        .iter_mut()
-        .for_each(|path| *path = folder.join(&*path));
     if let Some(super::folder::Recency { as_of, given_up }) = recency {
         let as_of = humantime::format_rfc3339_seconds(as_of);
         match &Vec::from_iter(given_up.iter().map(u16::to_string)).join(", ")[..] {
@@ -253,7 +236,7 @@ pub(crate) fn restore(
             "This is a trial. Only personal servers that never met the real host will use it."
         );
     }
-    Ok(paths)
+    Ok(())
 }
 
 fn import(

@@ -43,6 +43,8 @@ struct Invitation {
     secret: Hash,
     /// On a clock that counts time asleep.
     until_ms: u64,
+    /// The hash of the claim that has used it. Only that newcomer may ask again.
+    claim: Option<Hash>,
     files: BTreeMap<String, String>,
 }
 
@@ -131,6 +133,7 @@ impl Steward {
         let invitation = Invitation {
             secret: Hash::of(&[&token.secret]),
             until_ms: now_ms() + valid.as_millis() as u64,
+            claim: None,
             files,
         };
         invitations.insert(node, invitation);
@@ -168,14 +171,20 @@ impl Steward {
 
     async fn admit(&self, node: NodeId, application: Application) -> Result<Welcome> {
         let (config, secret) = (&self.door.config, Hash::of(&[&application.secret]));
-        let is_meant = |_: &NodeId, it: &mut Invitation| it.secret == secret;
-        let taken = (self.door.invitations().extract_if(node..=node, is_meant)).next();
-        let (_, invitation) = taken.context("the token is wrong, or is used")?;
+        let claim = Hash::of(&[&application.claim.0]);
+        let is_meant =
+            |it: &&mut Invitation| it.secret == secret && it.claim.is_none_or(|it| it == claim);
+        let take = |it: &mut Invitation| (it.claim.replace(claim), it.files.clone());
+        let taken = (self.door.invitations().get_mut(&node))
+            .filter(is_meant)
+            .map(take);
+        let (earlier, files) =
+            taken.context("the token is wrong, or is used; make another token")?;
         let is_removed = self.node.orders.removed().contains(&node);
         ensure!(!is_removed, "node {node} was removed; make another token");
         let welcome = async {
             let mut credentials = credentials::read_shared(&config.credentials)?;
-            credentials.extend(invitation.files.clone());
+            credentials.extend(files);
             let admission = |_: &_| Amendment::Admit(node, application.info.clone());
             let catalog = self.amend(admission).await;
             let catalog = catalog.map_err(|problem| anyhow::anyhow!(problem.message))?;
@@ -190,7 +199,7 @@ impl Steward {
         let welcome = welcome.await;
         match &welcome {
             Ok(_) => tracing::info!(%node, address = application.info.address, "a node has joined"),
-            Err(_) => drop(self.door.invitations().insert(node, invitation)),
+            Err(_) => _ = (self.door.invitations().entry(node)).and_modify(|it| it.claim = earlier),
         }
         welcome
     }

@@ -8,6 +8,7 @@
 //! So the token holds no key, and is worth nothing once it is used or has run out.
 
 use std::collections::BTreeMap;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
@@ -86,6 +87,8 @@ pub fn make_token(admin: &AdminClient, authority: &Path, valid_s: u32) -> Result
 #[derive(Serialize, Deserialize)]
 pub(super) struct Application {
     pub(super) secret: [u8; 16],
+    /// The newcomer's own secret, with which it may ask again if it was cut short.
+    pub(super) claim: Hash,
     pub(super) info: NodeInfo,
 }
 
@@ -108,13 +111,15 @@ pub async fn join(
 ) -> Result<(NodeId, PathBuf)> {
     // All that can fail here must fail before the token is spent.
     let (info, mut config) = (addresses.info()?, addresses.config(settings)?);
-    ensure_empty(folder)?;
     let writing = || format!("cannot write the node into {}", folder.display());
-    files::make_folder(folder).with_context(writing)?;
-    files::draft_of(&folder.join(CONFIG)).with_context(writing)?;
+    let (claim, note) = claim(token, folder)?;
+    let noted = files::make_folder(folder).and_then(|()| File::create(&note));
+    noted
+        .and_then(|_| files::sync_name(&note))
+        .with_context(writing)?;
 
     let (inviter, address) = &token.inviter;
-    let welcome = timeout(JOIN_WAIT, apply(token, info)).await;
+    let welcome = timeout(JOIN_WAIT, apply(token, claim, info)).await;
     let welcome = welcome.unwrap_or_else(|late| Err(late.into()));
     let welcome = welcome.with_context(|| format!("cannot join by node {inviter} at {address}"))?;
     config.peers = welcome.peers.into_iter().collect();
@@ -122,13 +127,27 @@ pub async fn join(
     let write = || {
         credentials::write_all(&folder.join(&config.credentials), welcome.credentials)?;
         node::Folder::lock(&folder.join(&config.data))?;
-        config.save(&folder.join(CONFIG))
+        config.save(&folder.join(CONFIG))?;
+        anyhow::Ok(fs::remove_file(note)?)
     };
     write().with_context(writing)?;
     Ok((token.node, folder.join(CONFIG)))
 }
 
-async fn apply(token: &Token, info: NodeInfo) -> Result<Welcome> {
+/// The claim of a join by `token` that was cut short in `folder`, or else a new one, and the empty file whose
+/// name gives it.
+fn claim(token: &Token, folder: &Path) -> Result<(Hash, PathBuf)> {
+    let prefix = format!("{}{}-", files::DRAFT, Hash::of(&[&token.secret]));
+    let items = fs::read_dir(folder).into_iter().flatten().flatten();
+    let mut names = items.filter_map(|it| it.file_name().into_string().ok());
+    let name = match names.find(|it| it.starts_with(&prefix)) {
+        Some(name) => name,
+        None => ensure_empty(folder).map(|()| format!("{prefix}{}", Hash(rand::random())))?,
+    };
+    Ok((Hash::of(&[name.as_bytes()]), folder.join(name)))
+}
+
+async fn apply(token: &Token, claim: Hash, info: NodeInfo) -> Result<Welcome> {
     let (inviter, address) = &token.inviter;
     let greet = |address| async move {
         let mut stream = TcpStream::connect(address).await?;
@@ -148,7 +167,15 @@ async fn apply(token: &Token, info: NodeInfo) -> Result<Welcome> {
     let connector = credentials::newcomers_connector(&authority)?;
     let connecting = connector.connect(credentials::name_of(*inviter), stream);
     let (mut stream, secret) = (connecting.await?, token.secret);
-    send(&mut stream, &Application { secret, info }).await?;
+    send(
+        &mut stream,
+        &Application {
+            secret,
+            claim,
+            info,
+        },
+    )
+    .await?;
     let welcome: Result<Welcome, String> = receive(&mut stream).await?;
     welcome.map_err(|why| anyhow!(why))
 }

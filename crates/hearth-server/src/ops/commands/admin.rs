@@ -17,8 +17,8 @@ use crate::ops::admin::secrets::{self, Replacement};
 use crate::ops::admin::short_id::whole_id;
 use crate::ops::admin::unsealing::{SealsArgs, UnsealArgs};
 use crate::ops::backup::{self, Summary};
-use crate::ops::cluster;
 use crate::ops::commands::InitArgs;
+use crate::ops::drafting;
 use crate::ops::orders::OrderArgs;
 use crate::ops::orders::trials::EarlierRestores;
 use crate::ops::recovery::command::RecoverArgs;
@@ -127,16 +127,15 @@ impl Command {
             Self::Backup { file, record } => back_up(&record, &file),
             Self::Follow(args) => args.run(),
             Self::Restore(args) => args.cluster.write(|layout, folder| {
-                backup::restore(
-                    &args.file,
-                    &args.host_key,
-                    &args.purpose,
-                    &args.earlier,
-                    args.fate.replaced_keys,
-                    layout,
-                    folder,
-                )
-                .with_context(|| format!("cannot restore {}", args.file.display()))
+                let config = |node| folder.join(format!("node-{node}/config.toml"));
+                let paths = Vec::from_iter((1..=layout.nodes.len()).map(config));
+                let (file, key, fate) = (&args.file, &args.host_key, args.fate.replaced_keys);
+                // Nothing is founded without the first node, and its folder comes last.
+                drafting::fill(folder, "authority", |draft| {
+                    backup::restore(file, key, &args.purpose, &args.earlier, fate, layout, draft)
+                })
+                .with_context(|| format!("cannot restore {}", file.display()))?;
+                Ok(paths)
             }),
             Self::Recover(args) => args.run(),
             Self::Found(node) => crate::ops::founding::run(&node),
@@ -228,7 +227,6 @@ fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
 }
 
 fn reissue(node: NodeId, authority: &Path, out: &Path) -> Result<()> {
-    cluster::ensure_empty(out)?;
     let mut files = credentials::certify(authority, node)?;
     files.extend(credentials::read_shared(authority)?);
     let key = KeyFile::load(authority)?;
@@ -236,8 +234,10 @@ fn reissue(node: NodeId, authority: &Path, out: &Path) -> Result<()> {
     files.extend(token.map(|it| (credentials::ADMIN_TOKEN.into(), it)));
     let host = key.host;
     let orders = book::load(&authority.join(book::FILE), host)?;
-    credentials::write_all(out, files)?;
-    book::add(&out.join(book::FILE), host, &orders)?;
+    drafting::fill(out, book::FILE, |draft| {
+        credentials::write_all(draft, files)?;
+        book::add(&draft.join(book::FILE), host, &orders)
+    })?;
     println!(
         "Wrote the credentials of node {node} into {}.",
         out.display()

@@ -1,0 +1,274 @@
+//! An operator's command can be killed at any of its steps, and a second run finishes the work.
+
+use std::fs;
+use std::os::unix::process::ExitStatusExt;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::disasters::{restoring, start_restored};
+use crate::harness::{Cli, Dev, NODES, eventually};
+use crate::removing::join;
+
+fn start() -> Dev {
+    let mut dev = Dev::start();
+    dev.preload("home-b", include_str!("killed_at.c"), r#"-DSTEP="STEP""#);
+    dev
+}
+
+/// `hearth` with these words, in the cluster's folder.
+fn hearth(dev: &Dev, words: &str) -> Command {
+    let mut command = Cli::new(dev.dir()).command(&Vec::from_iter(words.split_whitespace()));
+    command.current_dir(dev.dir());
+    command
+}
+
+/// Kills a command at `step`, and runs it again. Says whether it has so many steps.
+#[track_caller]
+fn kill_and_repeat(dev: &Dev, step: usize, mut command: Command) -> bool {
+    command.env("LD_PRELOAD", dev.dir().join("home-b-preload.so"));
+    let mut ran = command.env("STEP", step.to_string()).output().unwrap();
+    let was_killed = ran.status.signal().is_some();
+    if was_killed {
+        ran = command.env("STEP", "0").output().unwrap();
+    }
+    assert!(ran.status.success(), "after step {step}: {ran:?}");
+    assert!(was_killed || step > 1, "no step was seen");
+    was_killed
+}
+
+/// Has `round` kill its command at each step in turn, until it says that there are no more.
+fn for_each_step(mut round: impl FnMut(usize) -> bool) {
+    assert!((1..200).any(|step| !round(step)));
+}
+
+fn look(dev: &Dev, path: &str) -> Value {
+    serde_json::from_str(&dev.look("node-1", path).unwrap()).unwrap()
+}
+
+fn read(dev: &Dev, path: &str) -> String {
+    fs::read_to_string(dev.dir().join(path)).unwrap()
+}
+
+/// The names in a folder, in order.
+fn names(dev: &Dev, folder: &str) -> Vec<String> {
+    let items = fs::read_dir(dev.dir().join(folder)).unwrap();
+    let mut names = Vec::from_iter(items.map(|it| it.unwrap().file_name().into_string().unwrap()));
+    names.sort();
+    names
+}
+
+#[test]
+fn remove_from_its_first_step() {
+    remove_at_every_third_step(1);
+}
+
+#[test]
+fn remove_from_its_second_step() {
+    remove_at_every_third_step(2);
+}
+
+#[test]
+fn remove_from_its_third_step() {
+    remove_at_every_third_step(3);
+}
+
+/// Each removal waits for some seconds, so three tests share the steps.
+fn remove_at_every_third_step(first: usize) {
+    let mut dev = start();
+    let own = "node-1/credentials/admin.token";
+    fs::copy(dev.dir().join(own), dev.dir().join("admin.token")).unwrap();
+    let admin = dev.process("node-1").admin.clone().unwrap();
+    let flags = format!("--admin=http://{admin} --token-file=admin.token --authority=authority");
+    for_each_step(|round| {
+        let step = first + 3 * (round - 1);
+        fs::remove_dir_all(join(&mut dev).parent().unwrap()).unwrap();
+        let (token, serial) = (read(&dev, own), look(&dev, "/status")["serial"].as_u64());
+        let removal = format!("cluster remove {} {flags}", 3 + round);
+        let has_more = kill_and_repeat(&dev, step, hearth(&dev, &removal));
+        assert_eq!(look(&dev, "/cluster")["nodes"][3], Value::Null);
+        assert!(look(&dev, "/status")["leastSerial"].as_u64() > serial);
+        assert!(read(&dev, own) != token && read(&dev, own) == read(&dev, "admin.token"));
+        let keys =
+            ["authority", "node-1/credentials"].map(|it| read(&dev, &format!("{it}/signing.key")));
+        assert!(keys[0] == keys[1]);
+        let book: Value = serde_json::from_str(&read(&dev, "authority/orders.json")).unwrap();
+        assert_eq!(book["removals"].as_array().unwrap().len(), round);
+        let status = hearth(&dev, &format!("cluster status {flags}")).output();
+        assert!(status.unwrap().status.success());
+        has_more
+    });
+}
+
+#[test]
+fn recover() {
+    let mut dev = start();
+    let (member, _) = dev.members();
+    let group = &member.found_with(&[]);
+    member.post(group, "kept");
+    dev.order("node-1", &["suspend", &member.found_with(&[])]);
+    for_each_step(|step| {
+        let epoch = look(&dev, "/status")["epoch"].as_u64();
+        NODES[1..].iter().for_each(|node| dev.kill(node));
+        for node in &NODES[1..] {
+            fs::remove_dir_all(dev.process(node).dir.join("data")).unwrap();
+            dev.restart(node);
+        }
+        eventually("all are linked", || {
+            let links = |node| {
+                Some(
+                    serde_json::from_str::<Value>(&dev.look(node, "/status")?).ok()?["linked"]
+                        .as_array()?
+                        .len(),
+                )
+            };
+            NODES.map(links) == [Some(2); 3]
+        });
+        let recovery =
+            "cluster recover --accept-loss --replaced-keys=stolen --config=node-1/config.toml";
+        let has_more = kill_and_repeat(&dev, step, hearth(&dev, recovery));
+        NODES.iter().for_each(|node| dev.until_ready(node));
+        let status = look(&dev, "/status");
+        assert!(status["epoch"].as_u64() > epoch && status["suspended"] != json!([]));
+        assert!(read(&dev, "authority/orders.reached").contains(&status["epoch"].to_string()));
+        has_more
+    });
+    eventually("it is read", || member.texts(group) == ["kept"]);
+}
+
+#[test]
+fn restore() {
+    let mut dev = start();
+    let (member, _) = dev.members();
+    let group = &member.found_with(&[]);
+    member.post(group, "kept");
+    dev.back_up_host();
+    NODES.iter().for_each(|node| dev.kill(node));
+    let [backup, key] = ["backup", "authority/host.key"].map(|it| dev.dir().join(it));
+    // It has too many steps to be finished after each, so each run takes up what the last has left.
+    let run_until = |step: usize| {
+        let mut command = restoring(&dev, &backup, &key);
+        command.env("LD_PRELOAD", dev.dir().join("home-b-preload.so"));
+        let ran = command.env("STEP", step.to_string()).output().unwrap();
+        assert!(
+            ran.status.code().is_none_or(|it| it == 0),
+            "{step}: {ran:?}"
+        );
+        !ran.status.success()
+    };
+    let mut moves = 0;
+    for_each_step(|step| {
+        moves += usize::from(dev.dir().join("restored/authority").exists());
+        run_until(if moves > 0 { moves } else { step })
+    });
+    assert_eq!(
+        names(&dev, "restored"),
+        ["authority", "node-1", "node-2", "node-3"]
+    );
+    NODES.iter().for_each(|node| start_restored(&mut dev, node));
+    NODES.iter().for_each(|node| dev.until_ready(node));
+    let cold = dev.add_home("cold");
+    eventually("it is read", || cold.texts(group) == ["kept"]);
+}
+
+#[test]
+fn reissue() {
+    let dev = start();
+    let reissue = |out| {
+        hearth(
+            &dev,
+            &format!("cluster reissue 3 --authority=authority --out={out}"),
+        )
+    };
+    assert!(reissue(0).output().unwrap().status.success());
+    for_each_step(|step| {
+        let has_more = kill_and_repeat(&dev, step, reissue(step));
+        assert_eq!(names(&dev, &step.to_string()), names(&dev, "0"));
+        has_more
+    });
+}
+
+#[test]
+fn join_by_a_token() {
+    let mut dev = start();
+    for_each_step(|step| {
+        let authority = format!("--authority={}/authority", dev.dir().display());
+        let token = dev.operate("node-1", &["token", &authority]).out;
+        let addresses = [(); 3].map(|()| dev.reserve_port().to_string()).join(",");
+        let join = |dir| {
+            hearth(
+                &dev,
+                &format!("cluster join --token {token} --node={addresses} --dir={dir}"),
+            )
+        };
+        let has_more = kill_and_repeat(&dev, step, join(step));
+        assert_eq!(
+            names(&dev, &step.to_string()),
+            ["config.toml", "credentials", "data"]
+        );
+        assert_eq!(
+            look(&dev, "/cluster")["nodes"].as_array().unwrap().len(),
+            3 + step
+        );
+        let other = join(1000 + step).output().unwrap();
+        assert!(String::from_utf8_lossy(&other.stderr).contains("is used"));
+        has_more
+    });
+}
+
+#[test]
+fn orders_and_changes_of_duty() {
+    let mut dev = start();
+    let (member, _) = dev.members();
+    let group = &member.found_with(&[]);
+    let mut recorded = String::new();
+    for_each_step(|step| {
+        let post = member.post(group, "contraband");
+        let credentials = format!("relay credentials --authority=authority --out={step}.toml");
+        assert!(
+            hearth(&dev, &credentials)
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
+        let mut has_more = false;
+        for (order, field, count) in [
+            (format!("cluster purge {group} {post}"), "purged", step),
+            (format!("relay revoke {step}.toml"), "revokedRelays", step),
+            (format!("cluster suspend {group}"), "suspended", 1),
+            (format!("cluster resume {group}"), "suspended", 0),
+        ] {
+            let command = hearth(&dev, &format!("{order} --config=node-1/config.toml"));
+            has_more |= kill_and_repeat(&dev, step, command);
+            let found = look(&dev, "/status")[field].take();
+            assert_eq!(
+                found.as_array().map_or(found.clone(), |it| it.len().into()),
+                count
+            );
+            let before = std::mem::replace(&mut recorded, read(&dev, "authority/orders.json"));
+            assert_ne!(before, recorded);
+        }
+        has_more
+    });
+    crate::removing::start_empty_fourth(&mut dev);
+    for (change, place, value) in [
+        ("drain 4", "/nodes/3/duty", json!("draining")),
+        ("label 4 --zone=d", "/nodes/3/zone", json!("d")),
+        (
+            "policy --replace-after=1h",
+            "/policy/replaceAfterS",
+            json!(3600),
+        ),
+        ("undrain 4", "/nodes/3/duty", json!("serving")),
+    ] {
+        let command = || {
+            hearth(
+                &dev,
+                &format!("cluster {change} --config=node-1/config.toml"),
+            )
+        };
+        for_each_step(|step| kill_and_repeat(&dev, step, command()));
+        assert_eq!(look(&dev, "/cluster").pointer(place), Some(&value));
+    }
+}
