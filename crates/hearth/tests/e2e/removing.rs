@@ -300,3 +300,11 @@ fn whichever_command_finishes_the_removal_of_a_stolen_node_spares_no_proof() {
         assert!(!key.contains("[[spared.keys]]"), "old proofs still count");
     }
 }
+
+#[test]
+fn the_removal_of_a_node_that_never_was_leaves_nothing_to_finish() {
+    let dev = Dev::start();
+    let refused = dev.operate("node-1", &["remove", "9"]);
+    assert!(refused.err.contains("no such node"), "{refused:?}");
+    dev.order("node-1", &["status"]);
+}

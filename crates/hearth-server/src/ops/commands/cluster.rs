@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
+use hearth_core::wire::{Problem, ProblemCode};
 use hearth_replica::NodeId;
 use hearth_replica::catalog::{Duty, Order};
 use serde_json::Value;
@@ -276,7 +277,13 @@ impl Removal {
         if ending == Ending::Unseen {
             done += " It has not said that it erased its texts and secrets, so destroy its disk if you cannot.";
         }
-        (self.record).give(&admin, Order::RemoveNode(cluster, node), &done)?;
+        if let Err(error) = (self.record).give(&admin, Order::RemoveNode(cluster, node), &done) {
+            if (error.downcast_ref::<Problem>()).is_some_and(|it| it.error == ProblemCode::NotFound)
+            {
+                removals.set(node, None)?;
+            }
+            return Err(error);
+        }
         // An earlier removal that was cut short is finished too.
         match (removals.unfinished(), keeps_secrets) {
             (None, true) => secrets::deal_after_removal(&self.record, fate)?,
