@@ -184,6 +184,33 @@ fn the_orders_of_a_trial_bind_no_cluster_that_has_been_in_use_since() {
 }
 
 #[test]
+fn going_back_from_a_restore_asks_and_erases_the_texts_only_if_members_used_it() {
+    for (word, shown) in [
+        ("--was-real", "(unavailable)"),
+        ("--was-trial", "regretted"),
+    ] {
+        let mut dev = Dev::start();
+        let (a, _) = dev.members();
+        let group = &a.found_with(&[]);
+        a.post(group, "regretted");
+        dev.kill("home-a");
+        back_up(&dev);
+        restore_anew(&mut dev);
+        let epoch = fs::read_to_string(dev.dir().join("restored/authority/first-epoch")).unwrap();
+        NODES.iter().for_each(|node| dev.restart(node));
+        NODES.iter().for_each(|node| dev.until_ready(node));
+        let refused = dev.operate("node-1", &["recover", "--accept-loss"]);
+        assert!(refused.err.contains(word), "it did not ask: {refused:?}");
+        dev.order("node-1", &["recover", "--accept-loss", word, epoch.trim()]);
+        let cold = dev.add_home("cold");
+        eventually("it is read", || cold.texts(group) == [shown]);
+        if word == "--was-real" {
+            (NODES.iter()).for_each(|node| dev.until_erased(node, "regretted"));
+        }
+    }
+}
+
+#[test]
 fn a_trial_writes_nothing_into_the_real_authority() {
     let mut dev = Dev::start();
     let real = rehearse(&mut dev);

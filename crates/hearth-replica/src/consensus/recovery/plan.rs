@@ -29,7 +29,7 @@ pub struct Recovery {
     /// Whether all but the [damaged](Self::damaged) shards keep their bodies. The driver decides that.
     pub spares_bodies: bool,
     /// The epoch that it ends.
-    ended_epoch: u64,
+    pub ended_epoch: u64,
     /// Each shard's best copy.
     best: BTreeMap<ShardId, Extent>,
     /// The epoch in which each was last recovered. A copy from before has another history.

@@ -216,6 +216,9 @@ pub(crate) fn restore(
     // The old authority may be read-only. The new one takes its place, and has just been written.
     (record.note(host, Some(&old_authority), Reached { serial, epoch })).ok();
     record.note(host, Some(&authority), Reached { serial, epoch })?;
+    if !is_trial {
+        record.note_restore(host, &old_authority, Reached { serial, epoch });
+    }
     // A later restore that has none of those notes goes by its clock, and must not be in this second.
     std::thread::sleep(Duration::from_millis(1000 - own_ms() % 1000));
     files::write_private(&data.path.join(NOTE), &serde_json::to_vec(&restored)?)?;

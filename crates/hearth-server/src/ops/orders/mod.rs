@@ -26,7 +26,7 @@ use hearth_replica::catalog::{Order, OrderBook};
 use serde::Deserialize;
 
 use self::reached::Reached;
-use self::trials::Word;
+use self::trials::{Origin, Word};
 use crate::credentials::signing::KeyFile;
 use crate::node::orders::Extent;
 use crate::node::orders::book::{self, Addressed};
@@ -37,6 +37,8 @@ use crate::{credentials, files};
 const TRIAL: &str = "trial";
 /// That of an empty file, which says that its cluster was restored with `--trial`.
 const REHEARSAL: &str = "rehearsal";
+/// That of the note of the host's last real restore.
+const RESTORED: &str = "restored";
 
 /// The user's own record, which has a file for each cluster.
 #[derive(Debug, Args)]
@@ -239,13 +241,24 @@ impl OwnRecord {
         reached: Reached,
     ) -> Result<()> {
         self.upgrade(host, authority);
-        let raise = |path: PathBuf| {
-            let raised = make_room(&path).and_then(|()| reached.raise(&path));
-            raised.with_context(|| format!("cannot write {}", path.display()))
-        };
-        let raised = self.notes(host, authority).map(raise).reduce(Result::or);
-        raised.context("there is no folder for the note")?
+        raise_any(self.notes(host, authority), reached)
     }
+
+    /// Notes a real restore, for a recovery of the cluster that it replaces.
+    pub(crate) fn note_restore(&self, host: PublicKey, old_authority: &Path, new: Reached) {
+        let paths = self.of_host(host, Some(old_authority), RESTORED);
+        if let Err(error) = raise_any(paths.into_iter(), new) {
+            eprintln!("warning: {error:#}; if you ever recover the old nodes, add --images yes");
+        }
+    }
+}
+
+fn raise_any(paths: impl Iterator<Item = PathBuf>, reached: Reached) -> Result<()> {
+    let raise = |path: PathBuf| {
+        let raised = make_room(&path).and_then(|()| reached.raise(&path));
+        raised.with_context(|| format!("cannot write {}", path.display()))
+    };
+    (paths.map(raise).reduce(Result::or)).context("there is no folder for the note")?
 }
 
 /// Whether the orders at `path` are known to be a trial's.
@@ -349,6 +362,34 @@ impl OrderArgs {
         let host = host_of(client)?;
         let authority = self.authority(host)?.map(|(folder, _)| folder);
         self.own.reached(host, authority.as_deref())
+    }
+
+    /// The epoch in which the host's last restore began that is not known to be a trial, or 0.
+    pub(crate) fn last_restore(&self, client: &AdminClient, word: &Word) -> Result<u64> {
+        let host = host_of(client)?;
+        let authority = self.authority(host)?.map(|(folder, _)| folder);
+        let with_orders = self.own.of_restored(host).into_iter();
+        let mut epochs =
+            Vec::from_iter(with_orders.filter(|it| !is_rehearsal(&it.1)).map(|it| it.0));
+        for path in self.own.of_host(host, authority.as_deref(), RESTORED) {
+            epochs.extend(
+                path.exists()
+                    .then(|| Reached::load(&path))
+                    .transpose()?
+                    .map(|it| it.epoch),
+            );
+        }
+        let origin = authority.map(|it| Origin::of_authority(&it));
+        epochs.extend(
+            origin
+                .filter(|it| it.serial != Warrant::TRIAL_SERIAL)
+                .map(|it| it.epoch),
+        );
+        Ok(epochs
+            .into_iter()
+            .filter(|it| !word.was_trial.contains(it))
+            .max()
+            .unwrap_or(0))
     }
 
     /// Hands the node all that is written down for it. Returns the authority's newest signing key.

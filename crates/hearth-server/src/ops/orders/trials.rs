@@ -38,10 +38,10 @@ pub(crate) struct EarlierRestores {
 pub(crate) struct Word {
     /// Says that the earlier restores that began in these epochs were trials, and sets their orders aside.
     #[arg(long, value_name = "EPOCHS", value_delimiter = ',')]
-    was_trial: Vec<u64>,
+    pub(super) was_trial: Vec<u64>,
     /// Says that they were real, and keeps their orders in force.
     #[arg(long, value_name = "EPOCHS", value_delimiter = ',')]
-    was_real: Vec<u64>,
+    pub(crate) was_real: Vec<u64>,
 }
 
 /// The backup or the authority that a restore goes on from.

@@ -73,7 +73,10 @@ impl RecoverArgs {
             "/epoch?epoch={epoch}&without={without}&withoutGroups={}&withoutBackup={}&lastNode={last_node}",
             self.without_groups, self.without_backup
         );
+        let restored_in = record.last_restore(&client, &self.word)?;
         let notes = Notes {
+            restored_in,
+            was_real: self.word.was_real.contains(&restored_in),
             key,
             backups: Reach::noted(record, &client)?,
             replacements: Replacements::load(&record.of_host(&client, replaced::NOTE)?),

@@ -71,6 +71,12 @@ pub(crate) struct Notes {
     /// Whether it has no record of the orders, and the operator has not given those up.
     #[serde(default)]
     lacks_orders: bool,
+    /// The epoch of the host's last real restore, or 0.
+    #[serde(default)]
+    restored_in: u64,
+    /// Whether the operator has said that members used it.
+    #[serde(default)]
+    was_real: bool,
 }
 
 /// How a recovery ended.
@@ -216,7 +222,10 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
         if std::mem::replace(&mut before, gist.clone()) == gist {
             let mut plan = plan.map_err(|obstacle| refusal(advice::on_obstacle(obstacle)))?;
             let (groups, short) = (histories.lost_by(&plan, &stock), short_of(&backups, &plan));
-            let may_spare = match short.is_subset(&plan.damaged()) {
+            // Every shard here has missed whatever was retracted on a cluster that replaced this one.
+            let restored_in = terms.notes.restored_in;
+            let goes_back = restored_in > plan.ended_epoch.max(node.credentials.first_epoch);
+            let may_spare = match short.is_subset(&plan.damaged()) && !goes_back {
                 true => sparing::may_spare(node, &plan, &nodes, terms.notes.images).await?,
                 false => Some(false),
             };
@@ -227,6 +236,8 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
             };
             let questions = [
                 lost_books.map(|it| advice::on_orders(&it)),
+                (goes_back && !terms.notes.was_real && !terms.without_backup)
+                    .then(|| advice::on_restore(restored_in)),
                 may_spare.is_none().then(|| advice::ON_IMAGES.into()),
                 (!groups.is_empty() && !terms.without_groups).then(|| advice::on_groups(&groups)),
                 (!short.is_empty() && !terms.without_backup).then(|| advice::on_backup(&short)),
