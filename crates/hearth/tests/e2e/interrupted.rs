@@ -137,6 +137,52 @@ fn recover() {
 }
 
 #[test]
+fn a_recovery_that_a_crash_cuts_short_costs_no_text_of_a_shard_that_had_only_rebooted() {
+    let mut dev = Dev::start();
+    let (member, _) = dev.members();
+    let group = &member.found_with(&[]);
+    member.post(group, "kept");
+    dev.kill("home-a");
+    // Each node dies as it says that a shard goes on from it, if none has yet.
+    let code = r#"
+        #define _GNU_SOURCE
+        #include <signal.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        ssize_t write(int fd, const void *bytes, size_t size) {
+            if (fd < 3 && memmem(bytes, size, "going on from this", 18) && unlink(FUSE) == 0) raise(SIGKILL);
+            return syscall(SYS_write, fd, bytes, size);
+        }"#;
+    let fuse = dev.dir().join("fuse");
+    fs::write(&fuse, "").unwrap();
+    for node in NODES {
+        dev.kill(node);
+        dev.empty_memory(node);
+        dev.preload(node, code, &format!("-DFUSE={fuse:?}"));
+    }
+    fs::remove_dir_all(dev.dir().join("node-3/data")).unwrap();
+    NODES.iter().for_each(|node| dev.restart(node));
+    let recovery = "cluster recover --accept-loss --images=no --config=node-1/config.toml";
+    let mut first = hearth(&dev, recovery).spawn().unwrap();
+    eventually("a node has died", || {
+        let has_died = !fuse.exists();
+        if !has_died && first.try_wait().unwrap().is_some() {
+            first = hearth(&dev, recovery).spawn().unwrap();
+        }
+        has_died
+    });
+    first.kill().and_then(|()| first.wait()).unwrap();
+    NODES.iter().for_each(|node| dev.kill(node));
+    NODES.iter().for_each(|node| dev.restart(node));
+    eventually("it is recovered", || {
+        hearth(&dev, recovery).output().unwrap().status.success()
+    });
+    let cold = dev.add_home("cold");
+    eventually("it is read", || cold.texts(group) == ["kept"]);
+}
+
+#[test]
 fn restore() {
     let mut dev = start();
     let (member, _) = dev.members();

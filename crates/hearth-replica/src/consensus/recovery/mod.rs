@@ -47,6 +47,9 @@ pub struct Inventory {
     entered_epoch: u64,
     /// Where the nodes that it knows of are dialled, its own address too. The driver fills this in.
     pub addresses: BTreeMap<NodeId, String>,
+    /// The epoch of an earlier recovery, and the [rebooted](Recovery::rebooted) shards that were to go on from
+    /// this node's copies in it. The driver fills this in too.
+    pub found_intact: (u64, BTreeSet<ShardId>),
 }
 
 /// One node's copy of one shard.
@@ -86,6 +89,21 @@ impl Inventory {
     /// Whether it has a copy of `shard` with its groups' state.
     pub fn has_state(&self, shard: ShardId) -> bool {
         (self.copies.get(&shard)).is_some_and(|it| it.has_state && !it.extent.is_empty())
+    }
+
+    /// Whether `shard` was found intact, and has saved nothing since that is not here. It was to begin with
+    /// `node` as its only voter, and that has yet to give another a vote.
+    fn is_still_intact(&self, node: NodeId, shard: ShardId) -> bool {
+        let (epoch, shards) = &self.found_intact;
+        let is_alone = |it: &Members| it.all().all(|id| id.node() == node || !it.votes(id));
+        let has_waited = |copy: &Holding| {
+            epoch_of(copy.term) == *epoch
+                && (epoch_of(copy.extent.end().0) < *epoch
+                    || copy.members.last().is_some_and(is_alone))
+        };
+        shards.contains(&shard)
+            && self.has_state(shard)
+            && self.copies.get(&shard).is_some_and(has_waited)
     }
 
     /// Notes that its state of `shard` lacks entries that the copy on `other` has.
@@ -147,6 +165,7 @@ impl Consensus {
             copies: copies.collect(),
             entered_epoch: self.entered_epoch,
             addresses: BTreeMap::new(),
+            found_intact: Default::default(),
         })
     }
 

@@ -233,6 +233,7 @@ impl Stock<'_> {
         let best = |shard: &ShardId| Some((*shard, self.best(*shard)?.1.extent.clone()));
         let is_intact = |shard: &ShardId| {
             (self.best(*shard)).is_some_and(|(_, copy)| self.is_intact(*shard, copy, &catalog))
+                || (self.running.iter()).any(|(node, it)| it.is_still_intact(*node, *shard))
         };
         Ok(Recovery {
             rebooted: sources.keys().copied().filter(is_intact).collect(),

@@ -3,6 +3,7 @@
 mod advice;
 pub(crate) mod command;
 mod histories;
+mod intact;
 mod missed_orders;
 mod parts;
 pub(crate) mod sparing;

@@ -89,16 +89,22 @@ pub(crate) fn serve(node: &Arc<Node>, config: &Config) {
         let (inventory, mut addresses) =
             (this.with_consensus(|it| it.inventory()), this.addresses());
         addresses.entry(this.id()).or_insert(listening.to_string());
+        let intact = super::intact::noted(this.clone());
         async move {
             let mut inventory = inventory.await??;
+            inventory.found_intact = intact.await;
             inventory.addresses = addresses;
             Some(Stock(inventory))
         }
     });
     let this = node.clone();
     node.peers().on_request(move |_, Enter(recovery)| {
-        let entered = this.with_consensus(move |it| it.enter_epoch(&recovery));
-        async { entered.await == Some(true) }
+        let node = this.clone();
+        async move {
+            super::intact::note(&node, &recovery).await;
+            let entered = node.with_consensus(move |it| it.enter_epoch(&recovery));
+            entered.await == Some(true)
+        }
     });
     let this = node.clone();
     node.peers().on_request(move |_, Resume(recovery)| {
