@@ -10,13 +10,14 @@ use hearth_replica::catalog::Order;
 
 use crate::bodies::Blanks;
 use crate::credentials;
-use crate::credentials::signing::KeyFile;
+use crate::credentials::signing::{KeyFile, UNFINISHED_UPGRADE};
 use crate::node::orders::book;
 use crate::ops::admin::AdminArgs;
 use crate::ops::admin::secrets::{self, Replacement};
 use crate::ops::admin::short_id::whole_id;
 use crate::ops::admin::unsealing::{SealsArgs, UnsealArgs};
 use crate::ops::backup::{self, Summary};
+use crate::ops::cluster::admin::Overview;
 use crate::ops::commands::InitArgs;
 use crate::ops::drafting;
 use crate::ops::orders::OrderArgs;
@@ -220,6 +221,9 @@ fn back_up(record: &OrderArgs, file: &Path) -> Result<()> {
         "It holds no posts' text or files. After a restore, those come back from their owners."
     );
     println!("To restore it you will also need authority/host.key. Keep that apart.");
+    if (client.get::<Overview>("/cluster")).is_ok_and(|it| it.lacks_proof_key) {
+        eprintln!("{UNFINISHED_UPGRADE}");
+    }
     noted.context(
         "the backup has failed, since `recover` would not know of it and could give up what it holds; \
          run this again with --orders and a folder that you can write to",

@@ -148,7 +148,8 @@ impl Command {
         match self {
             Self::Status { record } => {
                 let client = record.node.client()?;
-                show(&client.get("/cluster")?, out)?;
+                let overview: Overview = client.get("/cluster")?;
+                show(&overview, out)?;
                 // Whoever only looks may be unable to read the authority.
                 let removals = Removals::load(&record, &client).ok();
                 if let Some(node) = removals.and_then(|it| it.unfinished()) {
@@ -157,6 +158,7 @@ impl Command {
                          token that it had are still valid; run `hearth cluster remove {node}` again"
                     );
                 }
+                ensure!(!overview.lacks_proof_key, UNFINISHED_UPGRADE);
             }
             Self::Token {
                 authority,
@@ -454,9 +456,6 @@ fn show(overview: &Overview, out: &mut impl Write) -> Result<()> {
         span(overview.policy.replace_after_s),
         troubles(overview),
     )?;
-    if overview.lacks_proof_key {
-        writeln!(out, "{UNFINISHED_UPGRADE}")?;
-    }
     for member in &overview.nodes {
         if !member.awaits.is_empty() {
             let (node, absent) = (member.node, crate::ops::list(&member.awaits));

@@ -97,7 +97,7 @@ fn a_proof_by_a_releases_signing_key_outlasts_its_replacement_after_the_upgrade(
         dev.kill("writer");
         let authority = format!("--authority={}", dev.file("authority"));
         let key = fs::read_to_string(dev.file("authority/signing.key")).unwrap();
-        let asks = || dev.operate(NODE, &["status"]).out.contains("replace-key");
+        let asks = || dev.operate(NODE, &["status"]).err.contains("replace-key");
         assert_eq!(asks(), !key.contains("holders"));
         dev.order(NODE, &["replace-key", "--exposed=nothing", &authority]);
         assert!(!asks());
