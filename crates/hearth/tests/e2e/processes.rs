@@ -202,7 +202,8 @@ fn a_personal_server_with_open_tabs_stops_cleanly() {
     let mut dev = Dev::start();
     let (a, _) = dev.members();
     let group = &a.found_with(&[]);
-    a.queue_posts(group, 150);
+    let slow_to_draw = "Some *words*, and https://example.org/a/post. ".repeat(85);
+    (0..50).for_each(|_| drop(a.post(group, &slow_to_draw)));
     dev.kill("home-a");
     for _ in 0..6 {
         dev.restart("home-a");
@@ -221,4 +222,7 @@ fn a_personal_server_with_open_tabs_stops_cleanly() {
         assert_eq!(has_looked.iter().take(100).count(), 100);
         assert!(dev.terminate("home-a").success());
     }
+    // Only a release build aborts on a task's panic.
+    let log = std::fs::read_to_string(dev.dir().join("logs/home-a.log")).unwrap();
+    assert!(!log.contains("panicked"), "{log}");
 }

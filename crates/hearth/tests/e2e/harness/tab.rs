@@ -3,7 +3,7 @@
 use futures_util::{SinkExt, StreamExt};
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
 
 use super::{Cli, Fields, agent};
@@ -22,7 +22,8 @@ impl Tab {
         let request = agent().post(format!("{origin}/sign-in"));
         let reply = request.header("origin", origin).send(key).unwrap();
         let reply: Value = serde_json::from_reader(reply.into_body().into_reader()).unwrap();
-        let (runtime, address) = (Runtime::new().unwrap(), &origin["http://".len()..]);
+        let runtime = Builder::new_current_thread().enable_all().build();
+        let (runtime, address) = (runtime.unwrap(), &origin["http://".len()..]);
         let socket = runtime.block_on(async {
             let builder = ClientBuilder::new().uri(&format!("ws://{address}/live"));
             let named = ("origin".parse().unwrap(), origin.parse().unwrap());
