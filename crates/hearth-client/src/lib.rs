@@ -45,6 +45,20 @@
 //! ```
 //!
 //! `examples/greeter.rs` is a whole program: a bot that follows a group and answers newcomers.
+//!
+//! A panic ends a personal server, so no code may index or unwrap without saying why that cannot fail.
+
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::string_slice,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
 
 mod client;
 mod config;

@@ -46,6 +46,7 @@ impl Seed {
     }
 
     /// The seed as 24 words with a checksum (BIP 39).
+    #[expect(clippy::expect_used, reason = "32 bytes make 24 words")]
     pub(crate) fn phrase(&self) -> String {
         let words = Mnemonic::from_entropy(&self.0);
         words.expect("32 bytes make 24 words").to_string()

@@ -7,6 +7,20 @@
 //! and entries (`following`). After the host has lost data, edits are sent again (`returning`).
 //! A read (`views`) asks the host to confirm the view before it answers. Other personal
 //! servers are met in `peers`, and browsers in `web`.
+//!
+//! A panic ends a personal server, so no code may index or unwrap without saying why that cannot fail.
+
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::string_slice,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
 
 pub mod api;
 mod connection;

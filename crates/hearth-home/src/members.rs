@@ -88,6 +88,7 @@ impl Members {
             .cloned()
     }
 
+    #[expect(clippy::indexing_slicing, reason = "the places are those of the list")]
     pub(crate) fn get(&self, name_or_did: &str) -> Option<&Arc<Member>> {
         self.places.get(name_or_did).map(|&place| &self.all[place])
     }
@@ -202,6 +203,7 @@ impl Home {
     }
 
     /// Keys reach the disk before the member does, so a crash leaves no member without them.
+    #[expect(clippy::expect_used, reason = "every device here is granted")]
     pub(crate) async fn settle_in(
         &self,
         name: String,

@@ -88,6 +88,7 @@ impl HomeArgs {
         served
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is a listener")]
     async fn serve(self, folder: &Folder, db: Database) -> Result<()> {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;

@@ -552,6 +552,7 @@ impl Client {
     }
 
     /// The one group with this tag for which compact frames are asked.
+    #[expect(clippy::indexing_slicing, reason = "a tag is shorter than an id")]
     fn compact_group(&self, tag: [u8; 4]) -> Option<GroupId> {
         let mut least = GroupId([0; 20]);
         least.0[..tag.len()].copy_from_slice(&tag);

@@ -219,9 +219,14 @@ impl Follower {
         }
         retracted.sort_unstable_by_key(|uri| uri.post);
         for Applied { entry, body } in entries.iter_mut().filter(|it| it.body.is_some()) {
-            let (post, _) = entry.content().expect("only such entries have bodies");
+            let Some((post, _)) = entry.content() else {
+                continue;
+            };
             let from = retracted.partition_point(|uri| uri.post < post);
-            let mut same = retracted[from..].iter().take_while(|uri| uri.post == post);
+            let mut same = retracted
+                .iter()
+                .skip(from)
+                .take_while(|uri| uri.post == post);
             body.take_if(|_| same.any(|uri| uri.owner == entry.author));
         }
         retracted

@@ -162,7 +162,7 @@ impl Freshness {
     pub(super) fn reached(&mut self, seq: Seq) -> Option<u64> {
         let is_reached = |probe: &Probe| probe.head.is_some_and(|head| head <= seq);
         let place = self.probes.iter().rposition(is_reached)?;
-        let Probe { token, sent_ms, .. } = self.probes[place];
+        let Probe { token, sent_ms, .. } = *self.probes.get(place)?;
         self.probes.drain(..=place);
         (self.fresh_until_ms, self.fresh_by) = (sent_ms + limits::FRESH_MS, token);
         let (_, highest) = self.tickets.filter(|(lowest, _)| *lowest <= token)?;

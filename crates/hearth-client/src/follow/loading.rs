@@ -318,7 +318,9 @@ impl Follower {
 
     /// Takes in the reply to the call that is out.
     pub(super) fn loaded(&mut self, session: &mut Session, reply: Reply) {
-        let asked = self.loading.call.take().expect("a call is out");
+        let Some(asked) = self.loading.call.take() else {
+            return;
+        };
         if let Reply::Problem(problem) = reply {
             count!("views_wasted.refused_or_late", asked.is_for_view().into());
             return self.refused(session, problem);

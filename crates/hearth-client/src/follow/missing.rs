@@ -85,6 +85,7 @@ impl Missing {
     }
 
     /// Lists a body, and has it asked for at once unless that has been done since `ticket`.
+    #[expect(clippy::expect_used, reason = "it was just listed")]
     pub(super) fn want_since(&mut self, now_ms: u64, body: BodyRef, size_bytes: u32, ticket: u64) {
         self.want(now_ms, body, size_bytes);
         let wanted = self.by_post.get_mut(&body.uri.post).expect("just listed");
@@ -147,7 +148,9 @@ impl Missing {
             let ages = self.by_post.iter().map(|(post, it)| (it.wanted_ms, *post));
             let mut ages: Vec<_> = ages.collect();
             ages.sort_unstable();
-            ages[..LISTED / 4].iter().for_each(|it| self.forget(&it.1));
+            ages.iter()
+                .take(LISTED / 4)
+                .for_each(|it| self.forget(&it.1));
         }
         let wanted = Wanted {
             body,
@@ -191,6 +194,7 @@ impl Missing {
     }
 
     /// The bodies that are due, to be asked for under `token`.
+    #[expect(clippy::expect_used, reason = "what is due is listed")]
     pub(super) fn ask(&mut self, now_ms: u64, token: u64) -> Vec<BodyRef> {
         let (mut refs, mut size_bytes) = (Vec::new(), 0);
         while refs.len() < CALL_BODIES

@@ -484,6 +484,10 @@ impl Follower {
     }
 
     /// The key that must have signed this group's frames and checkpoints.
+    #[expect(
+        clippy::expect_used,
+        reason = "a server says hello before anything else"
+    )]
     fn host(&self, session: &Session) -> PublicKey {
         let host = self.view.host.or(session.host);
         host.expect("a server says hello before anything else")

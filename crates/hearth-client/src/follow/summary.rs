@@ -442,7 +442,9 @@ impl Follower {
 
     /// Takes in the reply to a call that the summaries await.
     pub(super) fn take_for_summaries(&mut self, session: &mut Session, token: u64, reply: Reply) {
-        let it = self.summaries.as_mut().expect("they await the reply");
+        let Some(it) = &mut self.summaries else {
+            return;
+        };
         match (it.proving.take_if(|it| it.0 == token), reply) {
             (None, reply) => self.fetched_own(session, token, reply),
             (_, Reply::Problem(problem)) => self.refused(session, problem),
@@ -538,7 +540,9 @@ impl Follower {
 
     /// Takes in the reply to such a call. What it lacks is asked for again.
     pub(super) fn fetched_own(&mut self, session: &mut Session, token: u64, reply: Reply) {
-        let it = self.summaries.as_mut().expect("they await the reply");
+        let Some(it) = &mut self.summaries else {
+            return;
+        };
         let seqs = it.calls.remove(&token).unwrap_or_default();
         it.own.extend(&seqs);
         let frame = match reply {

@@ -62,6 +62,7 @@ impl Attempt {
     }
 
     /// When it has failed.
+    #[expect(clippy::indexing_slicing, reason = "there are three stages")]
     pub(super) fn ends_ms(&self) -> u64 {
         let stage = usize::from(self.has_reached()) * (1 + usize::from(self.is_patient));
         let prompt_ms = self.prompt_ms.map_or(0, |at_ms| at_ms - self.began_ms);

@@ -67,6 +67,10 @@ impl Escape {
     /// Takes the word of the server in use. Returns the one to try, if it is time.
     ///
     /// Every address has its turn, also the one in use, since it may stand for several servers.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub(super) fn told(
         &mut self,
         now_ms: u64,
@@ -115,6 +119,7 @@ impl Escape {
         Some(*self.tried.insert(next % servers))
     }
 
+    #[expect(clippy::expect_used, reason = "there is one")]
     fn note(&mut self, socket: Socket, server: usize, group: Option<GroupId>) {
         if self.stays.back().is_none_or(|it| it.socket != socket) {
             let unserved = BTreeSet::new();
@@ -131,6 +136,10 @@ impl Escape {
     }
 
     /// The place of the latest connection that made no excuse for `group`, unless its server has since.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     fn better_stay(&self, group: &GroupId, servers: usize) -> Option<usize> {
         (0..self.stays.len()).rfind(|&place| {
             let stay = &self.stays[place];

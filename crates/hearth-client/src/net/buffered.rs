@@ -25,6 +25,7 @@ impl<S> Buffered<S> {
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Buffered<S> {
+    #[expect(clippy::indexing_slicing, reason = "the count is at most its length")]
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context,

@@ -186,6 +186,10 @@ impl Connection {
         self.client.poll_output(has_room)
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the client is told of each change to the list of servers"
+    )]
     fn dial(&mut self, socket: Socket, server: usize) {
         let dialling = Arc::new(Dialling {
             is_patient: self.client.is_patient(socket),
@@ -206,6 +210,7 @@ impl Connection {
     }
 
     /// Most deadlines only move away, so the timer is left to fire early rather than set each time.
+    #[expect(clippy::expect_used, reason = "it was just set")]
     fn poll_timer(&mut self, cx: &mut Context) -> Poll<()> {
         let Some(deadline_ms) = self.client.deadline_ms() else {
             self.timer = None;
@@ -226,6 +231,10 @@ impl Connection {
 impl Network {
     /// Takes in what the server in use has told `client` of the others. If the list of servers
     /// changes, returns that server's new place.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the client is told of each change to the list of servers"
+    )]
     pub fn heed(&mut self, client: &mut Client) -> Option<usize> {
         let (in_use, servers) = client.take_directions()?;
         let (old, urls) = (self.clone(), servers.urls.iter());
@@ -251,6 +260,10 @@ impl Network {
 
 impl Line {
     /// Returns whether it stopped before the socket was empty.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the client is told of each change to the list of servers"
+    )]
     fn read(
         &mut self,
         cx: &mut Context,
@@ -357,6 +370,10 @@ impl Line {
         Ok(())
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the client is told of each change to the list of servers"
+    )]
     fn fail(&self, client: &mut Client, network: &Network, error: io::Error) {
         let address = &network.servers()[self.server];
         client.closed(self.socket, format!("{address}: {error}"));

@@ -126,6 +126,7 @@ impl Network {
 
     /// Also reaches these servers that the host has named, in place of any that it named before.
     /// None without TLS is taken if all the given ones have it.
+    #[expect(clippy::indexing_slicing, reason = "the given servers come first")]
     pub fn with_learned(self, learned: impl IntoIterator<Item = Address>) -> Self {
         let mut servers = self.servers[..self.given].to_vec();
         let needs_tls = servers.iter().all(|server| server.tls);
@@ -139,6 +140,7 @@ impl Network {
     }
 
     /// The servers that only the host has named.
+    #[expect(clippy::indexing_slicing, reason = "the given servers come first")]
     pub fn learned(&self) -> &[Address] {
         &self.servers[self.given..]
     }
@@ -294,6 +296,10 @@ async fn shake_hands<S: Stream>(
     Ok((Box::new(rest.await?), early))
 }
 
+#[expect(
+    clippy::expect_used,
+    reason = "the default provider has the default versions"
+)]
 fn connector(roots: RootCertStore) -> TlsConnector {
     let config = ClientConfig::builder_with_provider(super::tls_provider().into())
         .with_safe_default_protocol_versions()

@@ -12,6 +12,7 @@ const HEAD_START: Duration = Duration::from_millis(500);
 
 /// A name's addresses in the system's order, but with IPv6 and IPv4 in turn, since all of one
 /// family often fail together.
+#[expect(clippy::indexing_slicing, reason = "there are two families")]
 pub async fn addresses_of(name: impl tokio::net::ToSocketAddrs) -> io::Result<Vec<SocketAddr>> {
     let (mut found, mut counts) = (Vec::new(), [0, 0]);
     for address in tokio::net::lookup_host(name).await? {

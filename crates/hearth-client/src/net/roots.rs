@@ -29,6 +29,7 @@ impl<T: Clone> SystemRoots<T> {
         self.get_by(rustls_native_certs::load_native_certs, Instant::now())
     }
 
+    #[expect(clippy::expect_used, reason = "nothing panics under it")]
     fn get_by(&self, read: impl FnOnce() -> CertificateResult, now: Instant) -> T {
         let mut made = self.made.lock().expect("nothing panics under it");
         made.take_if(|(_, until)| until.is_some_and(|it| it <= now));

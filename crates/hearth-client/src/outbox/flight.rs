@@ -98,6 +98,7 @@ fn count_retry(why: Wait, has_body: bool) {
 impl Outbox {
     /// A connection began. A live chain that was long without any server becomes backlog, so that
     /// the member's next edit starts a new one. Time with a slow server does not count.
+    #[expect(clippy::expect_used, reason = "the lane is listed")]
     pub(crate) fn connected(&mut self, now_ms: u64, hello: &Hello) {
         let back_ms = self.dialled.take().map_or(now_ms, |(since_ms, _)| since_ms);
         let offline_ms = self.offline_ms.take().unwrap_or(now_ms);
@@ -172,6 +173,7 @@ impl Outbox {
     }
 
     /// What the server owes, while `leaving_runs` live runs are sealed but not yet sent in full.
+    #[expect(clippy::indexing_slicing, reason = "each kind has a place")]
     pub(crate) fn owed(&self, leaving_runs: usize) -> Owed {
         let live = &self.ready[..Kind::Backlog as usize];
         if self.cut_off && self.pending > 0 {
@@ -231,6 +233,7 @@ impl Outbox {
     ///
     /// Every run costs a signature and every message a system call, on both sides. So a run is cut
     /// short only to fill plenty of room, and backlog waits for plenty before it begins a message.
+    #[expect(clippy::indexing_slicing, reason = "each kind has a place")]
     pub(crate) fn poll_submit(
         &mut self,
         now_ms: u64,
@@ -332,6 +335,7 @@ impl Outbox {
     }
 
     /// How many more edits of a kind may be sent, and whether that is plenty.
+    #[expect(clippy::indexing_slicing, reason = "each kind has a place")]
     fn room(&self, kind: Kind) -> (usize, bool) {
         let allowance = match kind {
             // One edit is enough to find out whether the majority is back.
@@ -344,6 +348,11 @@ impl Outbox {
         (room, room >= allowance.min(limits::RUN_EDITS))
     }
 
+    #[expect(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        reason = "each kind has a place; a run in flight"
+    )]
     fn land(&mut self, token: u64) -> Flight {
         let flight = self.flights.remove(&token).expect("a run in flight");
         self.unanswered[flight.queue.1 as usize] -= flight.ordinals.len();
@@ -391,7 +400,7 @@ impl Outbox {
                 continue;
             };
             let answer = match &outcome {
-                Outcome::Answers(all) => Some(all[place]),
+                Outcome::Answers(all) => all.get(place).copied(),
                 Outcome::Retry(retry) => Some(Answer::Retry(*retry)),
                 Outcome::Refused(_) => None,
             };
@@ -473,6 +482,7 @@ impl Outbox {
 
     /// Tells a member's order what became of a run. A wait for one of the run's conditions is taken out
     /// of the `answers`: it says no more than holding the edit back would have.
+    #[expect(clippy::expect_used, reason = "any answer but a retry is a verdict")]
     fn order_by(
         &mut self,
         pair: Pair,
@@ -522,6 +532,7 @@ impl Outbox {
     }
 
     /// Resumes the queues that wait for a group's seal, which has ended.
+    #[expect(clippy::expect_used, reason = "the lane is kept")]
     pub(crate) fn unseal(&mut self, group: GroupId) {
         self.with_orders(Some(group), Order::unseal);
         let parked = Vec::from_iter(self.parked.iter().map(|(_, id)| *id));
@@ -537,6 +548,7 @@ impl Outbox {
     /// Sets when a queue's parked edits are sent again. Waiting for another edit, for a turn in
     /// a slow channel or for the host's upgrade holds up only those edits;
     /// any other retry halts the queue, since more of it would fare no better.
+    #[expect(clippy::expect_used, reason = "answered")]
     fn park(&mut self, now_ms: u64, id: QueueId, retry: Retry, link: &Link) {
         self.cut_off |= matches!(retry.why, Wait::NoMajority | Wait::Text);
         let queue = self.lanes.get_mut(&id.0).expect("answered").queue(id.1);
@@ -595,6 +607,7 @@ impl Outbox {
         }
     }
 
+    #[expect(clippy::expect_used, reason = "the lane is kept")]
     pub(super) fn resume(&mut self, id: QueueId) {
         let queue = self.lanes.get_mut(&id.0).expect("a kept lane").queue(id.1);
         if let Some(at_ms) = queue.resume_ms.take() {

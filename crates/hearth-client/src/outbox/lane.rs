@@ -1,5 +1,10 @@
 //! One signer's edits to one group, in a queue for each kind of urgency.
 
+#![expect(
+    clippy::indexing_slicing,
+    reason = "each kind has a queue, and its cursors lie within it"
+)]
+
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 

@@ -177,6 +177,7 @@ impl Outbox {
     }
 
     /// The `after` for a new edit, and whether it is backlog.
+    #[expect(clippy::indexing_slicing, reason = "the lane is listed")]
     fn place(
         &mut self,
         now_ms: u64,
@@ -222,6 +223,11 @@ impl Outbox {
         self.enqueue(now_ms, device, queued, &edit, core)
     }
 
+    #[expect(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        reason = "the lane is listed"
+    )]
     pub(crate) fn enqueue(
         &mut self,
         now_ms: u64,
@@ -262,6 +268,11 @@ impl Outbox {
         Ok(())
     }
 
+    #[expect(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        reason = "an opened run has an edit, and its lane is listed"
+    )]
     pub(crate) fn carry(
         &mut self,
         now_ms: u64,
@@ -306,6 +317,7 @@ impl Outbox {
 
     /// Stops sending some of an author's edits, which keep their places in the order. Returns whether
     /// any was here.
+    #[expect(clippy::expect_used, reason = "the lane is listed")]
     pub(crate) fn set_aside(
         &mut self,
         group: GroupId,
@@ -349,6 +361,7 @@ impl Outbox {
         }
     }
 
+    #[expect(clippy::expect_used, reason = "the lane is listed")]
     fn sweep(&mut self) {
         while let Some(((group, author), posts)) = self.erasing.pop_first() {
             for number in self.lanes_of(group, author) {
@@ -382,6 +395,11 @@ impl Outbox {
         self.serial
     }
 
+    #[expect(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        reason = "the lane is listed"
+    )]
     fn add_edit(&mut self, now_ms: u64, id: QueueId, queued: Queued, action: &Action) {
         let LaneKey { group, author, .. } = self.lanes[&id.0].key;
         if let Action::Retract { post } = *action {
@@ -417,6 +435,7 @@ impl Outbox {
     }
 
     /// Gives a queue a turn, if it has something to send.
+    #[expect(clippy::indexing_slicing, reason = "each kind has a place")]
     fn list(&mut self, (number, kind): QueueId) {
         if let Some(queue) = self.lanes.get_mut(&number).map(|lane| lane.queue(kind))
             && !queue.listed
@@ -427,6 +446,7 @@ impl Outbox {
         }
     }
 
+    #[expect(clippy::expect_used, reason = "it was just seen")]
     fn tidy(&mut self, number: u64) {
         if self.lanes.get_mut(&number).is_some_and(|lane| lane.tidy()) {
             for kind in Kind::ALL {

@@ -156,6 +156,7 @@ impl Outbox {
     }
 
     /// Brings a member's order up to date, and gives a turn to the edits that may now be free.
+    #[expect(clippy::expect_used, reason = "the lane is listed")]
     pub(super) fn replan(&mut self, pair: Pair) {
         if !self.stale.remove(&pair) {
             return;

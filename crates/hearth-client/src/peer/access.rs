@@ -131,7 +131,7 @@ impl<S: Site> Access<'_, S> {
         };
         if is_old(&group) {
             // Groups are gone through in order, so the next ones share this round trip.
-            let next = self.shared[place..].iter().take(CALLS).copied();
+            let next = self.shared.iter().skip(place).take(CALLS).copied();
             self.ask_host(&Vec::from_iter(next.filter(is_old))).await;
         }
         // The view may be shared, and go on after the member here is shut out. So no more is given

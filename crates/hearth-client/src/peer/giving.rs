@@ -36,6 +36,7 @@ struct Taker {
 }
 
 impl<L: Line> Session<L> {
+    #[expect(clippy::unreachable, reason = "it ends the turn")]
     pub(super) async fn give(&mut self, access: &mut Access<'_, impl Site>) -> Result<(), Failure> {
         let (mut asked, last_byte) = (0, self.tally.bytes + TURN_BYTES);
         let mut offered = None;
@@ -135,6 +136,7 @@ impl<S: Site> Access<'_, S> {
     }
 
     /// [`Access::offer`], made anew only if the `last` was for another group or kind of clearance.
+    #[expect(clippy::expect_used, reason = "it was just made")]
     async fn offered<'i>(
         &self,
         last: &'i mut Option<Offer>,
@@ -195,7 +197,7 @@ impl<S: Site> Access<'_, S> {
         let (is_confirmed, author) = (self.is_confirmed(group), self.site.device().author);
         let is_own = |it: &Item| Run::open(&it.run).is_ok_and(|it| it.run.author == author);
         batch.items.retain_mut(|item| {
-            let is_private_now = texts.next().expect("one for each item");
+            let is_private_now = texts.next().unwrap_or(true);
             item.private |= is_private_now;
             let may_pass_it_on =
                 taker.public && item.body.is_some() && (is_private_now || !taker.marks);

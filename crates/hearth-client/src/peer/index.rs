@@ -50,6 +50,7 @@ impl Stamp {
 
     /// Fingerprints are sums. So the marks are mixed with the id's hash, or one edit's gaining a
     /// mark would hide another's lacking it.
+    #[expect(clippy::expect_used, reason = "4 of 28 bytes")]
     fn element(self) -> Item {
         let hash = u32::from_be_bytes(*self.id.0.last_chunk().expect("4 of 28 bytes"));
         let marks = u32::from(self.marks);
@@ -60,6 +61,11 @@ impl Stamp {
         Item::with_timestamp_and_id(self.id.created_us(), Id::from_byte_array(bytes))
     }
 
+    #[expect(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        reason = "an element has 32 bytes; 28 of 32 bytes"
+    )]
     fn of(element: Id) -> Self {
         Self {
             id: EditId(*element.first_chunk().expect("28 of 32 bytes")),
@@ -83,6 +89,7 @@ pub(super) struct Difference {
 
 impl Index {
     /// Adds edits, and replaces the marks of those that are here.
+    #[expect(clippy::indexing_slicing, reason = "the places come from searching it")]
     pub fn update(&mut self, stamps: impl IntoIterator<Item = Stamp>) {
         let mut new = Vec::new();
         for stamp in stamps {
@@ -115,7 +122,7 @@ impl Index {
     }
 
     pub(super) fn get(&self, id: EditId) -> Option<Stamp> {
-        self.place(id).ok().map(|place| self.0[place])
+        self.0.get(self.place(id).ok()?).copied()
     }
 
     fn place(&self, id: EditId) -> Result<usize, usize> {
@@ -123,6 +130,7 @@ impl Index {
     }
 
     /// The first ranges that the taker sends.
+    #[expect(clippy::expect_used, reason = "a new comparison")]
     pub fn open(&self) -> Vec<u8> {
         self.negentropy().initiate().expect("a new comparison")
     }
@@ -146,6 +154,7 @@ impl Index {
         next.map_err(|_| MALFORMED)
     }
 
+    #[expect(clippy::expect_used, reason = "a large enough limit")]
     fn negentropy(&self) -> Negentropy<'_, Self> {
         Negentropy::borrowed(self, MESSAGE_BYTES).expect("a large enough limit")
     }
@@ -184,7 +193,12 @@ impl NegentropyStorageBase for Index {
     }
 
     fn find_lower_bound(&self, first: usize, last: usize, bound: &Bound) -> usize {
-        first + self.0[first..last].partition_point(|stamp| stamp.element() < bound.item)
+        first
+            + self
+                .0
+                .get(first..last)
+                .unwrap_or_default()
+                .partition_point(|stamp| stamp.element() < bound.item)
     }
 }
 

@@ -52,6 +52,7 @@ impl<L: Line> Session<L> {
         }
     }
 
+    #[expect(clippy::indexing_slicing, reason = "no chunk is empty")]
     async fn take_own(&mut self, archive: &impl Archive) -> Result<(), Failure> {
         let _alone = archive.intake().await;
         let index = archive.index().await?;

@@ -338,6 +338,7 @@ impl<L: Line> Session<L> {
     }
 
     /// Asks for some of the first of `ids`, and takes those off. Returns the peer's epoch too.
+    #[expect(clippy::indexing_slicing, reason = "the peer's count is checked first")]
     pub(super) async fn fetch(
         &mut self,
         ids: &mut &[EditId],

@@ -113,6 +113,10 @@ impl<L: Line> Session<L> {
 
     /// Takes the edits that the peer has, and the verdicts on those that it lacks or has shown to be
     /// `logged`. Returns how many edits there was no room for.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the ids are the last of those wanted, and there is one"
+    )]
     async fn take_edits(
         &mut self,
         access: &mut Access<'_, impl Site>,
@@ -283,7 +287,11 @@ fn lacking_pages(view: &View) -> Option<Vec<ChannelNo>> {
     let lacks = |keys: Vec<PageKey>| keys.into_iter().any(|key| view.page(key).is_err());
     let all = (0..).take(core.channels.len());
     let mut channels = Vec::from_iter(all.filter(|&it| lacks(view.pages_for(it, None, 1))));
-    channels.sort_by_key(|&it| core.channels[usize::from(it)].closed.is_some());
+    channels.sort_by_key(|&it| {
+        core.channels
+            .get(usize::from(it))
+            .map(|it| it.closed.is_some())
+    });
     channels.truncate(CHANNELS);
     (!channels.is_empty() || lacks(first_members(core))).then_some(channels)
 }

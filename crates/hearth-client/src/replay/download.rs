@@ -117,6 +117,7 @@ impl Source for Download {
         &self.heading
     }
 
+    #[expect(clippy::indexing_slicing, reason = "the turns go round the fetchers")]
     fn next_part(&mut self) -> Result<Option<Part>, Failure> {
         if self.after == self.proven.log.seq() {
             return Ok(None);
@@ -153,6 +154,7 @@ impl Fetcher {
         })
     }
 
+    #[expect(clippy::expect_used, reason = "a server replied")]
     fn checkpoint(&mut self) -> Result<(Heading, Proven, bool), Failure> {
         let Request { group, newest, .. } = self.request;
         let ask = GetPages {

@@ -55,6 +55,10 @@ impl Rules {
         })
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the evidence for an entry has one edit"
+    )]
     pub(super) fn decide<'a>(
         &mut self,
         edits: impl Iterator<Item = (&'a Entry, &'a Option<OpenRun>)>,
@@ -125,6 +129,10 @@ impl Rules {
     }
 
     /// Whether such a trace could have changed the effect of an edit.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the evidence for an entry has one edit"
+    )]
     fn is_blurred(&self, edit: &OpenRun) -> bool {
         let returns = edit.precedent.is_some();
         match edit.edits[0].1.action {

@@ -19,6 +19,10 @@ const SHARES: usize = 32;
 pub(super) struct Routes([Vec<(usize, PageKey)>; SHARES]);
 
 impl Routes {
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the routes were made from these shares and entries"
+    )]
     pub(super) fn of(entries: &[Entry]) -> Self {
         let mut routes = Self(Default::default());
         for (place, entry) in entries.iter().enumerate() {
@@ -41,6 +45,10 @@ struct Share {
 pub(super) struct State([Share; SHARES]);
 
 impl State {
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the routes were made from these shares and entries"
+    )]
     pub(super) fn apply(&mut self, parts: &[Opened]) {
         let shares = self.0.par_iter_mut().enumerate();
         shares.for_each(|(number, share)| {

@@ -151,6 +151,7 @@ impl Session {
     }
 
     /// Makes a call for the follower of its group.
+    #[expect(clippy::expect_used, reason = "a follower asks about its group")]
     pub(crate) fn ask(&mut self, token: u64, call: Call, pass: Option<Pass>) {
         let asker = Asker::Follower(call.group().expect("a follower asks about its group"));
         self.calls.insert(token, (self.now_ms, asker));

@@ -7,6 +7,11 @@
 //! They are [stored](super::parts) in chunks of neighbours. The disk must never keep a body that is not
 //! here, since nothing could find it when its post is retracted. So what is stored is noted here too.
 
+#![expect(
+    clippy::indexing_slicing,
+    reason = "the rows come from its own index, and their spans lie in its own buffer"
+)]
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -200,6 +205,7 @@ impl Bodies {
 
     /// What is now in each stored chunk that has lost a body, and `with_new` in each that has gained one.
     /// They count as stored from now on.
+    #[expect(clippy::expect_used, reason = "the caller has checked")]
     pub(super) fn take_chunks(&mut self, with_new: bool) -> Vec<(u32, Vec<(EditId, Blob)>)> {
         let stored = self.stored.as_mut().expect("the caller has checked");
         let mut numbers = std::mem::take(&mut stored.holed);
@@ -252,6 +258,7 @@ impl Bodies {
     }
 
     /// An index that is full is made anew, with room for at least half as many again.
+    #[expect(clippy::unreachable, reason = "it has room")]
     fn index_newest(&mut self) {
         if self.index.capacity() - self.index.len() < self.unindexed {
             self.index = HashTable::with_capacity(self.held.len() * 3 / 2);

@@ -50,9 +50,10 @@ impl History {
         }
         let begun = self.stretches.partition_point(|(at, _)| at.seq() <= seq);
         self.stretches.drain(..begun.checked_sub(1)?);
-        let (mut tree, leaves) = self.stretches[0].clone();
+        let (mut tree, leaves) = self.stretches.front()?.clone();
         let steps = (seq - tree.seq()) as usize;
-        leaves[..steps]
+        leaves
+            .get(..steps)?
             .iter()
             .for_each(|leaf| tree.push_leaf(*leaf));
         Some(tree.root())

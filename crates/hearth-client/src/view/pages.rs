@@ -215,6 +215,7 @@ impl Pages {
 
     /// Lets go of the least recently used, until about `max_bytes` are left. Pages of members go last,
     /// since peers are known by them while the host is away.
+    #[expect(clippy::indexing_slicing, reason = "the excess is part of the tail")]
     pub(crate) fn shrink(&mut self, max_bytes: usize) {
         let excess = (self.tail.len()).saturating_sub(max_bytes / 4 / size_of::<Entry>());
         if let Some(last) = excess.checked_sub(1) {
@@ -241,6 +242,7 @@ impl Pages {
         loose.into_iter().map(|(_, key)| key).collect()
     }
 
+    #[expect(clippy::expect_used, reason = "it was just listed")]
     fn let_go(&mut self, key: PageKey) -> Arc<Page> {
         let held = self.held.remove(&key).expect("just listed");
         self.raise_floor(held.changed);

@@ -123,6 +123,10 @@ impl View {
     }
 
     /// Reads the parts that [`Changes`] have left, each with its name, in any order.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "each part of frames was read above"
+    )]
     pub fn from_parts(parts: Vec<(Vec<u8>, Vec<u8>)>) -> Result<Self, Invalid> {
         let (mut head, mut pages, mut digests) = (None, Vec::new(), HashMap::default());
         let mut chunks = BTreeMap::<u32, Vec<(EditId, Blob)>>::new();
@@ -159,6 +163,7 @@ impl View {
     }
 }
 
+#[expect(clippy::expect_used, reason = "it begins with a hash")]
 fn digest(hashed: &[u8]) -> u64 {
     u64::from_be_bytes(*hashed.first_chunk().expect("it begins with a hash"))
 }

@@ -229,6 +229,7 @@ impl Client {
     }
 }
 
+#[expect(clippy::expect_used, reason = "plain data always encodes")]
 fn encode(request: &impl Method) -> Vec<u8> {
     serde_json::to_vec(request).expect("plain data")
 }

@@ -184,6 +184,7 @@ impl Routes {
     }
 }
 
+#[expect(clippy::expect_used, reason = "plain data always encodes")]
 async fn follow(State(home): State<Arc<Home>>, request: Request) -> Result<Response, Error> {
     let token = request.extensions().get::<AppToken>().copied();
     let (named, input) = parse::<Follow>(request).await?;
@@ -266,6 +267,7 @@ fn method_of(head: &Parts) -> &str {
 }
 
 /// Names in a request the member whom its token acts for, if that token may call the method.
+#[expect(clippy::expect_used, reason = "a DID is plain ASCII")]
 async fn identify(home: &Home, head: &mut Parts) -> Result<(), Error> {
     let (method, token) = (method_of(head), bearer(&head.headers).unwrap_or_default());
     let hash = digest(token);
@@ -326,6 +328,7 @@ fn input_of<M: Method>(json: &[u8]) -> serde_json::Result<M> {
     reader.end().map(|()| input)
 }
 
+#[expect(clippy::expect_used, reason = "plain data always encodes")]
 fn json(status: StatusCode, value: &impl Serialize) -> Response {
     let body = serde_json::to_vec(value).expect("plain data");
     (status, [(header::CONTENT_TYPE, "application/json")], body).into_response()

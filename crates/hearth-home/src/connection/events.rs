@@ -264,6 +264,10 @@ impl Link {
         None
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the client is told of each change to the list of servers"
+    )]
     fn connected(&mut self, server: usize) {
         let address = self.network().servers()[server].to_string();
         tracing::info!("connected to {address}");
@@ -408,7 +412,11 @@ impl Link {
                 }
                 Effect::RevokeKey { key } if self.is_home_of(&author) => {
                     self.notes.push(Note::Revoked(author, key));
-                    if self.devices[&author].key.public() == key {
+                    if self
+                        .devices
+                        .get(&author)
+                        .is_some_and(|it| it.key.public() == key)
+                    {
                         if seq < reshaped {
                             self.shut_out(group, author);
                         }

@@ -22,6 +22,7 @@ impl Link {
     }
 
     /// Peers are judged by the view, and given its news. An owner witnesses every retraction.
+    #[expect(clippy::indexing_slicing, reason = "the group was just listed")]
     fn requires(&self, group: GroupId) -> bool {
         let followed = &self.groups[&group];
         self.has_peers

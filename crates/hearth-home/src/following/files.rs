@@ -45,7 +45,7 @@ impl Files {
     }
 
     pub(crate) fn get(&self, group: GroupId, post: BodyRef, file: u8) -> Option<Download> {
-        Some(self.0[self.place(group, post, file)?].download.clone())
+        Some(self.0.get(self.place(group, post, file)?)?.download.clone())
     }
 
     /// The caller has just seen that the view shows this version.

@@ -217,12 +217,13 @@ impl Link {
         if followed.reader == Some(member) {
             self.follow(group, None);
         }
-        if self.groups[&group].seats.is_empty() {
+        if self.seated(group).is_empty() {
             self.groups.remove(&group);
         }
     }
 
     /// Learns where a member here stands as of the entry `since`, unless later news came first.
+    #[expect(clippy::expect_used, reason = "the seat is in it")]
     pub(crate) fn learn_standing(&mut self, group: GroupId, member: Did, to: Standing, since: Seq) {
         if self.keep_seat(group, member).since >= since {
             return;
@@ -268,10 +269,9 @@ impl Link {
     /// Subscribes with the best pass there is, starting from `saved` if there is no view yet.
     /// Without a pass that might be taken, it ends the subscription and erases the view.
     pub(crate) fn follow(&mut self, group: GroupId, saved: Option<View>) {
-        let followed = self
-            .groups
-            .get_mut(&group)
-            .expect("only a known group is followed");
+        let Some(followed) = self.groups.get_mut(&group) else {
+            return;
+        };
         let is_bare = |view: &View| view.core().is_some() && view.pages().count() == 1;
         if saved.as_ref().is_some_and(is_bare) {
             // It was set aside when it was stored.
@@ -298,7 +298,9 @@ impl Link {
         for member in self.seated(group) {
             self.shut_out(group, member);
         }
-        let followed = self.groups.get_mut(&group).expect("it has a view");
+        let Some(followed) = self.groups.get_mut(&group) else {
+            return;
+        };
         (followed.seats.values_mut()).for_each(|seat| seat.admission = Admission::default());
         followed.reader = None;
         followed.tell(News::Changed);
@@ -331,6 +333,7 @@ impl Link {
     }
 
     /// The host does not send a group.
+    #[expect(clippy::expect_used, reason = "it was there")]
     pub(crate) fn ended(&mut self, group: GroupId, problem: Problem) {
         let Some(refused) = self.groups.get(&group).map(|it| it.refused_by(&problem)) else {
             return;

@@ -133,6 +133,7 @@ impl Link {
     }
 
     /// Shrinks the largest views, if all together are too large.
+    #[expect(clippy::expect_used, reason = "it was just listed")]
     pub(crate) fn bound_memory(&mut self) {
         let (client, mut uses) = (self.connection.peek(), Vec::new());
         for (&group, followed) in &mut self.groups {

@@ -32,6 +32,7 @@ pub(crate) struct Errands {
 }
 
 impl Errands {
+    #[expect(clippy::indexing_slicing, reason = "each kind has a queue")]
     pub(crate) fn add(&mut self, stored: &Stored) {
         let kind = usize::from(stored.edit.action.class() != Class::Withdrawal);
         self.queues[kind].push_back((stored.group, stored.author, stored.id()));
@@ -81,6 +82,10 @@ impl Home {
     }
 
     /// If the look-up fails, the edits are sent anyway.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a device stays until the server stops"
+    )]
     async fn run_errand(
         &self,
         group: GroupId,

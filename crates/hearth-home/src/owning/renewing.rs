@@ -34,6 +34,7 @@ impl Home {
         Ok(())
     }
 
+    #[expect(clippy::expect_used, reason = "a retraction names a post")]
     async fn retract_again(&self, member: &Member, old: Stored) -> Result<(), Error> {
         let _turn = self.turn(member).await;
         let uri = old.uri().expect("a retraction names a post");

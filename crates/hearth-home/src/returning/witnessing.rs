@@ -257,6 +257,7 @@ impl Home {
         Ok(())
     }
 
+    #[expect(clippy::indexing_slicing, reason = "an opened run has an edit")]
     async fn attest_again(&self, group: GroupId, key: (u32, u32)) -> Result<(), Error> {
         let device = self.link.lock().member_in(group);
         let device = device.ok_or_else(|| Error::NotFound("nobody here is in it".into()))?;
@@ -288,6 +289,7 @@ impl Home {
         (self.db.write(move |db| witnessed::retestify(db, &renewed))).await
     }
 
+    #[expect(clippy::indexing_slicing, reason = "no chunk is empty")]
     async fn fetch_runs(&self, group: GroupId, epoch: u32) -> Result<(), Error> {
         loop {
             let (device, first, last) = {
@@ -328,6 +330,7 @@ impl Home {
 
     /// The runs in a reply that hold only retractions, each with its first edit's id and with what
     /// the host says of it.
+    #[expect(clippy::indexing_slicing, reason = "an opened run has an edit")]
     async fn testified(
         &self,
         device: &Device,
@@ -379,6 +382,7 @@ impl Home {
     }
 
     /// Carries the runs from earlier epochs that the host lacks. Says whether none is left.
+    #[expect(clippy::indexing_slicing, reason = "an opened run has an edit")]
     async fn carry_back(
         &self,
         group: GroupId,

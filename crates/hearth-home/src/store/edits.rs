@@ -543,6 +543,7 @@ pub(crate) fn unsaved_retractions(db: &Connection, author: &Did) -> Result<Vec<S
 }
 
 /// The retractions by a member's revoked devices that the member has yet to sign again or dismiss.
+#[expect(clippy::expect_used, reason = "a retraction names a post")]
 pub(crate) fn disowned_retractions(db: &Connection, author: &Did) -> Result<Vec<Stored>, Error> {
     let sql = "INDEXED BY failed_withdrawals WHERE author = ? AND post IS NOT NULL
                AND withdraws AND coalesce(reason, refusal) IS NOT NULL AND NOT dismissed
@@ -576,6 +577,7 @@ pub(crate) fn is_reliably_retracted(
 }
 
 /// The groups in which a post has only retractions that this device cannot rely on.
+#[expect(clippy::expect_used, reason = "a retraction names a post")]
 pub(crate) fn with_doubtful_retractions(
     db: &Connection,
     author: &Did,

@@ -44,6 +44,7 @@ pub(crate) fn put_admission(
 }
 
 /// Stores a membership, unless a later standing is known.
+#[expect(clippy::expect_used, reason = "a plain name")]
 pub(crate) fn put_membership(db: &Connection, membership: &Membership) -> Result<(), Error> {
     let sql = r#"INSERT INTO memberships (grp, member, standing, since) VALUES (?1, ?2, ?3, ?4)
                  ON CONFLICT DO UPDATE SET standing = ?3, since = ?4,

@@ -68,6 +68,10 @@ impl Journal {
 
     /// Wipes it if it is tainted, and lengthens it as the database grows. Call it only after a
     /// transaction that ended well, since the journal is all that can undo one that did not.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "no chunk is longer than the buffers"
+    )]
     pub(super) fn tend(&mut self) -> io::Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
@@ -90,6 +94,10 @@ impl Journal {
     }
 }
 
+#[expect(
+    clippy::indexing_slicing,
+    reason = "no chunk is longer than the buffers"
+)]
 fn wipe(file: &File, length: u64) -> io::Result<()> {
     let mut buffer = vec![0; CHUNK_BYTES];
     for at in (0..length).step_by(CHUNK_BYTES) {

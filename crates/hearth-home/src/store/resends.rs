@@ -13,6 +13,7 @@ use super::{attestations, execute, records};
 use crate::Error;
 
 /// The nonce of the edit that is made for a caller's key.
+#[expect(clippy::expect_used, reason = "a hash is longer")]
 pub(crate) fn nonce_for(key: &str) -> Nonce {
     let hash = Hash::of(&[b"hearth.once.1\0", key.as_bytes()]);
     Nonce(*hash.0.first_chunk().expect("a hash is longer"))

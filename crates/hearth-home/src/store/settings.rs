@@ -106,6 +106,7 @@ pub(crate) fn host(db: &Connection) -> Result<Host, Error> {
 }
 
 /// Remembers the host.
+#[expect(clippy::expect_used, reason = "plain data always encodes")]
 pub(crate) fn set_host(db: &Connection, host: &Host) -> Result<(), Error> {
     let value = serde_json::to_string(host).expect("plain data");
     execute(db, "REPLACE INTO settings VALUES ('host', ?)", [value]).map(drop)

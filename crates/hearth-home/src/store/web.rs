@@ -23,6 +23,7 @@ pub(crate) struct Session {
 
 /// Adds a session, and drops those that have ended. A member keeps the 1,000 that were used last.
 /// One who has been removed gets none.
+#[expect(clippy::indexing_slicing, reason = "there are two tables")]
 pub(crate) fn add_session(
     db: &Connection,
     id: Hash,

@@ -133,6 +133,7 @@ impl Home {
         })
     }
 
+    #[expect(clippy::expect_used, reason = "a shown view has its core")]
     pub(crate) async fn show_group(
         &self,
         member: &Member,

@@ -150,6 +150,7 @@ pub(crate) fn about(action: &Action) -> Option<&str> {
 }
 
 /// The name that an action has on the wire.
+#[expect(clippy::unreachable, reason = "an action is an object with one key")]
 pub(crate) fn action_name(action: &Action) -> String {
     match serde_json::to_value(action) {
         Ok(Value::Object(tagged)) => tagged.into_iter().map(|(name, _)| name).collect(),

@@ -58,6 +58,7 @@ fn place_of(entry: &Entry) -> Option<PostAt> {
 }
 
 /// Looks for these entries' bodies, and asks for those that are lacking.
+#[expect(clippy::indexing_slicing, reason = "the rows come from the same list")]
 pub(super) fn look_for(client: &mut Client, group: GroupId, entries: &[&Entry]) -> Vec<Late> {
     let (mut pages, mut sought, mut rows) = (Vec::new(), Vec::new(), Vec::new());
     let look = |(row, entry): (usize, &&Entry)| {

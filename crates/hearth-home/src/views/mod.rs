@@ -68,6 +68,7 @@ fn as_of(view: &View, stale: bool) -> AsOf {
 
 impl Visit<'_> {
     /// The view and how current it is, if the member may see one.
+    #[expect(clippy::expect_used, reason = "it was just seen")]
     pub(crate) fn view<'l>(&self, link: &'l mut Link) -> Result<(&'l View, AsOf), Error> {
         let (group, did) = (self.group, &self.member.did);
         let fresh = link

@@ -35,6 +35,7 @@ impl Home {
         }
     }
 
+    #[expect(clippy::expect_used, reason = "a shown view has its core")]
     pub(crate) async fn requests(
         &self,
         member: &Member,

@@ -22,6 +22,7 @@ pub(super) struct Tallies {
 
 impl Tallies {
     /// Drops all that may not hold for the view as it is now.
+    #[expect(clippy::expect_used, reason = "a shown view has its core")]
     pub(super) fn review(&mut self, view: &View) {
         let core = view.core().expect("a shown view has its core");
         if !view.keeps_hidden_reactions_since(self.place) || core.hidden != self.hidden {

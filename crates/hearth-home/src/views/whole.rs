@@ -52,6 +52,7 @@ pub(super) struct Taken<T> {
 }
 
 impl<'v> Needs<'v> {
+    #[expect(clippy::expect_used, reason = "a shown view has its core")]
     pub(super) fn core(&self) -> &'v Core {
         self.view.core().expect("a shown view has its core")
     }

@@ -20,6 +20,7 @@ const TRIES: usize = 8;
 
 /// Listens at `wanted`, which comes first, and on a port of `localhost`, which is also returned.
 /// That is the same port, unless `wanted` is another address: servers on those may share one.
+#[expect(clippy::indexing_slicing, reason = "there is a listener")]
 pub(crate) async fn listen(
     wanted: SocketAddr,
     last: Option<Contact>,
@@ -47,6 +48,7 @@ async fn listen_again(wanted: SocketAddr, last: Option<u16>) -> io::Result<Vec<T
 }
 
 /// One address of `localhost` is held only together with the other.
+#[expect(clippy::indexing_slicing, reason = "there is a listener")]
 async fn listen_at(address: SocketAddr) -> io::Result<Vec<TcpListener>> {
     let mut listeners = vec![TcpListener::bind(address).await?];
     let port = listeners[0].local_addr()?.port();

@@ -45,6 +45,7 @@ impl Called {
 
     /// Whether a post has, outside its code and links, `@` and then what reads as the member's name,
     /// their tag or their DID. Where a longer name fits too, that member is meant.
+    #[expect(clippy::string_slice, reason = "an @ is one byte")]
     pub(super) fn in_post(&self, text: &str) -> bool {
         if !text.contains(['@', '＠', '﹫']) {
             return false;
@@ -61,6 +62,11 @@ impl Called {
     }
 
     /// Whether a text begins with one of the longer names.
+    #[expect(
+        clippy::indexing_slicing,
+        clippy::string_slice,
+        reason = "the names that are left share the bytes so far, and end between letters"
+    )]
     fn is_anothers(&self, text: &str) -> bool {
         let mut names = &self.longer[..];
         for (at, byte) in text.as_bytes().iter().enumerate() {

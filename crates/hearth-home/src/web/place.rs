@@ -125,6 +125,7 @@ impl Place {
         self.from.as_ref()?.parse().ok()
     }
 
+    #[expect(clippy::expect_used, reason = "plain data always encodes")]
     pub(super) fn href(&self) -> String {
         let query = serde_urlencoded::to_string(self).expect("plain data");
         format!("#{query}")

@@ -140,6 +140,7 @@ impl Site {
     }
 
     /// Where sign-in links lead.
+    #[expect(clippy::indexing_slicing, reason = "there is an origin")]
     pub(crate) fn origin(&self) -> &str {
         self.proxy.as_ref().unwrap_or(&self.origins[0])
     }
@@ -192,6 +193,7 @@ impl Site {
         (is_browsing && !is_at(own)).then(|| format!("{own}{path}{end}"))
     }
 
+    #[expect(clippy::expect_used, reason = "it is plain text")]
     fn policy(&self, path: &str) -> HeaderValue {
         let runs = self.family().map(|family| format!("http://*.{family}"));
         let runs = runs.as_deref().unwrap_or("'none'");

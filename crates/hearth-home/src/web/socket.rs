@@ -46,6 +46,7 @@ impl Socket {
         timeout(SILENCE, self.0.recv()).await.ok()??.ok()
     }
 
+    #[expect(clippy::expect_used, reason = "plain data always encodes")]
     pub(super) async fn send(&mut self, message: &impl Serialize) -> Option<()> {
         let text = serde_json::to_string(message).expect("plain data");
         self.put(Message::text(text)).await
@@ -53,6 +54,12 @@ impl Socket {
 
     /// The same, but all except its end goes ahead in binary pieces. So a tab on a thin line sees
     /// that it is coming, and says so.
+    #[expect(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::string_slice,
+        reason = "it is cut between letters; plain data always encodes"
+    )]
     pub(super) async fn send_in_pieces(&mut self, message: &impl Serialize) -> Option<()> {
         let text = serde_json::to_string(message).expect("plain data");
         let end = text.floor_char_boundary(text.len() / MESSAGE_BYTES * MESSAGE_BYTES);

@@ -38,6 +38,7 @@ impl Home {
             .await
     }
 
+    #[expect(clippy::indexing_slicing, reason = "a write has an edit")]
     pub(crate) async fn write(
         &self,
         member: &Member,
@@ -55,6 +56,7 @@ impl Home {
         Ok(written)
     }
 
+    #[expect(clippy::indexing_slicing, reason = "a write has an edit")]
     async fn write_in_turn(&self, member: &Member, request: WriteOnce) -> Result<Written, Error> {
         let fetched = self.fetch_for(member, &request).await;
         let WriteOnce {
@@ -277,6 +279,11 @@ impl Home {
     }
 
     /// The action for a change that brings no record and no secret.
+    #[expect(
+        clippy::expect_used,
+        clippy::unreachable,
+        reason = "an outlook is of a founded group; these are written by the caller"
+    )]
     async fn action(
         &self,
         member: &Member,

@@ -43,6 +43,7 @@ pub(crate) fn attach(file: File) -> Result<(Attachment, Vec<Blob>), Error> {
 }
 
 /// A name that a record can hold. One that is too long loses its middle, and keeps its extension.
+#[expect(clippy::string_slice, reason = "it is cut between letters")]
 fn fitted(name: &str) -> String {
     let name = name.replace(char::is_control, " ");
     let name = Some(name.trim()).filter(|it| !it.is_empty());

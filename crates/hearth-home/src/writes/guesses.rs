@@ -57,6 +57,7 @@ impl Home {
         Ok(())
     }
 
+    #[expect(clippy::indexing_slicing, reason = "the list is not empty")]
     async fn check_guess(&self, id: EditId) -> Result<(), Error> {
         let settle = |found| (self.db).write_urgently(move |db| guesses::settle(db, id, found));
         let stored = self.db.read(move |db| edits::get(db, id)).await?;

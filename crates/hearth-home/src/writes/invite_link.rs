@@ -18,6 +18,7 @@ const ADDRESSES: usize = 3;
 
 impl Home {
     /// The link for a code. If it lets newcomers sign up here, a browser can open it.
+    #[expect(clippy::expect_used, reason = "plain data always encodes")]
     pub(super) async fn invite_link(&self, group: GroupId, code: &str) -> String {
         let terms = self.db.read(move |db| sign_ups::terms(db, group)).await;
         let base = match terms {

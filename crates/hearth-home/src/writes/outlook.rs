@@ -81,6 +81,10 @@ fn foresee(page: &mut Page, author: Did, id: EditId, seq: Option<Seq>, action: &
 }
 
 /// A saved edit has the name that it gives. So whatever has that name in a view that is behind has lost it since.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the numbers come from the same core"
+)]
 fn vacate_name(core: &mut Core, action: &Action) {
     match action {
         Action::RenameChannel { channel, name, .. }

@@ -18,6 +18,12 @@
 //! Nothing here is stored. It all follows from the pending edits in their order and from the host's
 //! answers, so it is the same after a restart.
 
+#![expect(
+    clippy::expect_used,
+    clippy::indexing_slicing,
+    reason = "each place in its indexes is that of a listed edit"
+)]
+
 mod mark;
 mod merging;
 mod plan;

@@ -173,6 +173,7 @@ impl Hold {
     }
 
     /// If the question failed, its parcels are sent anyway.
+    #[expect(clippy::expect_used, reason = "the run was opened before")]
     fn looked_up(&mut self, client: &mut Client, group: GroupId, ids: Vec<EditId>, reply: &Reply) {
         let mut bare = BTreeSet::new();
         if let Reply::GetVerdicts(found) = reply {
@@ -243,6 +244,11 @@ impl Hold {
         }
     }
 
+    #[expect(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        reason = "an opened run has an edit, and its lane is listed; any answer but a retry is a verdict"
+    )]
     fn answered(&mut self, client: &mut Client, group: GroupId, id: EditId, answer: Answer) {
         let Answer::Retry(retry) = answer else {
             if let Some(held) = self.parcels.get(&id).filter(|it| !it.is_open()) {
@@ -263,6 +269,7 @@ impl Hold {
         }
     }
 
+    #[expect(clippy::expect_used, reason = "a parcel that is held")]
     fn rest(&mut self, client: &Client, id: EditId) {
         let held = self.parcels.get_mut(&id).expect("a parcel that is held");
         let rest_ms = REST.ms(held.rests.into());

@@ -227,6 +227,7 @@ impl Cargo {
     }
 
     /// Whether a peer that has `stamp` has something that would be taken.
+    #[expect(clippy::indexing_slicing, reason = "a group with a parcel has a hold")]
     pub(super) fn lacks(&self, group: GroupId, stamp: Stamp) -> bool {
         self.get(group, stamp.id).is_none_or(|held| {
             let bare = held.is_open() && held.parcel.body.is_none() && stamp.has(Stamp::BODY);
@@ -367,6 +368,7 @@ impl Hold {
         }
     }
 
+    #[expect(clippy::indexing_slicing, reason = "only parcels are indexed")]
     fn of_post(&self, uri: PostUri) -> impl Iterator<Item = (EditId, &Held)> {
         let ids = self
             .by_post
@@ -379,6 +381,7 @@ impl Hold {
     }
 
     /// Erases those versions of a post that `goes` picks.
+    #[expect(clippy::expect_used, reason = "it was just listed")]
     fn erase(&mut self, uri: PostUri, goes: impl Fn(EditId, &Held) -> bool) {
         let gone = self
             .of_post(uri)

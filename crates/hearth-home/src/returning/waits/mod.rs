@@ -8,6 +8,12 @@
 //! An edit that only follows a parked one, by its `after`, passes it. It still keeps behind the
 //! edits before that which are on their way, and behind a join.
 
+#![expect(
+    clippy::expect_used,
+    clippy::indexing_slicing,
+    reason = "each id in its indexes is that of a waiter, and each key that of a queue"
+)]
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 

@@ -112,7 +112,9 @@ const FORMATS: &[(u32, &[&str])] = &[
         ],
     ),
 ];
+#[expect(clippy::indexing_slicing, reason = "there are formats")]
 const OLDEST: u32 = FORMATS[0].0;
+#[expect(clippy::indexing_slicing, reason = "there are formats")]
 const NEWEST: u32 = FORMATS[FORMATS.len() - 1].0;
 
 /// The database's format, or 0 if it is empty. One that cannot be read is refused.

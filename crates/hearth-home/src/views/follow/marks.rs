@@ -26,6 +26,7 @@ struct Marks {
 
 /// Passes on a listener's lines, which begin with `first`, under true marks. The listener must give a line
 /// each beat, and its stream is stale while it does not.
+#[expect(clippy::indexing_slicing, reason = "a stream begins with a mark")]
 pub(super) fn marked(
     home: Arc<Home>,
     first: Vec<Line>,

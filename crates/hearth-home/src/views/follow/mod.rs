@@ -78,6 +78,10 @@ struct Listener {
 }
 
 impl Home {
+    #[expect(
+        clippy::expect_used,
+        reason = "a shown view has its core; it has a view"
+    )]
     pub(crate) async fn follow(
         self: Arc<Self>,
         member: Arc<Member>,

@@ -33,6 +33,7 @@ impl Challenges {
         }
     }
 
+    #[expect(clippy::expect_used, reason = "32 bytes")]
     fn tag(&self, text: &str) -> Hash {
         let tag = hmac::sign(&self.key, text.as_bytes());
         Hash(tag.as_ref().try_into().expect("32 bytes"))

@@ -137,6 +137,7 @@ impl Home {
     }
 
     /// A code's group and its invite, if the operator has named that group and the host confirms the invite.
+    #[expect(clippy::expect_used, reason = "a shown view has its core")]
     async fn invite_in_force(&self, code: &InviteCode) -> Result<(Profile, Invite), Error> {
         let group = code.group;
         let closed = || {
@@ -169,6 +170,7 @@ impl Home {
         Ok((core.profile.clone(), invite.clone()))
     }
 
+    #[expect(clippy::indexing_slicing, reason = "a write has an edit")]
     async fn sign_up(&self, newcomer: Newcomer) -> Result<Begun, Error> {
         let member = self.take_newcomer(&newcomer).await?;
         let Newcomer { invite, name, .. } = newcomer;

@@ -146,7 +146,7 @@ impl Group<'_> {
                     return None;
                 };
                 let row = rows.iter().position(|row| row.did == did)?;
-                Some((page * PAGE_ROWS + row as u32, rows[row].clone()))
+                Some((page * PAGE_ROWS + row as u32, rows.get(row)?.clone()))
             })
         });
         let number = match &held {
@@ -232,6 +232,7 @@ impl Group<'_> {
     }
 
     /// The end of a DID, which is shown beside a name because anyone can take any name.
+    #[expect(clippy::string_slice, reason = "a DID is plain ASCII")]
     pub(in crate::web) fn tag(did: &Did) -> &str {
         let did = did.as_str();
         &did[did.len().saturating_sub(TAG_LETTERS)..]

@@ -148,6 +148,7 @@ impl Look<'_> {
 
     /// The first of the retractions that a revoked device signed, each with the text that it would
     /// erase, and how many there are.
+    #[expect(clippy::expect_used, reason = "a retraction names a post")]
     pub(in crate::web) async fn disowned(&self) -> Result<(Vec<OwnEdit>, usize), Error> {
         let did = self.me.did;
         let mut all = (self

@@ -83,7 +83,7 @@ impl Group<'_> {
         let pages = Vec::from_iter((first..reach).chain(families.newest.max(reach)..end));
         let mut missing = 0_u32;
         for step in pages.chunks(STEP_PAGES as usize) {
-            if step[0] > last && missing == 0 {
+            if step.first() > Some(&last) && missing == 0 {
                 break;
             }
             let held = self.load(&keys(channel, step));

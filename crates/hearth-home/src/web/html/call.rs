@@ -25,6 +25,7 @@ pub(in crate::web) struct Call {
 }
 
 impl Call {
+    #[expect(clippy::expect_used, reason = "plain data always encodes")]
     pub(in crate::web) fn of<M: Method>(input: &M) -> Self {
         Self {
             method: M::NAME,

@@ -64,6 +64,7 @@ fn label(info: &FileInfo) -> Markup {
     html! { (icon("file")) span.clip { bdi { (info.name) } } small { (info.size.div_ceil(1024)) " KiB" } }
 }
 
+#[expect(clippy::expect_used, reason = "plain data always encodes")]
 fn request(group: GroupId, post: PostUri, file: u8) -> String {
     let group = Some(group.to_string());
     serde_json::to_string(&GetAttachment { group, post, file }).expect("plain data")

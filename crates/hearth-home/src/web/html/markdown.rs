@@ -52,6 +52,10 @@ pub(in crate::web) fn plain(text: &str) -> String {
 
 /// What a text says in its own words. Code, links, addresses and the ends of lines each leave only a
 /// [`GAP`].
+#[expect(
+    clippy::string_slice,
+    reason = "the ranges come from parsing the same text"
+)]
 pub(in crate::web) fn prose(text: &str) -> String {
     let (masked, mut words, mut literal) = (mask(text), String::new(), 0);
     for event in events(&masked) {
@@ -85,6 +89,10 @@ fn literal_change(event: &Event) -> i32 {
 }
 
 /// What is allowed in a masked text, with all the rest as text. The only HTML in it is ours.
+#[expect(
+    clippy::string_slice,
+    reason = "the ranges come from parsing the same text"
+)]
 fn events(masked: &str) -> Vec<Event<'_>> {
     let mut parsed = Parser::new_ext(masked, Options::ENABLE_STRIKETHROUGH).into_offset_iter();
     // What closes each element that is open.
@@ -149,6 +157,10 @@ fn skip_element<'a>(events: impl Iterator<Item = Event<'a>>) {
 }
 
 /// Whether what looks like emphasis is part of a sum or a path: `2*3*4`, `app/__init__.py`.
+#[expect(
+    clippy::string_slice,
+    reason = "the ranges come from parsing the same text"
+)]
 fn is_in_a_word(tag: &Tag, masked: &str, range: &Range<usize>) -> bool {
     let (before, after) = (&masked[..range.start], &masked[range.end..]);
     let is_word = |letter: char| letter.is_ascii_alphanumeric();

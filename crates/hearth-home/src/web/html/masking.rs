@@ -31,6 +31,10 @@ pub(super) fn addresses(text: &str) -> impl Iterator<Item = Range<usize>> {
 }
 
 /// Hides the markup in addresses, and whatever would be an entity or a link's definition.
+#[expect(
+    clippy::string_slice,
+    reason = "the places were found in the same text"
+)]
 pub(super) fn mask(text: &str) -> String {
     // The parser can take a line that begins with a carriage return for a blank one.
     let text = &text.replace("\r\n", "\n").replace('\r', "\n");
@@ -65,6 +69,10 @@ pub(super) fn mask(text: &str) -> String {
 
 /// Where the backslashes are that keep markup from taking effect: `\# so` at the start of a line,
 /// and `\*so\*` around words. Any other is only a backslash, as in a path or a pattern.
+#[expect(
+    clippy::string_slice,
+    reason = "the places were found in the same text"
+)]
 fn escapes(text: &str) -> HashSet<usize> {
     let (mut found, mut open) = (HashSet::new(), [None; PAIRS.len()]);
     for (at, _) in text.match_indices('\\') {
@@ -91,6 +99,7 @@ pub(super) fn unmask(text: &str) -> String {
     text.chars().map(|it| swap(it, MASKS, SIGNS)).collect()
 }
 
+#[expect(clippy::indexing_slicing, reason = "both have the same length")]
 fn swap(letter: char, from: [char; 8], to: [char; 8]) -> char {
     let at = from.iter().position(|&it| it == letter);
     at.map_or(letter, |at| to[at])

@@ -138,6 +138,7 @@ pub(super) fn header(group: &Group, author: &Did, time_ms: u64, state: Markup) -
 }
 
 /// The start of a text, and whether that is all of it.
+#[expect(clippy::string_slice, reason = "it is cut between letters")]
 pub(super) fn clipped(text: &str) -> (&str, bool) {
     (
         &text[..text.floor_char_boundary(SHOWN_BYTES)],
@@ -195,6 +196,7 @@ fn placeholder(body: &Body) -> (&'static str, &'static str, &'static str) {
     }
 }
 
+#[expect(clippy::string_slice, reason = "it is cut between letters")]
 fn quote(group: &Group, parent: &Shown, here: Place) -> Markup {
     let start = |text: &str| plain(&text[..text.floor_char_boundary(QUOTED_BYTES)]);
     html! {

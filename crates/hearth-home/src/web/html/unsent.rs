@@ -103,6 +103,7 @@ pub(in crate::web) fn record(edit: &OwnEdit, group: &str, more: Markup) -> Marku
 }
 
 /// The post that a retraction is about.
+#[expect(clippy::expect_used, reason = "a retraction names a post")]
 pub(in crate::web) fn target(edit: &OwnEdit, group: &str, more: Markup) -> Markup {
     let post = edit.state.uri.expect("a retraction names a post");
     html! {

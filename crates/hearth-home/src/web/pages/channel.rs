@@ -26,6 +26,10 @@ pub(super) fn symbol(channel: &Channel) -> &'static str {
     }
 }
 
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the place comes from the same list"
+)]
 pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, Error> {
     let (look, channels) = (group.look, &group.core.channels);
     let named = place
@@ -142,6 +146,7 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
 }
 
 /// The indexes to show, and how far scrolling moves them. Both are less if the view lacks the room.
+#[expect(clippy::indexing_slicing, reason = "the empty window always fits")]
 fn window(place: &Place, count: u32, room_for: impl Fn(&Range<u32>) -> u32) -> (Range<u32>, u32) {
     let around = place.at.filter(|_| place.from.is_none());
     let last = count.saturating_sub(STEP)..count;

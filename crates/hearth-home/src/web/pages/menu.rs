@@ -17,6 +17,10 @@ pub(super) struct Menu {
     pub(super) mentions: u32,
 }
 
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the place comes from the same list"
+)]
 pub(super) async fn menu(
     look: &Look<'_>,
     place: &Place,

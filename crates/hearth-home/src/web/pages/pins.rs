@@ -13,6 +13,7 @@ use crate::web::html::{Call, card, empty};
 /// Pins on a page.
 const PINS: usize = 50;
 
+#[expect(clippy::expect_used, reason = "plain data always encodes")]
 pub(super) async fn pane(group: &Group<'_>) -> Result<Pane, Error> {
     let place = &group.look.place;
     let lists: Vec<_> = group
@@ -61,6 +62,10 @@ pub(super) async fn pane(group: &Group<'_>) -> Result<Pane, Error> {
 }
 
 /// `from_top` says that `shown` begins at the top of the list.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the place comes from the same list"
+)]
 fn buttons(group: &Group, list: &str, shown: &[Shown], at: usize, from_top: bool) -> Markup {
     let (post, call) = (shown[at].post.uri, |change| {
         Call::write(group.id, change).quiet()

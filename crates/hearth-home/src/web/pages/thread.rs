@@ -14,6 +14,10 @@ use crate::web::place::Place;
 /// Replies shown at most: the newest.
 const REPLIES: usize = 200;
 
+#[expect(
+    clippy::indexing_slicing,
+    reason = "no more are left out than were found"
+)]
 pub(super) async fn pane(
     group: &Group<'_>,
     channel: &Channel,

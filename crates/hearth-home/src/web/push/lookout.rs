@@ -158,6 +158,7 @@ async fn browsers(look: &Look<'_>) -> Result<Vec<Browser>, Error> {
 }
 
 /// Tells each browser that has yet to hear of a post, unless its service wants a rest. Says whether none is left.
+#[expect(clippy::expect_used, reason = "plain data always encodes")]
 async fn tell(
     look: &Look<'_>,
     channel: (GroupId, ChannelNo),

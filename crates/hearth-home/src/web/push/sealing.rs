@@ -21,6 +21,7 @@ pub(in crate::web) struct Sender(EcdsaKeyPair);
 
 impl Sender {
     /// It follows from the device key, whose signature on one message is always the same, and so needs no file.
+    #[expect(clippy::expect_used, reason = "nearly every hash is a key")]
     pub(in crate::web) fn of(member: &Member) -> Self {
         let pair = (0_u8..).find_map(|attempt| {
             let subject = Hash::of(&[b"hearth.push.sender.1\0", &[attempt]]);
@@ -44,6 +45,7 @@ impl Sender {
     }
 
     /// The `Authorization` header for the service at the origin `audience`, from the site at `contact`.
+    #[expect(clippy::expect_used, reason = "the key is valid")]
     pub(super) fn authorization(&self, audience: &str, contact: &str, now_ms: u64) -> String {
         let claims =
             json!({"aud": audience, "sub": contact, "exp": now_ms / 1000 + SIGNATURE_SECONDS});
@@ -111,6 +113,7 @@ fn seal_with(
     )
 }
 
+#[expect(clippy::expect_used, reason = "it is one hash long")]
 fn derive(salt: &[u8], secret: &[u8], info: &[&[u8]]) -> [u8; 32] {
     let (mut key, extracted) = (
         [0; 32],
