@@ -14,8 +14,10 @@ log = logging.getLogger(__name__)
 
 async def end_seal(writers: Writers, community: Community, operated: Cluster | None) -> None:
     """An operator first ends it and then waives, and edits that waited pass in between."""
+    has_begun = False
 
     async def is_gone() -> bool:
+        nonlocal has_begun
         with suppress(*LOST):
             line, founder = await writers.line(), Caller.of(community.members[0].root)
             output = (await line.call(founder, "getGroup", community.group)).output
@@ -25,7 +27,8 @@ async def end_seal(writers: Writers, community: Community, operated: Cluster | N
                 await give_up(writers, community, seal, operated)
             elif seal:
                 await report(writers, community, seal)
-            return not seal and bool(community.made["report"] or community.made["endSeal"])
+            has_begun |= bool(seal)
+            return has_begun and not seal
         return False
 
     log.info("  ending a seal by %s", "the operator" if operated else "reports")
