@@ -222,13 +222,17 @@ impl Home {
                 (writing(action), Vec::new())
             }
             action => {
-                // It was so already. A copy can have an effect only if someone has changed that since.
-                overwrites.extend(match action {
-                    _ if !met(Reason::NoChange) => None,
+                // These do not say what their author saw, so nothing rules out a change since.
+                let part = match action {
                     Action::Ban { .. } | Action::BanAndHide { .. } => Some("Banned"),
                     Action::Hide { .. } => Some("Hidden"),
                     Action::AssignRole { .. } => Some("Roles"),
                     _ => None,
+                };
+                // If it was so already, a copy can have an effect only by undoing one.
+                overwrites.extend(part.filter(|_| met(Reason::NoChange)));
+                gains = part.filter(|_| overwrites.is_empty()).map(|part| {
+                    format!("Someone may have changed “{part}” since you wrote this. Replace that with yours?")
                 });
                 (writing(action), Vec::new())
             }

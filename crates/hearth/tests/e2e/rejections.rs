@@ -300,3 +300,18 @@ fn a_needless_unban_is_not_sent_again_over_a_later_ban() {
     a.ok(&["ban", group, stranger]);
     refuses(&b, &unban, "“Banned” was changed elsewhere");
 }
+
+#[test]
+fn nor_is_one_that_was_rejected_for_another_reason() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let (group, stranger) = (&a.found_with(&[&b]), &a.housemate("eve").did());
+    a.ok(&["ban", group, stranger]);
+    let unban = b.run(&["unban", group, stranger, "--json"]).json();
+    assert_eq!(b.verdict(&unban)["reason"], "not_permitted");
+    a.ok(&["unban", group, stranger]);
+    a.ok(&["ban", group, stranger]);
+    a.ok(&["role", "create", group, "mod", "--permissions", "ban"]);
+    a.ok(&["role", "give", group, "mod", &b.did()]);
+    refuses(&b, &unban, "may have changed “Banned”");
+}
