@@ -126,6 +126,7 @@ Each page records one decision: the problem, the options with their numbers, and
 ## Testing and building
 
 - [checking](checking.md): Checking the promises from outside
+- [pairs](pairs.md): Members' records through random sequences of events
 - [promises-seal-and-overload](promises-seal-and-overload.md): Checking the seal and the overload work from outside
 - [simulator](simulator.md): The simulator, and what it found
 - [simulated-overloads](simulated-overloads.md): Simulating an overload

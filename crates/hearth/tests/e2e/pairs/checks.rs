@@ -139,7 +139,8 @@ impl Story {
     fn check_erased(&mut self) {
         for post in self.posts.iter().filter(|it| it.is_retracted) {
             // The host tells a revoked device nothing.
-            let has_moved = self.members[post.owner].devices[0].server != HOUSE;
+            let owner = &self.members[post.owner];
+            let has_moved = owner.devices[0].server != HOUSE && !owner.is_evicted;
             let servers = self
                 .servers
                 .keys()

@@ -269,7 +269,32 @@ impl Story {
         for old in std::mem::replace(&mut self.members[member].devices, vec![new.clone()]) {
             let ran = self.run(member, &new, &["device", "revoke", &old.key]);
             assert_ne!(ran.code, 1, "{ran:?}");
+            if old.server == HOUSE && self.rng.random_bool(0.5) {
+                self.evict(member);
+            }
         }
+    }
+
+    /// The house's operator removes someone who has moved out. That takes a member who signed up, so
+    /// they are first given the row that a browser's sign-up would have left.
+    fn evict(&mut self, member: usize) {
+        let (did, folder) = (
+            self.members[member].did.clone(),
+            self.dev.process(HOUSE).dir.clone(),
+        );
+        self.free_disk();
+        self.switch(HOUSE, Power::Off);
+        let sql = "INSERT INTO sign_ups VALUES (?, zeroblob(20), zeroblob(28), 0, 0, 0, 0)";
+        let added = rusqlite::Connection::open(folder.join("home.db"))
+            .and_then(|db| db.execute(sql, [&did]));
+        assert_eq!(added, Ok(1));
+        self.switch(HOUSE, Power::Online);
+        self.diary
+            .push(format!("member {member} is removed from the house"));
+        Cli::new(&folder).ok(&["sign-up", "remove", &did, "--erase-records"]);
+        self.switch(HOUSE, Power::Off);
+        self.switch(HOUSE, Power::Online);
+        self.members[member].is_evicted = true;
     }
 
     fn back_up(&mut self) {

@@ -42,6 +42,8 @@ struct Member {
     phrase: String,
     /// One, or two that are paired. The first listens for peers.
     devices: Vec<Device>,
+    /// Whether the house has erased their records.
+    is_evicted: bool,
 }
 
 /// What the members have been told of a post.
@@ -87,6 +89,7 @@ impl Story {
         dev.kill("home-a");
         let disk = Volume::open(&dev.dir().join(HOUSE), 32 << 20).unwrap();
         let (house, moderator) = (dev.add_home(HOUSE), dev.members().1);
+        house.housemate("operator");
         let residents = ["ann", "bo", "cy"].map(|name| house.housemate(name));
         let all = &residents.each_ref();
         let groups = [moderator.found_with(all), moderator.found_private_with(all)];
@@ -97,6 +100,7 @@ impl Story {
                 did,
                 phrase,
                 devices,
+                is_evicted: false,
             }
         };
         dev.back_up_host();
