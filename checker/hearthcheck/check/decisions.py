@@ -1,6 +1,7 @@
 """Every entry is what the rules make of a sent edit, and every rejection was true when given."""
 
 from collections.abc import Container, Iterator
+from dataclasses import replace
 from functools import partial
 
 from ..model.formats import Map, choice, encode, present
@@ -77,6 +78,14 @@ class Decisions:
         rises = entry.time >= facts.log[entry.seq - 2].time
         facts.expect(Promise.RULES, rises, "the time falls at entry {}", entry.seq)
 
+    def unheard_by(self, text: Edit) -> list[bytes]:
+        """The failures of its author's other devices that the host may add to a text's guards."""
+        if text.first or choice(text.action)[0] not in ("post", "revise"):
+            return []
+        failed = self.replay.group.failed.values()
+        others = (it for it in failed if it.author == text.author and it.key != text.key)
+        return [it.id for it in others if it.created < text.created and shuts_out(it)]
+
     def check_rejection(self, edit: Edit, seq: int, last: int) -> None:
         """Tries each number from `seq` to `last`, at which the edit could have been decided."""
         rejection, log = self.rejections[edit.id], self.facts.log
@@ -88,12 +97,22 @@ class Decisions:
             outcomes.append({"reason": "key_revoked", "cause": cause})
         if self.facts.may_recall_revoking(edit.author, edit.key):
             outcomes.append({"reason": "key_revoked"})
+        if given == {"reason": "dependency_rejected"} and (unheard := self.unheard_by(edit)):
+            outcomes += self.outcomes(replace(edit, guards=unheard), times[0])
         if given not in outcomes and seq < last:
             self.replay.at(seq + 1, partial(self.check_rejection, edit, seq + 1, last))
             return
         what = "{} was rejected as {}, but up to {} the rules give {}: {}"
         about = (edit.id, given, last, outcomes[0], edit.action)
         self.facts.expect(Promise.RULES, given in outcomes, what, *about)
+
+
+def shuts_out(edit: Edit) -> bool:
+    name, fields = choice(edit.action)
+    if name == "setProfile":
+        return not fields["profile"]["public"]
+    switch = {"ban": "on", "setDoor": "approval"}.get(name)
+    return bool(fields.get(switch)) if switch else name in ("banAndHide", "remove")
 
 
 def bar_of(edit: Edit) -> tuple[str, str, bytes]:

@@ -26,6 +26,7 @@ mod spans;
 mod strangers;
 mod terms;
 mod turns;
+mod unheard;
 pub mod verdict;
 mod withdraw;
 
@@ -245,6 +246,9 @@ fn admit_edit<L: Ledger>(
     }
     if rules >= ORDER_SINCE_RULES {
         turns::note(ledger, signer, (run, place), decided, bars, rules)?;
+    }
+    if let Decided::Rejected(why) = decided {
+        unheard::note(ledger, signer, (run, place), why, terms)?;
     }
     match overruled {
         Some(_) => ledger.overrule(id, decided),

@@ -20,11 +20,25 @@ impl Spans {
 
     /// Covers `time` too, closing the narrowest gap if that makes too many ranges.
     pub(super) fn add(&mut self, time: u64) {
-        if self.covers(time) {
-            return;
+        if !self.covers(time) {
+            self.add_all(time, time);
         }
+    }
+
+    /// The same for every time from `first` to `last`.
+    pub(super) fn add_all(&mut self, mut first: u64, mut last: u64) {
         let ranges = &mut self.0;
-        ranges.insert(ranges.partition_point(|range| range.0 < time), (time, time));
+        ranges.retain(|range| {
+            let is_apart = range.1 < first || last < range.0;
+            if !is_apart {
+                (first, last) = (first.min(range.0), last.max(range.1));
+            }
+            is_apart
+        });
+        ranges.insert(
+            ranges.partition_point(|range| range.0 < first),
+            (first, last),
+        );
         if ranges.len() > RANGES {
             let right =
                 (1..ranges.len()).min_by_key(|&right| ranges[right].0 - ranges[right - 1].1);

@@ -158,6 +158,10 @@ impl<L: Ledger> Case<'_, L> {
                     self.is_exposed = true;
                 }
             }
+            // A copy is sent on purpose, whatever its clock says.
+            if run.first_sending(place).is_none() && self.is_behind_unheard_failure()? {
+                self.is_exposed = true;
+            }
         }
         // Any edit can call itself a copy of any other, and nothing may stop a withdrawal.
         if self.rules >= 6 && run.edits[place].1.action.class() == Class::Withdrawal {

@@ -386,3 +386,36 @@ fn no_text_passes_a_failed_shutting_of_the_door() {
         assert!(matches!(post_behind(&mut s, name, guard), Answer::Saved(_)));
     }
 }
+
+#[test]
+fn another_devices_text_is_guarded_by_a_failure_that_it_cannot_have_known_of() {
+    for rules in [5, 6] {
+        let mut s = Stage::new();
+        s.rules = rules;
+        let before = s.write("ann/phone", s.post());
+        let closing = s.write("ann", set_public(&s, false));
+        let between = s.write("ann/phone", s.post());
+        s.now_ms += 10_000;
+        assert_eq!(s.send(&closing), rejected(Reason::NotPermitted, None));
+        let knowing = s.write_at("ann/phone", s.now_ms * 1000 + 1, None, s.post());
+        s.admit(&before);
+        s.admit(&knowing);
+        if rules < 6 {
+            s.admit(&between);
+        } else {
+            assert_eq!(s.send(&between), rejected(Reason::DependencyRejected, None));
+            s.admit(&copy(&s, "ann/phone", &between));
+        }
+    }
+}
+
+#[test]
+fn a_revoked_devices_failure_guards_no_text_unasked() {
+    let mut s = Stage::new();
+    let key = device("ann/phone").key.public();
+    s.save("ann/root", Action::RevokeKey { key, sig: None });
+    let closing = s.write("ann/phone", set_public(&s, false));
+    let post = s.write("ann", s.post());
+    assert!(matches!(s.send(&closing), Answer::Rejected(_)));
+    s.admit(&post);
+}

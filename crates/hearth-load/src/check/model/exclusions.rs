@@ -9,8 +9,14 @@ use super::{Judgment, Model, Print, Request};
 pub(in crate::check) struct Exclusions {
     /// The guards that each text was ever sent with.
     guards: HashMap<Print, Vec<EditId>>,
-    /// Whom each edit has failed to shut out, by its author and id.
-    failed: HashMap<(Print, EditId), Whom>,
+    /// Each author's edits that have failed to shut someone out.
+    failed: HashMap<Print, Vec<Failure>>,
+}
+
+struct Failure {
+    id: EditId,
+    key: Print,
+    whom: Whom,
 }
 
 enum Whom {
@@ -52,7 +58,8 @@ impl Exclusions {
             _ => true,
         };
         if fails {
-            self.failed.insert((request.author, request.id), whom);
+            let (id, key) = (request.id, request.key);
+            (self.failed.entry(request.author).or_default()).push(Failure { id, key, whom });
         }
     }
 }
@@ -64,21 +71,30 @@ impl Model {
     }
 
     /// Allows a text's rejection if one of its guards has failed, and that reader is in now. It is not
-    /// demanded, since a copy with no guards may have come first.
+    /// demanded, since a copy with no guards may have come first. The host may add another device's earlier edit as a guard.
     pub(super) fn judge_exclusions(&self, request: &Request, judgment: &mut Judgment) {
         let is_public = self.settings.public;
         let is_ajar = self.settings.open && !self.guards.approval;
-        let is_in = |guard| match self.exclusions.failed.get(&(request.author, guard)) {
-            Some(Whom::Strangers) => is_public,
-            Some(Whom::Uninvited) => is_public || is_ajar,
-            Some(Whom::Unapproved) => !is_public && is_ajar,
-            Some(Whom::Banned(who)) => {
-                !is_public && self.people.standing(*who) != Some(Standing::Banned)
-            }
-            Some(Whom::Removed(who)) => !is_public && self.people.is_member(*who),
-            None => false,
+        let is_in = |whom: &Whom| match whom {
+            Whom::Strangers => is_public,
+            Whom::Uninvited => is_public || is_ajar,
+            Whom::Unapproved => !is_public && is_ajar,
+            Whom::Banned(who) => !is_public && self.people.standing(*who) != Some(Standing::Banned),
+            Whom::Removed(who) => !is_public && self.people.is_member(*who),
         };
-        if request.edit.action.content().is_some() && self.guards_of(&request.id).any(is_in) {
+        let mut failed = self
+            .exclusions
+            .failed
+            .get(&request.author)
+            .into_iter()
+            .flatten();
+        let guards_it = |it: &Failure| {
+            it.key != request.key && it.id < request.id
+                || self.guards_of(&request.id).any(|id| id == it.id)
+        };
+        if request.edit.action.content().is_some()
+            && failed.any(|it| guards_it(it) && is_in(&it.whom))
+        {
             judgment.tolerate(Reason::DependencyRejected);
         }
     }

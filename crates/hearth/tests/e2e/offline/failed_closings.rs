@@ -531,6 +531,26 @@ fn a_carrier_that_took_the_post_before_its_device_had_the_ban_cannot_get_it_save
 }
 
 #[test]
+fn nor_can_one_that_reaches_the_host_after_the_failure_though_its_device_has_heard_of_nothing() {
+    let (mut scene, phone, post) = carried();
+    scene.dev.restart("home-a");
+    eventually("the ban has failed", || {
+        scene.mo.ok(&["status"])["pending"] == 0
+    });
+    scene.dev.kill("home-a");
+    assert!(read_once_delivered(&mut scene).is_empty());
+    scene.dev.restart("phone");
+    assert_eq!(phone.verdict(&post)["reason"], EXPOSED);
+    let id = &post.text("id");
+    assert!(
+        phone
+            .fails(&["resend", id])
+            .contains("another of your devices")
+    );
+    phone.ok(&["resend", id, "--yes"]);
+}
+
+#[test]
 #[should_panic = "no system can fix"]
 fn nor_can_one_that_reaches_the_host_before_that_device() {
     let (mut scene, ..) = carried();
