@@ -24,6 +24,7 @@ impl Home {
     /// Runs the sweeps that are due, for ever.
     pub(crate) async fn keep_sweeping(self: Arc<Self>) {
         let (mut pause, mut review) = (SWEEP_PAUSE, Instant::now() + UNSEEN_PERIOD);
+        self.doubt_failed_posts().await;
         loop {
             let take = |link: &mut Link| {
                 link.sweeps.running = link.trouble().is_none() && !link.sweeps.due.is_empty();
@@ -37,11 +38,15 @@ impl Home {
             });
             let failed: Vec<_> = sweeps.buffer_unordered(SWEEPS_AT_ONCE).collect().await;
             pause = next_sweep_pause(pause, failed.iter().any(Option::is_some));
+            let is_review = review <= Instant::now();
+            if is_review {
+                self.doubt_failed_posts().await;
+            }
             {
                 let mut link = self.link.lock();
                 link.sweeps.running = false;
                 link.sweeps.due.extend(failed.into_iter().flatten());
-                if review <= Instant::now() {
+                if is_review {
                     review = Instant::now() + UNSEEN_PERIOD;
                     for group in link.group_ids() {
                         link.doubt_all_records(group);
@@ -50,6 +55,14 @@ impl Home {
             }
             self.changed.notify_waiters();
             tokio::time::sleep(pause).await;
+        }
+    }
+
+    /// No view tells of a rejected post's retraction, which another device may have made.
+    async fn doubt_failed_posts(&self) {
+        match self.db.read(sweeps::with_failed_posts).await {
+            Ok(pairs) => self.link.lock().sweeps.due.extend(pairs),
+            Err(error) => tracing::error!("{error}"),
         }
     }
 
@@ -65,11 +78,19 @@ impl Home {
     /// Sweeps a member's groups that have no view to tell of retractions, as far as can be done in a
     /// moment, so that what they are about to list or export holds no retracted text.
     pub(crate) async fn sweep_unseen(&self, owner: Did) {
+        let failed = self
+            .db
+            .read(sweeps::with_failed_posts)
+            .await
+            .unwrap_or_default();
         let unseen = {
             let mut link = self.link.lock();
             let groups = link.memberships(&owner).into_iter().map(|it| it.group);
             let is_online = link.trouble().is_none();
-            Vec::from_iter(groups.filter(|&it| is_online && link.view_for(it, &owner).is_none()))
+            let is_unseen = |&it: &GroupId| {
+                link.view_for(it, &owner).is_none() || failed.contains(&(it, owner))
+            };
+            Vec::from_iter(groups.filter(|_| is_online).filter(is_unseen))
         };
         let sweep = async |group| {
             // An earlier one has missed what was retracted since in the part that it covered.

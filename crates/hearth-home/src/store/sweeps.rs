@@ -61,3 +61,12 @@ pub(crate) fn unlisted_posts(
         Ok(EditId(row.get(0)?))
     })
 }
+
+/// The members who have records of posts that are rejected or given up on, each with the group.
+pub(crate) fn with_failed_posts(db: &Connection) -> Result<Vec<(GroupId, Did)>, Error> {
+    let sql = "SELECT DISTINCT grp, author FROM edits INDEXED BY unsaved_edits
+               WHERE seq IS NULL AND NOT pending AND EXISTS (SELECT 1 FROM records WHERE records.post = edits.id)";
+    rows(db, sql, [], |row| {
+        Ok((GroupId(row.get(0)?), did(row, "author")?))
+    })
+}

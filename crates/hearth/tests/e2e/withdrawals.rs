@@ -104,3 +104,25 @@ fn a_retraction_of_a_housemates_queued_post_is_refused() {
         "{ran:?}"
     );
 }
+
+#[test]
+fn a_rejected_post_that_an_unpaired_device_retracts_is_erased() {
+    let mut dev = Dev::start();
+    let (a, owner) = dev.members();
+    let (group, phone) = (&owner.found_with(&[&a]), recovered(&mut dev, &a, "phone"));
+    a.post(group, "kept");
+    owner.ok(&["channel", "close", group, "general"]);
+    let rejected = |text| {
+        a.expect(crate::harness::REJECTED, &["post", group, "general", text])
+            .text("uri")
+    };
+    let [first, second] = &["first regret", "second regret"].map(rejected);
+    a.ok(&["flush"]);
+    phone.run(&["retract", first, "--group", group, "--wait", "90"]);
+    eventually("it is not listed", || {
+        a.records(group) == ["kept", "second regret"]
+    });
+    phone.run(&["retract", second, "--group", group, "--wait", "90"]);
+    dev.go_online("home-a");
+    dev.until_erased("home-a", "second regret");
+}
