@@ -371,7 +371,7 @@ impl Link {
             {
                 if source == Source::Host {
                     self.guarding.stopped.remove(&entry.id);
-                    self.notes.push(Note::Overruled(entry.id, seq));
+                    self.notes.push(Note::Overruled(author, entry.id, seq));
                 } else {
                     self.shown.push(entry.id);
                     self.notes.push(Note::Shown(entry.id));

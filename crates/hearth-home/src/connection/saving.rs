@@ -54,7 +54,7 @@ pub(crate) enum Note {
     NewKey,
     Settled(EditId, Fate),
     /// An entry from the host shows that an edit is saved, in case it stands as rejected here.
-    Overruled(EditId, Seq),
+    Overruled(Did, EditId, Seq),
     /// An entry from a peer does. It comes with no proof, so the host is to be asked.
     Shown(EditId),
     Attested(Signed<Attestation>),
@@ -394,7 +394,8 @@ impl Batch {
                     sending.push(Sending::Return(group, author, id));
                 }
                 Note::NewKey => attestations::renew(db).and_then(|()| closings::renew(db))?,
-                &Note::Overruled(id, seq) => {
+                &Note::Overruled(author, id, seq) => {
+                    crate::store::recovered::renumber(db, &author, id, seq)?;
                     if !returning::holds(db, id)? {
                         edits::settle(db, id, &Fate::Decided(Verdict::Saved(seq)))?;
                     }

@@ -22,7 +22,7 @@ use crate::peers::whole_item;
 use crate::store::edits::{self, DISOWNED, Fate, Stored};
 use crate::store::groups::{self, Membership};
 use crate::store::recovered::{self, Recovered};
-use crate::store::{attestations, closings, offers, returning};
+use crate::store::{attestations, closings, offers, returning, uploads};
 use crate::store::{guesses, members, records, retractions, settings};
 use crate::views::{CONFIRM_PATIENCE, text_of};
 use crate::writes::Prepared;
@@ -273,6 +273,8 @@ pub(crate) struct Checked {
     /// Each with whether its body is for a private group.
     pub(crate) edits: Vec<Prepared>,
     pub(crate) recovered: Vec<Recovered>,
+    /// Whether those have just come from the host. Otherwise it may lack them.
+    pub(crate) is_fetched: bool,
     pub(crate) attestations: Vec<Signed<Attestation>>,
     /// The posts that may be retracted, where only the host's word will do.
     pub(crate) doubted: Vec<(GroupId, PostUri)>,
@@ -467,6 +469,9 @@ impl Checked {
         }
         for it in self.recovered.drain(..) {
             recovered::put(db, &it)?;
+            if !self.is_fetched {
+                uploads::add(db, it.edit)?;
+            }
             // It may have been retracted since it was listed.
             self.doubted.push((it.group, it.record.uri));
         }

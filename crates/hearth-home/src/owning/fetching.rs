@@ -146,7 +146,8 @@ impl Home {
         }
     }
 
-    async fn keep(&self, member: &Member, checked: Checked) -> Result<(), Error> {
+    async fn keep(&self, member: &Member, mut checked: Checked) -> Result<(), Error> {
+        checked.is_fetched = true;
         let _turn = self.turn(member).await;
         self.take_in(member.did, checked, &Default::default(), false)
             .await

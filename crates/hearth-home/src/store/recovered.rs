@@ -17,7 +17,7 @@ use crate::Error;
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Recovered {
     pub(crate) group: GroupId,
-    /// The edit that made it, and the number which that had when it was fetched.
+    /// The edit that made it, and the number which the host last gave for that, or 0 if it has lost it.
     pub(crate) edit: EditId,
     pub(crate) seq: Seq,
     pub(crate) record: Body,
@@ -75,6 +75,12 @@ pub(crate) fn put(db: &Connection, it: &Recovered) -> Result<(), Error> {
         Some(room) if room.used() > room.limit => Err(rooms::full()),
         _ => Ok(()),
     }
+}
+
+/// Notes the number that the host now gives an edit, which may be that of such a record.
+pub(crate) fn renumber(db: &Connection, owner: &Did, edit: EditId, seq: Seq) -> Result<(), Error> {
+    let sql = "UPDATE records INDEXED BY recovered_records SET made_at = ? WHERE owner = ? AND made_by = ?";
+    execute(db, sql, (seq, owner.as_str(), edit.0)).map(drop)
 }
 
 /// The first of a member's whose edit is later than `after` and is not here. It comes with no parts.

@@ -34,6 +34,9 @@ const EXPOSED: &str = "An edit that this one builds on was rejected. You wrote i
 /// What is said of a copy that changes nothing.
 const SENT_ALREADY: &str = "This is already so. If another of your devices has sent it again too, only \
     the first copy is saved.";
+/// What is said of a recovered record whose edit the host has lost.
+const LOST_WITHOUT_EDIT: &str = "The host has lost this, and only the device that wrote it can send it \
+    again. If that is gone, write it anew.";
 
 impl Home {
     pub(crate) async fn outbox(
@@ -216,19 +219,19 @@ impl EditState {
 
     /// That of the edit which made a record that was fetched from the host.
     pub(crate) fn recovered(it: &Recovered) -> Self {
-        let is_first = it.edit == it.record.uri.post;
+        let (is_first, is_lost) = (it.edit == it.record.uri.post, it.seq == 0);
         Self {
             id: it.edit,
             group: it.group,
             action: if is_first { "post" } else { "revise" }.into(),
             summary: None,
             uri: Some(it.record.uri),
-            status: Status::Saved,
-            seq: Some(it.seq),
-            reason: None,
+            status: if is_lost { Status::Lost } else { Status::Saved },
+            seq: (!is_lost).then_some(it.seq),
+            reason: is_lost.then(|| "lost".into()),
             cause: None,
             why: None,
-            message: None,
+            message: is_lost.then(|| LOST_WITHOUT_EDIT.into()),
             resent: None,
         }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use hearth_core::wire::call::{
     Absent, BodyRef, GetBodies, GetParts, GetVerdicts, KeepTexts, Keeping, OwnText,
 };
-use hearth_core::{Cid, EditId, GroupId, PostUri, Record, Seq};
+use hearth_core::{Cid, EditId, GroupId, PostUri, Record, Seq, Verdict};
 use tokio::time::Instant;
 
 use crate::Error;
@@ -88,16 +88,23 @@ impl Home {
             let Some(stored) = edits::get(db, id)? else {
                 let owner = recovered::owner(db, id)?;
                 let found = owner.map_or(Ok(None), |it| recovered::get(db, &it, id))?;
-                return Ok(found.map(|it| (it.group, it.seq, it.record)));
+                return Ok(found.map(|it| (it.group, it.seq, it.record, true)));
             };
             let saved = stored.seq().zip(stored.record(db)?);
-            Ok(saved.map(|(seq, record)| (stored.group, seq, record)))
+            Ok(saved.map(|(seq, record)| (stored.group, seq, record, false)))
         });
-        let Some((group, seq, record)) = saved.await?.filter(|it| !it.2.uncached) else {
+        let Some((group, seq, record, is_recovered)) = saved.await?.filter(|it| !it.2.uncached)
+        else {
             return Ok(true);
         };
-        let version = Version { group, id, seq };
+        let mut version = Version { group, id, seq };
         let member = self.member(Some(record.uri.owner.as_str())).await?;
+        if is_recovered && self.link.lock().host().epoch > Some(1) {
+            match self.renumber(&member, version).await? {
+                Some(seq @ 1..) => version.seq = seq,
+                lost => return Ok(lost.is_some()),
+            }
+        }
         let post = BodyRef {
             uri: record.uri,
             cid: Cid::of(&record.bytes),
@@ -117,7 +124,6 @@ impl Home {
             match self.word_on(&member, version, post.uri).await {
                 Some(Keeping::Needless) => return Ok(true),
                 Some(Keeping::Stored) if parts.is_empty() => return Ok(true),
-                None if self.is_lost_for_good(&member, version).await? => return Ok(true),
                 _ => {}
             }
         }
@@ -130,23 +136,30 @@ impl Home {
         }
     }
 
-    /// Whether the host has lost the edit of a recovered record. This server cannot send it again.
-    async fn is_lost_for_good(&self, member: &Member, version: Version) -> Result<bool, Error> {
-        if self
-            .db
-            .read(move |db| edits::exists(db, version.id))
-            .await?
-        {
-            return Ok(false);
-        }
+    /// Asks for the present number of a recovered record's edit, and stores it. It is 0 if the host has lost
+    /// that edit, which this server cannot send again.
+    async fn renumber(&self, member: &Member, old: Version) -> Result<Option<Seq>, Error> {
         let question = GetVerdicts {
-            group: version.group,
-            ids: vec![version.id],
+            group: old.group,
+            ids: vec![old.id],
             runs: Vec::new(),
             signed: false,
         };
-        let found = self.call(&member.device, question).await;
-        Ok(found.is_ok_and(|it| !it.stale && it.verdicts.is_empty()))
+        let seq = match self.call(&member.device, question).await {
+            Ok(found) if !found.stale => match found.verdicts.first().map(|it| it.verdict) {
+                Some(Verdict::Saved(seq)) => seq,
+                _ => 0,
+            },
+            _ => return Ok(None),
+        };
+        if seq != old.seq {
+            let did = member.did;
+            (self
+                .db
+                .write_urgently(move |db| recovered::renumber(db, &did, old.id, seq)))
+            .await?;
+        }
+        Ok(Some(seq))
     }
 
     async fn word_on(&self, member: &Member, version: Version, uri: PostUri) -> Option<Keeping> {

@@ -210,3 +210,62 @@ fn a_revocation_whose_server_stops_after_storing_it_is_pending() {
     });
     assert_eq!(revoke.code, PENDING, "{revoke:?}");
 }
+
+#[test]
+fn a_file_is_stored_though_another_device_has_it_in_an_uncached_post() {
+    let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let (desk, b) = dev.members();
+    let (group, plans) = (&b.found_with(&[&desk]), &file(&folder, "plans", 100));
+    let post = ["post", group, "general", "look", "--attach", plans];
+    desk.ok(&[&post[..], &["--no-cache"]].concat());
+    let (laptop, node) = (
+        recovered(&mut dev, &desk, "laptop"),
+        dev.process("node-1").address.parse().unwrap(),
+    );
+    dev.reroute("home-a", node);
+    desk.texts(group);
+    dev.reroute("laptop", slow_link(node, Duration::from_millis(600)));
+    laptop.texts(group);
+    laptop.ok(&post);
+    laptop.ok(&["flush"]);
+    let holders = NODES
+        .iter()
+        .filter(|it| !dev.files_holding(it, "plans 0").is_empty());
+    assert!(holders.count() >= 2);
+}
+
+#[test]
+fn after_a_restore_a_new_device_gives_back_a_recovered_record_or_lists_it_as_lost() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    a.post(group, "before the backup");
+    dev.back_up_host();
+    a.post(group, "after it");
+    let (phrase, desk) = (
+        a.ok(&["key", "phrase"]).text("phrase"),
+        recovered(&mut dev, &a, "desk"),
+    );
+    desk.ok(&["fetch-records"]);
+    dev.kill("home-a");
+    dev.kill("home-b");
+    dev.go_offline("desk");
+    dev.lose_all_since_the_backup();
+    let laptop = dev.add_home("laptop");
+    laptop
+        .typing(&phrase)
+        .ok(&["account", "recover", "--no-fetch"]);
+    laptop.fresh(&["group", "show", group]);
+    laptop.ok(&["flush"]);
+    let path = &dev.dir().join("export").display().to_string();
+    desk.ok(&["export-records", path]);
+    laptop.ok(&["import-records", path]);
+    laptop.ok(&["flush"]);
+    assert!(dev.files_holding("restored", "before the backup").len() >= 2);
+    assert_eq!(
+        laptop
+            .ok(&["records", "--group", group])
+            .column("records", "status"),
+        ["saved", "lost"]
+    );
+}

@@ -1,0 +1,13 @@
+# Recovered records kept their old numbers, and were not always given back
+
+- **Found by:** a model testing the clients and connectors, as a lead. The second half was found by reading.
+- **How it showed:** After a restore, `records` listed a recovered post as saved though the host had lost it. A device
+  that then got such records by import or pairing exited `flush` with 0, while the host lacked their texts.
+- **Cause:** A recovered record's number was never asked for again. Its text was owed only if it was there when the
+  epoch began.
+- **Fix:** One that does not come from the host is owed at once. After a loss, the server asks for its number before it
+  uploads it, and lists it as `lost` if there is none.
+- **Test:** `after_a_restore_a_new_device_gives_back_a_recovered_record_or_lists_it_as_lost`, which failed before.
+- **Cost:** One or two calls for each such record.
+- **What is left:** `flush` exits with 0 beside such a lost record, since nothing that this server can do would bring it
+  back. It is listed as saved again if the view sees it return, but not if the view skips that entry.
