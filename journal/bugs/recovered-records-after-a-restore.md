@@ -1,10 +1,9 @@
-# Recovered records kept their old numbers, and were not always given back
+# Recovered records kept their old numbers
 
-- **Found by:** a model testing the clients and connectors, as a lead. The second half was found by reading.
-- **How it showed:** After a restore, `records` listed a recovered post as saved though the host had lost it. A device
-  that then got such records by import or pairing exited `flush` with 0, while the host lacked their texts.
-- **Cause:** A recovered record's number was never asked for again. Its text was owed only if it was there when the
-  epoch began.
+- **Found by:** a model testing the clients and connectors, as a lead.
+- **How it showed:** After a restore, `records` listed a recovered post as saved though the host had lost it.
+- **Cause:** A recovered record's number was never asked for again. By the code, one that came by import or pairing
+  after the epoch began was not owed either, though in the test its text reached the host all the same.
 - **Fix:** One that does not come from the host is owed at once. After a loss, the server asks for its number before it
   uploads it, and lists it as `lost` if there is none.
 - **Test:** `after_a_restore_a_new_device_gives_back_a_recovered_record_or_lists_it_as_lost`, which failed before.

@@ -123,6 +123,7 @@ fn a_rejected_post_that_an_unpaired_device_retracts_is_erased() {
         a.records(group) == ["kept", "second regret"]
     });
     phone.run(&["retract", second, "--group", group, "--wait", "90"]);
-    dev.go_online("home-a");
+    // The sweep that follows a first post is over by now.
+    eventually("nor is that", || a.records(group) == ["kept"]);
     dev.until_erased("home-a", "second regret");
 }
