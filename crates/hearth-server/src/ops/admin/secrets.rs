@@ -68,6 +68,7 @@ impl Replacement {
 
     /// What is taken to be exposed. Nothing is assumed where lost edits depend on it.
     fn exposed(&self, succession: &Succession) -> Result<Exposed> {
+        let signs_proofs = succession.is_lone() || succession.is_released();
         let (usual, safe, stolen) = match self.is_erased.is_some() {
             true => (
                 Exposed::AbsentDisks,
@@ -75,16 +76,17 @@ impl Replacement {
                 "--replaced-keys stolen",
             ),
             // One disk gives every proof. They stay void unless the operator calls them safe.
-            false
-                if (succession.is_lone() || succession.is_released()) && self.disks.is_empty() =>
-            {
+            false if signs_proofs && self.disks.is_empty() => {
                 (Exposed::Nothing, "--exposed nothing", "--exposed all")
             }
             false => (Exposed::OneDisk, "--exposed one-disk", "--exposed all"),
         };
         let is_none_absent = self.is_erased == Some(true) && succession.away.is_empty();
         let exposed = match self.exposed.unwrap_or(usual) {
-            Exposed::AbsentDisks if is_none_absent && succession.is_released() => Exposed::Nothing,
+            // The operator's "safe" covers every disk of such a host.
+            Exposed::AbsentDisks if signs_proofs && (is_none_absent || self.is_answered()) => {
+                Exposed::Nothing
+            }
             exposed => exposed,
         };
         ensure!(
@@ -316,11 +318,18 @@ fn a_plain_replacement_on_one_node_leaves_its_proofs_to_the_operators_word() {
 
     let host = HostKey::generate();
     let dealt = &ProofKeys::issue(&host, 7, nodes_from(NodeId(1)));
-    for (nodes, proof_keys, exposed, is_spared) in [
-        (&[1][..], dealt, None, true),
-        (&[1], dealt, Some(Exposed::OneDisk), false),
-        (&[1, 2, 3], dealt, None, false),
-        (&[1, 2, 3], &ProofKeys::default(), None, true),
+    let safe = Some(Exposed::AbsentDisks);
+    for (nodes, proof_keys, exposed, is_erased, is_spared) in [
+        (&[1][..], dealt, None, None, true),
+        (&[1], dealt, Some(Exposed::OneDisk), None, false),
+        (&[1, 2, 3], dealt, None, None, false),
+        (&[1, 2, 3], &ProofKeys::default(), None, None, true),
+        // The only node has been removed, after another had joined.
+        (&[2], dealt, None, Some(true), true),
+        (&[2], dealt, safe, Some(false), true),
+        (&[2], dealt, None, Some(false), false),
+        (&[2], dealt, Some(Exposed::All), Some(true), false),
+        (&[2, 3, 4], dealt, safe, Some(true), false),
     ] {
         let succession = Succession {
             serial: 7,
@@ -337,7 +346,7 @@ fn a_plain_replacement_on_one_node_leaves_its_proofs_to_the_operators_word() {
             with_token: false,
             exposed,
             disks: Vec::new(),
-            is_erased: None,
+            is_erased,
             backups: Vec::new(),
         };
         let exposed = terms.exposed(&succession).unwrap();
