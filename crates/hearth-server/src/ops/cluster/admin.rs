@@ -47,6 +47,9 @@ pub(crate) struct Overview {
     /// Whether the signing key is an earlier release's, and so signs proofs itself.
     #[serde(default)]
     pub(in crate::ops) lacks_proof_key: bool,
+    /// Whether a client has proved that the host has lost saved edits.
+    #[serde(default)]
+    pub(in crate::ops) halted: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -133,6 +136,7 @@ pub(crate) async fn overview(State(Admin { node, steward, .. }): State<Admin>) -
         moving: census.leaders.len() - census.settled(),
         short: voters_up.filter(|up| *up < policy.replicas).count(),
         lacks_proof_key: node.credentials.keyring.file().lacks_proof_keys(),
+        halted: catalog.is_halted(),
         at_rest: is_at_rest(catalog, outlook, |shard| {
             Some(census.leaders.get(&shard)?.1)
         }),

@@ -456,6 +456,13 @@ fn show(overview: &Overview, out: &mut impl Write) -> Result<()> {
         span(overview.policy.replace_after_s),
         troubles(overview),
     )?;
+    if overview.halted {
+        writeln!(
+            out,
+            "The host is halted, since a client has proved that it lost saved edits. It takes no writes \
+             until `hearth cluster recover`."
+        )?;
+    }
     for member in &overview.nodes {
         if !member.awaits.is_empty() {
             let (node, absent) = (member.node, crate::ops::list(&member.awaits));
@@ -485,4 +492,15 @@ fn shards_are_not_said_to_be_in_place_while_a_drain_waits() {
     };
     assert!(said("draining", 3).contains("3 waiting") && said("leaving", 2).contains("2 waiting"));
     assert!(said("draining", 0).contains("in place") && said("serving", 3).contains("in place"));
+}
+
+#[test]
+fn the_status_says_that_the_host_is_halted() {
+    let overview = serde_json::json!({
+        "node": 1, "nextNode": 2, "policy": {"replicas": 1, "replaceAfterS": 600}, "groups": 0, "nodes": [],
+        "shards": 3, "leaderless": 0, "moving": 0, "short": 0, "atRest": true, "halted": true,
+    });
+    let mut said = Vec::new();
+    show(&serde_json::from_value(overview).unwrap(), &mut said).unwrap();
+    assert!(String::from_utf8(said).unwrap().contains("is halted"));
 }
