@@ -268,3 +268,33 @@ async fn a_former_member_is_asked_for_a_missing_text_though_no_recent_unhiding_n
     let recalled = eventually("it is recalled", has_listed_and_supplied);
     while_supplying(&cluster, 1, &member, TEXT, recalled).await;
 }
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn a_post_keeps_some_text_while_that_of_its_revision_is_pending() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (post, _) = client.post(&owner, group, TEXT).await;
+    let (later, _) = client.post(&owner, group, b"regretted").await;
+    let (replaces, content) = (post, Content::of(b"no node is given this"));
+    client
+        .act(
+            &owner,
+            group,
+            Action::Revise {
+                post,
+                replaces,
+                content,
+            },
+        )
+        .await;
+    // A later erasure shows that any of the first post has had its turn.
+    client
+        .act(&owner, group, Action::Retract { post: later })
+        .await;
+    until_copies(&cluster, b"regretted", 0).await;
+    let holders = (1..=3).filter(|node| cluster.copies_on(*node, TEXT) > 0);
+    assert!(
+        holders.count() >= 2,
+        "known issue: the host has no version of a saved post"
+    );
+}

@@ -110,3 +110,29 @@ fn a_post_that_a_carrier_delivered_bare_is_pending_on_every_device_until_the_hos
     assert!(NODES.iter().filter(has_it).count() >= 2);
     assert_eq!(author.verdict(&post)["status"], "saved");
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn a_survivors_text_that_nobody_retracted_is_read_while_its_owner_is_away() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    a.post(group, "never retracted");
+    crate::attachments::until_cached(&dev, "never retracted");
+    for name in ["home-a", "node-2", "node-3"] {
+        dev.kill(name);
+    }
+    for node in ["node-2", "node-3"] {
+        std::fs::remove_dir_all(dev.process(node).dir.join("data")).unwrap();
+        dev.restart(node);
+    }
+    eventually("it is recovered", || {
+        dev.operate("node-1", &["recover", "--accept-loss"]).code == 0
+    });
+    let texts = dev.add_home("cold").texts(group);
+    assert_eq!(texts.len(), 1);
+    assert!(
+        texts == ["never retracted"],
+        "known issue: the post is blank"
+    );
+}
