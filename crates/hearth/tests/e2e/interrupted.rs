@@ -256,7 +256,8 @@ fn join_by_a_token() {
             look(&dev, "/cluster")["nodes"].as_array().unwrap().len(),
             3 + step
         );
-        let other = join(1000 + step).output().unwrap();
+        // What this leaves must not keep out the next token.
+        let other = join(step + 1).output().unwrap();
         assert!(String::from_utf8_lossy(&other.stderr).contains("is used"));
         has_more
     });

@@ -139,10 +139,20 @@ pub async fn join(
 fn claim(token: &Token, folder: &Path) -> Result<(Hash, PathBuf)> {
     let prefix = format!("{}{}-", files::DRAFT, Hash::of(&[&token.secret]));
     let items = fs::read_dir(folder).into_iter().flatten().flatten();
-    let mut names = items.filter_map(|it| it.file_name().into_string().ok());
-    let name = match names.find(|it| it.starts_with(&prefix)) {
-        Some(name) => name,
-        None => ensure_empty(folder).map(|()| format!("{prefix}{}", Hash(rand::random())))?,
+    let names = Vec::from_iter(items.map(|it| it.file_name().to_string_lossy().into_owned()));
+    let name = match names.iter().find(|it| it.starts_with(&prefix)) {
+        Some(name) => name.clone(),
+        None => {
+            // A join by another token has failed here.
+            if let [only] = &names[..]
+                && only.starts_with(files::DRAFT)
+                && fs::metadata(folder.join(only)).is_ok_and(|it| it.len() == 0)
+            {
+                fs::remove_file(folder.join(only))?;
+            }
+            ensure_empty(folder)?;
+            format!("{prefix}{}", Hash(rand::random()))
+        }
     };
     Ok((Hash::of(&[name.as_bytes()]), folder.join(name)))
 }
