@@ -109,6 +109,10 @@ fn restore_from_the_backup_alone(dev: &mut Dev) {
 
 fn restore_from(dev: &mut Dev, backup: &Path) {
     assert_eq!(restore(dev, backup, &dev.dir().join("host.key")), "");
+    run_restored(dev);
+}
+
+fn run_restored(dev: &mut Dev) {
     NODES.iter().for_each(|node| start_restored(dev, node));
     NODES.iter().for_each(|node| dev.until_ready(node));
 }
@@ -737,7 +741,12 @@ fn once_dead_shards_are_given_up_foundings_and_backups_go_on_and_keep_their_last
             fs::remove_dir_all(dev.dir().join("restored")).unwrap();
         }
         let source = if from_file { file } else { folder(&dev) };
-        restore_from(&mut dev, &source);
+        let mut restoring = restoring(&dev, &source, &dev.dir().join("host.key"));
+        let ran = restoring
+            .args(from_file.then_some("--without-orders"))
+            .output();
+        assert!(ran.as_ref().unwrap().status.success(), "{ran:?}");
+        run_restored(&mut dev);
         assert_eq!(posts_in(&mut dev, &[doomed, kept]), [1, 1]);
     }
 }
