@@ -119,6 +119,71 @@ async fn a_recovery_after_a_power_cut_asks_about_images_and_then_erases_no_more(
     recover_without_two_disks(true).await;
 }
 
+#[tokio::test]
+async fn a_backup_of_what_the_survivors_do_not_know_to_be_committed_erases_no_text() {
+    let (mut cluster, mut wires) = (Cluster::write(3, |layout| layout.shards = 1), Vec::new());
+    let running = watch::Sender::new(());
+    let runtime = own_runtime(running.subscribe());
+    for to in 1..=3 {
+        let wire = runtime.spawn(Wire::to(cluster.configs[&to].peer_listen));
+        let wire = wire.await.unwrap();
+        for (_, config) in cluster.configs.iter_mut().filter(|it| *it.0 != to) {
+            config.peers.insert(to as u16, wire.address.to_string());
+        }
+        wires.push(wire);
+    }
+    (1..=3).for_each(|node| cluster.start_node(node));
+    cluster.ready().await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    let (reference, run) = post(&owner, group);
+    let seq = client.save(&[attach(run, TEXT, false)]).await[0];
+    until_copies(&cluster, TEXT, 3).await;
+    // The leader logs one more item and hears no answer, which leaves the same bytes as a forgotten commit.
+    let shard =
+        async |cluster: &Cluster, node| cluster.admin(node, "/status").await["shards"][0].clone();
+    let leader = async || shard(&cluster, 1).await["leader"].as_u64();
+    let leader = eventually("there is a leader", leader).await as usize;
+    let mut client = cluster.connect(leader).await;
+    let carry = |is_on| {
+        wires
+            .iter()
+            .for_each(|it: &Wire| _ = it.carries.send_replace(is_on))
+    };
+    carry(false);
+    let run = owner.posts(group, 1);
+    tokio::time::timeout(Duration::from_millis(500), client.submit(&run))
+        .await
+        .ok();
+    (1..=3).for_each(|node| cluster.kill(node));
+    carry(true);
+    std::fs::remove_dir_all(&cluster.configs[&(leader % 3 + 1)].data).unwrap();
+    for node in 1..=3 {
+        std::fs::remove_file(cluster.configs[&node].credentials.join("last-run")).unwrap();
+        cluster.start_node(node);
+    }
+    let mut last = 0;
+    for node in (1..=3).filter(|it| *it != leader % 3 + 1) {
+        let own = async || shard(&cluster, node).await["replica"]["lastIndex"].as_u64();
+        last = last.max(eventually("it has read its log", own).await);
+    }
+    let notes = json!({"backups": [{"epoch": 1, "indexes": [[0, last]]}], "images": "no"});
+    let admin = cluster.admin_client(1);
+    let recover = async || {
+        admin
+            .post::<Value>("/epoch?withoutBackup=true", &notes)
+            .ok()
+    };
+    assert_eq!(
+        eventually("it is recovered", recover).await["caches"],
+        json!([1, 0])
+    );
+    eventually("it is served", async || {
+        body(&cluster, 1, group, seq, reference).await
+    })
+    .await;
+}
+
 async fn recover_without_two_disks(has_rebooted: bool) {
     let mut cluster = Cluster::start_with(5, |layout| layout.shards = 5).await;
     cluster.until_at_rest(1).await;

@@ -222,14 +222,22 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
         let gist = Some(plan.as_ref().map(Recovery::sources).map_err(Clone::clone));
         if std::mem::replace(&mut before, gist.clone()) == gist {
             let mut plan = plan.map_err(|obstacle| refusal(advice::on_obstacle(obstacle)))?;
-            let (groups, short) = (histories.lost_by(&plan, &stock), short_of(&backups, &plan));
+            let (groups, short) = (
+                histories.lost_by(&plan, &stock),
+                short_of(&backups, &plan, None),
+            );
             // Every shard here has missed whatever was retracted on a cluster that replaced this one.
             let restored_in = terms.notes.restored_in;
             let goes_back = restored_in > plan.ended_epoch.max(node.credentials.first_epoch);
-            let may_spare = match short.is_subset(&plan.damaged()) && !goes_back {
-                true => sparing::may_spare(node, &plan, &nodes, terms.notes.images).await?,
-                false => Some(false),
-            };
+            let may_spare =
+                if goes_back || !short_of(&backups, &plan, Some(0)).is_subset(&plan.damaged()) {
+                    Some(false)
+                } else if !short.is_subset(&plan.damaged()) {
+                    // The log is long enough, and a crash may only have taken the knowledge that it is committed.
+                    terms.notes.images.map(|it| it == sparing::Images::No)
+                } else {
+                    sparing::may_spare(node, &plan, &nodes, terms.notes.images).await?
+                };
             plan.spares_bodies = may_spare == Some(true);
             let lost_books = match terms.notes.lacks_orders {
                 true => missed_orders::lost_books(node, &plan, &stock, &terms.without).await?,
@@ -255,11 +263,12 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
     Err(refusal("the nodes keep changing; try again"))
 }
 
-/// The shards of which some backup has more than `plan` goes on from.
-fn short_of(backups: &[Reach], plan: &Recovery) -> BTreeSet<ShardId> {
+/// The shards of which some backup has more than `plan` goes on from. With a `term`, an item of that or a later
+/// one counts though it is not known to be committed.
+fn short_of(backups: &[Reach], plan: &Recovery, term: Option<u64>) -> BTreeSet<ShardId> {
     let all = (backups.iter()).flat_map(|it| it.indexes.iter().map(|place| (it.epoch, *place)));
     let short =
-        all.filter(|&(epoch, (shard, index))| plan.falls_short(shard, (epoch, index), None));
+        all.filter(|&(epoch, (shard, index))| plan.falls_short(shard, (epoch, index), term));
     short.map(|(_, (shard, _))| shard).collect()
 }
 
