@@ -6,3 +6,6 @@
 - **Fix:** the 25 seconds that bound a replica's texts also bound its belief that a group is public. After them it judges every asker as for a private group. The first try missed feeds, which let anyone in with no call.
 - **Test:** `a_node_that_is_cut_off_takes_no_group_for_public_after_30_seconds_nor_does_its_relay`, which failed without the fix.
 - **Cost:** without a majority, a public group can be read from the host for 25 seconds, and then only by members who were connected. A node that restarts alone serves none. Personal servers go on showing their own views, marked stale.
+
+Thirteen tests read a node with no majority, as strangers. Eleven now read as the operator, and two as a member.
+The random recoveries would have gone on passing while they saw fewer of the nodes' logs, so they read as the operator too.

@@ -8,3 +8,13 @@
 - **Cost.** Each edit waits for a second job of the write-ahead log, of about 70 bytes. A node whose disk takes no write at all shows new results only once a majority without it has them.
 - **What failed.** At first the vote went with the replica's whole record and the node's. The log then grew so much faster that three stories failed, two because a follower that was briefly away needed a snapshot. It has a key of its own now.
 - **Not chosen.** A note in memory would cost no sync, but a power cut of all nodes is the likeliest way to make all of them replay.
+
+`hearth-load run workloads/hot-group.toml --seed 11` ran alternately with the commit before, on a quiet machine of 32 cores. Times are in ms. The series also has [the hash of changed pages](wrong-pages-are-served.md), and only its last commit builds, so the two were timed together.
+
+| | Before (2ff56fe4) | After (5b04aec6) |
+|---|---|---|
+| Saved, p50 | 10.6, 10.1, 9.4 | 12.2, 11.0, 12.5 |
+| Saved, p99 | 22.2, 19.0, 17.9 | 22.2, 20.2, 22.2 |
+| Visible, p50 | 12.7, 12.5, 11.9 | 14.8, 13.6, 14.5 |
+| Visible, p99 | 29.1, 23.6, 21.3 | 28.7, 25.1, 25.4 |
+| Writes of the log, in thousands | 41, 41, 40 | 65, 70, 65 |

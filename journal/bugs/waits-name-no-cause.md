@@ -5,4 +5,4 @@
 - **Cause:** an edit repeated the host's answer about itself, which only named the edit before it. And one sentence served for every `no_such_member`.
 - **Fix:** the personal server follows the member's pending edits back to the one that the host has given a reason for, and quotes that. An approval's rejection has its own sentence.
 - **Test:** both in `e2e/holdups.rs`.
-- **Cost:** an edit that is over 64 behind the cause says only that it waits for an earlier one. The messages no longer give an id.
+- **Cost:** an edit that is over 64 behind the cause says only that it waits for an earlier one.

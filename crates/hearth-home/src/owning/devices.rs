@@ -160,8 +160,8 @@ impl Home {
             .filter(|it| it.revokes() == Some(key) && it.is_logged());
         let questions = Vec::from_iter(logged.map(|it| GetVerdicts {
             group: it.group,
-            ids: vec![it.id()],
-            runs: Vec::new(),
+            ids: Vec::new(),
+            runs: vec![it.run.clone()],
             signed: false,
         }));
         let is_confirmed = stream::iter(questions)

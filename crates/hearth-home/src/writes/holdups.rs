@@ -23,7 +23,8 @@ impl Link {
             && self.client().held_for(group, author, id).is_some();
         if let Some(retry) = self.own_cause(stored, id).filter(|_| !is_held) {
             let (code, message) = explain(retry.why);
-            return (code, message.into());
+            let needed = retry.edit.map(|id| format!(" The missing edit is {id}."));
+            return (code, format!("{message}{}", needed.unwrap_or_default()));
         }
         match self.earlier_cause(stored) {
             Some(retry) => (

@@ -73,12 +73,16 @@ impl RelayCredentials {
         write().with_context(|| format!("cannot write a new file {}", path.display()))
     }
 
-    pub(super) fn passes(&self) -> Passes {
-        let operator = Device {
+    /// What signs the operator's passes.
+    pub fn device(&self) -> Device {
+        Device {
             author: Did::of(&self.host),
             key: SecretKey::from_seed(&self.seed.0),
             grant: Some(self.grant),
-        };
-        Passes::new(self.host, &self.challenges, operator)
+        }
+    }
+
+    pub(super) fn passes(&self) -> Passes {
+        Passes::new(self.host, &self.challenges, self.device())
     }
 }

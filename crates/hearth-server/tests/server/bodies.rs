@@ -10,6 +10,7 @@ use hearth_core::wire::{
     ServerMessage, Submission, Supply, Want,
 };
 use hearth_core::{Action, Attachment, Blob, Cid, Content, EditId, PostUri, Record, Salt};
+use hearth_server::relay::RelayCredentials;
 
 use crate::offers::while_supplying;
 use crate::reader::{Reader, after};
@@ -372,18 +373,32 @@ async fn a_restarted_node_gives_out_no_body_until_it_has_caught_up() {
 
     cluster.start_node(3);
     // Each call waits in vain for a majority, so the cache's files are read long before the last.
-    assert_eq!(body(&cluster, 3, group, posted, gone).await, None);
+    // Such a node answers only its operator.
+    let credentials = RelayCredentials::issue(&cluster.folder.path().join("authority"));
+    let operator = Member {
+        device: credentials.unwrap().device(),
+    };
+    let mut asker = cluster.connect(3).await;
+    eventually("the node has the entry", async || {
+        let found = asker
+            .call(GetGroup { group: group.id }, Some(&operator))
+            .await;
+        found.ok().filter(|it| it.seq >= posted)
+    })
+    .await;
+    assert!(!is_given(&mut asker, &operator, group, gone).await);
     let newest = GetPosts {
         group: group.id,
         channel: 0,
         before: None,
         limit: None,
     };
-    let posts = call(&cluster, 3, newest).await;
+    let posts = asker.call(newest, Some(&operator)).await.unwrap();
     assert!(posts.stale);
     let statuses: Vec<_> = posts.posts.iter().map(|post| post.status).collect();
     assert_eq!(statuses, [PostStatus::Unavailable; 2]);
-    let mut reader = Reader::start(cluster.configs[&3].listen, after(group, 0)).await;
+    let mut reader =
+        Reader::as_member(cluster.configs[&3].listen, after(group, 0), &operator).await;
     reader.reach(posted).await;
     assert!(reader.bodies.is_empty());
 
@@ -391,6 +406,7 @@ async fn a_restarted_node_gives_out_no_body_until_it_has_caught_up() {
     assert_eq!(body(&cluster, 3, group, seq, gone).await, None);
     let is_back = async || body(&cluster, 3, group, seq, kept).await;
     eventually("the other body is served again", is_back).await;
+    assert!(is_given(&mut cluster.connect(3).await, &operator, group, kept).await);
 }
 
 #[tokio::test]

@@ -51,7 +51,7 @@ fn forget(replicas: usize, lose: impl FnOnce(&Scene, usize, Image)) {
         let later = member.post(group);
         member.assert_refused(&later, &[Wait::NoMajority]);
         pass_seconds(6);
-        assert!(scene.read(laggards[0], group, None).stale);
+        assert!(scene.read_as_operator(laggards[0], group).stale);
         later
     });
     scene.undo(holders, Fault::Isolate);

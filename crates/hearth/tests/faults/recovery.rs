@@ -140,9 +140,8 @@ impl Story {
 
     /// The logs that a node gives. Unless they `may_be_stale`, it must give all.
     fn logs(&self, place: usize, may_be_stale: bool) -> Logs {
-        let url = self.scene.cluster.node_urls()[place].replacen("ws", "http", 1);
         let of = |group: &Group| {
-            let read = || read_log(&url, group.id, may_be_stale);
+            let read = || read_log(&self.scene, place, group.id, may_be_stale);
             match may_be_stale {
                 true => Some((group.id, read()?)),
                 false => Some((group.id, wait_for("a fresh log", read))),
@@ -207,16 +206,15 @@ fn side_by_side<T: Sync, U: Send>(items: &[T], work: impl Fn(&T) -> U + Sync) ->
     })
 }
 
-fn read_log(url: &str, group: GroupId, may_be_stale: bool) -> Option<Vec<EditId>> {
-    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+fn read_log(
+    scene: &Scene,
+    place: usize,
+    group: GroupId,
+    may_be_stale: bool,
+) -> Option<Vec<EditId>> {
     let mut ids = Vec::new();
     loop {
-        let path = format!(
-            "{url}/xrpc/example.hearth.getLog?group={group}&after={}",
-            ids.len()
-        );
-        let reply = agent.get(path).call().ok()?.into_body().into_reader();
-        let log: Log = serde_json::from_reader(std::io::BufReader::new(reply)).ok()?;
+        let log: Log = scene.query(place, &format!("getLog?group={group}&after={}", ids.len()))?;
         (may_be_stale || !log.stale).then_some(())?;
         if let Some(frame) = log.frame {
             let entries = frame

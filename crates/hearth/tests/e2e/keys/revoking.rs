@@ -131,6 +131,17 @@ fn a_revocation_that_is_only_known_to_be_in_a_log_is_pending_until_the_host_conf
 }
 
 #[test]
+fn the_host_confirms_the_revocation_of_someone_who_has_left_their_only_private_group() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let ann = dev.add_home("ann");
+    let group = &a.found_private_with(&[&ann]);
+    let key = &add_device(&ann, &dev.add_home("stolen"));
+    ann.ok(&["leave", group]);
+    ann.ok(&["device", "revoke", key]);
+}
+
+#[test]
 fn a_lost_revocation_is_not_made_again() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();

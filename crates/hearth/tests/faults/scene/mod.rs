@@ -4,6 +4,7 @@ mod book;
 pub(crate) mod files;
 mod line;
 mod member;
+mod operator;
 mod reader;
 mod traffic;
 mod turn;
@@ -75,7 +76,7 @@ pub(crate) struct Scene {
     logs: NodeLogs,
     runtime: Runtime,
     pub(crate) cluster: Cluster,
-    _folder: tempfile::TempDir,
+    folder: tempfile::TempDir,
     _turn: Turn,
 }
 
@@ -125,7 +126,7 @@ impl Scene {
             logs: logs_of(&cluster, &runtime),
             runtime,
             cluster,
-            _folder: folder,
+            folder,
             _turn: turn,
         };
         scene.populate(groups);

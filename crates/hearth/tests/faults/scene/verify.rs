@@ -9,7 +9,7 @@ use hearth_core::wire::call::{GetLog, GetPages, GetPosts, GetVerdicts, Posts};
 use hearth_core::{PageKey, Run, Seq};
 use hearth_load::check::{Conditions, Record, ShownPost, Trail, View, check};
 
-use super::{Group, Line, Scene, wait_until};
+use super::{Group, Line, Scene, wait_for, wait_until};
 
 impl Scene {
     /// Asks a node for a page of posts, and records what it shows.
@@ -22,6 +22,15 @@ impl Scene {
             limit: Some(200),
         };
         let reply = self.logs.call(node, call).unwrap();
+        self.saw(group, &reply, at_us);
+        reply
+    }
+
+    /// The same for the newest page, from a node that may no longer take the group for public.
+    pub(crate) fn read_as_operator(&self, node: usize, group: Group) -> Posts {
+        let at_us = self.book.now_us();
+        let query = format!("getPosts?group={}&channel=0&limit=200", group.id);
+        let reply = wait_for("the node to answer", || self.query(node, &query));
         self.saw(group, &reply, at_us);
         reply
     }
