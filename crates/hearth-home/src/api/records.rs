@@ -67,6 +67,8 @@ pub enum Item {
     Tombstone { group: GroupId, post: EditId },
     /// A group that they have had to do with.
     Group { group: GroupId },
+    /// Someone whom they have blocked.
+    Block { member: Did },
     /// A signed edit with what became of it, its record and its attachments' parts. `unchaining` frees a pending one from
     /// its `after`, and `private` says that an unsaved one was written for a private group. `guards` are the failed bans and the like
     /// that it was written behind. `proofs` are the host's of its verdict, unless an earlier line has them. `text` is only for people to read.

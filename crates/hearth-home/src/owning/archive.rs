@@ -22,7 +22,7 @@ use crate::peers::whole_item;
 use crate::store::edits::{self, DISOWNED, Fate, Stored};
 use crate::store::groups::{self, Membership};
 use crate::store::recovered::{self, Recovered};
-use crate::store::{attestations, closings, offers, returning, uploads};
+use crate::store::{attestations, blocks, closings, offers, returning, uploads};
 use crate::store::{guesses, members, records, retractions, settings};
 use crate::views::{CONFIRM_PATIENCE, text_of};
 use crate::writes::Prepared;
@@ -94,6 +94,8 @@ impl Home {
                 let tombstones = records::tombstones(db, &did)?.into_iter();
                 items.extend(tombstones.map(|(group, post)| Item::Tombstone { group, post }));
                 items.extend(memberships.iter().map(|it| Item::Group { group: it.group }));
+                let blocked = blocks::of(db, &did)?.into_iter();
+                items.extend(blocked.map(|member| Item::Block { member }));
                 // An import sends each part as it comes, so these go ahead of the edits that they withdraw.
                 for stored in edits::unanswered(db)? {
                     if stored.author == did
@@ -270,6 +272,7 @@ pub(crate) struct Checked {
     pub(crate) devices: Vec<KnownDevice>,
     pub(crate) tombstones: Vec<(GroupId, PostUri)>,
     pub(crate) memberships: Vec<Membership>,
+    pub(crate) blocked: Vec<Did>,
     /// Each with whether its body is for a private group.
     pub(crate) edits: Vec<Prepared>,
     pub(crate) recovered: Vec<Recovered>,
@@ -314,6 +317,7 @@ impl Checked {
                     return Err(Invalid::Shape("an export has one member").into());
                 }
                 Item::Device(device) => checked.devices.push(device),
+                Item::Block { member } => checked.blocked.push(member),
                 Item::Tombstone { group, post } => {
                     checked.tombstones.push((
                         group,
@@ -421,6 +425,7 @@ impl Checked {
         self.memberships
             .iter()
             .try_for_each(|membership| groups::put_membership(db, membership))?;
+        blocks::add_all(db, did, &self.blocked)?;
         // What took effect before the host lost data may be gone.
         let epoch = settings::host(db)?.epoch;
         let (is_outdated, mut added) = (self.epoch < epoch, Vec::new());

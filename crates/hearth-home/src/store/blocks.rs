@@ -28,3 +28,11 @@ pub(crate) fn set(db: &Connection, member: &Did, blocked: &Did, on: bool) -> Res
         BLOCKS,
     )?)
 }
+
+/// Adds those of an export, as far as there is room, since they must not keep its records out.
+pub(crate) fn add_all(db: &Connection, member: &Did, blocked: &[Did]) -> Result<(), Error> {
+    let sql = "INSERT OR IGNORE INTO blocks SELECT ?1, ?2
+               WHERE ?1 != ?2 AND (SELECT count(*) FROM blocks WHERE member = ?1) < ?3";
+    let add = |it: &Did| execute(db, sql, (member.as_str(), it.as_str(), BLOCKS)).map(drop);
+    blocked.iter().try_for_each(add)
+}

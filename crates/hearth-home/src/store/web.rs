@@ -91,14 +91,19 @@ pub(crate) fn unsaved(
     limit: usize,
 ) -> Result<Vec<Stored>, Error> {
     let sql = format!(
-        "INDEXED BY unsaved_edits WHERE author = ? AND seq IS NULL AND NOT dismissed
+        "WHERE place IN (SELECT place FROM edits INDEXED BY unsaved_edits
+               WHERE author = ? AND seq IS NULL AND NOT dismissed
                AND (pending OR NOT withdraws AND {UNERASED}) AND (?2 IS NULL OR grp = ?2)
-               ORDER BY place DESC LIMIT ?"
+               ORDER BY place DESC LIMIT ?) ORDER BY {WRITTEN}, place"
     );
-    let mut found = edits::select(db, &sql, (author.as_str(), group.map(|it| it.0), limit))?;
-    found.reverse();
-    Ok(found)
+    edits::select(db, &sql, (author.as_str(), group.map(|it| it.0), limit))
 }
+
+/// An edit's place in the order of writing. A copy that is rejected too has that of its first sending.
+const WRITTEN: &str =
+    "coalesce((SELECT min(first.place) FROM edits AS first INDEXED BY resendable_edits
+    WHERE first.seq IS NULL AND NOT first.withdraws AND substr(first.id, -8) = edits.nonce
+    AND first.author = edits.author AND NOT edits.pending), place)";
 
 /// A retracted post leaves nothing to send again or to dismiss.
 const UNERASED: &str = "NOT EXISTS (SELECT 1 FROM retracted AS it
@@ -130,7 +135,7 @@ pub(crate) fn outbox(
     (skip, limit): (u64, usize),
 ) -> Result<Vec<Stored>, Error> {
     let page = |which: &str, skip: u64, limit: usize| {
-        let sql = format!("{which} ORDER BY place LIMIT ?2 OFFSET ?3");
+        let sql = format!("{which} ORDER BY {WRITTEN}, place LIMIT ?2 OFFSET ?3");
         edits::select(db, &sql, (author.as_str(), limit, skip))
     };
     let disowned = edits::disowned_retractions(db, author)?;

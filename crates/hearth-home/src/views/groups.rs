@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use futures_util::{StreamExt, stream};
 use hearth_client::home::INQUIRIES_AT_ONCE;
 use hearth_core::page::Core;
-use hearth_core::{GroupId, PageKey};
+use hearth_core::{GroupId, PageKey, Standing};
 use tokio::time::{Instant, timeout_at};
 
 use super::CONFIRM_PATIENCE;
@@ -88,6 +88,8 @@ impl Home {
             };
             let name = match name {
                 Some(name) => Some(name),
+                // A founder who is out has seen later names than those that they gave.
+                None if standing.is_some_and(|it| it != Standing::Active) => None,
                 None => self
                     .outlook(member, group)
                     .await?

@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use hearth_core::page::{Channel, Core};
 use hearth_core::text::same;
 use hearth_core::wire::ProblemCode;
-use hearth_core::{Did, GroupId, Standing};
+use hearth_core::{GroupId, Standing};
 
 use super::CONFIRM_PATIENCE;
 use crate::Error;
@@ -95,27 +95,29 @@ impl Home {
 
     /// A member's groups, each with the name that they see, or saw last.
     async fn named_groups(&self, member: &Member) -> Result<Vec<GroupSummary>, Error> {
-        let (did, mut groups) = (member.did, self.groups(member).await?.groups);
+        let mut groups = self.groups(member).await?.groups;
         // The view that had a name may have gone only just now.
         if groups.iter().any(|it| it.name.is_none()) {
             self.save(false).await.ok();
         }
-        self.recall_names(did, &mut groups).await?;
+        self.recall_names(member, &mut groups).await?;
         Ok(groups)
     }
 
-    /// Gives each group that has no name the one that the member saw last, and notes the others'.
+    /// Gives each group that has no name the one that the member saw last, or else gave it, and notes the others'.
     pub(crate) async fn recall_names(
         &self,
-        did: Did,
+        member: &Member,
         groups: &mut [GroupSummary],
     ) -> Result<(), Error> {
+        let did = member.did;
         let last = (self.db).read(move |db| crate::store::groups::last_names(db, &did));
         let mut last: HashMap<_, _> = last.await?;
         for GroupSummary { group, name, .. } in groups {
             let last = last.remove(group);
             match name {
-                None => *name = last,
+                None if last.is_some() => *name = last,
+                None => *name = (self.outlook(member, *group).await?).map(|it| it.profile.name),
                 Some(name) if Some(&*name) != last.as_ref() => {
                     (self.link.lock()).note(Note::LastName(*group, did, name.clone()));
                 }

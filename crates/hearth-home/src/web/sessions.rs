@@ -171,7 +171,7 @@ pub(super) async fn sign_in(
     let is_theirs = before.as_ref().is_some_and(|before| before.did == did);
     Ok(Json(Granted {
         token,
-        stranger: (is_shared && !is_theirs).then(|| member.name().into()),
+        stranger: (is_shared && !is_theirs).then_some(home.spoken_name(&member).await?),
         is_signed_in: before.is_some(),
     }))
 }

@@ -4,12 +4,12 @@
 import { call } from "./api.js";
 import { backToBox, whileIdle } from "./cursor.js";
 import { closeDialog } from "./dialogs.js";
-import { all, on } from "./dom.js";
+import { all, on, one } from "./dom.js";
 import { fieldsOf, handOver, isCheckbox, isOvertaken, isUnsaved } from "./fields.js";
 import { ask } from "./live.js";
 import { agrees, copy, reveal, toast } from "./notices.js";
 import { callInOrder } from "./order.js";
-import { adjust, go } from "./place.js";
+import { adjust, go, place } from "./place.js";
 import { saveAs } from "./saving.js";
 import { showStrays } from "./strays.js";
 import { confirmLeavingIf } from "./tray.js";
@@ -48,6 +48,13 @@ export function handleActions() {
     for (const search of all("form[role=search]")) /** @type {HTMLFormElement} */ (search).reset();
     go(link.getAttribute("href") ?? "");
   });
+}
+
+/** Puts the words of a search that the member has come back to in its box. */
+export function showSearch() {
+  for (const box of all("[data-key]")) {
+    if (box instanceof HTMLInputElement) box.value ||= place().get(box.dataset.key ?? "") ?? "";
+  }
 }
 
 /**
@@ -140,6 +147,7 @@ async function carryOut(requests, dialog) {
   const [{ part: source, does }, isIdle] = [requests[0], whileIdle()];
   /** @type {(import("./verdicts.js").Outcome & { output?: Output, release: ReturnType<typeof handOver> })[]} */
   const made = [];
+  const isOpen = () => dialog?.open && dialog.isConnected && place().has("dialog");
   // The member types on without waiting for the server. A revision that it refuses goes to the tray.
   if (dialog?.matches(".dialog-Revise, .dialog-React")) closeDialog(dialog);
   else backToBox(source.closest(".post")?.closest(".pane"));
@@ -155,7 +163,9 @@ async function carryOut(requests, dialog) {
     }
     const isTaken = made.every((it) => it.output);
     if (isTaken && source instanceof HTMLFormElement && "clear" in does) source.reset();
-    if (isTaken && dialog?.open && dialog.isConnected) adjust({ dialog: "" });
+    // A dialog with a typed name waits for the verdict, so that a rejected one can be put right.
+    const waits = source instanceof HTMLFormElement && dialog && one("input:not([type])", dialog);
+    if (isTaken && !waits && isOpen()) adjust({ dialog: "" });
     ask();
     await Promise.all(made.map(async (it) => Object.assign(it, await verdictsOn(it.edits))));
     const [{ output = {}, edits }, { words, tone }] = [made[0], sumUp(made)];
@@ -163,19 +173,21 @@ async function carryOut(requests, dialog) {
     if (does.then && isIdle() && edits[0]?.reason === "approval_required")
       go(does.then + edits[0].group);
     if (tone === "rejected") return toast(words, tone);
+    if (waits && isOpen()) adjust({ dialog: "" });
     if (output.refused?.length)
       toast("The host does not know you or this device in some groups.", "rejected");
     else if (output.unsearched?.length)
       toast("Some groups were not searched. Run it again.", "pending");
     else if (words && (tone === "pending" || does.quiet === undefined)) toast(words, tone);
-    if (does.says) toast(does.says, "saved");
+    else if (does.says) toast(does.says, "saved");
     if (does.then && isIdle()) go(does.then + (edits[0]?.group ?? ""));
     if (does.reveal) reveal(does.reveal, output.link ?? output.code ?? "");
     if (does.save) saveAs(does.save, await allPages(does.call ?? "", output));
   } finally {
     const forgets = "changes" in does || "then" in does;
     for (const it of made) {
-      it.release(!it.refusal && (dialog !== null || (forgets && !isRejected(it))), isRejected(it));
+      const isOver = isRejected(it) ? dialog !== null && !isOpen() : dialog !== null || forgets;
+      it.release(!it.refusal && isOver, isRejected(it));
     }
     showStrays();
   }

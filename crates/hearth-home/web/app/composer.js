@@ -21,6 +21,6 @@ export function handleComposers() {
     changeDraft(form, { text: "", files: [] });
     form.querySelector(".offers")?.replaceChildren();
     form.querySelector("textarea")?.focus();
-    if (form.closest("#main")) toNewest();
+    toNewest(form);
   });
 }

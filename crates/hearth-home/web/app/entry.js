@@ -12,12 +12,16 @@ export async function request(path, input = {}) {
   const reply = await fetch(path, { method: "POST", headers, body }).catch(() => undefined);
   const output = await reply?.json().catch(() => undefined);
   if (reply?.ok && output) return output;
-  if (output?.message) throw new Refusal(output.message);
+  if (output?.message)
+    throw Object.assign(new Refusal(output.message), { isPassing: Number(reply?.status) >= 500 });
   throw new Error("The server did not answer. Try again.");
 }
 
 /** The server has answered, and said no. */
-export class Refusal extends Error {}
+export class Refusal extends Error {
+  /** Whether the fault is a server's, and not the request's. */
+  isPassing = false;
+}
 
 /** @returns {Promise<Challenge>} */
 export function newChallenge() {

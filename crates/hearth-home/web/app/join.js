@@ -82,6 +82,8 @@ async function welcome() {
 for (const link of all("a.as-member")) link.setAttribute("href", asMember);
 addEventListener("hashchange", () => location.reload());
 await welcome().catch((error) => {
+  if (!(error instanceof Refusal) || error.isPassing)
+    fixture("verdict").textContent = "Your invite cannot be checked now";
   fixture("why").textContent = error.message;
   show("refused");
 });

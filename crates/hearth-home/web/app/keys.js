@@ -2,6 +2,7 @@
 
 import { all, on, one } from "./dom.js";
 import { adjust, place } from "./place.js";
+import { postAtHand } from "./scrolling.js";
 
 export function handleKeys() {
   on("keydown", "html", (_, event) => {
@@ -26,7 +27,7 @@ function handle({ key, altKey, ctrlKey, metaKey, shiftKey, target }) {
     return press(one("#close-thread"));
   }
   if (target instanceof HTMLTextAreaElement && !target.value && step === -1) {
-    return focus(all(".post", pane).at(-1));
+    return focus(postAtHand(pane));
   }
   if (target.matches("input, textarea, select")) return false;
   if (key === "?") {

@@ -1,6 +1,6 @@
 // The personal server renders every view. This script shows them, and carries out what they offer.
 
-import { handleActions } from "./actions.js";
+import { handleActions, showSearch } from "./actions.js";
 import { handleComposers } from "./composer.js";
 import { handleCursor, holdCursor, offerCursor, releaseCursor, watchingCursor } from "./cursor.js";
 import { handleDialogs, showDialog } from "./dialogs.js";
@@ -46,6 +46,7 @@ function show({ title, address, html }, isLatest) {
     showImages();
   }
   if (!isLatest) return;
+  showSearch();
   offerCursor();
   showDialog();
   showStrays();

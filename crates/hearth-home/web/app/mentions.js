@@ -10,13 +10,25 @@ const LETTERS = new Intl.Collator("und", { sensitivity: "base", usage: "search" 
 export function handleMentions() {
   on("input", ".composer textarea", offer);
   on("click", ".offers button", take);
+  on("keyup", ".composer textarea", review);
+  on("click", ".composer textarea", review);
   on("keydown", ".composer textarea", (box, event) => {
-    const first = one(".offers button", box.closest("form") ?? box);
+    const first = review(box);
     if (!first || event.isComposing || !["Tab", "Enter", "Escape"].includes(event.key)) return;
     event.preventDefault();
     if (event.key === "Escape") first.parentElement?.replaceChildren();
     else take(first);
   });
+}
+
+/**
+ * Fits any open offers to where the cursor is now, and gives the first.
+ * @param {HTMLElement} box
+ */
+function review(box) {
+  const first = () => one(".offers button", box.closest("form") ?? box);
+  if (first()) offer(box);
+  return first();
 }
 
 /** @param {HTMLTextAreaElement} box */

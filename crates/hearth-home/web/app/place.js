@@ -5,6 +5,15 @@ let passing = new URLSearchParams();
 /** The place whose page is shown. It lags while the server has yet to answer. */
 let shown = { address: "", passing };
 let [moved, left] = [() => {}, () => {}];
+/**
+ * The passing keys of the newest entries of the history, by each one's state. They are in memory only,
+ * since a browser writes its history to disk.
+ * @type {Map<string, URLSearchParams>}
+ */
+const remembered = new Map();
+const REMEMBERED = 100;
+/** The keys that say what a list shows. */
+const LISTING = ["q", "from", "further"];
 
 export function place() {
   return new URLSearchParams([...new URLSearchParams(location.hash.slice(1)), ...passing]);
@@ -20,15 +29,38 @@ export function adjust(changes) {
     if (value) passing.set(key, value);
     else passing.delete(key);
   }
-  if (passing.toString() !== before) moved();
+  if (passing.toString() === before) return;
+  remember();
+  moved();
+}
+
+function remember() {
+  if (!history.state) history.replaceState(crypto.randomUUID(), "");
+  remembered.set(history.state, passing);
+  for (const entry of [...remembered.keys()].slice(0, -REMEMBERED)) remembered.delete(entry);
+}
+
+/**
+ * The passing keys after a move. A timeline that stays, as when a thread opens or closes, keeps its window.
+ * @param {string[]} addresses The one that is left, and the next.
+ */
+function carried(...addresses) {
+  const [from, to] = addresses.map((it) => new URLSearchParams(it.slice(1)));
+  const sameTimeline = !to.has("at") && to.get("channel") === from.get("channel");
+  const scrolled = sameTimeline && to.has("channel") && passing.get("from");
+  return new URLSearchParams(scrolled ? { from: scrolled } : {});
+}
+
+/** The same after Back or Forward, which show a list as it was left. */
+function recalled() {
+  if (!place().has("page")) return carried(shown.address, location.hash);
+  const keys = [...(remembered.get(history.state) ?? [])];
+  return new URLSearchParams(keys.filter(([key]) => LISTING.includes(key)));
 }
 
 /** @param {string} address A link's `#…`. */
 export function go(address) {
-  const [from, to] = [place(), new URLSearchParams(address.slice(1))];
-  const sameTimeline = !to.has("at") && to.get("channel") === from.get("channel");
-  const scrolled = sameTimeline && to.has("channel") && from.get("from");
-  passing = new URLSearchParams(scrolled ? { from: scrolled } : {});
+  passing = carried(location.hash, address);
   if (address !== location.hash) {
     history.pushState(null, "", address);
     left();
@@ -75,7 +107,7 @@ function dialogOf(keys) {
  */
 export function settleAt(address) {
   if (address === location.hash) return;
-  history.replaceState(null, "", address);
+  history.replaceState(history.state, "", address);
   moved();
 }
 
@@ -87,7 +119,8 @@ export function watchPlace(onMove, onLeave) {
   [moved, left] = [onMove, onLeave];
   addEventListener("popstate", () => {
     if (new URLSearchParams(location.hash.slice(1)).has("key")) return location.reload();
-    passing = new URLSearchParams();
+    passing = recalled();
+    remember();
     left();
     moved();
   });

@@ -11,6 +11,8 @@ const detached = new WeakSet();
 /** Where this module last put each timeline. @type {WeakMap<Element, number>} */
 const placed = new WeakMap();
 let spotlit = "";
+/** The post that a link has led to, until the reader asks for the newest. @type {HTMLElement | null} */
+let sought = null;
 
 export function handleScrolling() {
   on("scroll", ".timeline", (timeline) => {
@@ -26,10 +28,26 @@ export function handleScrolling() {
   document.addEventListener("input", () => keepingPlace(() => {}));
 }
 
-export function toNewest() {
-  for (const timeline of all("#main .timeline")) detached.delete(timeline);
-  adjust({ from: place().has("at") ? "end" : "" });
+/** @param {HTMLElement} inside Any part of the pane whose timeline goes to its end. */
+export function toNewest(inside) {
+  const pane = inside.closest(".pane") ?? inside;
+  for (const timeline of all(".timeline", pane)) detached.delete(timeline);
+  if (pane.id === "main") adjust({ from: place().has("at") ? "end" : "" });
+  sought = null;
   keepingPlace(() => {});
+}
+
+/**
+ * The post that the reader is at: of those in sight, the one that they were led to, or else the last.
+ * @param {ParentNode} pane
+ */
+export function postAtHand(pane) {
+  const edges = one(".timeline", pane)?.getBoundingClientRect();
+  const seen = all(".post", pane).filter((post) => {
+    const { top, bottom } = post.getBoundingClientRect();
+    return edges && top < edges.bottom && bottom > edges.top;
+  });
+  return seen.find((post) => post === sought) ?? seen.at(-1);
 }
 
 /** @param {() => void} change Something that may add posts or take them away. */
@@ -41,6 +59,7 @@ export function keepingPlace(change) {
     const target = one(".spotlight", timeline);
     if (target && target.id !== spotlit) {
       target.scrollIntoView({ block: "center" });
+      sought = target;
       moved(timeline);
     } else if (!detached.has(timeline)) timeline.scrollTop = timeline.scrollHeight;
     else if (anchor) timeline.scrollTop += anchor.post.getBoundingClientRect().top - anchor.top;

@@ -1,7 +1,7 @@
 // What a member needs only now and then.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { intercept } from "./harness/calls.js";
 import { dev, signIn, together } from "./harness/scene.js";
@@ -48,6 +48,29 @@ test("files are pasted and dropped, and an export of several pages has them", as
   const [download] = await Promise.all([ash.page.waitForEvent("download"), ash.press("Export")]);
   assert.match(readFileSync(await download.path(), "utf8"), /two files.*on the second page/s);
   assert.equal((await dev.a.run("import-records", await download.path())).edits, 0);
+});
+
+test("a picture and a text come from the real clipboard, and a file from a real drag", async () => {
+  const { ash, birch } = await together();
+  await ash.page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+  const png = [...(await ash.page.screenshot({ clip: { x: 0, y: 0, width: 40, height: 40 } }))];
+  await ash.page.evaluate((png) => {
+    const picture = new Blob([Uint8Array.from(png)], { type: "image/png" });
+    return navigator.clipboard.write([new ClipboardItem({ "image/png": picture })]);
+  }, png);
+  await ash.box.press("Control+v");
+  await ash.sees("image.png");
+  await ash.page.evaluate(() => navigator.clipboard.writeText("look at this"));
+  await ash.box.press("Control+v");
+  const [tools, path] = [await ash.page.context().newCDPSession(ash.page), `${dev.dir}/plan.txt`];
+  writeFileSync(path, "a plan");
+  const data = { items: [], files: [path], dragOperationsMask: 1 };
+  for (const type of /** @type {const} */ (["dragEnter", "dragOver", "drop"]))
+    await tools.send("Input.dispatchDragEvent", { type, x: 800, y: 300, data });
+  await ash.sees("plan.txt");
+  await ash.press("Send");
+  await birch.post("look at this").locator(".preview img").waitFor();
+  await birch.sees("plan.txt");
 });
 
 test("a reply to a lost post is abandoned, and its text stays", async () => {

@@ -7,7 +7,7 @@ import { createServer } from "node:net";
 import { test } from "node:test";
 import { eventually } from "./harness/dev.js";
 import { openHouse, send, signUp } from "./harness/newcomer.js";
-import { dev, open } from "./harness/scene.js";
+import { dev, open, signIn } from "./harness/scene.js";
 
 test("the invite that `hearth dev` prints leads into its sample group", async () => {
   const { tab } = await signUp(dev.said.match(/http:\S+\/join\S+/)?.[0] ?? "", "田中");
@@ -115,4 +115,29 @@ test("a server with no host joins from a link alone, but not into a private netw
     /open internet/.test((await home.run("status")).trouble),
   );
   await assert.rejects(home.run("audit", group), /open internet/);
+});
+
+test("the address that the browser is given for web+hearth links leads into their group", async () => {
+  const { group } = await dev.b.run("group", "create", "Weavers");
+  const { link } = await dev.b.run("invite", "create", group);
+  const ash = await signIn(dev.a);
+  await ash.press("Add a group");
+  // A headless browser cannot be asked for its consent, so the test fills in the address as it would.
+  await ash.page.evaluate(() => {
+    const register = navigator.registerProtocolHandler.bind(navigator);
+    navigator.registerProtocolHandler = (scheme, address) => {
+      register(scheme, address);
+      document.body.dataset.handler = `${scheme} ${new URL(address, location.href)}`;
+    };
+  });
+  await ash.press("Let this browser open invite links here");
+  const [scheme, address] =
+    `${await ash.page.locator("[data-handler]").getAttribute("data-handler")}`.split(" ");
+  assert.ok(link.startsWith(`${scheme}://`));
+  await ash.page.goto("about:blank");
+  await ash.page.goto(address.replace("%s", encodeURIComponent(link)));
+  await ash.press("Join");
+  await ash.say("hello, weavers");
+  await ash.until("hello, weavers", "saved");
+  assert.equal((await dev.b.run("read", group)).posts[0].text, "hello, weavers");
 });

@@ -27,6 +27,41 @@ test("a blocked member's posts are not shown, found or counted, until the block 
   await birch.badge("@1");
 });
 
+test("a reaction that only blocked people give is not shown", async () => {
+  const { group, ash, birch } = await together();
+  const [troll, { uri }] = [
+    await dev.a.housemate("gnat"),
+    await dev.b.run("post", group, "general", "my pot"),
+  ];
+  await troll.run("join", group);
+  await troll.run("name", group, "Gnat");
+  await troll.run("post", group, "general", "hello");
+  await birch.press("Gnat");
+  await birch.finish("Block");
+  await birch.sees("You have blocked its author");
+  for (const emoji of ["ugly", "👍"]) await troll.run("react", uri, emoji);
+  await dev.a.run("react", uri, "👍");
+  await ash.sees("ugly 1");
+  await birch.sees("👍 2");
+  assert.deepEqual(await birch.page.locator(".reaction").allTextContents(), ["👍 2"]);
+});
+
+test("blocks go along to a server of one's own", async () => {
+  const { home, group, invite } = await openHouse("inn");
+  await home.run("post", group, "general", "you again");
+  const { tab, phrase } = await signUp(await invite(), "Wren");
+  await tab.press("Olive");
+  await tab.finish("Block");
+  await tab.go("page=data");
+  const [file] = await Promise.all([tab.page.waitForEvent("download"), tab.press("Export")]);
+  const own = await dev.addHome("own");
+  await own.given(phrase).run("account", "recover");
+  await own.run("import-records", await file.path());
+  const moved = await signIn(own);
+  await moved.enter(group);
+  await moved.sees("You have blocked its author");
+});
+
 test("a report reaches the moderators' queue, and neither the log nor other members", async () => {
   const { home, group, invite } = await openHouse("hall");
   const troll = await home.housemate("troll");

@@ -39,7 +39,7 @@ macro_rules! stories {
     };
 }
 
-stories! { apps buttons chat conflicts forms inviting joining lodging moderation nginx notifying outage own_data pending promises reading rejections reporting safety search sessions signing_out silence thin_line tour tunnel typing unread ways_on writing }
+stories! { apps buttons chat conflicts expiry forms inviting joining lodging moderation nginx notifying offers outage own_data pending places promises reading rejections reporting safety search sessions signing_out silence thin_line tour truth tunnel typing unread ways_on writing }
 
 #[tokio::test]
 #[ignore = "a benchmark"]

@@ -20,7 +20,7 @@ use crate::Error;
 use crate::api::{Change, SetSignUps, Settle, SignUpTerms, SignUps, WriteOnce};
 use crate::home::Home;
 use crate::members::Member;
-use crate::store::{removals, sign_ups};
+use crate::store::{edits, removals, sign_ups};
 use crate::views::CONFIRM_PATIENCE;
 use crate::web::gather::Group;
 use crate::web::sessions::{Begun, now_ms};
@@ -84,6 +84,23 @@ fn local_name(name: &str, did: &Did) -> String {
 }
 
 impl Home {
+    /// What to call a member outside any group. A newcomer's local name may have lost their name's letters,
+    /// which their second edit still has.
+    pub(in crate::web) async fn spoken_name(&self, member: &Member) -> Result<String, Error> {
+        let (did, tag) = (member.did, Group::tag(&member.did));
+        if !member.name().ends_with(tag) {
+            return Ok(member.name().into());
+        }
+        let second = self.db.read(move |db| match edits::next(db, &did, 0)? {
+            Some((first, _)) => edits::next(db, &did, first),
+            None => Ok(None),
+        });
+        Ok(match second.await?.map(|(_, it)| it.edit.action) {
+            Some(Action::SetName { name }) if !name.is_ascii() => Group::with_tag(name, &did),
+            _ => member.name().into(),
+        })
+    }
+
     pub(crate) async fn set_sign_ups(
         &self,
         member: &Member,

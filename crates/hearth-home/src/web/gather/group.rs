@@ -4,7 +4,8 @@ use hearth_client::View;
 use hearth_core::page::{self, Core, PAGE_ROWS};
 use hearth_core::wire::call::GetMembers;
 use hearth_core::{
-    Action, ChannelNo, Did, EditId, GroupId, MemberNo, Page, PageKey, Permission, Standing,
+    Action, ChannelNo, Did, EditId, GroupId, MemberNo, Page, PageKey, Permission, RoleSpec,
+    Standing,
 };
 
 use super::own::Ahead;
@@ -214,7 +215,18 @@ impl Group<'_> {
 
     /// Whether the member's rank is higher than this.
     pub(in crate::web) fn is_above(&self, rank: u32) -> bool {
-        (self.me.as_ref()).is_some_and(|(me, row)| self.core.rank(*me, &row.roles) > rank)
+        self.rank().is_some_and(|own| own > rank)
+    }
+
+    /// The member's rank, once their row is at hand.
+    pub(in crate::web) fn rank(&self) -> Option<u32> {
+        let (me, row) = self.me.as_ref()?;
+        Some(self.core.rank(*me, &row.roles))
+    }
+
+    /// Whether the member may give and take a role: it is below them, and permits nothing that they lack.
+    pub(in crate::web) fn may_wield(&self, role: &RoleSpec) -> bool {
+        self.is_above(role.rank.into()) && role.permissions.iter().all(|it| self.may(*it))
     }
 
     /// When someone's timeout ends, if one binds them. None binds the owner.

@@ -223,6 +223,29 @@ impl Group<'_> {
         }
     }
 
+    /// Whether only people whom the member has blocked give a reaction. It waits while that is being found out.
+    pub(in crate::web) fn is_blocked_reaction(&self, shown: &Shown, emoji: &str) -> bool {
+        let reading = &self.look.tab.reading;
+        if !reading.blocks_any() || shown.given.iter().any(|it| text::same(it, emoji)) {
+            return false;
+        }
+        let givers = self.view(|view| {
+            let (channel, index) = (view.core()?.channel(&shown.channel)?.0, shown.post.index);
+            let mark = view.marked(PostAt { channel, index }).ok()??.1?;
+            let reaction = mark.reactions.iter().find(|it| *it.emoji == *emoji)?;
+            (reaction.unlisted() == 0).then(|| reaction.members.clone())
+        });
+        let is_unwanted = |number| {
+            let key = PageKey::member(number);
+            self.load(&[key]);
+            match self.view(|view| Some(view.page(key).ok()?.member(number)?.did)) {
+                Some(did) => reading.blocks(&did) || self.core.hides(&did).is_some(),
+                None => self.look.is_loading(),
+            }
+        };
+        givers.is_some_and(|it| it.into_iter().all(is_unwanted))
+    }
+
     /// The member's reactions to a post. Those to a popular one may be on a page of their own.
     fn given(&self, channel: ChannelNo, post: &Post) -> Option<Vec<String>> {
         let (me, _) = *self.me.as_ref().filter(|_| !post.reactions.is_empty())?;

@@ -1,9 +1,10 @@
 //! Finding the replies to a post. A post knows how many it has but not where they are, so the
 //! timeline is read onwards from it until all are found.
 //!
-//! A thread has the replies to replies too, so that is the count which a page shows for a post.
+//! A thread has the replies to replies too, so that is the count which a page shows for a post. Those that
+//! are retracted or hidden keep their places in it, and are not counted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_core::page::PAGE_ROWS;
 use hearth_core::{ChannelNo, PageKey, PostAt};
@@ -23,6 +24,8 @@ const NEWEST_PAGES: u32 = 4;
 pub(in crate::web) struct Replies {
     /// The replies, and the replies to those, in order.
     pub(in crate::web) found: Vec<PostAt>,
+    /// How many of those are retracted or hidden.
+    gone: u32,
     /// How many more there are, at least.
     pub(in crate::web) missing: u32,
     /// Whether the member may ask to look further.
@@ -31,7 +34,7 @@ pub(in crate::web) struct Replies {
 
 impl Replies {
     pub(in crate::web) fn total(&self) -> u32 {
-        (self.found.len() as u32).saturating_add(self.missing)
+        (self.found.len() as u32 - self.gone).saturating_add(self.missing)
     }
 }
 
@@ -40,6 +43,8 @@ struct Families {
     channel: ChannelNo,
     /// By index: how many replies a post has, and which those are.
     posts: BTreeMap<u32, (u32, Vec<u32>)>,
+    /// Those that are retracted or hidden.
+    gone: BTreeSet<u32>,
     /// How many pages are read from a post's own on, and where the newest begin.
     reach_pages: u32,
     newest: u32,
@@ -63,7 +68,8 @@ impl Group<'_> {
         let roots = Vec::from_iter(answered.iter().map(|post| post.index));
         let families = self.families(channel, &roots, count);
         for post in answered {
-            post.replies = post.replies.max(families.of(post.index).total());
+            let replies = families.of(post.index);
+            post.replies = (post.replies.saturating_sub(replies.gone)).max(replies.total());
         }
     }
 
@@ -72,6 +78,7 @@ impl Group<'_> {
         let mut families = Families {
             channel,
             posts: BTreeMap::new(),
+            gone: BTreeSet::new(),
             reach_pages: REACH_PAGES * (self.look.place.further.min(REACHES - 1) + 1),
             newest: end.saturating_sub(NEWEST_PAGES),
         };
@@ -108,6 +115,11 @@ impl Group<'_> {
                     let replies = mark.map_or(0, |mark| mark.replies);
                     missing = missing.saturating_add(replies);
                     families.posts.insert(at.index, (replies, Vec::new()));
+                    let ban = wrapper(view, at).and_then(|it| view.core()?.hides(&it.owner));
+                    if ban.is_some() || mark.is_some_and(|it| it.retracted.or(it.hidden).is_some())
+                    {
+                        families.gone.insert(at.index);
+                    }
                 }
                 Some(())
             });
@@ -135,7 +147,9 @@ impl Families {
         }
         found.sort_unstable_by_key(|at| at.index);
         let missing = expected.saturating_sub(found.len() as u32);
+        let gone = found.iter().filter(|at| self.gone.contains(&at.index));
         Replies {
+            gone: gone.count() as u32,
             found,
             missing,
             further: missing > 0 && reach < self.newest && self.reach_pages < REACH_PAGES * REACHES,

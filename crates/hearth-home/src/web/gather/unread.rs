@@ -257,6 +257,14 @@ impl Reading {
         self.state.lock().blocked.clone()
     }
 
+    pub(super) fn blocks_any(&self) -> bool {
+        !self.state.lock().blocked.is_empty()
+    }
+
+    pub(super) fn blocks(&self, did: &Did) -> bool {
+        self.state.lock().blocked.contains(did)
+    }
+
     /// No channel is in sight.
     pub(in crate::web) fn close(&self) {
         self.state.lock().opened = None;

@@ -93,7 +93,7 @@ impl Call {
         }
     }
 
-    /// Says this afterwards, for a call that makes no edit.
+    /// Says this afterwards, if the call has made no edit.
     pub(in crate::web) fn says(self, words: &'static str) -> Self {
         let says = Some(words);
         Self { says, ..self }

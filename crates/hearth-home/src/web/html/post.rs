@@ -73,7 +73,10 @@ impl<'a> Posts<'a> {
                 @if let Some(parent) = parent { (quote(group, parent, here)) }
                 @if !follows { (avatar(post.author, &group.name(&post.author))) }
                 div.content {
-                    @if follows { (state) } @else { (header(group, &post.author, post.time, state)) }
+                    @if follows {
+                        (state)
+                        button hidden type="button" aria-keyshortcuts="p" data-adjust={ "dialog=member&member=" (post.author) } {}
+                    } @else { (header(group, &post.author, post.time, state)) }
                     (body(group, shown, self.pane))
                     @for edit in self.changes_to(shown) { (unsent::change(edit)) }
                     @for action in group.pending(Subject::Made(post.uri.post)) {
@@ -214,7 +217,7 @@ fn quote(group: &Group, parent: &Shown, here: Place) -> Markup {
 
 fn reactions(group: &Group, shown: &Shown) -> Markup {
     html! {
-        @for reaction in &shown.post.reactions {
+        @for reaction in shown.post.reactions.iter().filter(|it| !group.is_blocked_reaction(shown, &it.emoji)) {
             (react(group, shown, &reaction.emoji)
                 .button("reaction", html! { bdi { (reaction.emoji) } " " (reaction.count) }))
         }

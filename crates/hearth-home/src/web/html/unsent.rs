@@ -242,8 +242,14 @@ fn again(edit: &OwnEdit) -> Markup {
         }
         button.button.small { "Send there" }
     };
+    let can_only_fail = edit.is_shut_out
+        || edit.state.reason.as_deref() == Some("retracted")
+        || matches!(
+            edit.action,
+            Action::CreateInvite { .. } | Action::RevokeKey { .. }
+        );
     html! {
-        @if !edit.is_shut_out { (call().button("button small", "Send again")) }
+        @if !can_only_fail { (call().button("button small", "Send again")) }
         @if !edit.elsewhere.is_empty() { (call().form("", fields)) }
     }
 }

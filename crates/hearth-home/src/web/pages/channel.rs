@@ -9,7 +9,7 @@ use maud::{Markup, html};
 
 use super::{Pane, composer, thread};
 use crate::Error;
-use crate::web::gather::{Group, OwnEdit, Shown};
+use crate::web::gather::{Body, Group, OwnEdit, Shown};
 use crate::web::html::post::Posts;
 use crate::web::html::{empty, icon, tool, unsent};
 use crate::web::place::{Page, Place};
@@ -108,6 +108,9 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
     let posts = Posts::new(group, "main", &unshown);
     let older = (first == window.start && first > 0).then(|| older(group, number, first, step));
     let newer = (!at_end).then_some(window.start + step);
+    let first_new = backlog
+        .first_new
+        .and_then(|mark| first_new(group, &shown, mark));
     let is_short = step < STEP / 3;
     let content = html! {
         @if let Some(first) = backlog.skipped { (ways_to_unread(group, channel, number, first..count)) }
@@ -115,7 +118,7 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
             data-older=[older] data-newer=[newer] data-short[is_short] {
             div.start { (start(group, channel, first, older)) }
             @for (at, post) in shown.iter().enumerate() {
-                @let is_new = backlog.first_new == Some(post.post.index);
+                @let is_new = first_new == Some(post.post.index);
                 @if is_new { div.divider.new #new { "New" } }
                 (posts.post(post, shown[..at].last().filter(|_| !is_new), parent_of(post)))
             }
@@ -143,6 +146,15 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
         content,
         beside,
     })
+}
+
+/// The first post from a read `mark` on that is news to the member, if the mark is among those `shown`.
+fn first_new(group: &Group, shown: &[Shown], mark: u32) -> Option<u32> {
+    let is_news = |it: &&Shown| {
+        it.stands() && it.body != Body::Blocked && it.post.author != group.look.me.did
+    };
+    let mut unread = shown.iter().skip_while(|it| it.post.index != mark);
+    Some(unread.find(is_news)?.post.index)
 }
 
 /// The indexes to show, and how far scrolling moves them. Both are less if the view lacks the room.

@@ -167,6 +167,7 @@ fn retract_all(groups: &[GroupSummary]) -> Markup {
     let fields = html! { (field("Where", scope)) button.button.danger { "Retract all my posts" } };
     html! {
         p.muted { "Your posts are hidden from everyone, and their texts are erased here and in every cache." }
-        (Call::of(&RetractAll { group: None }).confirm("Retract all your posts in “{choice}”? This cannot be undone.").form("row fields", fields))
+        (Call::of(&RetractAll { group: None }).confirm("Retract all your posts in “{choice}”? This cannot be undone.")
+            .says("No posts were left to retract").form("row fields", fields))
     }
 }

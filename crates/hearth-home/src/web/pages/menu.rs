@@ -66,7 +66,7 @@ pub(super) async fn menu(
             };
             group_side(group, place, listed.map_or(&[], |at| &unread[at]), reports)
         }
-        None => own_side(look, place),
+        None => own_side(look, place, &look.home.spoken_name(look.me).await?),
     };
     let markup = html! {
         div #menu .open[place.menu] { (look.part("rail", rail)) (look.part("side", side)) }
@@ -150,9 +150,8 @@ fn group_side(group: &Group, place: &Place, unread: &[Unread], reports: Option<u
     }
 }
 
-fn own_side(look: &Look, place: &Place) -> Markup {
+fn own_side(look: &Look, place: &Place, name: &str) -> Markup {
     let page = |page, symbol, label| item(place, Place::page(None, page), symbol, label, html! {});
-    let name = look.me.name();
     html! {
         aside #side {
             header.bar { img src="/icon.svg" alt="" width="22" height="22"; h2 { "Hearth" } }
@@ -164,7 +163,7 @@ fn own_side(look: &Look, place: &Place) -> Markup {
                 (page(Page::Data, "file", "My data"))
             }
             footer {
-                div.item { (avatar(look.me.did, name)) span.clip { b { (name) } small { (Group::tag(&look.me.did)) } } }
+                div.item { (avatar(look.me.did, name)) span.clip { b { bdi { (name) } } small { (Group::tag(&look.me.did)) } } }
                 button.button.small #sign-out type="button" { "Sign out" }
             }
         }

@@ -72,7 +72,7 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
     let mut groups = look.home.groups(look.me).await?.groups;
     // Those that the member cannot see come last.
     groups.sort_by_key(|it| it.name.is_none());
-    look.home.recall_names(look.me.did, &mut groups).await?;
+    look.home.recall_names(look.me, &mut groups).await?;
     // One that is forgotten is offered only for retracting from.
     let mut followed = groups.clone();
     followed.retain(|it| look.home.link.lock().follows(it.group, &look.me.did));

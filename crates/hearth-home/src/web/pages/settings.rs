@@ -126,6 +126,9 @@ fn invites(group: &Group) -> Markup {
                 }
             }
         }
+        @if !invites.is_empty() && group.core.profile.open && !group.core.door.approval {
+            small { "Anyone can join now, so a join takes no use from an invite. A server that takes sign-ups counts those by itself." }
+        }
         div.row { button.button type="button" data-adjust="dialog=invite" { "New invite link" } }
     }
 }
@@ -144,7 +147,7 @@ fn roles(group: &Group) -> Markup {
             }
             @if group.core.roles.is_empty() { p.muted { "There are no roles, so only the owner moderates." } }
         }
-        @if may { div.row { button.button type="button" data-adjust="dialog=role&object=" { "New role" } } }
+        @if may && group.rank() != Some(0) { div.row { button.button type="button" data-adjust="dialog=role&object=" { "New role" } } }
     }
 }
 

@@ -38,3 +38,20 @@ export async function intercept({ page }, handle) {
   await page.reload();
   await page.locator("#main").waitFor();
 }
+
+/**
+ * Reloads a tab, whose presses from then on wait for a verdict even on a loaded machine.
+ * @param {import("./tab.js").Tab} tab
+ */
+export async function awaitVerdicts({ page }) {
+  await page.routeWebSocket("**/calls", (near) => {
+    const far = near.connectToServer();
+    near.onMessage((message) => {
+      if (typeof message === "string") return far.send(message);
+      const longer = message.toString("latin1").replace(/"wait_ms":\d+/, '"wait_ms":30000');
+      far.send(Buffer.from(longer, "latin1"));
+    });
+  });
+  await page.reload();
+  await page.locator("#main").waitFor();
+}

@@ -10,7 +10,7 @@ import { dev } from "./scene.js";
 /** A key and a certificate, which the tests' browser is told to accept. */
 export const PEM = execFileSync(
   "openssl",
-  "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE -keyout -".split(
+  "req -x509 -days 365 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE -keyout -".split(
     " ",
   ),
   { stdio: ["ignore", "pipe", "ignore"] },

@@ -124,16 +124,20 @@ pub(super) fn role(group: &Group) -> Content {
             ("Change the role", "change/change_role", change)
         }
     };
+    let below = group
+        .rank()
+        .and_then(|own| own.saturating_sub(1).try_into().ok());
     let fields = html! {
         div.row.fields {
             (name_field(&format!("{path}/name"), &spec.name))
-            (field("Rank", html! { input type="number" name={ (path) "/rank" } min="0" max=(u16::MAX) required value=(spec.rank); }))
+            (field("Rank", html! { input type="number" name={ (path) "/rank" } min="0" max=(below.unwrap_or(u16::MAX)) required value=(spec.rank); }))
         }
-        small { "A member can moderate only those of a lower rank." }
+        small { "A member can moderate only those of a lower rank. Someone with no role has rank 0." }
         @for it in Permission::ALL {
             @let (value, (name, about)) = (serde_json::json!(it), permission(it));
             label.check {
-                input type="checkbox" name={ (path) "/permissions" } value=[value.as_str()] checked[spec.permissions.contains(&it)];
+                input type="checkbox" name={ (path) "/permissions" } value=[value.as_str()] checked[spec.permissions.contains(&it)]
+                    disabled[!group.may(it) && !spec.permissions.contains(&it)];
                 span { b { (name) } " " span.muted { (about) } }
             }
         }
@@ -151,7 +155,7 @@ pub(super) fn role(group: &Group) -> Content {
 pub(super) fn invite(group: &Group) -> Content {
     let fields = html! {
         div.row.fields {
-            (field("For how many people", html! { input type="number" name="change/create_invite/uses" min="1" required value="1"; }))
+            (field("For how many people", html! { input type="number" name="change/create_invite/uses" min="1" max=(u32::MAX) required value="1"; }))
             (field("Good for", choice("change/create_invite/lasts_ms", &INVITES_MS, 7 * DAY_MS)))
         }
         (submit("Make the link"))

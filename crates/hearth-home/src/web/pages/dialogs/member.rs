@@ -62,10 +62,10 @@ fn roles(group: &Group, (_, row): &Seated) -> Markup {
         })
     };
     html! {
-        @if group.may(Permission::Roles) && !group.core.roles.is_empty() {
+        @if group.may(Permission::Roles) && group.core.roles.iter().any(|it| group.may_wield(&it.spec)) {
             div.row {
                 b { "Roles" }
-                @for (number, role) in (0..).zip(&group.core.roles).filter(|(_, it)| group.is_above(it.spec.rank.into())) {
+                @for (number, role) in (0..).zip(&group.core.roles).filter(|(_, it)| group.may_wield(&it.spec)) {
                     @let has = ahead(role.id).unwrap_or(row.roles.contains(&number));
                     (Call::write(group.id, Change::AssignRole { role: role.id.to_string(), member: row.did, on: !has })
                         .pressed(has).button("button small", html! { (icon(if has { "check" } else { "plus" })) (role.spec.name) }))
@@ -113,7 +113,7 @@ fn measures(group: &Group, (_, row): &Seated) -> Markup {
             } @else {
                 (measure(Change::Ban { member, on: true }, Action::Ban { member, on: true }, "lock", "Ban"))
             }
-            @if group.core.hides(&member).is_none() {
+            @if group.may(Permission::Hide) && group.core.hides(&member).is_none() {
                 (measure(Change::BanAndHide { member }, Action::BanAndHide { member }, "shield", "Ban and hide all their posts"))
             }
         }

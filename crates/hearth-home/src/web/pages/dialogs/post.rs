@@ -33,7 +33,7 @@ pub(super) async fn dialog(group: &Group<'_>, kind: Dialog) -> Result<Option<Con
         return Ok(None);
     };
     Ok(match kind {
-        Dialog::React => Some(reactions(group, &shown)),
+        Dialog::React => shown.stands().then(|| reactions(group, &shown)),
         Dialog::Report => Some(report(group, &shown)),
         Dialog::Image => image(group, &shown),
         Dialog::Revise => revise(group, &shown).await?,
@@ -107,7 +107,7 @@ async fn revise(group: &Group<'_>, shown: &Shown) -> Result<Option<Content>, Err
     let newer = group.unshown_version(shown).await?;
     let fields = html! {
         // A parser drops a line break that follows the tag.
-        textarea name="change/revise/text" required data-enter data-keep=(post.post) data-group=(group.id) data-about="A revision" dir="auto" aria-label="Text" {
+        textarea name="change/revise/text" required[shown.post.attachments.is_empty()] data-enter data-keep=(post.post) data-group=(group.id) data-about="A revision" dir="auto" aria-label="Text" {
             "\n" (newer.as_deref().unwrap_or(in_view))
         }
         (submit("Save"))
