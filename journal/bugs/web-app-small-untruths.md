@@ -12,6 +12,7 @@
 | A link for another device named a newcomer by the end of their DID. | A local name has only ASCII letters. | The link and the menu show the name that they signed up with, if it has others. |
 | With the host down, a good invite was headed "You cannot join with this link". | Every failure had one heading. | A server's failure has its own. |
 | "Retract all my posts" said nothing if none was left. | Only edits were reported. | It says so. |
+| It said "Saved" by the last 1,000 retractions alone. A model testing the clients gave this lead. | One call asks about no more. | It asks in parts. |
 | A used invite for one showed "1 use left" in an open group. | The count is right: a join takes a use only if it needs the invite, which would still admit someone once the door is shut. | The page says why. The rules are unchanged. |
 
 A signed-up member has no name in a second group, and that stays. A display name belongs to one group and is in its log for good, so copying it unasked could give away what they meant for the first. The menu offers "Set your name".

@@ -13,20 +13,25 @@ import { call } from "./api.js";
 
 /** How long to wait for a verdict, before saying that there is none yet. */
 const VERDICT_MS = 2500;
+/** The most edits that one call may ask about. */
+const ASKED = 1000;
 /** The actions that have nothing left to do if the group finds no change in them. */
 const CALM = ["join", "requestJoin", "pin"];
 /** The worst comes first. @type {Tone[]} */
 const TONES = ["rejected", "pending", "saved"];
 
 /**
- * The last thousand of these edits, as they stand after a short wait.
+ * These edits, as they stand after a short wait.
  * @param {Edit[]} edits
  * @returns {Promise<{ edits: Edit[] }>}
  */
 export async function verdictsOn(edits) {
-  if (edits.length === 0) return { edits };
-  const input = { edits: edits.slice(-1000).map((edit) => edit.id), wait_ms: VERDICT_MS };
-  const settled = /** @type {{ edits: Edit[] }} */ (await call("settle", input));
+  const ids = edits.map((edit) => edit.id);
+  const asked = [];
+  while (ids.length > 0)
+    asked.push(call("settle", { edits: ids.splice(0, ASKED), wait_ms: VERDICT_MS }));
+  const parts = /** @type {{ edits: Edit[] }[]} */ (await Promise.all(asked));
+  const settled = { edits: parts.flatMap((part) => part.edits) };
   // The member has what they asked for, so it is no failure, and need not wait in the outbox.
   for (const edit of settled.edits.filter(
     (it) => it.reason === "no_change" && CALM.includes(it.action),

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { intercept } from "./harness/calls.js";
 import { openHouse, signUp } from "./harness/newcomer.js";
 import { browser, dev, open, together } from "./harness/scene.js";
 
@@ -74,6 +75,23 @@ test("retracting all posts says so if there are none", async () => {
   await ash.page
     .locator("#toast", { hasText: "No posts were left" })
     .waitFor({ state: "attached" });
+});
+
+test("retracting over a thousand posts is judged by the verdicts on all", async () => {
+  const { group, birch } = await together();
+  await dev.b.postAll(
+    group,
+    Array.from({ length: 1001 }, (_, at) => `note ${at}`),
+  );
+  const judged = new Set();
+  await intercept(birch, ({ method, output }) => {
+    if (method === "settle") for (const { id } of output.edits) judged.add(id);
+  });
+  await birch.press("My data");
+  await birch.page.getByLabel("Where").selectOption(group);
+  await birch.confirm("Retract all my posts");
+  await birch.page.locator("#toast:is(.saved, .pending)").waitFor({ state: "attached" });
+  assert.equal(judged.size, 1001);
 });
 
 test("a link for another device names a newcomer in their own letters", async () => {
