@@ -16,7 +16,7 @@ use crate::Error;
 
 /// Results shown.
 pub(in crate::web) const FOUND: usize = 50;
-/// Words that count in a query.
+/// A query's first words, which sift the posts. The rest are looked for only in those that have these.
 const WORDS: usize = 16;
 /// The most words whose folding one search remembers, and the longest.
 const KNOWN_WORDS: usize = 50_000;
@@ -42,7 +42,6 @@ impl Query {
                 .split_whitespace()
                 .map(|word| word.trim_matches(['"', '“', '”', '„', '«', '»']))
                 .filter(|word| !word.is_empty())
-                .take(WORDS)
                 .map(Into::into)
                 .collect(),
         )
@@ -83,13 +82,17 @@ impl Sieve {
         };
         let names = record.attachments.iter().map(|file| &file.name);
         let texts = names.chain([&record.text]);
-        let found = texts.fold(0, |found, text| found | self.found_in(text));
-        found.count_ones() as usize == self.query.0.len()
+        let found = texts
+            .clone()
+            .fold(0, |found, text| found | self.found_in(text));
+        let words = self.query.0.len();
+        found.count_ones() as usize == words.min(WORDS)
+            && (words <= WORDS || self.query.is_in(texts.map(String::as_str)))
     }
 
     fn found_in(&mut self, text: &str) -> u32 {
         let in_folded = |folded: String| {
-            let words = self.query.0.iter().enumerate();
+            let words = self.query.0.iter().take(WORDS).enumerate();
             words.fold(0, |found, (bit, word)| {
                 found | u32::from(folded.contains(word)) << bit
             })
@@ -279,6 +282,14 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn every_word_of_a_long_query_counts() {
+        let text = Vec::from_iter((10..50).map(|it| it.to_string())).join(" ");
+        let body = Blob::of(&Record::post(text.clone(), Salt([0; 16])));
+        let finds = |words: &str| Sieve::new(&Query::new(words)).matches(&body);
+        assert!(finds(&text) && !finds(&format!("{text} kiln")));
+    }
 
     #[test]
     fn folding_word_by_word_finds_what_folding_the_whole_text_does() {
