@@ -40,7 +40,8 @@ impl Client {
         self.followers.get(&group).is_some_and(|it| it.is_aside())
     }
 
-    /// Whether a group's news waits for the next poll. Its view may then be seconds behind, though it is fresh.
+    /// Whether a group's news waits for the next poll, or did so and may still be on its way. Its view may then be
+    /// seconds behind, though it is fresh.
     pub fn is_resting(&self, group: GroupId) -> bool {
         self.followers.get(&group).is_some_and(|it| it.is_resting())
     }

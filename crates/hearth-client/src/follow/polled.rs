@@ -38,6 +38,8 @@ pub(super) struct Polled {
     listed: Option<GroupHead>,
     /// Whether a poll has said that frames may wait for the next.
     pub(super) is_resting: bool,
+    /// The token of the last poll that said so. Frames may be held back until a later one is confirmed.
+    rested_by: Option<u64>,
     /// Since when the server in use could have confirmed the group.
     since_ms: u64,
     /// How many servers in a row have let it become overdue.
@@ -141,7 +143,9 @@ impl Follower {
     }
 
     pub(crate) fn is_resting(&self) -> bool {
-        self.polled.is_resting || self.is_aside()
+        self.polled.rested_by >= Some(self.freshness.fresh_by)
+            || self.polled.is_resting
+            || self.is_aside()
     }
 
     /// Whether polls keep it fresh.
@@ -165,6 +169,9 @@ impl Follower {
             && self.attention.is_absent(now_ms)
             && !self.attention.is_required
             && self.view.core().is_some_and(|it| it.seal.is_none());
+        if self.polled.is_resting {
+            self.polled.rested_by = Some(token);
+        }
         self.polled.open = self.subscribed.then_some((token, now_ms, self.view.seq));
         self.subscribed.then_some(self.polled.is_resting)
     }

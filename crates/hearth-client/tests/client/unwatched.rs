@@ -136,3 +136,11 @@ fn a_server_that_only_confirms_nothing_is_left_in_time_to_hear_of_a_retraction()
         }
     }
 }
+
+#[test]
+fn a_group_that_wakes_rests_until_what_was_held_back_has_come() {
+    let mut world = unwatched(Unattended::Rationed);
+    world.delay_ms = 500;
+    world.client.attend(world.host.group);
+    assert!(world.until(|it| !it.client.is_resting(it.host.group)) >= 500);
+}

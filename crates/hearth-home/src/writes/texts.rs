@@ -33,13 +33,19 @@ impl Home {
         group: GroupId,
         name: &str,
     ) -> Result<EditId, Error> {
+        let mut is_doubtful = false;
         if name.parse::<EditId>().is_err() {
+            let before = self.link.lock().resting_at(group);
             self.let_view_catch_up(member, group).await;
+            // A group that is set aside moves only by fetching its core, which is then as new as the host's word.
+            let mut link = self.link.lock();
+            is_doubtful = before.is_some()
+                && !(link.client().is_aside(group) && link.resting_at(group) > before);
         }
         if let Some(core) = self.outlook(member, group).await?
             && let Ok(channel) = channel_in(&core, name)
             && channel.closed.is_none()
-            && !self.has_lost_name(member, group, name, channel.id).await
+            && !(is_doubtful && self.has_lost_name(member, group, name, channel.id).await)
         {
             return Ok(channel.id);
         }
@@ -70,14 +76,6 @@ impl Home {
         name: &str,
         channel: EditId,
     ) -> bool {
-        let may_be_behind = {
-            let mut link = self.link.lock();
-            link.client().is_resting(group)
-                && link.followed(group).is_some_and(|it| !it.was_awaited)
-        };
-        if !may_be_behind || name.parse::<EditId>().is_ok() {
-            return false;
-        }
         let now = self.call_within(CONFIRM_PATIENCE, &member.device, GetGroup { group });
         now.await
             .is_ok_and(|now| !channel_in(&now.core, name).is_ok_and(|it| it.id == channel))
@@ -109,6 +107,17 @@ impl Home {
         if let Some(followed) = self.link.lock().followed(group) {
             followed.was_awaited = true;
         }
+    }
+}
+
+impl Link {
+    /// The number of a group's view, if that may lack what the host would tell on asking.
+    fn resting_at(&mut self, group: GroupId) -> Option<hearth_core::Seq> {
+        let is_resting = self.client().is_resting(group) && !self.followed(group)?.was_awaited;
+        self.client()
+            .view(group)
+            .filter(|_| is_resting)
+            .map(View::seq)
     }
 }
 
