@@ -5,5 +5,5 @@
 - **Cause:** They wrote into their folder, or into a draft that nothing removed, and could not tell their own remains from another's files.
 - **Fix:** `restore` and `reissue` write a draft that gets the command's name once it is whole. A second run removes a draft that is not whole, and finishes one that is.
   `join` first leaves a secret claim in its folder, and the node answers that claim again while the token lasts.
-- **Test:** The module `interrupted`, which also kills `remove`, `recover`, the orders and the changes of duty after each synced name and each answered request.
+- **Test:** The module `interrupted`, which also kills `remove`, `recover`, `backup`, the orders and the changes of duty after each synced name and each answered request.
 - **Cost:** None.

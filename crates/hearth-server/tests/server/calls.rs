@@ -316,3 +316,30 @@ async fn no_http_reply_may_be_stored() {
         assert!(reply.contains("\r\ncache-control: no-store\r\n"), "{reply}");
     }
 }
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn the_evidence_for_a_log_holds_no_words_that_a_banned_member_was_refused() {
+    let (_cluster, mut client, owner, group) = founded(1).await;
+    let banned = client.join(group).await;
+    let (post, _) = client.post(&banned, group, b"spam").await;
+    let (member, name) = (banned.device.author, "refused words".into());
+    let (_, after) = client
+        .act(&owner, group, Action::Ban { member, on: true })
+        .await;
+    let actions = [Action::Retract { post }, Action::SetName { name }];
+    client
+        .submit(&[banned.run(Some(group.id), actions).1])
+        .await;
+    let get = GetLog {
+        group: group.id,
+        after,
+        limit: None,
+        evidence: true,
+    };
+    let runs = client.call(get, None).await.unwrap().evidence;
+    assert!(
+        !String::from_utf8_lossy(&runs[0]).contains("refused words"),
+        "known issue: an export would hold them"
+    );
+}

@@ -218,6 +218,30 @@ fn restore() {
 }
 
 #[test]
+fn backup() {
+    let mut dev = start();
+    let (member, _) = dev.members();
+    let (group, mut posts) = (&member.found_with(&[]), 0);
+    for_each_step(|step| {
+        member.post(group, "kept");
+        posts += 1;
+        kill_and_repeat(
+            &dev,
+            step,
+            hearth(&dev, "cluster backup backup --config=node-1/config.toml"),
+        )
+    });
+    assert!(
+        !names(&dev, ".")
+            .iter()
+            .any(|it| it.starts_with("unfinished"))
+    );
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+    assert_eq!(dev.add_home("cold").texts(group).len(), posts);
+}
+
+#[test]
 fn reissue() {
     let dev = start();
     let reissue = |out| {
