@@ -253,7 +253,7 @@ pub(super) struct Claim {
     pub(super) is_empty: bool,
     pub(super) ailment: Option<Ailment>,
     pub(super) fitness: Fitness,
-    /// Whether its disk hangs, so that it can cast no vote. `last` is then its last synced item.
+    /// Whether its disk hangs or is full, so that it can cast no vote. `last` is then its last synced item.
     pub(super) is_hung: bool,
 }
 

@@ -79,6 +79,11 @@ impl Consensus {
         self.lone_shards().next().is_some() && !self.unheard_nodes().is_empty()
     }
 
+    /// Ends that wait for a recovery, in which the operator has named all who are absent.
+    pub(super) fn do_without_witnesses(&mut self) {
+        self.witnesses.extend(self.unheard_nodes());
+    }
+
     /// The shards in which this node has yet to get its vote back, and the nodes that each waits for.
     pub fn awaited(&self) -> BTreeMap<ShardId, BTreeSet<NodeId>> {
         let host = &self.host;

@@ -173,8 +173,8 @@ impl Witness {
         self.peers.keys().copied()
     }
 
-    /// What to tell `peer`.
-    pub(super) fn testify(&self, peer: NodeId) -> Testimony {
+    /// What to tell `peer`. A run that is not stored yet is a guest too.
+    pub(super) fn testify(&self, peer: NodeId, is_stored: bool) -> Testimony {
         Testimony {
             mine: Point {
                 job: self.synced_job,
@@ -182,7 +182,7 @@ impl Witness {
             },
             yours: self.peers.get(&peer).copied(),
             checked: self.checked.get(&peer).copied(),
-            is_guest: !self.has_acted,
+            is_guest: !(self.has_acted && is_stored),
         }
     }
 
@@ -272,18 +272,18 @@ mod tests {
         // The peer hears of a disk that is then wiped, and loses power before it stores that.
         let mut forgetful = theirs.clone();
         lost.start_run(4);
-        forgetful.hear(me, lost.testify(peer), || 5);
-        let late = forgetful.testify(me);
+        forgetful.hear(me, lost.testify(peer, true), || 5);
+        let late = forgetful.testify(me, true);
         theirs.start_run(6);
 
         assert_eq!(
-            mine.hear(peer, theirs.testify(me), || 7),
+            mine.hear(peer, theirs.testify(me, true), || 7),
             Finding::Restarted
         );
         assert_eq!(mine.hear(peer, late, || 8), Finding::Unchecked);
         forgetful.start_run(9);
         assert_eq!(
-            mine.hear(peer, forgetful.testify(me), || 10),
+            mine.hear(peer, forgetful.testify(me, true), || 10),
             Finding::IAmOld
         );
     }

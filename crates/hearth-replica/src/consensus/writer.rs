@@ -124,6 +124,11 @@ impl Writer {
         self.refused || self.space.as_ref().is_some_and(|s| s.free_bytes < bytes)
     }
 
+    /// Whether the last job did not fit on the disk.
+    pub(super) fn is_refused(&self) -> bool {
+        self.refused
+    }
+
     pub(super) fn has_changes(&self) -> bool {
         !self.changes.is_empty()
     }

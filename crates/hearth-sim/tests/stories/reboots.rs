@@ -339,3 +339,32 @@ fn an_image_from_before_the_growth_does_not_outrank_a_majority_that_has_rebooted
     assert!(write(cluster, B) > index);
     converge(cluster);
 }
+
+#[test]
+fn reboots_beside_a_disk_that_takes_no_write_at_all_stop_writes_only_for_a_while() {
+    for rebooted in [&[B][..], &[A, B, C], &[A, B, C, C]] {
+        let cluster = &mut cluster(3);
+        cluster.disk(C).fill_after(Some(0));
+        write_many(cluster, A, 3);
+        cluster.wait(5_000);
+        for _ in 0..2 {
+            let index = write(cluster, A);
+            rebooted.iter().for_each(|id| reboot(cluster, *id));
+            assert!(write(cluster, B) > index);
+        }
+        cluster.disk(C).fill_after(None);
+        converge(cluster);
+    }
+}
+
+#[test]
+fn a_shards_only_replica_is_recovered_after_a_reboot_without_a_node_that_is_gone() {
+    let cluster = &mut cluster(3);
+    place(cluster, SHARD, [1]);
+    let index = write(cluster, A);
+    cluster.kill(C);
+    reboot(cluster, A);
+    cluster.wait(5_000);
+    cluster.start_epoch(A);
+    assert!(write(cluster, A) > index);
+}

@@ -31,6 +31,7 @@ pub(super) use self::plan::Source;
 pub use self::plan::{Obstacle, Recovery};
 use super::members::{Members, ReplicaId};
 use super::term::epoch_of;
+use super::upkeep::VOUCH_MS;
 use super::writer::encode;
 use super::{Consensus, Leftover};
 use crate::NodeId;
@@ -158,7 +159,7 @@ impl Consensus {
             copy.former.retain(|_| !self.host.is_copy);
             Some((*shard, copy))
         });
-        self.host.vouched.then(|| Inventory {
+        (self.host.vouched || self.host.now_ms > VOUCH_MS).then(|| Inventory {
             cluster: self.record.cluster,
             folder: self.folder(),
             catalog: self.host.catalog.outline(),
@@ -207,6 +208,7 @@ impl Consensus {
         if self.entered_epoch != epoch {
             return false;
         }
+        self.do_without_witnesses();
         let change = || match recovery.spares_bodies {
             true => Change::ResumeSparing(recovery.resumption.clone(), recovery.damaged()),
             false => Change::Resume(recovery.resumption.clone()),

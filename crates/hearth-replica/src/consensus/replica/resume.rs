@@ -9,7 +9,7 @@
 //! most advanced log. There are never two leaders in a term: the voters are on the same nodes as
 //! before, a node has one live identity, and so any two majorities still share a vote.
 //!
-//! So the claims of all are needed, but the votes of only a majority. A node whose disk hangs gives just
+//! So the claims of all are needed, but the votes of only a majority. A node whose disk hangs or is full gives just
 //! its claim, and one behind a broken link is asked by way of the others.
 //!
 //! A node on an empty folder can no more confirm a rebooted one than a node that is away. The operator
@@ -65,6 +65,10 @@ struct Round {
 }
 
 type Claims = BTreeMap<NodeId, Claim>;
+
+fn cannot_write(host: &Host) -> bool {
+    is_hung(host) || host.writer.is_refused()
+}
 
 impl Survey {
     pub(super) fn is_open(&self) -> bool {
@@ -297,7 +301,7 @@ impl Replica {
         if self.vacant_ms(host) < SURVEY_MS / 2 && !self.hears_only_fit_voters(host) {
             self.await_election(host);
         }
-        if let Some((term, candidate)) = vote.filter(|_| !is_hung(host))
+        if let Some((term, candidate)) = vote.filter(|_| !cannot_write(host))
             && (self.raft.term + 1..MAX_NUMBER).contains(&term)
         {
             self.vote(term, candidate);
@@ -309,7 +313,7 @@ impl Replica {
             round,
             claim,
         };
-        match is_hung(host) {
+        match cannot_write(host) {
             true => host.send(from, self.shard, answer),
             false => host.send_after(self.write_job, from, self.shard, answer),
         }
@@ -358,7 +362,7 @@ impl Replica {
             id: self.id(),
             term: self.raft.term,
             vote: self.raft.vote,
-            last: synced.filter(|_| is_hung(host)).unwrap_or(last),
+            last: synced.filter(|_| cannot_write(host)).unwrap_or(last),
             former: self.former.clone(),
             is_copy: host.is_copy,
             has_rebooted: host.has_rebooted,
@@ -366,7 +370,7 @@ impl Replica {
             is_empty: host.began_empty && last.1 == 0 && self.ailment().is_none(),
             ailment: self.ailment(),
             fitness: host.fitness,
-            is_hung: is_hung(host),
+            is_hung: cannot_write(host),
         }
     }
 
