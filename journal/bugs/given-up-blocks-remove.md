@@ -7,6 +7,8 @@
   cannot make it pass for lost. A founding names the shards that have no leader, and gets another.
 - **Tests.** `hearth-server/tests/server/giving_up.rs`, and `catalog::tests::moves::shards_are_evened_out_beside_*`.
 - **Left.** A founding whose shard dies after it was assigned stays pending. It may have been saved there, so another shard would give the group two logs.
+  No verdict is right in both pasts that the host cannot tell apart. If the shard saved the founding and told a paired device, a rejection is false, and a new shard reuses number 1 once the disk returns.
+  Having the catalog confirm each founding before anyone is told would only move that moment: a group whose shard dies just after is out of reach all the same. The founder can abandon it and found another.
 
 A model testing the operator's tools also found that a disk which returned after `give-up` was taken for old (`disk-returns-after-give-up`). A node forgot where its other folders
 were left off once it was ready, and `give-up` made it ready. The same mistake vouched for a copy that was in doubt. Both now wait until every shard has a leader.

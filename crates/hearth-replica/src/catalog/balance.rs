@@ -384,7 +384,12 @@ impl<'a> Board<'a> {
             let worst = nodes.iter().copied().max_by_key(|node| {
                 let troubles = (self.must_leave(*node), self.is_away_for(*node, 0));
                 let crowding = (self.zone_mates(*node, &nodes), self.share(*node).held);
-                (troubles, !voters.contains(node), crowding)
+                (
+                    troubles,
+                    self.health(*node) != Health::Up,
+                    !voters.contains(node),
+                    crowding,
+                )
             })?;
             nodes.retain(|node| *node != worst);
         }

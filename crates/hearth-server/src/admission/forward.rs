@@ -406,6 +406,7 @@ impl<'a> Forwarder<'a> {
                         live: is_live,
                         attest: batch.tickets.iter().any(|it| it.to_attest.is_some()),
                         greedy_groups: batch.is_greedy.then(|| batch.group_count()),
+                        epoch: self.node.epoch(),
                         screened,
                         runs,
                     });

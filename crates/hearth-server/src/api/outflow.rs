@@ -105,6 +105,11 @@ impl Ledger {
 }
 
 impl Account {
+    /// Whether the listener is so near to closing connections that what can wait should be refused.
+    pub(crate) fn is_short_of_room(&self) -> bool {
+        (self.0.as_ref()).is_some_and(|tab| tab.outflow.0.lock().bytes > LIMIT_BYTES / 4 * 3)
+    }
+
     pub(crate) fn charge(&self, bytes: usize) -> Charge {
         let account = Self(self.0.clone().filter(|_| bytes > 0));
         if let Some(tab) = &account.0 {

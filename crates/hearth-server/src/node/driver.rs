@@ -193,7 +193,7 @@ impl Driver {
                 }
             }
             let command = Command::encode_in(
-                self.consensus.catalog().epoch() as u32,
+                proposal.epoch.max(self.consensus.catalog().epoch() as u32),
                 self.consensus.stamp(shard),
                 grant.rejections,
                 proposal.live,

@@ -30,6 +30,8 @@ pub(crate) struct Proposal {
     pub(crate) attest: bool,
     /// How many groups they are for, if their senders have had many rejections lately.
     pub(crate) greedy_groups: Option<u16>,
+    /// The host's epoch, as the sender knows it. A leader's own catalog may be old, or lost with its disk.
+    pub(crate) epoch: u32,
     pub(crate) screened: Screened,
     pub(crate) runs: Vec<Blob>,
 }

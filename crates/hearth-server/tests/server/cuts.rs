@@ -1,6 +1,7 @@
 //! The cluster's own work goes on past a broken link.
 
-use hearth_core::wire::{ClientMessage, Submit};
+use hearth_core::Answer;
+use hearth_core::wire::{ClientMessage, Outcome, Submit};
 use serde_json::{Value, json};
 
 use crate::lines::{BULK, Lines};
@@ -54,4 +55,53 @@ async fn a_node_that_hears_the_holders_of_shares_on_one_lane_only_takes_edits() 
         verdicts(&client.outcomes(1).await)
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_leader_that_has_no_catalog_seals_a_group_in_a_new_epoch_all_the_same() {
+    let (mut lines, owner) = (Lines::start(3, |_| {}).await, Member::new());
+    let mut members = Vec::new();
+    for group in lines.found(&owner).await {
+        members.push((group, lines.cluster.connect(1).await.join(group).await));
+    }
+    let notes = json!({"backups": [], "images": "yes"});
+    (lines
+        .cluster
+        .admin_client(1)
+        .post::<Value>("/epoch", &notes))
+    .unwrap();
+    lines.cluster.until_at_rest(1).await;
+    let keeper = placements(&lines.cluster, 1).await.pop().unwrap()[0];
+    let (group, member, leader) = loop {
+        let (group, member) = members.pop().unwrap();
+        let leader = lines.cluster.leader(group.id).await;
+        if leader != keeper {
+            break (group, member, leader);
+        }
+    };
+    let (third, cluster) = (6 - keeper - leader, &mut lines.cluster);
+    // Only the third can then hand the shard back.
+    cluster.stop(leader);
+    while cluster.leader(group.id).await != third {
+        cluster.stop(keeper);
+        cluster.start_node(keeper);
+    }
+    std::fs::remove_dir_all(&cluster.configs[&leader].data).unwrap();
+    let leads_catalog = async || {
+        let shards = cluster.admin(third, "/status").await["shards"].take();
+        (shards.as_array()?.last()?["leader"] == keeper).then_some(())
+    };
+    eventually("the catalog has its leader back", leads_catalog).await;
+    lines.cut(keeper, leader);
+    lines.cluster.start_node(leader);
+    let leads = async || (lines.place(third, group.id).await["leader"] == leader).then_some(());
+    eventually("the empty node leads again", leads).await;
+    let (mut client, post) = (lines.cluster.connect(third).await, member.posts(group, 1));
+    let answers = eventually("the post is answered", async || {
+        match client.submit(&post).await.remove(0) {
+            Outcome::Answers(answers) => Some(answers),
+            _ => None,
+        }
+    });
+    assert_ne!(answers.await, [Answer::Saved(4)], "no seal came before it");
 }

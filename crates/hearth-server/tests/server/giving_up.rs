@@ -6,7 +6,7 @@ use std::time::Instant;
 use serde_json::{Value, json};
 
 use crate::bodies::TEXT;
-use crate::support::{Cluster, Member, eventually, http};
+use crate::support::{Cluster, Member, eventually, http, verdicts};
 
 /// Three nodes with one replica, of which one has just been killed.
 struct Scene {
@@ -184,4 +184,36 @@ async fn a_shard_whose_disk_returns_is_given_up_no_more() {
         (status["givenUp"] == json!([])).then_some(())
     })
     .await;
+}
+
+/// A known issue: nobody can tell whether the shard had saved it, and told another of the founder's devices.
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn a_founding_whose_shard_died_before_it_answered_gets_a_verdict_once_that_is_given_up() {
+    let Scene {
+        mut cluster,
+        keeper,
+        victim,
+        ..
+    } = Scene::new().await;
+    let third = victim % 3 + 1;
+    let mut client = cluster.connect(keeper).await;
+    let (shard, founding) = loop {
+        let (group, founding) = Member::new().founding(client.hello.host);
+        client.save(std::slice::from_ref(&founding)).await;
+        let place = cluster.admin(keeper, &format!("/groups/{group}")).await;
+        if place["leader"] != keeper {
+            break (place["shard"].clone(), founding);
+        }
+    };
+    cluster.kill(third);
+    let admin = cluster.admin_client(keeper);
+    eventually("it is given up", async || {
+        admin.post::<Value>("/give-up", &[&shard]).ok()
+    })
+    .await;
+    assert!(
+        verdicts(&client.submit(&[founding]).await).is_some(),
+        "known issue"
+    );
 }

@@ -399,3 +399,44 @@ async fn queued_moderation_keeps_its_order_when_a_live_edit_hurries_some_of_it()
         assert!(numbers(both).is_sorted());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_is_full_of_backlog_refuses_more_and_closes_no_connection() {
+    let cluster = Cluster::start(1).await;
+    let (owner, wire) = (
+        Member::new(),
+        crate::wire::Wire::to(cluster.address(1)).await,
+    );
+    let group = cluster.connect(1).await.found(&owner).await;
+    let relay = cluster.relay(&[wire.address]);
+    let mut clients = Vec::new();
+    for _ in 0..80 {
+        clients.push(crate::reader::connect(relay.address()).await);
+    }
+    clients[0].save(&owner.backlog(group, 1, 1)).await;
+    wire.carries.send_replace(false);
+    let text = vec![b'x'; 10_000];
+    let body = |edit| hearth_core::wire::AttachedBody {
+        edit,
+        uncached: false,
+        bytes: text.clone().into(),
+    };
+    let runs = [Submission {
+        backlog: true,
+        bodies: Vec::from_iter((0..70).map(body)),
+        ..owner.run(Some(group.id), vec![group.post(&text); 70]).1
+    }];
+    for _ in 0..6 {
+        for client in &mut clients {
+            client.send_runs(&runs).await;
+        }
+    }
+    wire.carries.send_replace(true);
+    for client in &mut clients {
+        client.send(ClientMessage::Ping(Beat { token: 1 })).await;
+        while !matches!(
+            client.receive().await.expect("it stays open"),
+            ServerMessage::Pong(_)
+        ) {}
+    }
+}

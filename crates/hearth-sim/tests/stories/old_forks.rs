@@ -74,6 +74,10 @@ fn a_fork_that_is_older_than_any_remembered_term_halts_the_shard_and_a_long_abse
         cluster.start(C);
         cluster.accept_fork();
         write(cluster, &run(Some(group), 2));
+        // The term in which the logs parted is then forgotten.
+        cluster.kill(B);
+        cluster.kill(C);
+        [B, C].into_iter().for_each(|id| cluster.start(id));
         let first_index =
             |it: &Cluster<Server>, id| it.view(id).unwrap().status()[&SHARD].first_index;
         while first_index(cluster, B).min(first_index(cluster, C)) < 30 {

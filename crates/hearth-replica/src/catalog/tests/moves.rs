@@ -583,3 +583,18 @@ fn a_leader_that_cannot_reach_the_only_newcomer_gives_way_to_one_that_can() {
     }
     assert!(world.is_still() && world.held(drained) == 0);
 }
+
+#[test]
+fn with_fewer_replicas_no_only_copy_is_left_on_a_disk_that_is_full_or_stalled() {
+    for health in [Health::Full, Health::Stalled] {
+        let mut world = World::new(&[""; 3], 3);
+        world.outlook.nodes.insert(NodeId(2), health);
+        let policy = Policy {
+            replicas: 1,
+            ..world.catalog.policy()
+        };
+        amend(&mut world.catalog, Amendment::Adopt(policy)).unwrap();
+        world.settle();
+        assert_eq!(world.held(NodeId(2)), 0);
+    }
+}

@@ -190,11 +190,13 @@ impl Forwarder {
             let (edits, is_busy) = (bulk().map(|it| it.edits).sum(), self.seats[0].has_backlog());
             (self.turn).expect(&self.line, first.kind.group, edits, is_busy);
         }
+        let is_short_of_room = bulk().next().is_some() && self.caller.account().is_short_of_room();
         let mut refused = Vec::new();
         for flight in flights {
             let (kind, seats) = (flight.kind, self.seats.iter());
             let waiting_bytes = usize::from(kind.is_bulk()) * self.turn.held_bytes();
             if waiting_bytes + seats.map(|it| it.class_bytes(&flight)).sum::<usize>() >= CLASS_BYTES
+                || kind.is_bulk() && is_short_of_room
             {
                 refused.push(busy(flight.submission.token));
             } else if kind.is_bulk() {
