@@ -254,7 +254,11 @@ impl<'a> Board<'a> {
             let is_gone = |node: NodeId| self.is_away_for(node, CALL_OFF_S) || self.is_dead(node);
             let is_restarting = |node: &NodeId| self.is_away_for(*node, 0) && !is_gone(*node);
             let is_done = progress.settled && !placed.iter().any(is_restarting);
-            let has_cache = |nodes: &[NodeId]| nodes.iter().any(|it| progress.filled.contains(it));
+            // A saved body is only sure to be in a majority of the filled caches.
+            let has_cache = |nodes: &[NodeId]| {
+                let filled = progress.filled.iter().filter(|it| nodes.contains(it));
+                filled.count() * 2 > placed.len()
+            };
             // Only the operator gives up what may be the only cache.
             let is_needed = |node: &NodeId| {
                 progress.uncopied.contains(node) && !(placed.len() > 1 && has_cache(placed))
@@ -262,7 +266,7 @@ impl<'a> Board<'a> {
             lenders.retain(|it| is_needed(it) || !is_done && !is_gone(*it));
             let voters = || placed.iter().filter(|it| progress.voters.contains(it));
             lenders.extend(voters().filter(|it| !is_gone(**it)));
-            if !has_cache(nodes) && !has_cache(&lenders) {
+            if !has_cache(&[nodes, &lenders].concat()) {
                 lenders.extend(voters().filter(|it| is_gone(**it)));
             }
         } else if self.outlook.is_lost(self.catalog, shard) {

@@ -29,7 +29,8 @@ pub(super) type Seqs = roaring::RoaringTreemap;
 #[derive(Default)]
 pub(super) struct Marks {
     pub(super) groups: BTreeMap<GroupId, GroupMark>,
-    /// Whether the cache has had all that every other replica could lend, or one that was filled.
+    /// Whether the cache has had all that every other replica could lend, or a majority that was filled. It
+    /// stays so though it misses later bodies, since it has then not helped to save them.
     pub(super) is_filled: bool,
     /// Whether the cache is known to hold no body whose post the state lacks.
     pub(super) is_sifted: bool,

@@ -196,7 +196,21 @@ impl Mender {
     async fn report(&self, round: u64, lent_at: Option<u64>) -> Option<()> {
         let (ward, absent, lacks_room) = (&self.ward, self.absent.clone(), self.lacks_room);
         (self.bodies.store(ward).await || lacks_room).then_some(())?;
-        let has_all = absent.is_empty() || self.present.values().any(|(_, is_filled)| *is_filled);
+        // Any one filled cache may have missed a saved body, but no majority has.
+        let filled = self
+            .present
+            .values()
+            .filter(|(_, is_filled)| *is_filled)
+            .count();
+        let replicas = self
+            .bodies
+            .node
+            .catalog()
+            .placements()
+            .get(&ward.shard)?
+            .nodes
+            .len();
+        let has_all = absent.is_empty() || filled * 2 > replicas;
         if has_all && !lacks_room && !std::mem::replace(&mut ward.marks_in(round)?.is_filled, true)
         {
             self.bodies.store(ward).await;

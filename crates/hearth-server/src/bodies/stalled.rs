@@ -6,7 +6,7 @@
 //! Safety: the other replica judges by a state that a majority has confirmed after the question. A body
 //! is erased only while this replica is no further than that state, so it cannot be of a later version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -103,8 +103,12 @@ impl Bodies {
             watch.read_to.clear();
         }
         let heads = move |this: &Self| {
-            let groups = this.node.machine().groups(shard).ok()?.into_iter();
-            let known = groups.filter_map(|id| Some((id, this.swept_to(shard, id)?)));
+            // The cache may have outlasted the state.
+            let mut groups = BTreeSet::from_iter(this.node.catalog().groups_in(shard));
+            groups.extend(this.node.machine().groups(shard).unwrap_or_default());
+            let known = groups
+                .into_iter()
+                .filter_map(|id| Some((id, this.swept_to(shard, id)?)));
             Some(Vec::from_iter(known))
         };
         let epoch = self.node.epoch();
@@ -141,7 +145,7 @@ impl Bodies {
 
     /// The entry up to which the cache holds nothing outdated.
     fn swept_to(&self, shard: ShardId, group: GroupId) -> Option<Seq> {
-        let head = self.head_of(shard, group)?;
+        let head = self.head_of(shard, group).unwrap_or(0);
         let unswept = self.ward(shard)?.marks.lock().of(group).unswept.min();
         Some(unswept.map_or(head, |first| head.min(first - 1)))
     }
@@ -173,7 +177,7 @@ impl Bodies {
             for (post, kept) in posts {
                 let record = kept.and_then(|it| records.get(&post).filter(|held| it.matches(held)));
                 let unpinned = parts::unpinned(&files, &post, record.as_deref());
-                (self.is_in(epoch) && self.head_of(shard, group)? <= head).then_some(())?;
+                (self.is_in(epoch) && self.head_of(shard, group) <= Some(head)).then_some(())?;
                 if record.is_none() {
                     records.erase(&post);
                 }

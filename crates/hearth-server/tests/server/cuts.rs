@@ -1,9 +1,10 @@
 //! The cluster's own work goes on past a broken link.
 
-use hearth_core::Answer;
 use hearth_core::wire::{ClientMessage, Outcome, Submit};
+use hearth_core::{Action, Answer};
 use serde_json::{Value, json};
 
+use crate::bodies::{TEXT, until_copies};
 use crate::lines::{BULK, Lines};
 use crate::support::*;
 
@@ -104,4 +105,26 @@ async fn a_leader_that_has_no_catalog_seals_a_group_in_a_new_epoch_all_the_same(
         }
     });
     assert_ne!(answers.await, [Answer::Saved(4)], "no seal came before it");
+}
+
+#[tokio::test]
+async fn a_node_that_has_lost_its_state_erases_a_retracted_text_before_it_has_another() {
+    let (mut lines, owner) = (Lines::start(3, |_| {}).await, Member::new());
+    let mut groups = lines.found(&owner).await;
+    lines.cluster.until_at_rest(1).await;
+    let keeper = placements(&lines.cluster, 1).await.pop().unwrap()[0];
+    while lines.cluster.leader(groups[0].id).await == keeper {
+        groups.remove(0);
+    }
+    let (group, leader) = (groups[0], lines.cluster.leader(groups[0].id).await);
+    let (third, mut client) = (6 - keeper - leader, lines.cluster.connect(keeper).await);
+    let (post, _) = client.post(&owner, group, TEXT).await;
+    until_copies(&lines.cluster, TEXT, 3).await;
+    lines.cluster.stop(third);
+    std::fs::remove_dir_all(lines.cluster.configs[&third].data.join("state")).unwrap();
+    std::fs::remove_dir_all(lines.cluster.configs[&third].data.join("wal")).unwrap();
+    lines.cut(third, leader);
+    lines.cluster.start_node(third);
+    client.act(&owner, group, Action::Retract { post }).await;
+    until_copies(&lines.cluster, TEXT, 0).await;
 }

@@ -718,3 +718,43 @@ async fn a_replica_that_is_low_on_disk_does_not_hold_up_every_upload() {
     };
     eventually("an upload is not held up", is_quick_though_stuck).await;
 }
+
+#[tokio::test]
+async fn a_drain_waits_for_an_absent_node_though_one_replica_that_missed_texts_counts_as_filled() {
+    let mut cluster =
+        Cluster::start_with(4, |layout| (layout.replicas, layout.shards) = (3, 1)).await;
+    let owner = Member::new();
+    let group = cluster.connect(1).await.found(&owner).await;
+    cluster.until_at_rest(1).await;
+    let replicas = cluster.admin(1, &format!("/groups/{}", group.id)).await["replicas"].take();
+    let [absent, emptied, late]: [usize; 3] = serde_json::from_value(replicas).unwrap();
+    cluster.stop(late);
+    cluster
+        .connect(absent)
+        .await
+        .post(&owner, group, TEXT)
+        .await;
+    until_copies(&cluster, TEXT, 2).await;
+    [absent, emptied]
+        .into_iter()
+        .for_each(|node| cluster.stop(node));
+    fs::remove_dir_all(cluster.configs[&emptied].data.join("bodies")).unwrap();
+    [late, emptied]
+        .into_iter()
+        .for_each(|node| cluster.start_node(node));
+    let (admin, order) = (
+        cluster.admin_client(late),
+        json!({"node": absent, "duty": "draining"}),
+    );
+    eventually("it has long been away", async || {
+        let away_s = cluster.admin(late, "/cluster").await["nodes"][absent - 1]["awayS"].as_u64();
+        admin
+            .post::<Value>("/cluster/node", &order)
+            .ok()
+            .filter(|_| away_s >= Some(16))
+    })
+    .await;
+    cluster.start_node(absent);
+    cluster.until_drained(absent).await;
+    assert_eq!(cluster.copies_on(late, TEXT), 1);
+}

@@ -213,8 +213,12 @@ fn a_lender_with_the_only_cache_stays_until_that_is_copied_even_if_it_is_dead_an
 }
 
 #[test]
-fn a_dead_replica_that_is_replaced_lends_unless_another_has_a_cache() {
-    for (filled, lenders) in [(vec![], vec![NodeId(1)]), (vec![NodeId(2)], vec![])] {
+fn a_dead_replica_that_is_replaced_lends_unless_a_majority_has_caches() {
+    for (filled, lenders) in [
+        (vec![], vec![NodeId(1)]),
+        (vec![NodeId(2)], vec![NodeId(1)]),
+        (vec![NodeId(2), NodeId(3)], vec![]),
+    ] {
         let (mut world, shard) = (World::new(&[""; 3], 3), ShardId(0));
         world.join("");
         world.outlook.nodes.insert(NodeId(1), Health::Away(9999));
