@@ -8,3 +8,4 @@
   A lint now refuses a new one in the code that serves requests, unless its function says why it cannot fail. It covers the personal server and `hearth-client` too, but not `hearth-core`. Of their 276 places we read those that take what a host, a peer or a member chooses, and found none that fails.
 - **Test:** `an_asker_gets_a_late_answer_that_its_own_want_pushes_out`.
 - **Cost:** None.
+- **Later:** The lint was extended to the rest of `hearth-server`, to `hearth-core` and `hearth-replica`, and to the store's readers, snapshots and mending. Those sites were traced too, and none was found to be reachable.

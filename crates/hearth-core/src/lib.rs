@@ -3,6 +3,20 @@
 //!
 //! An [`Edit`] travels in a signed [`Run`]. [`rules::admit`] gives it a verdict and, if it is
 //! saved, makes an [`Entry`]. Entries change [`Page`]s, and reach readers in [`Frame`]s.
+//!
+//! A panic ends the process, so nothing here may index or unwrap without saying why that cannot fail.
+
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::string_slice,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
 
 pub mod backoff;
 mod direct;

@@ -51,6 +51,10 @@ pub fn key(text: &str) -> Cow<'_, str> {
 /// The key under version 2 of the rules: Unicode's compatibility caseless form, without
 /// invisible characters, with plain quotes, hyphens and single spaces. Accents count, and so does all
 /// that makes one emoji look unlike another. Memos are stored under it, whatever the version.
+#[expect(
+    clippy::string_slice,
+    reason = "the bound was counted on the same bytes"
+)]
 pub fn key_2(text: &str) -> Cow<'_, str> {
     // Most reactions are one emoji of this plane, which has no letter case.
     let mut chars = text.chars();
@@ -95,6 +99,7 @@ pub fn is_blank(text: &str) -> bool {
 
 /// The [`key`] without the accents and vowel points that people leave out when they search. Marks
 /// that spell a word, as in Devanagari, Thai or kana, stay. No rule depends on this.
+#[expect(clippy::indexing_slicing, reason = "the array has a fixed length")]
 pub fn fold(text: &str) -> String {
     // A search folds megabytes.
     if text.is_ascii() {

@@ -81,6 +81,7 @@ pub(crate) fn draft_of(path: &Path) -> io::Result<tempfile::NamedTempFile> {
 
 /// The same for a file that is long in the making. The drafts that were left of it by processes
 /// which have ended are removed first. Each process holds a lock on its own.
+#[expect(clippy::string_slice, reason = "its text is longer")]
 pub(crate) fn sole_draft_of(path: &Path) -> Result<tempfile::NamedTempFile> {
     let name = Hash::of(&[path.file_name().unwrap_or_default().as_encoded_bytes()]);
     let (folder, prefix) = (

@@ -3,7 +3,7 @@
 //! An edit comes in through [`api`], is checked and queued by [`admission`], and is replicated and
 //! applied by [`node`]. [`Server`] joins the parts.
 //!
-//! A panic ends the process, so the code that serves requests may not index or unwrap without saying why
+//! A panic ends the process, so nothing here may index or unwrap without saying why
 //! that cannot fail. A broken invariant of the replicas is still meant to stop the node.
 
 #![cfg_attr(
@@ -22,20 +22,15 @@ pub mod admission;
 pub mod api;
 mod bodies;
 mod config;
-#[allow(clippy::expect_used, clippy::indexing_slicing)]
 mod credentials;
 mod door;
 mod epoch;
 mod feed;
-#[allow(clippy::string_slice)]
 mod files;
 mod format;
 mod lookout;
-#[allow(clippy::expect_used, clippy::indexing_slicing)]
 mod metrics;
-#[allow(clippy::expect_used, clippy::indexing_slicing)]
 pub mod node;
-#[allow(clippy::expect_used, clippy::indexing_slicing, clippy::string_slice)]
 pub mod ops;
 mod pass;
 mod priority;

@@ -41,6 +41,7 @@ pub(crate) fn registry() -> Registry {
 }
 
 /// The text that Prometheus scrapes.
+#[expect(clippy::expect_used, reason = "a string takes any text")]
 pub(crate) fn page(registry: &Registry) -> impl IntoResponse + use<> {
     let mut text = String::new();
     encode(&mut text, registry).expect("a string takes any text");
@@ -70,6 +71,7 @@ impl LiveWait {
         }
     }
 
+    #[expect(clippy::indexing_slicing, reason = "the array has a fixed length")]
     pub(crate) fn observe(&self, wait_s: f64) {
         self.all.observe(wait_s);
         let bucket = ((wait_s / SHORTEST_S).log2() * 4.0).ceil() as usize;

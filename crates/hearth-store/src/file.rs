@@ -3,6 +3,18 @@
 //! Whoever holds a file knows its [`Extent`]. Bytes past that are left from a write that never
 //! became real: nothing points at them, and the next write covers them.
 
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::string_slice,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
+
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -85,6 +97,10 @@ impl BlockFile {
     }
 
     /// Checked, whole blocks from the start of `span`: as many as fit `limit_bytes`, or else one.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     pub(crate) fn read_span(&self, span: Range<u64>, limit_bytes: u64) -> Result<Vec<u8>, Error> {
         let end = span.end.min(span.start + limit_bytes.max(1));
         let mut bytes = self.read_raw(&(span.start..end))?;
@@ -136,6 +152,10 @@ impl BlockFile {
     }
 
     /// Where the first sound block after the bad one that `span` begins with starts, or else its end.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     pub(crate) fn next_block(&self, span: Range<u64>) -> io::Result<u64> {
         const WINDOW_BYTES: u64 = 1 << 20;
         for start in (span.start + 1..span.end).step_by(WINDOW_BYTES as usize) {

@@ -30,6 +30,7 @@ pub(crate) fn write_array_head(out: &mut Vec<u8>, length: usize) {
 
 /// Appends a byte string of what `write` appends, and says where that is.
 #[inline]
+#[expect(clippy::indexing_slicing, reason = "it was just found or added")]
 pub(crate) fn write_string(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) -> Range<usize> {
     // Nearly every entry's length takes one byte.
     out.extend_from_slice(&[BYTES | 24, 0]);

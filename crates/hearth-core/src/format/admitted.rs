@@ -178,6 +178,7 @@ impl Grounds {
         }
     }
 
+    #[expect(clippy::indexing_slicing, reason = "no run is empty")]
     fn attested(
         encoded: &Blob,
         open: &OpenRun,
@@ -217,6 +218,7 @@ impl Grounds {
 
     /// Retractions are not ranked, so the first one's precedent serves for all. Unless each is shown to
     /// have been saved, they are decided as new ones.
+    #[expect(clippy::indexing_slicing, reason = "the place is one of the run's")]
     fn witnessed(
         encoded: &Blob,
         open: &OpenRun,

@@ -29,6 +29,10 @@ pub(crate) fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
 }
 
 /// Appends the encoding of one of our own types to `out`.
+#[expect(
+    clippy::expect_used,
+    reason = "our types hold no float and no odd map key"
+)]
 pub fn encode_into<T: Serialize>(out: &mut Vec<u8>, value: &T) {
     serde_ipld_dagcbor::to_writer(out, value).expect("our types hold no float and no odd map key");
 }
@@ -44,6 +48,10 @@ pub fn decode_first<T: de::DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Inv
 }
 
 /// An error may quote its input at six times the length, and servers keep and send it. So it is cut.
+#[expect(
+    clippy::string_slice,
+    reason = "the bound was counted on the same bytes"
+)]
 fn misencoded(error: impl ToString) -> Invalid {
     const MOST_BYTES: usize = 512;
     let text = error.to_string();

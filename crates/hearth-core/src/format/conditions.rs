@@ -98,6 +98,10 @@ impl Conditions {
     }
 
     /// What the edit at `place` is behind.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub(crate) fn behind(&self, place: usize) -> impl Iterator<Item = EditId> {
         let first = (self.behind).partition_point(|it| usize::from(it.edit) < place);
         let own = move |it: &&Condition| usize::from(it.edit) == place;

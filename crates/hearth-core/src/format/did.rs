@@ -16,12 +16,17 @@ pub struct Did(ArrayString<{ limits::DID_BYTES }>);
 
 impl Did {
     /// The `did:key` of a root key.
+    #[expect(clippy::expect_used, reason = "56 bytes")]
     pub fn of(root: &PublicKey) -> Self {
         let key = bs58::encode([&ED25519_CODEC[..], &root.0].concat()).into_string();
         Self(ArrayString::from(&format!("{KEY_PREFIX}{key}")).expect("56 bytes"))
     }
 
     /// The key that this DID spells. Only such DIDs can sign.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     pub fn root_key(&self) -> Result<PublicKey, Invalid> {
         let key = || {
             let mut bytes = [0; 34];
@@ -44,6 +49,7 @@ impl Did {
 impl FromStr for Did {
     type Err = Invalid;
 
+    #[expect(clippy::expect_used, reason = "within the limit")]
     fn from_str(text: &str) -> Result<Self, Invalid> {
         let parts = text
             .strip_prefix("did:")

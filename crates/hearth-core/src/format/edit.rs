@@ -502,6 +502,7 @@ impl Action {
 
 impl Nonce {
     /// The nonce of every copy that is sent in place of the edit `first`.
+    #[expect(clippy::expect_used, reason = "an id is longer")]
     pub fn of_copies(first: EditId) -> Self {
         Self(*first.0.last_chunk().expect("an id is longer"))
     }

@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use data_encoding::{Encoding, Specification};
 use sha2::{Digest, Sha256};
 
+#[expect(clippy::expect_used, reason = "32 distinct symbols")]
 pub(crate) static BASE32: LazyLock<Encoding> = LazyLock::new(|| {
     let mut spec = Specification::new();
     spec.symbols.push_str("abcdefghijklmnopqrstuvwxyz234567");
@@ -121,11 +122,13 @@ impl EditId {
     }
 
     /// The creation time that the author claims, in microseconds since 1970.
+    #[expect(clippy::expect_used, reason = "8 of 28 bytes")]
     pub fn created_us(&self) -> u64 {
         u64::from_be_bytes(*self.0.first_chunk().expect("8 of 28 bytes"))
     }
 
     /// The group that this edit founds, if it is a founding edit.
+    #[expect(clippy::expect_used, reason = "20 of 28 bytes")]
     pub fn founded_group(&self) -> GroupId {
         GroupId(*self.0.last_chunk().expect("20 of 28 bytes"))
     }

@@ -51,6 +51,7 @@ pub struct SecretKey {
 
 impl SecretKey {
     /// The key that 32 random bytes stand for.
+    #[expect(clippy::expect_used, reason = "any 32 bytes are a seed, and 32 bytes")]
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let pair = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed");
         let public = PublicKey(pair.public_key().as_ref().try_into().expect("32 bytes"));
@@ -66,6 +67,7 @@ impl SecretKey {
     }
 
     /// Signs a hash that begins with a label of its own.
+    #[expect(clippy::expect_used, reason = "64 bytes")]
     pub fn sign(&self, message: &Hash) -> Signature {
         Signature(
             self.pair

@@ -123,6 +123,7 @@ impl Edit {
 
 impl OpenRun {
     /// The [first sending](Edit::first_sending) of the edit at `place`, even if that is unchained.
+    #[expect(clippy::indexing_slicing, reason = "the place is one of the run's")]
     pub fn first_sending(&self, place: usize) -> Option<EditId> {
         let (_, edit) = &self.edits[place];
         (edit.after.or(self.unchained_from)).filter(|it| edit.is_copy_of(*it))

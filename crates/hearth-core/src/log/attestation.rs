@@ -96,6 +96,7 @@ impl Attestation {
     const NAMES: usize = Origin::NAMES;
 
     /// Spreads verdicts over as few attestations as hold them.
+    #[expect(clippy::expect_used, reason = "there is room in one")]
     pub fn all_of<'a>(
         group: GroupId,
         (epoch, base): (u32, Option<Place>),

@@ -17,6 +17,7 @@ impl KeyDigest {
         Self::of_key(&text::key(text))
     }
 
+    #[expect(clippy::expect_used, reason = "8 of 32 bytes")]
     pub(crate) fn of_key(key: &str) -> u64 {
         let Hash(hash) = Hash::of(&[key.as_bytes()]);
         u64::from_le_bytes(*hash.first_chunk().expect("8 of 32 bytes")) | 1

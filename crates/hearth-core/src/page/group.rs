@@ -179,6 +179,7 @@ impl Core {
         self.seal.as_ref().is_some_and(|it| it.withholds(version))
     }
 
+    #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     pub(crate) fn hidden_author(&self, did: &Did) -> Option<&HiddenAuthor> {
         Some(&self.hidden[self.hidden_place(did).ok()?])
     }
@@ -224,6 +225,7 @@ impl Core {
         (roles.iter()).filter_map(|&role| Some(&self.roles.get(usize::from(role))?.spec))
     }
 
+    #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     pub(super) fn apply(&mut self, entry: &Entry) {
         let version = Version {
             id: entry.id,

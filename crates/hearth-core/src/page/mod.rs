@@ -158,6 +158,7 @@ impl Page {
     }
 
     /// A post's mark, if this is [its page](PageKey::marks) and anything has happened to it.
+    #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     pub fn mark(&self, at: PostAt) -> Option<&Mark> {
         match self {
             Self::Marks(rows) => posts::find_mark(rows, at.index).ok().map(|row| &rows[row]),
@@ -203,6 +204,7 @@ impl Page {
     }
 
     /// A member's display name, if this is [its page](PageKey::names) and they have one.
+    #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     pub fn name(&self, did: &Did) -> Option<&str> {
         let rows = self.names();
         Some(&rows[names::find(rows, did).ok()?].name)

@@ -68,6 +68,7 @@ impl PinList {
     }
 }
 
+#[expect(clippy::indexing_slicing, reason = "it was just found or added")]
 pub(super) fn apply(lists: &mut Vec<PinList>, entry: &Entry) {
     let (Effect::Pin {
         list: name, post, ..

@@ -150,6 +150,7 @@ pub(crate) struct HiddenGivers(foldhash::HashMap<String, u32>);
 
 impl HiddenGivers {
     /// Counts the rows of a reactors page whose members are among the sorted `hidden`.
+    #[expect(clippy::indexing_slicing, reason = "no chunk is empty")]
     pub(crate) fn add(&mut self, page: &Page, hidden: &[MemberNo]) {
         let by_member = page.reactors().chunk_by(|a, b| a.member == b.member);
         let theirs = by_member.filter(|rows| hidden.binary_search(&rows[0].member).is_ok());
@@ -220,6 +221,10 @@ impl Wrapper {
 
 /// The row of a post's mark, or where it belongs. Marks are large and spread evenly, so walking
 /// from a guess meets fewer cache misses than halving does.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the places come from the same list"
+)]
 pub(super) fn find_mark(marks: &[Mark], index: u32) -> Result<usize, usize> {
     let mut row = marks.len() * (index % PAGE_ROWS) as usize / PAGE_ROWS as usize;
     while marks.get(row).is_some_and(|mark| mark.index < index) {
@@ -237,6 +242,7 @@ pub(super) fn find_mark(marks: &[Mark], index: u32) -> Result<usize, usize> {
     }
 }
 
+#[expect(clippy::indexing_slicing, reason = "it was just found or added")]
 pub(super) fn apply_to_marks(marks: &mut Vec<Mark>, key: PageKey, entry: &Entry) {
     let at = match entry.effect {
         Effect::Post(Posted {
@@ -294,6 +300,7 @@ pub(super) fn apply_to_marks(marks: &mut Vec<Mark>, key: PageKey, entry: &Entry)
     }
 }
 
+#[expect(clippy::indexing_slicing, reason = "it was just found or added")]
 fn react(reactions: &mut SmallVec<[Reaction; 1]>, change: &Reacted) {
     let Ok(emoji) = ArrayString::from(&change.emoji) else {
         return;

@@ -78,6 +78,7 @@ impl Link {
     }
 
     /// The links of the node that this one leads to, checked against its hash.
+    #[expect(clippy::expect_used, reason = "8 of 41 bytes, and 32 of 41 bytes")]
     fn open<N: Nodes>(&self, nodes: &mut N) -> Result<Links, N::Error> {
         if self.place.digits == 0 && self.hash == empty_root() {
             return Ok(Links::new());
@@ -118,10 +119,12 @@ pub fn empty_root() -> Hash {
 }
 
 /// The root of a whole state, from a leaf for every page that an entry has touched.
+#[expect(clippy::expect_used, reason = "no node is read")]
 pub fn state_root(leaves: impl IntoIterator<Item = Leaf>) -> Hash {
     struct NoNodes;
     impl Nodes for NoNodes {
         type Error = Invalid;
+        #[expect(clippy::unreachable, reason = "an empty tree has no nodes to read")]
         fn node(&mut self, _: Place, _: &Hash) -> Result<Cow<'_, [u8]>, Invalid> {
             unreachable!("an empty tree has no nodes to read")
         }
@@ -147,6 +150,11 @@ pub fn update<N: Nodes>(
 }
 
 /// The link to a subtree that holds `leaves`, and whatever else was under `old`.
+#[expect(
+    clippy::expect_used,
+    clippy::indexing_slicing,
+    reason = "there is a leaf, and a digit is below 16, and 16 links fit"
+)]
 fn merge<N: Nodes>(
     nodes: &mut N,
     old: Option<Link>,

@@ -103,6 +103,7 @@ impl<L: Ledger> Case<'_, L> {
         Ok(effect)
     }
 
+    #[expect(clippy::unreachable, reason = "decided above")]
     pub(super) fn effect(&mut self, edit: &Edit) -> Ruling<Effect, L> {
         match (&edit.action, self.ledger.head()) {
             (Action::Found { host, profile }, 0) => {
@@ -282,6 +283,7 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// Waits for the edits that `action` names. The inner error says that one was rejected.
+    #[expect(clippy::indexing_slicing, reason = "the array has a fixed length")]
     fn names(&mut self, action: &Action) -> Ruling<Result<Names, Reason>, L> {
         let mut ids = action.names();
         // The core lists every channel, and a post's channel needs nothing from its verdict.
@@ -385,6 +387,7 @@ impl<L: Ledger> Case<'_, L> {
         self.ledger.page(key).map_err(Halt::Storage)
     }
 
+    #[expect(clippy::expect_used, reason = "the core's key holds the core")]
     pub(super) fn core(&mut self) -> Ruling<&Core, L> {
         Ok(self
             .page(PageKey::Core)?
@@ -392,6 +395,7 @@ impl<L: Ledger> Case<'_, L> {
             .expect("the core's key holds the core"))
     }
 
+    #[expect(clippy::expect_used, reason = "every number given has its row")]
     pub(super) fn member(&mut self, number: MemberNo) -> Ruling<&Member, L> {
         Ok(self
             .page(PageKey::member(number))?

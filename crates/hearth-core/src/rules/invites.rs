@@ -108,6 +108,10 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// The invite's maker, if they still have the right to invite.
+    #[expect(
+        clippy::expect_used,
+        reason = "making an invite is audited, and only members invite"
+    )]
     fn backer(&mut self, invite: &Invite) -> Ruling<Option<MemberNo>, L> {
         let Some(Decided::Saved { seq, .. }) = self.decided(&invite.id)? else {
             return Ok(None);

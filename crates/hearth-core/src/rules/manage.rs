@@ -12,6 +12,7 @@ use crate::{
 type Change<'a> = Option<(&'a EditId, &'a EditId)>;
 
 impl<L: Ledger> Case<'_, L> {
+    #[expect(clippy::expect_used, reason = "the group is founded")]
     pub(super) fn set_profile(
         &mut self,
         actor: MemberNo,

@@ -14,6 +14,7 @@ use crate::{Blob, Hash, cbor};
 pub struct MemoKey(pub [u8; 20]);
 
 impl MemoKey {
+    #[expect(clippy::expect_used, reason = "20 of 32 bytes")]
     pub(super) fn of<M: Memo + ?Sized>(name: &M) -> Self {
         let hash = Hash::of(&[&cbor::encode(&(M::KIND, name))]);
         Self(*hash.0.first_chunk().expect("20 of 32 bytes"))
@@ -33,6 +34,10 @@ pub trait Memo: Serialize {
     }
 
     /// Reads what is stored there.
+    #[expect(
+        clippy::expect_used,
+        reason = "a memo is read as the kind that wrote it"
+    )]
     fn decode(row: &[u8]) -> Self::Value {
         cbor::decode(row).expect("a memo is read as the kind that wrote it")
     }

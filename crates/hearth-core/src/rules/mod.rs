@@ -121,6 +121,7 @@ struct Signer {
     has_twins: Cell<Option<bool>>,
 }
 
+#[expect(clippy::indexing_slicing, reason = "the place is one of the run's")]
 fn admit_edit<L: Ledger>(
     ledger: &mut L,
     signer: &mut Signer,
@@ -257,6 +258,7 @@ fn admit_edit<L: Ledger>(
     Ok(decided.verdict().into())
 }
 
+#[expect(clippy::expect_used, reason = "only members post")]
 fn save<L: Ledger>(ledger: &mut L, signer: &mut Signer, entry: Entry) -> Result<Decided, L::Error> {
     for key in entry.touches() {
         ledger.page_mut(key)?.apply(key, &entry);

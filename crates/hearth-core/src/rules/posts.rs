@@ -18,6 +18,7 @@ pub(super) fn as_post(named: Option<Named>) -> Result<(PostAt, MemberNo), Reason
 }
 
 impl<L: Ledger> Case<'_, L> {
+    #[expect(clippy::expect_used, reason = "a count's key holds a count")]
     pub(super) fn post(
         &mut self,
         actor: MemberNo,

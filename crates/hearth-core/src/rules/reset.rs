@@ -14,6 +14,10 @@ use crate::{Did, EditId, Effect, Entry, PageKey, Seq};
 pub const SINCE_RULES: u16 = 2;
 
 /// The entries that take a group back to `now_ms` from `was_ms`, the time of its last entry.
+#[expect(
+    clippy::expect_used,
+    reason = "the core's key holds the core, and a group with an entry has a host"
+)]
 pub fn plan<L: Ledger>(ledger: &mut L, was_ms: u64, now_ms: u64) -> Result<Vec<Entry>, L::Error> {
     let core = ledger.page(PageKey::Core)?.core();
     let core = core.expect("the core's key holds the core").clone();

@@ -42,6 +42,7 @@ impl Memo for Setting {
 }
 
 /// Each setting of the thing that an effect is about, and whether that makes it stricter or looser.
+#[expect(clippy::indexing_slicing, reason = "every number given has its row")]
 fn moves<L: Ledger>(
     ledger: &mut L,
     effect: &Effect,
@@ -128,6 +129,7 @@ pub(super) fn note<L: Ledger>(
 
 impl<L: Ledger> Case<'_, L> {
     /// Rejects a change whose author may not have seen what it changes.
+    #[expect(clippy::indexing_slicing, reason = "every number given has its row")]
     pub(super) fn check_sight(&mut self, action: &Action, effect: &Effect) -> Ruling<(), L> {
         let moves = moves(self.ledger, effect, self.now_ms).map_err(Halt::Storage)?;
         if moves.is_empty() || self.is_safe_unseen(action, effect, &moves)? {

@@ -26,6 +26,11 @@ impl Spans {
     }
 
     /// The same for every time from `first` to `last`.
+    #[expect(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        reason = "the places come from the same list, and several ranges"
+    )]
     pub(super) fn add_all(&mut self, mut first: u64, mut last: u64) {
         let ranges = &mut self.0;
         ranges.retain(|range| {

@@ -93,6 +93,7 @@ fn has_had_its_turn<L: Ledger>(ledger: &mut L, id: EditId, rules: u16) -> Result
 }
 
 /// Remembers what later edits need to know of the verdict on the edit at `place`.
+#[expect(clippy::indexing_slicing, reason = "the place is one of the run's")]
 pub(super) fn note<L: Ledger>(
     ledger: &mut L,
     signer: &mut Signer,
@@ -142,6 +143,7 @@ pub(super) fn note<L: Ledger>(
 impl<L: Ledger> Case<'_, L> {
     /// The checks of the edit at `place` that come before all others. Until it has passed them, it is
     /// as if its sender had held it back.
+    #[expect(clippy::indexing_slicing, reason = "the place is one of the run's")]
     pub(super) fn await_conditions(&mut self, run: &OpenRun, place: usize) -> Ruling<(), L> {
         if self.rules < ORDER_SINCE_RULES || self.ledger.head() == 0 {
             return Ok(());

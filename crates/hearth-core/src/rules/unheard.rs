@@ -34,6 +34,7 @@ impl Memo for Failures {
 }
 
 /// Takes note of the rejection of the edit at `place`.
+#[expect(clippy::indexing_slicing, reason = "the place is one of the run's")]
 pub(super) fn note<L: Ledger>(
     ledger: &mut L,
     signer: &mut Signer,

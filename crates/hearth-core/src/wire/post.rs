@@ -111,6 +111,7 @@ impl PostView {
 }
 
 /// Spellings that read the same, which version 1 of the rules kept apart, are counted as one.
+#[expect(clippy::indexing_slicing, reason = "it was just found or added")]
 fn shown<'a>(
     at: PostAt,
     mark: &Mark,

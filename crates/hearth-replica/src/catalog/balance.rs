@@ -134,6 +134,10 @@ impl Outlook {
 }
 
 /// Whether no shard or lead is moving, or is due to. A surge only puts moves off.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "a placement has a node, and each shard a weight"
+)]
 pub fn is_at_rest(
     catalog: &Catalog,
     outlook: &Outlook,
@@ -203,6 +207,10 @@ impl<'a> Board<'a> {
     }
 
     /// Adds a placement to the nodes' shares, or takes it off.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a placement has a node, and each shard a weight"
+    )]
     fn count(&mut self, shard: ShardId, nodes: &[NodeId], adds: bool) {
         let sign = if adds { 1 } else { -1 };
         let weight = sign * self.weights[&shard] as i64;
@@ -226,6 +234,10 @@ impl<'a> Board<'a> {
         }
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a placement has a node, and each shard a weight"
+    )]
     fn place(&mut self, shard: ShardId, mut nodes: Vec<NodeId>) {
         // The order is mixed, so that the shards of a dead leader do not all pass to one successor.
         let turn = usize::from(shard.0.wrapping_mul(40_503) >> 8) % (nodes.len() - 1).max(1);
@@ -235,6 +247,10 @@ impl<'a> Board<'a> {
         self.moves.insert(shard, nodes);
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a placement has a node, and each shard a weight"
+    )]
     fn placed(&self, shard: ShardId) -> &'a [NodeId] {
         &self.catalog.placements[&shard].nodes
     }
@@ -483,6 +499,10 @@ impl<'a> Board<'a> {
     }
 
     /// The shards that have all their nodes and no change under way, with their weights and nodes.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a placement has a node, and each shard a weight"
+    )]
     fn movable(&self) -> impl Iterator<Item = (ShardId, u64, &'a [NodeId])> {
         let is_still = |shard: &ShardId| {
             !self.moves.contains_key(shard) && self.is_settled(*shard) && self.is_whole(*shard)
@@ -546,6 +566,10 @@ impl<'a> Board<'a> {
     }
 
     /// Makes the best move to the lightest node that has one.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a placement has a node, and each shard a weight"
+    )]
     fn even_replicas(&mut self) -> Option<()> {
         let margin = self.margin(|share| share.held);
         let mut takers = self.takers.clone();
@@ -572,6 +596,10 @@ impl<'a> Board<'a> {
         (self.share(to).arrivals < ARRIVALS).then(|| self.place(shard, nodes))
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a placement has a node, and each shard a weight"
+    )]
     fn even_leaders(&mut self) -> Option<()> {
         let margin = self.margin(|share| share.led);
         let all = self.movable();

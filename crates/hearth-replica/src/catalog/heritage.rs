@@ -54,6 +54,7 @@ impl Catalog {
             && heritage.groups.values().all(is_known)
     }
 
+    #[expect(clippy::indexing_slicing, reason = "the shard was checked first")]
     pub(super) fn inherit(&mut self, heritage: Heritage) {
         for shard in heritage.groups.values() {
             self.group_counts[usize::from(shard.0)] += 1;

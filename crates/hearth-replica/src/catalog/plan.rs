@@ -47,6 +47,11 @@ impl Plan {
     }
 
     /// The zones that hold a majority of some shard's replicas.
+    #[expect(
+        clippy::indexing_slicing,
+        clippy::string_slice,
+        reason = "the places come from the same list"
+    )]
     pub fn vital_zones(&self) -> BTreeSet<&str> {
         let vital = |placement: Placement| {
             let zones = || placement.nodes.iter().map(|it| &self.nodes[it].zone[..]);
@@ -70,6 +75,10 @@ impl Plan {
 
     /// Into how many cells the nodes are divided. Each shard begins within one, so a node has few
     /// neighbours. They are as small as they can be with the replicas still spread over the zones.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub fn cells(&self) -> usize {
         if self.nodes.len() <= NEIGHBOURS + 1 {
             return 1;
@@ -93,6 +102,11 @@ impl Plan {
     /// Deals out the shards. Nodes lead in turn. Each further replica goes, within its leader's cell,
     /// to the zone that has fewest of this shard's, and there to the node that holds fewest shards.
     /// Logs are replayed through this, so what it gives must never change.
+    #[expect(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        reason = "the places come from the same list, and a cell has enough nodes"
+    )]
     pub(super) fn deal(&self, cells: usize) -> BTreeMap<ShardId, Placement> {
         let ids: Vec<NodeId> = self.nodes.keys().copied().collect();
         let zones = Vec::from_iter(self.nodes.values().map(|it| &it.zone));

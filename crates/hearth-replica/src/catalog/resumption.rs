@@ -111,6 +111,7 @@ impl Catalog {
         usize::from(shard.0) < self.group_counts.len() && !self.groups.contains_key(group)
     }
 
+    #[expect(clippy::indexing_slicing, reason = "the shard was checked first")]
     pub(super) fn list_groups(&mut self, shard: ShardId, groups: Vec<GroupId>) {
         for group in groups {
             if self.lacks_group(shard, &group) {

@@ -96,6 +96,10 @@ impl Consensus {
         placement.map_or(&[], |it| &it.nodes)
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a majority is at least one, and no more than there are"
+    )]
     fn stamp_by(&self, nodes: &[NodeId]) -> Stamp {
         let (host, own_ms) = (&self.host, self.clocks.own_ms());
         let heard = |&node: &NodeId| {

@@ -125,6 +125,7 @@ impl Keeper {
             .push(wal::Change::Put(key::CATALOG, self.flushed.clone()));
     }
 
+    #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     fn export(&mut self, export: u64, chunk_bytes: usize) -> Report {
         let known = self.exports.iter().position(|(name, ..)| *name == export);
         let at = known.unwrap_or_else(|| {

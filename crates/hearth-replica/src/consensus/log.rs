@@ -125,6 +125,10 @@ impl Log {
     }
 
     /// Replaces the items from `first_index` on. Memberships among them must be valid.
+    #[expect(
+        clippy::expect_used,
+        reason = "the base is never replaced, and it was checked on arrival"
+    )]
     pub(super) fn append(&mut self, first_index: u64, items: &[Item]) {
         while self.last() >= first_index {
             self.stubs.pop_back().expect("the base is never replaced");
@@ -164,6 +168,10 @@ impl Log {
 }
 
 /// An item as Raft holds it. Raft never looks inside: to it, even a membership is a plain entry.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "an item's kind was checked on arrival"
+)]
 pub(super) fn to_entry(index: u64, item: Item) -> Entry {
     static KINDS: [u8; 4] = [kind::BLANK, kind::COMMAND, kind::CHECKPOINT, kind::MEMBERS];
     let at = usize::from(item.kind);

@@ -75,6 +75,7 @@ impl Consensus {
             .all(|replica| !replica.could_hand_over(&self.host))
     }
 
+    #[expect(clippy::indexing_slicing, reason = "the array has a fixed length")]
     pub(super) fn set_clock(&mut self, now_ms: u64) {
         let late_ms =
             (self.upkeep.polled_ms).map_or(0, |_| now_ms.saturating_sub(self.next_poll_ms()));
@@ -185,6 +186,7 @@ impl Consensus {
         }
     }
 
+    #[expect(clippy::indexing_slicing, reason = "no peer is ever forgotten")]
     fn beat(&mut self) {
         self.review_ties();
         self.judge_fitness();

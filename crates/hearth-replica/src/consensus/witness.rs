@@ -100,6 +100,7 @@ pub(super) struct Witness {
 }
 
 impl Witness {
+    #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     pub(super) fn start_run(&mut self, nonce: u64) {
         let run = self
             .runs
@@ -124,6 +125,7 @@ impl Witness {
         self.runs.retain(|end| kept.contains(&end.run));
     }
 
+    #[expect(clippy::expect_used, reason = "a run was started")]
     fn present(&self) -> Point {
         *self.runs.last().expect("a run was started")
     }
@@ -157,6 +159,7 @@ impl Witness {
     }
 
     /// Notes a job that is about to be written, together with this record.
+    #[expect(clippy::expect_used, reason = "a run was started")]
     pub(super) fn record_job(&mut self, job: u64) {
         self.runs.last_mut().expect("a run was started").job = job;
     }

@@ -33,6 +33,7 @@ pub(super) mod key {
     }
 }
 
+#[expect(clippy::expect_used, reason = "plain data always encodes")]
 pub(super) fn encode(value: &impl Serialize) -> Bytes {
     let bytes = postcard::to_stdvec(value).expect("plain data always encodes");
     bytes.into()
@@ -170,6 +171,7 @@ impl Writer {
     }
 
     /// Takes a job's result, and gives what it loaded.
+    #[expect(clippy::expect_used, reason = "a job is running")]
     pub(super) fn finish(&mut self, done: Done, now_ms: u64) -> Vec<Items> {
         let running = self.running.take().expect("a job is running");
         self.took_ms = now_ms - running.since_ms;

@@ -24,6 +24,7 @@ const AHEAD_RUNS: usize = 1024;
 
 /// Admits a command's runs in order. Bytes that are no command, or no run, change nothing, and do
 /// so on every replica alike.
+#[expect(clippy::indexing_slicing, reason = "it was just found or added")]
 pub(super) fn apply(
     shard: &Arc<Shard>,
     bytes: &Bytes,
@@ -94,6 +95,7 @@ pub(super) fn apply(
 }
 
 /// Adds all that anyone could be told of a command to the shard's sum of results.
+#[expect(clippy::expect_used, reason = "answers encode")]
 pub(super) fn sum_up(shard: &Shard, applied: &Applied) {
     let answers = postcard::to_stdvec(&applied.answers).expect("answers encode");
     let entries = applied.groups.iter().map(|(_, entries)| entries.bytes());

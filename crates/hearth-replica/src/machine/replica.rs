@@ -163,6 +163,7 @@ impl Replica {
 }
 
 /// A hash of what changed from each checkpoint to the next, by their indexes.
+#[expect(clippy::indexing_slicing, reason = "the array has a fixed length")]
 fn changes(digests: &[Digest]) -> BTreeMap<(u64, u64), [u8; 32]> {
     let change = |(old, new): (&Digest, &Digest)| {
         let hash = std::array::from_fn(|at| old.hash.0[at] ^ new.hash.0[at]);

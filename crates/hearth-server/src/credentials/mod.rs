@@ -201,6 +201,7 @@ pub(crate) fn newcomers_connector(authority: &str) -> Result<TlsConnector> {
 }
 
 /// The name in a node's certificate. It is never looked up.
+#[expect(clippy::expect_used, reason = "a well-formed name")]
 pub(crate) fn name_of(node: NodeId) -> ServerName<'static> {
     ServerName::try_from(format!("node-{node}.hearth.invalid")).expect("a well-formed name")
 }

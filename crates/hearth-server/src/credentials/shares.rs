@@ -38,6 +38,7 @@ impl Shares {
     }
 
     /// One bit for each place that is filled.
+    #[expect(clippy::indexing_slicing, reason = "the array has a fixed length")]
     pub(crate) fn places(self) -> u8 {
         (0..HOLDERS)
             .map(|it| u8::from(self.0[it].is_some()) << it)

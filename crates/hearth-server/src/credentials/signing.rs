@@ -146,6 +146,7 @@ impl KeyFile {
     }
 
     /// A key with no proof keys.
+    #[expect(clippy::expect_used, reason = "they are endless")]
     pub(crate) fn with_serial(host: &SecretKey, serial: u32) -> Self {
         let mut seeds = std::iter::repeat_with(rand::random);
         let seed = seeds.find(|it| is_marked(SecretKey::from_seed(it).public()));
@@ -161,6 +162,7 @@ impl KeyFile {
         }
     }
 
+    #[expect(clippy::expect_used, reason = "plain data")]
     pub(crate) fn text(&self) -> String {
         let stored = Self {
             shares: None,
@@ -309,6 +311,7 @@ impl Keyring {
     }
 
     /// Holds the share of `peer` in memory, if it has one of the present key.
+    #[expect(clippy::expect_used, reason = "this key was opened before")]
     pub(crate) fn hear(&self, peer: NodeId, share: Option<Hash>) {
         let mut current = self.current.write();
         let found = current.file.shares().iter().chain(share);

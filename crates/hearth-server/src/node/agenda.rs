@@ -98,6 +98,7 @@ impl Agenda {
     }
 
     /// The next task that should not wait for a command of backlog, which is running in `busy`.
+    #[expect(clippy::indexing_slicing, reason = "no shard is ever forgotten")]
     pub(super) fn pop_past(&mut self, busy: ShardId) -> Option<Work> {
         if self.has_results() {
             return self.results.pop_front();
@@ -112,6 +113,7 @@ impl Agenda {
         self.is_live_next().then(|| self.take(shard, true))?
     }
 
+    #[expect(clippy::indexing_slicing, reason = "no shard is ever forgotten")]
     fn take(&mut self, shard: ShardId, is_live: bool) -> Option<Work> {
         let tasks = self.shards.get_mut(&shard)?;
         let (work, is_live_command) = tasks.left.pop_front()?;
@@ -129,6 +131,7 @@ impl Agenda {
     }
 
     /// The hottest shard, if it is owed anything.
+    #[expect(clippy::indexing_slicing, reason = "no shard is ever forgotten")]
     fn hottest(&self) -> Option<ShardId> {
         let shards = self.live.iter().take_while(|_| self.owed_bytes > 0);
         let heats = shards.map(|(shard, _)| (self.shards[shard].live_commands, *shard));

@@ -270,6 +270,7 @@ impl Driver {
         Ok(())
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is a batch for each thread")]
     fn hand_out(&mut self, tasks: Vec<(ShardId, Task)>) {
         let mut batches: Vec<_> = self.work.iter().map(|_| Vec::new()).collect();
         let handed_out = Instant::now().into_std();

@@ -111,12 +111,14 @@ impl Outlet {
 
     /// Whether the other end of a quick link has missed some heartbeats. The link is given up only
     /// some seconds later.
+    #[expect(clippy::indexing_slicing, reason = "the array has a fixed length")]
     pub(super) fn is_quiet(&self) -> bool {
         self.heard.lock()[0].is_some_and(|at| at.elapsed() > QUIET)
             && self.nearness.has_lasted(QUIET)
     }
 
     /// Whether a quick link still brings something, but slowly.
+    #[expect(clippy::indexing_slicing, reason = "the array has a fixed length")]
     pub(super) fn is_strained(&self) -> bool {
         self.heard.lock()[1].is_some_and(|at| at.elapsed() < STRAINED)
     }

@@ -94,6 +94,7 @@ impl Peers {
     }
 
     /// The other nodes that can be reached now, in order.
+    #[expect(clippy::indexing_slicing, reason = "each window has two")]
     pub fn linked(&self) -> Vec<NodeId> {
         let mut nodes: Vec<_> = self.outlets.read().keys().map(|(node, _)| *node).collect();
         nodes.sort();

@@ -68,6 +68,7 @@ pub(crate) struct Addition {
 
 impl Addition {
     /// The origin of the edit that got this verdict.
+    #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     pub(crate) fn origin(&self, verdict: Verdict) -> Option<hearth_core::Origin> {
         let Verdict::Saved(seq) = verdict else {
             return None;

@@ -14,6 +14,7 @@ use crate::files::{self, DRAFT};
 
 /// Has `write` fill a draft, whose items then appear in `folder` in reverse order of their names, but
 /// for `first`.
+#[expect(clippy::string_slice, reason = "its text is longer")]
 pub(super) fn fill(
     folder: &Path,
     first: &str,

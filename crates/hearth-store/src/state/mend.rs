@@ -5,6 +5,18 @@
 //! copy shares, since a block's checksum covers its place, and histories never join again. A layer
 //! is taken only from one with the same span and checksum.
 
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::string_slice,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
+
 use std::io;
 use std::sync::Arc;
 
@@ -165,6 +177,10 @@ impl Mend {
         mended
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     fn try_patch(&self, gap: Gap, blocks: &[u8]) -> Result<bool, Error> {
         let Some((file, end)) = gap.file(&self.shard) else {
             return Ok(false);

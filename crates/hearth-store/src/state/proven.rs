@@ -1,6 +1,18 @@
 //! Reading a group as of its newest durable checkpoint, with proofs. Each
 //! page is checked against the root before it leaves.
 
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::string_slice,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
+
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
@@ -112,6 +124,7 @@ struct Witness<'a> {
 impl Nodes for Witness<'_> {
     type Error = Error;
 
+    #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     fn node(&mut self, place: Place, hash: &Hash) -> Result<Cow<'_, [u8]>, Error> {
         if !self.nodes.contains_key(&place) {
             self.nodes

@@ -5,6 +5,18 @@
 //! no lock held, and the whole answer is still as of one number. It sees no command that is still
 //! [hidden](super::veil).
 
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::string_slice,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
+
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -139,6 +151,10 @@ impl GroupReader {
     }
 
     /// Posts by id, and a number that they are as of. A post newer than the call may be missing.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub fn posts(&self, ids: &[EditId]) -> Result<(Seq, Vec<Option<Post>>), Error> {
         let place = |decided| match decided {
             Some(Decided::Saved {
@@ -207,6 +223,10 @@ impl GroupReader {
     }
 
     /// The entries with these numbers, which are sorted. Each block is read once.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub fn entries(&self, mut seqs: &[Seq]) -> Result<Vec<Entry>, Error> {
         let mut entries = Vec::with_capacity(seqs.len());
         while let Some(&first) = seqs.first() {
@@ -236,6 +256,10 @@ impl GroupReader {
     }
 
     /// What the rules remember under a name.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a read gives one result for each key"
+    )]
     pub fn memo<M: Memo>(&self, name: &M) -> Result<Option<M::Value>, Error> {
         let held = |group: Seen, key: &_| group.memo(key);
         let load = |stored: Option<&Stored>, key: &_| stored.map_or(Ok(None), |it| it.memo(*key));
@@ -278,6 +302,10 @@ impl GroupReader {
         Ok(runs)
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a read gives one result for each key"
+    )]
     fn member_as_of(&self, did: &Did) -> Result<(Seq, Option<MemberNo>), Error> {
         let held = |group: Seen, did: &_| group.member(did);
         let load = |stored: Option<&Stored>, did: &_| {

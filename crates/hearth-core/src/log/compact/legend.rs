@@ -28,6 +28,7 @@ impl Legend {
         *self.authors.get(usize::from(slot))?
     }
 
+    #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     pub(super) fn learn(&mut self, mut definitions: &[u8]) -> Result<(), Invalid> {
         const MALFORMED: Invalid = Invalid::Shape("a compact frame's definitions are malformed");
         while !definitions.is_empty() {

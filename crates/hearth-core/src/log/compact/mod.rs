@@ -37,6 +37,7 @@ const MOST_ENTRIES: usize = 4096;
 const MARK: u8 = 1;
 
 /// How a compact frame names its group. A reader asks for them in only one group with each tag.
+#[expect(clippy::expect_used, reason = "4 of 20 bytes")]
 pub fn tag_of(group: &GroupId) -> [u8; 4] {
     *group.0.first_chunk().expect("4 of 20 bytes")
 }

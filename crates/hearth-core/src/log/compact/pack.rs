@@ -43,6 +43,10 @@ impl Packed {
     ///
     /// A frame that a reader would not rebuild byte for byte, such as one with a field that this
     /// version does not know, gives `None` and must be sent plain.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub fn new(
         frame: &Frame,
         cast: Option<&Cast>,

@@ -62,10 +62,12 @@ impl Before<'_> {
         self.created_us.unwrap_or(self.time_ms.wrapping_mul(1000))
     }
 
+    #[expect(clippy::indexing_slicing, reason = "the array has a fixed length")]
     fn next_index(&self, channel: ChannelNo) -> u64 {
         self.next_indexes[usize::from(channel % 16)]
     }
 
+    #[expect(clippy::indexing_slicing, reason = "the array has a fixed length")]
     fn note(&mut self, at: PostAt) {
         let next = &mut self.next_indexes[usize::from(at.channel % 16)];
         *next = (*next).max(u64::from(at.index) + 1);
@@ -172,6 +174,11 @@ impl<'a> RowWriter<'a> {
     }
 
     /// Adds an entry whose number is higher than those before.
+    #[expect(
+        clippy::indexing_slicing,
+        clippy::unreachable,
+        reason = "it was just found or added, and other entries are sent verbatim"
+    )]
     pub(super) fn push(&mut self, incoming: &'a Incoming, is_new_author: bool) {
         let Incoming { entry, bytes, body } = incoming;
         let kind = match self.uses_slot(entry) {

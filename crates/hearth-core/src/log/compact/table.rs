@@ -55,6 +55,7 @@ impl AuthorTable {
         })
     }
 
+    #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     fn role(&mut self, author: &Did, used: Seq, used_ms: u64) -> (Slot, Seq) {
         let holder = Holder {
             author: *author,
@@ -77,6 +78,10 @@ impl AuthorTable {
 
     /// A silent author's slot, or else a new one, or else one that was not used lately. It is never
     /// one that `frame` names, which are at most a quarter of a full table.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     fn vacancy(&mut self, frame: Seq, now_ms: u64) -> usize {
         let count = self.holders.len();
         loop {

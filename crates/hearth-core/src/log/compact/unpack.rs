@@ -177,6 +177,10 @@ fn read_omitted(input: &mut Input) -> Option<Vec<SectionHash>> {
 }
 
 /// Encodes the entries into `buffer`, section by section, and gives each its `bytes`.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the places come from the same list"
+)]
 fn encode_sections<'a>(entries: &mut [Incoming<'a>], buffer: &'a mut Bytes) -> Vec<Section> {
     // The section and then the place, as one number, which is quick to sort.
     let key = |(place, it): (usize, &Incoming)| {

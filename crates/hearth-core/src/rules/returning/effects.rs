@@ -59,6 +59,11 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// The kinds whose author must have a number, whatever their standing is now.
+    #[expect(
+        clippy::indexing_slicing,
+        clippy::unreachable,
+        reason = "every number given has its row, and these need no number"
+    )]
     fn members_effect_again(
         &mut self,
         actor: MemberNo,
@@ -275,6 +280,7 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// A reply stands alone if its parent is abandoned or void, or is a twin in another channel.
+    #[expect(clippy::expect_used, reason = "a count's key holds a count")]
     fn post_again(
         &mut self,
         channel: EditId,
@@ -340,6 +346,7 @@ impl<L: Ledger> Case<'_, L> {
         Ok(Effect::Profile { profile })
     }
 
+    #[expect(clippy::indexing_slicing, reason = "every number given has its row")]
     fn change_role_again(&mut self, id: EditId, spec: &RoleSpec, rank: Rank) -> Ruling<Effect, L> {
         let role = self.needs_role(id)?;
         let old = &self.core()?.roles[usize::from(role)].spec.permissions;

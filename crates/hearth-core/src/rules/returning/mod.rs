@@ -44,6 +44,7 @@ fn wait<T, E>() -> Result<T, Halt<E>> {
 
 impl<L: Ledger> Case<'_, L> {
     /// Decides an edit by what is known of its past, which is usually that it has none.
+    #[expect(clippy::indexing_slicing, reason = "the place is one of the run's")]
     pub(super) fn judge(&mut self, run: &OpenRun, place: usize) -> Ruling<Effect, L> {
         let renamed = self.naming_twins(&run.edits[place].1)?;
         let edit = renamed.as_ref().unwrap_or(&run.edits[place].1);

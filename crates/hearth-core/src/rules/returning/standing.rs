@@ -26,6 +26,7 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// The roles that `did` holds.
+    #[expect(clippy::indexing_slicing, reason = "every number given has its row")]
     pub(super) fn holdings(&mut self, did: Did) -> Ruling<Vec<(RoleNo, Subject)>, L> {
         let Some(number) = self.number_of(&did)? else {
             return Ok(Vec::new());
@@ -63,6 +64,7 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// Gives `did` the standing that an edit left them with, whatever they had before it.
+    #[expect(clippy::unreachable, reason = "it was just made so")]
     pub(super) fn stand_again(
         &mut self,
         did: Did,

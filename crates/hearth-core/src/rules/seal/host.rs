@@ -86,6 +86,7 @@ fn is_revoked<L: Ledger>(ledger: &mut L, run: &OpenRun) -> Result<bool, L::Error
 
 /// The step that must follow a run: the one that takes from the seal what the run has met, or that
 /// lists more of those whom it awaits. `founds` says that the run founded the group.
+#[expect(clippy::expect_used, reason = "it was chosen for its key")]
 pub fn after_run<L: Ledger>(
     ledger: &mut L,
     run: &OpenRun,
@@ -151,6 +152,7 @@ pub fn after_run<L: Ledger>(
 }
 
 /// The next entry, which takes a step in the host's name.
+#[expect(clippy::expect_used, reason = "a group with an entry has a host")]
 pub fn entry_for<L: Ledger>(
     ledger: &mut L,
     step: SealStep,
@@ -211,6 +213,7 @@ fn wait_for<L: Ledger>(
 }
 
 /// Who could make a closing, by the evidence of an edit that was lost. That edit may yet wait, or be void.
+#[expect(clippy::expect_used, reason = "the core's key holds the core")]
 fn shown_by<L: Ledger>(
     ledger: &mut L,
     run: &OpenRun,
@@ -257,6 +260,7 @@ fn closers<L: Ledger>(ledger: &mut L) -> Result<Vec<Awaited>, L::Error> {
 }
 
 /// The owner, and the members who hold a role that is `wanted`.
+#[expect(clippy::expect_used, reason = "the core's key holds the core")]
 fn holders<L: Ledger>(
     ledger: &mut L,
     wanted: impl Fn(&Role) -> bool,

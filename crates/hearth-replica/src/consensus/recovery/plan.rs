@@ -161,6 +161,10 @@ impl Recovery {
 }
 
 impl Stock<'_> {
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     fn plan(&self, epoch: u64, removed: BTreeSet<NodeId>) -> Result<Recovery, Obstacle> {
         let (catalog, founding) = self.catalog(&removed).ok_or(Obstacle::Empty)?;
         let unlisted = self
@@ -264,6 +268,10 @@ impl Stock<'_> {
     }
 
     /// A shard that has never had a group needs no copy, and begins again with an empty one.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a majority is at least one, and no more than there are"
+    )]
     fn source(
         &self,
         shard: ShardId,
@@ -292,6 +300,10 @@ impl Stock<'_> {
 
     /// The best copy of the catalog. If none is left but some shard is, it is founded anew by the
     /// plan that comes with it, and the shards will say what groups they have.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     fn catalog(&self, removed: &BTreeSet<NodeId>) -> Option<(Catalog, Option<Plan>)> {
         let kept = self
             .best(ShardId::CATALOG)

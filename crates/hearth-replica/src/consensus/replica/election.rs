@@ -208,6 +208,7 @@ impl Replica {
         });
     }
 
+    #[expect(clippy::expect_used, reason = "it is no proposal")]
     pub(super) fn step(&mut self, message: Message) {
         // Raft fails only proposals, and those do not pass through here.
         self.raft.step(message).expect("it is no proposal");

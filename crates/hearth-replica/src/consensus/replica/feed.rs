@@ -86,6 +86,10 @@ impl Feed {
 }
 
 impl Replica {
+    #[expect(
+        clippy::expect_used,
+        reason = "nothing is compacted before it is given"
+    )]
     pub(super) fn feed_machine(&mut self, host: &mut Host) {
         self.advance_agreement(host);
         if self.fetch.is_some() || self.custody != Custody::Whole {

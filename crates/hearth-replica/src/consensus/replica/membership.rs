@@ -22,6 +22,7 @@ use crate::consensus::writer::encode;
 
 impl Replica {
     /// The membership that should be in effect, and its index.
+    #[expect(clippy::expect_used, reason = "the base's membership is committed")]
     pub(super) fn effective_members(&self) -> (u64, &Members) {
         let applies = |(index, members): &(u64, &Members)| {
             *index <= self.effective_index() || members.imposed_by == Some(self.id())
@@ -168,6 +169,7 @@ impl Replica {
 
 /// Changes Raft's membership to `target`. Each step on the way needs a majority of the old voters,
 /// the new ones or both, so a leader cannot commit anything in between that it should not.
+#[expect(clippy::indexing_slicing, reason = "a valid membership has a voter")]
 fn reshape(raft: &mut Raft<Log>, target: &Members) {
     use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
     let is_joint = !target.outgoing.is_empty();
@@ -212,6 +214,10 @@ fn reshape(raft: &mut Raft<Log>, target: &Members) {
 }
 
 /// Makes one of Raft's changes. No changes and no `enter_joint` means leaving the joint state.
+#[expect(
+    clippy::expect_used,
+    reason = "a valid membership is reached by valid steps"
+)]
 fn change(
     raft: &mut Raft<Log>,
     enter_joint: bool,

@@ -127,6 +127,7 @@ impl Replica {
         replica
     }
 
+    #[expect(clippy::expect_used, reason = "the settings are valid")]
     fn new(host: &mut Host, shard: ShardId, saved: &Saved, log: Log, flushed: u64) -> Self {
         let config = raft::Config {
             id: saved.id.0,

@@ -163,6 +163,10 @@ impl Replica {
 
     /// Recovers a replica from its saved `value`, its `vote` for results, its items, and the machine's flushed index.
     /// Gives `None` if the value or the items make no sense.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the log holds each item that it lists"
+    )]
     pub(in crate::consensus) fn recover(
         host: &mut Host,
         wal: &Wal,

@@ -118,6 +118,7 @@ pub(crate) fn save(path: &Path, host: PublicKey, book: OrderBook) -> Result<()> 
 }
 
 /// It is the same for two books only if they hold the same orders.
+#[expect(clippy::expect_used, reason = "plain data")]
 pub(crate) fn digest(book: &OrderBook) -> Hash {
     Hash::of(&[&postcard::to_stdvec(book).expect("plain data")])
 }

@@ -25,6 +25,7 @@ pub(crate) struct Screened {
 }
 
 impl Node {
+    #[expect(clippy::expect_used, reason = "8 of 32 bytes")]
     fn known(&self) -> u64 {
         let short = |it: Hash| u64::from_le_bytes(*it.0.first_chunk().expect("8 of 32 bytes"));
         (short(self.orders.digest()) ^ short(self.revocations.list.digest())) >> 1

@@ -79,6 +79,10 @@ pub(crate) fn answer_peers(node: &Arc<Node>) {
     });
 }
 
+#[expect(
+    clippy::indexing_slicing,
+    reason = "a read gives one result for each key"
+)]
 fn led_here(node: &Node, shards: &[ShardId], only: Option<GroupId>) -> Vec<(ShardId, Vec<Sealed>)> {
     let (catalog, epoch) = (node.catalog(), node.epoch());
     let of_shard = |&shard: &ShardId| {

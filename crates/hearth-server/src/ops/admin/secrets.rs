@@ -160,6 +160,7 @@ pub(crate) fn deal_after_removal(record: &OrderArgs, fate: Option<Fate>) -> Resu
 }
 
 /// Makes a new key, if a recovery has taken on the orders of a restore that replaced the one in use.
+#[expect(clippy::indexing_slicing, reason = "a missing key of JSON gives null")]
 pub(crate) fn replace_if_ordered(record: &OrderArgs, fate: Option<Fate>) -> Result<()> {
     let client = record.node.client()?;
     let status: Value = client.get("/status")?;
@@ -179,6 +180,7 @@ pub(crate) fn replace_if_ordered(record: &OrderArgs, fate: Option<Fate>) -> Resu
 }
 
 /// Gives the nodes `file` with a new admin token, which `client` shows from then on.
+#[expect(clippy::expect_used, reason = "it was just drawn")]
 fn spread_with_new_token(
     record: &OrderArgs,
     client: &mut AdminClient,
@@ -217,6 +219,7 @@ fn spread_with_new_token(
 }
 
 /// The host key in `authority`, which must be that of the node's host.
+#[expect(clippy::indexing_slicing, reason = "a missing key of JSON gives null")]
 fn host_key(client: &AdminClient, authority: &Path) -> Result<HostKey> {
     let host = HostKey::load(&authority.join(HOST_KEY))?;
     let status: Value = client.get("/status")?;

@@ -12,6 +12,7 @@ use crate::api::xrpc::Failure;
 const CHARACTERS: usize = 12;
 
 /// The beginning of an id.
+#[expect(clippy::string_slice, reason = "its text is longer")]
 pub(super) fn of(group: &GroupId) -> String {
     group.to_string()[..CHARACTERS].into()
 }

@@ -12,6 +12,7 @@ use super::{Admin, short_id};
 use crate::api::xrpc::Failure;
 use crate::node::Node;
 
+#[expect(clippy::indexing_slicing, reason = "the value is a JSON object")]
 pub(super) async fn status(State(admin): State<Admin>) -> Json<Value> {
     let (status, catalog) = (admin.status().await, admin.node.catalog());
     let Admin {

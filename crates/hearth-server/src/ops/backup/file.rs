@@ -70,6 +70,7 @@ impl Writer {
         Self { format, hash: None }
     }
 
+    #[expect(clippy::expect_used, reason = "plain data")]
     pub(super) fn encode(&mut self, record: &Record) -> Vec<u8> {
         self.frame(&postcard::to_stdvec(record).expect("plain data"))
     }

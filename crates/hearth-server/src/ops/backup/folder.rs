@@ -171,6 +171,7 @@ impl Folder {
 
     /// Makes way for a new backup in a folder that has no sound index. Nothing then shows whether the
     /// cluster has all that the old copies hold, so they are kept.
+    #[expect(clippy::expect_used, reason = "it is endless")]
     pub(super) fn set_aside_unindexed(&self) -> Result<()> {
         let shards = self.numbered(SHARD);
         if shards.is_empty() {
@@ -260,6 +261,7 @@ impl Folder {
 
     /// Keeps `whole`, which is what the index names, in the folder `name` inside this one. Another
     /// backup that is there already is renamed to `name.older-N`.
+    #[expect(clippy::expect_used, reason = "it is endless")]
     pub(super) fn set_aside(&self, whole: &Whole, name: &str) -> Result<PathBuf> {
         let aside = Self(self.0.join(name));
         let index = fs::read(self.index_path())?;

@@ -99,6 +99,10 @@ impl Follower {
 
     /// Asks each of `nodes` for as long as it answers, and then the next. If the token's file
     /// `is_a_copy` that was made for this process, only a new process can get a new token.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub(super) fn follow(mut self, nodes: &[AdminArgs], is_a_copy: bool) -> Result<()> {
         let ((jobs, waiting), (tell, news)) = (mpsc::channel(), mpsc::channel());
         let waiting = Arc::new(Mutex::new(waiting));
@@ -319,6 +323,7 @@ impl Follower {
     }
 
     /// Stores what a look has brought, and returns the shards that are due to be copied.
+    #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     fn take(
         &mut self,
         cluster: Cluster,

@@ -182,6 +182,7 @@ async fn ask<R: Request>(node: &Node, to: NodeId, request: &R) -> Option<R::Repl
     }
 }
 
+#[expect(clippy::expect_used, reason = "plain data")]
 fn encode(reply: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(reply).expect("plain data")
 }

@@ -64,6 +64,11 @@ pub(crate) fn refuse_older_data(node: &Arc<Node>) -> Result<()> {
 }
 
 /// Writes the cluster into `draft`.
+#[expect(
+    clippy::indexing_slicing,
+    clippy::string_slice,
+    reason = "a cluster has a node"
+)]
 pub(crate) fn restore(
     backup: &Path,
     host_key: &Path,

@@ -143,6 +143,10 @@ pub(crate) async fn overview(State(Admin { node, steward, .. }): State<Admin>) -
     })
 }
 
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the places come from the same list"
+)]
 fn member(census: &Census, node: NodeId) -> Member {
     let (catalog, outlook) = (&census.catalog, &census.outlook);
     let votes = |shard| (outlook.shards.get(shard)).is_some_and(|it| it.voters.contains(&node));

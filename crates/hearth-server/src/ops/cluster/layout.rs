@@ -92,6 +92,7 @@ pub(crate) fn ensure_empty(folder: &Path) -> Result<()> {
 impl FromStr for Addresses {
     type Err = anyhow::Error;
 
+    #[expect(clippy::indexing_slicing, reason = "the parts were counted first")]
     fn from_str(text: &str) -> Result<Self> {
         let parts: Vec<_> = text.split(',').collect();
         if parts.len() < 3 {

@@ -43,6 +43,10 @@ struct Past {
 }
 
 impl Observer for Meter {
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "there is one for every possible shard"
+    )]
     fn applied(&self, shard: ShardId, applied: &Applied) {
         let edits: usize = applied.answers.iter().map(Vec::len).sum();
         self.edits[usize::from(shard.0)].fetch_add(edits as u64, Ordering::Relaxed);
@@ -53,6 +57,10 @@ impl Observer for Meter {
 }
 
 /// The median of a shard's counts in `N` windows, of which the missing ones count as empty.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "there is one for every possible shard"
+)]
 fn median<const N: usize>(windows: &VecDeque<Vec<u64>>, shard: u16) -> u64 {
     let mut counts = [0; N];
     for (count, window) in counts.iter_mut().zip(windows) {
@@ -71,6 +79,7 @@ impl Meter {
         }
     }
 
+    #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     pub(super) fn end_second(&self) {
         let past = &mut *self.past.lock();
         if past.seconds.is_multiple_of(WINDOW_S) {

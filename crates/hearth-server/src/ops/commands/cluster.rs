@@ -239,6 +239,7 @@ fn assign(admin: &AdminArgs, node: u16, duty: Duty) -> Result<()> {
 impl Removal {
     /// A node that is not listed has no shards to move. It is removed already, or a recovery has
     /// missed its joining, and the order alone shuts it out.
+    #[expect(clippy::indexing_slicing, reason = "the value is a JSON object")]
     fn run(self, out: &mut impl Write) -> Result<()> {
         let (node, admin) = (NodeId(self.emptying.node), self.record.node.client()?);
         let listed = admin.get::<Overview>("/cluster")?.nodes;
@@ -417,6 +418,7 @@ fn state(member: &Member) -> String {
     }
 }
 
+#[expect(clippy::indexing_slicing, reason = "the array has a fixed length")]
 fn show(overview: &Overview, out: &mut impl Write) -> Result<()> {
     ensure!(
         overview.shards > 0,

@@ -64,6 +64,10 @@ impl Decay {
     }
 
     /// Whether the blocks that end within `bytes`, which lie at `start`, are sound.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     fn check(&mut self, start: u64, bytes: &[u8]) -> bool {
         let (start, mut checked) = (start.saturating_sub(self.block.len() as u64), 0);
         self.block.extend_from_slice(bytes);

@@ -54,6 +54,10 @@ impl Import {
 
     /// Stores a chunk, but not the last, of the snapshot at `index`. Returns the position to ask
     /// for next. [`Error::Damaged`] is a fault of the chunk's, and any error ends the transfer.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub fn take(&mut self, index: u64, chunk: &[u8]) -> Result<u64, Error> {
         let is_under_way = self.index.take() == Some(index);
         let (chunk, (position, place)) = (Chunk::decode(chunk)?, wanted(&self.parts));
@@ -82,6 +86,10 @@ impl Import {
     /// the start of the snapshot's history, and is set aside otherwise.
     ///
     /// It is refused as [forked](Self::FORKED) if it lacks any of the entries that were `shown`.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the first part is the log, which every snapshot has"
+    )]
     pub fn finish(
         self,
         store: &Store,

@@ -140,6 +140,10 @@ pub struct Mirror {
 impl Mirror {
     /// Takes a snapshot's first chunk. `sound` is the last snapshot that came whole, unless its
     /// files must be read again. Those of `kept` stay as well, and all others are removed.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the first part is the log, which every snapshot has"
+    )]
     pub fn begin(
         disk: Arc<dyn Disk>,
         chunk: &[u8],
@@ -222,6 +226,10 @@ impl Mirror {
     }
 
     /// Adds blocks to a part, and says whether it may still become the sender's file.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     fn append(&mut self, place: usize, blocks: &[u8]) -> io::Result<bool> {
         let part = &mut self.parts[place];
         if part.append(blocks)? {
@@ -247,6 +255,10 @@ impl Mirror {
 
     /// Takes that chunk. After the last, all is durable, and this names it. Any error ends the
     /// transfer, and what has come is kept for the next.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub fn take(&mut self, chunk: &[u8]) -> Result<Option<Mirrored>, Error> {
         let (chunk, (position, place)) = (Chunk::decode(chunk)?, wanted(&self.parts));
         if (chunk.index, chunk.position) != (self.target.index, position) {
@@ -270,6 +282,10 @@ impl Mirror {
 
     /// Whether the log that has come whole begins with all of `old`'s, so that it has lost no entry.
     /// A hole is no such loss, so see [`Mirrored::may_lack_blocks_of`] before `old` is given up.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the first part is the log, which every snapshot has"
+    )]
     pub fn goes_on_from(&self, old: &Mirrored) -> Result<bool, Error> {
         let (log, copy, old) = (&self.parts[0], old, old.log());
         let read = || {
@@ -282,6 +298,10 @@ impl Mirror {
     }
 
     /// Whether the log has a hole within `old`'s, and the two agree wherever both can be read.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the first part is the log, which every snapshot has"
+    )]
     fn differs_only_in_holes(&self, old: &Mirrored) -> Result<bool, Error> {
         let (log, size_bytes) = (&self.parts[0], old.log().size_bytes);
         let noted = Holes::read(self.disk.open(holes::NAME))?;

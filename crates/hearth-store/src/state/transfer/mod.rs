@@ -6,6 +6,18 @@
 //! replica writes the same log, and a layer never changes. Each whole file is held against its
 //! checksum, so a start that came from another history is found out and fetched again.
 
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::string_slice,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
+
 mod decay;
 mod export;
 mod holes;

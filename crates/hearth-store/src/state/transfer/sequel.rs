@@ -36,6 +36,10 @@ impl Sequel {
     }
 
     /// Takes the later snapshot's next chunk. A first chunk begins it again.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     pub fn take(&mut self, chunk: &[u8]) -> Result<(), Error> {
         let chunk = Chunk::decode(chunk)?;
         if chunk.kind == LIST {

@@ -170,6 +170,7 @@ impl Contest {
     }
 
     /// Forgets the oldest edits, but never the one that prevails.
+    #[expect(clippy::indexing_slicing, reason = "a winner is one of the setters")]
     fn trim(&mut self) {
         if self.setters.len() <= KEPT {
             return;

@@ -11,6 +11,7 @@ const SINCE_RULES: u16 = 6;
 
 impl<L: Ledger> Case<'_, L> {
     /// What `post` is to go below, if `edit` pinned it `below` another. Later pins to the same spot pushed it down.
+    #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     pub(super) fn below_newer_pins(
         &mut self,
         ranking: &Ranking,

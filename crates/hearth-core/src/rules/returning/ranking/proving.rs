@@ -79,6 +79,7 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// Whether someone who may invite vouches that the join `id` was saved before a loss.
+    #[expect(clippy::expect_used, reason = "only members vouch")]
     pub(in crate::rules) fn is_welcome(&mut self, id: EditId) -> Ruling<bool, L> {
         let Some((did, key)) = Welcomed(id).get(self.ledger).map_err(Halt::Storage)? else {
             return Ok(false);

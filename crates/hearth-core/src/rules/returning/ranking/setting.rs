@@ -150,6 +150,7 @@ impl<L: Ledger> Case<'_, L> {
             && self.contest(ranking, Subject::Profile)?.order_of(opening) == Order::Beside)
     }
 
+    #[expect(clippy::indexing_slicing, reason = "every number given has its row")]
     fn put_in_force(
         &mut self,
         ranking: &Ranking,

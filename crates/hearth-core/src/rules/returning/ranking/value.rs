@@ -99,6 +99,7 @@ impl Value {
     }
 
     /// The value that the pages show, if the thing is there.
+    #[expect(clippy::expect_used, reason = "the core's key holds the core")]
     pub(in crate::rules::returning) fn present<L: Ledger>(
         ledger: &mut L,
         subject: &Subject,

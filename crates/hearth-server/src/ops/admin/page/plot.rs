@@ -42,6 +42,7 @@ fn round_up(value: f64) -> f64 {
 }
 
 /// A second with no value leaves a gap. One between two gaps is a dot.
+#[expect(clippy::expect_used, reason = "a string takes any text")]
 fn path(values: &[Option<f64>], top: f64) -> String {
     let (mut path, mut is_drawing) = (String::new(), false);
     for (x, value) in values.iter().enumerate() {

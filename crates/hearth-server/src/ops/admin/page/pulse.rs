@@ -83,6 +83,10 @@ pub(crate) struct Pulse {
 }
 
 impl Observer for Pulse {
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "there is one for every possible shard"
+    )]
     fn applied(&self, shard: ShardId, applied: &Applied) {
         let mut counts = self.counts[usize::from(shard.0)].lock();
         for (group, entries) in &applied.groups {

@@ -110,6 +110,7 @@ fn nodes(survey: &Survey) -> Markup {
     }
 }
 
+#[expect(clippy::indexing_slicing, reason = "it was just found or added")]
 fn node_row(survey: &Survey, node: NodeId) -> Markup {
     let (info, report) = (&survey.catalog.nodes()[&node], survey.reports.get(&node));
     let (class, state) = match (report, survey.catalog.duty(node)) {

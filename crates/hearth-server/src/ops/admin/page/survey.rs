@@ -81,6 +81,10 @@ pub(crate) fn answer_peers(admin: &Admin) {
         });
 }
 
+#[expect(
+    clippy::indexing_slicing,
+    reason = "a read gives one result for each key"
+)]
 fn public_name(node: &Node, group: GroupId) -> Option<String> {
     let shard = node.shard_of(&group).filter(|it| node.route(*it).answers)?;
     let (_, pages) = node
