@@ -18,3 +18,9 @@ The test is the simulator's `a_leader_whose_only_follower_cannot_apply_says_so_a
 **Tests:** `rows_that_only_the_leaders_memory_has_stop_no_other_group_while_a_node_is_down` and `nor_do_rows_that_no_running_node_has`. In both, the third node then mends the group.
 
 **Cost:** the shard waits for one or two passes of mending, which come every 5 seconds. The commands in such a snapshot were decided by one replica only, as they already were with all nodes up.
+
+**What a model testing this fix found.**
+
+- If one node stopped the group first, the other needed its snapshot, and named a vote that results without that group can never bear out. The shard stayed stopped. No vote is now held against such results.
+- The third node could lose its sound copy. It mends the others only if it has the very same layer, and it gave way to their majority after 15 seconds. Now they give way to it, and take its snapshot.
+  The shard waits meanwhile. `nor_do_rows_that_no_running_node_has` gives the third node other layers for that reason.

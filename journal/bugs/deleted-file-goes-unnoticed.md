@@ -6,3 +6,5 @@
 - **Fix.** The scrubs list their folders. The descriptor still has every byte, so a missing file is copied back, even with one replica. A state is then reopened, and a file of texts is moved as a damaged one is.
 - **Tests.** `files_that_are_deleted_while_a_node_runs_are_written_again`, `a_state_whose_files_are_deleted_while_its_node_runs_outlasts_a_restart` and `the_bodies_of_a_file_that_is_deleted_while_open_are_written_again`.
 - **Cost.** Two folders are listed each second. A node that stops within that second still finds the file missing.
+- **A gap in that fix,** found by a model testing it: a cache whose whole folder was deleted could not be listed, and so seemed sound. The folder is now made again, and every step of the scrub looks at all shelves:
+  `so_are_those_of_a_whole_folder`. A node whose folder `wal` or `state` is gone stops with an error, as it does if its volume is.

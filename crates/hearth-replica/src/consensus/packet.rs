@@ -177,6 +177,8 @@ pub(super) struct Results {
     pub(super) abstains: bool,
     /// Whether it has come that far with other results.
     pub(super) has_strayed: bool,
+    /// Whether it has a group that the others have stopped, and is fit to give them its state.
+    pub(super) prevails: bool,
     /// The index at which it wants the receiver's mark.
     pub(super) asks: Option<u64>,
 }

@@ -443,6 +443,10 @@ async fn rows_go_bad_while_a_node_is_down(restarted: &[usize]) {
     let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
     let damaged = client.found(&owner).await;
+    // It then has other layers than they, and so cannot mend theirs.
+    if restarted.contains(&1) {
+        cluster.stop(3);
+    }
     let mut posts = Vec::new();
     for _ in 0..12 {
         let (ids, run) = owner.run(Some(damaged.id), vec![damaged.post(b"a post"); 250]);
@@ -459,7 +463,9 @@ async fn rows_go_bad_while_a_node_is_down(restarted: &[usize]) {
     }
     let leads = async || (cluster.leader(sound.id).await == 1).then_some(());
     eventually("node 1 leads", leads).await;
-    cluster.kill(3);
+    if !restarted.contains(&1) {
+        cluster.kill(3);
+    }
     for node in 1..=2 {
         let size = |it: &PathBuf| fs::metadata(it).unwrap().len();
         let path = layers_on(&cluster, node)

@@ -74,6 +74,10 @@ impl Disk for Unmade {
         self.found().map_or(Ok(()), |made| made.sync())
     }
 
+    fn remake(&self) -> io::Result<()> {
+        self.make().map(drop)
+    }
+
     fn free_bytes(&self) -> io::Result<u64> {
         self.parent.free_bytes()
     }

@@ -34,6 +34,10 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes this folder's list of names durable.
     fn sync(&self) -> io::Result<()>;
+    /// Makes this folder again, durably, if it alone was deleted.
+    fn remake(&self) -> io::Result<()> {
+        Ok(())
+    }
     /// The space that is left for new data.
     fn free_bytes(&self) -> io::Result<u64>;
 }

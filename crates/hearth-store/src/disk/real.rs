@@ -88,6 +88,11 @@ impl Disk for RealDisk {
         fs::File::open(&self.path)?.sync_all()
     }
 
+    fn remake(&self) -> io::Result<()> {
+        fs::create_dir(&self.path)?;
+        fs::File::open(self.path.join(".."))?.sync_all()
+    }
+
     fn free_bytes(&self) -> io::Result<u64> {
         let space = rustix::fs::statvfs(&self.path)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))

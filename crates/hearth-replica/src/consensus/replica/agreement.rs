@@ -17,7 +17,7 @@ use super::{Custody, Replica};
 use crate::NodeId;
 use crate::consensus::host::Host;
 use crate::consensus::members::ReplicaId;
-use crate::consensus::packet::{Ailment, Body, Results};
+use crate::consensus::packet::{Ailment, Body, Fitness, Results};
 use crate::consensus::{Mark, Task};
 
 /// The most commands that wait to be shown. The machine keeps what each has overwritten.
@@ -167,6 +167,7 @@ impl Replica {
         if !self.has_results() {
             return;
         }
+        let is_fit = host.fitness > Fitness::Unfit && self.ailment().is_none();
         let (agreement, index) = (&mut self.agreement, self.feed.flushed_index);
         if agreement.given < index {
             agreement.given = index;
@@ -175,7 +176,10 @@ impl Replica {
         let tally = &mut agreement.tally;
         tally.count(host.node, &self.members);
         let has_waited = (agreement.waiting).is_some_and(|(_, ms)| host.now_ms - ms >= MENDING_MS);
-        if tally.is_outvoted(has_waited) {
+        // Had they been mended from this copy meanwhile, they would have taken up that group.
+        let has_more = has_waited && tally.has_more();
+        tally.prevails = has_more && is_fit;
+        if tally.is_outvoted() {
             tracing::error!(
                 shard = %self.shard,
                 "this node decided a command differently from the majority; it told nobody, and \

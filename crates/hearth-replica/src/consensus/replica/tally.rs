@@ -39,6 +39,8 @@ pub(super) struct Tally {
     pub(super) stored: u64,
     /// Whether it was outvoted, so that its votes have come to nothing.
     pub(super) is_void: bool,
+    /// See [`Results::prevails`].
+    pub(super) prevails: bool,
     own: VecDeque<Mark>,
     peers: BTreeMap<NodeId, Peer>,
 }
@@ -50,6 +52,7 @@ struct Peer {
     /// It remembers none before this index.
     oldest: u64,
     has_strayed: bool,
+    prevails: bool,
 }
 
 impl Tally {
@@ -110,9 +113,11 @@ impl Tally {
         }
     }
 
-    /// Whether a peer with this last vote has voted for nothing but this replica's results.
+    /// Whether a peer with this last vote has voted for nothing but this replica's results. No vote can be held
+    /// against those of a copy that has stopped a group, as the peer would have done too.
     pub(super) fn bears_out(&self, vote: Option<Mark>) -> bool {
-        vote.is_none_or(|it| it.index <= self.agreed || self.own_at(it.index) == vote)
+        self.is_partial()
+            || vote.is_none_or(|it| it.index <= self.agreed || self.own_at(it.index) == vote)
     }
 
     pub(super) fn reach(&mut self, mark: Mark) {
@@ -144,6 +149,7 @@ impl Tally {
             oldest: self.own.front()?.index,
             abstains: self.abstains(),
             has_strayed: self.has_strayed(),
+            prevails: self.prevails,
             asks: asks.then(|| self.reached()),
         })
     }
@@ -155,6 +161,7 @@ impl Tally {
             peer.marks.clear();
         }
         (peer.oldest, peer.has_strayed) = (results.oldest, results.has_strayed);
+        peer.prevails = results.prevails;
         for &mark in results.marks.iter().filter(|it| it.index > self.agreed) {
             let weight = match results.abstains {
                 _ if mark.index <= results.agreed => Weight::Agreed,
@@ -237,16 +244,26 @@ impl Tally {
         self.has_strayed() || self.conflicts().next().is_some()
     }
 
-    /// Whether this copy must give way. One with a stopped group does so to any without, and
-    /// prevails over such a one only if that `has_waited`, so that it can first be mended from it.
-    pub(super) fn is_outvoted(&self, has_waited: bool) -> bool {
-        self.conflicts().any(
-            |(own, theirs, weight)| match (own.is_partial, theirs.is_partial) {
-                (true, false) => true,
-                (false, true) => weight == Weight::Agreed && has_waited,
-                _ => weight == Weight::Agreed,
-            },
-        )
+    fn is_partial(&self) -> bool {
+        self.own.back().is_some_and(|it| it.is_partial)
+    }
+
+    /// Whether a majority has gone on without a group that this copy has not stopped.
+    pub(super) fn has_more(&self) -> bool {
+        (self.conflicts()).any(|(own, theirs, weight)| {
+            !own.is_partial && theirs.is_partial && weight == Weight::Agreed
+        })
+    }
+
+    /// Whether this copy must give way. One with a stopped group does so to any without.
+    pub(super) fn is_outvoted(&self) -> bool {
+        let loses =
+            |(own, theirs, weight): (Mark, Mark, _)| match own.is_partial == theirs.is_partial {
+                true => weight == Weight::Agreed,
+                false => own.is_partial,
+            };
+        self.conflicts().any(loses)
+            || self.is_partial() && self.peers.values().any(|it| it.prevails)
     }
 
     /// Whether every voter now has other results than were once agreed, or than a majority voted for.

@@ -125,7 +125,7 @@ impl Shelf {
         Some(())
     }
 
-    fn numbers_of(&self, is_wanted: impl Fn(&Segment) -> bool) -> Vec<u32> {
+    pub(super) fn numbers_of(&self, is_wanted: impl Fn(&Segment) -> bool) -> Vec<u32> {
         let state = self.state.lock();
         let wanted = state.segments.iter().filter(|(_, it)| is_wanted(it));
         wanted.map(|(number, _)| *number).collect()

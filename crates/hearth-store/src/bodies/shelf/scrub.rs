@@ -30,6 +30,7 @@ impl Shelf {
 
     /// Moves the bodies out of the files that are known to be unfit.
     pub(in crate::bodies) fn replace_unfit(&self) -> io::Result<()> {
+        self.note_deleted();
         let unfit = self.state.lock().unfit.clone();
         for number in unfit.into_iter().filter(|_| self.is_indexed()) {
             if self.compact(number, None)? {
@@ -37,6 +38,28 @@ impl Shelf {
             }
         }
         Ok(())
+    }
+
+    /// A file that was deleted is unfit, but can be read for as long as it is open.
+    fn note_deleted(&self) {
+        let _files = self.files.lock();
+        let mut numbers = self.numbers_of(|it| it.file.is_some());
+        let names = match self.disk.list() {
+            Ok(names) => names,
+            Err(error) if error.kind() == io::ErrorKind::NotFound && !numbers.is_empty() => {
+                self.disk.remake().ok();
+                Vec::new()
+            }
+            Err(_) => return,
+        };
+        numbers.retain(|it| names.binary_search(&it.to_string()).is_err());
+        for number in numbers {
+            tracing::error!(
+                number,
+                "a file of bodies was deleted; writing its bodies again"
+            );
+            self.state.lock().unfit.insert(number);
+        }
     }
 
     /// An erasure that is under way looks like damage, so this looks while there is none.
@@ -48,11 +71,7 @@ impl Shelf {
     fn seems_damaged(&self, number: u32) -> bool {
         self.written(number).is_some_and(|(file, written)| {
             let contents = segment::walk(number, &readable_start(&*file, written));
-            let is_deleted = self
-                .disk
-                .list()
-                .is_ok_and(|it| !it.contains(&number.to_string()));
-            contents.sound < written || !contents.torn.is_empty() || is_deleted
+            contents.sound < written || !contents.torn.is_empty()
         })
     }
 

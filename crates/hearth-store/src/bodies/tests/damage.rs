@@ -70,3 +70,16 @@ fn the_bodies_of_a_file_that_is_deleted_while_open_are_written_again() {
     drop((cache, shelf));
     assert_eq!(lost(&open(&disk).1), [0; 0]);
 }
+
+#[test]
+fn so_are_those_of_a_whole_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || BodyCache::new(Arc::new(crate::disk::RealDisk::new(folder.path()).unwrap()));
+    let cache = open();
+    let shelf = cache.shelf(ShardId(0)).unwrap();
+    (0..40).for_each(|number| _ = shelf.store(label(), &post(number), &text(number)));
+    assert!(shelf.sync().unwrap());
+    std::fs::remove_dir_all(folder.path().join("0")).unwrap();
+    cache.scrub(1).unwrap();
+    assert_eq!(lost(&open().shelf(ShardId(0)).unwrap()), [0; 0]);
+}
