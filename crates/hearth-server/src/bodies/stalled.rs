@@ -76,7 +76,8 @@ impl Bodies {
         let mut watches = BTreeMap::<ShardId, Watch>::new();
         loop {
             sleep(PERIOD).await;
-            let mut shards = Vec::from_iter(self.node.watch_routes().borrow().keys().copied());
+            let mut shards = BTreeSet::from_iter(self.node.watch_routes().borrow().keys().copied());
+            shards.extend(self.node.catalog().placements().keys());
             shards
                 .retain(|it| *it != ShardId::CATALOG && !self.caught_up.is_within(*it, OVERDUE_MS));
             watches.retain(|shard, _| shards.contains(shard));

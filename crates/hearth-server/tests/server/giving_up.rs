@@ -203,13 +203,16 @@ async fn a_founding_whose_shard_died_before_it_answered_gets_a_verdict_once_that
         client.save(std::slice::from_ref(&founding)).await;
         let place = cluster.admin(keeper, &format!("/groups/{group}")).await;
         if place["leader"] != keeper {
-            break (place["shard"].clone(), founding);
+            break (
+                place["shard"].as_str().unwrap().parse::<u16>().unwrap(),
+                founding,
+            );
         }
     };
     cluster.kill(third);
     let admin = cluster.admin_client(keeper);
     eventually("it is given up", async || {
-        admin.post::<Value>("/give-up", &[&shard]).ok()
+        admin.post::<Value>("/give-up", &[shard]).ok()
     })
     .await;
     assert!(

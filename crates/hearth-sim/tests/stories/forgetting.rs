@@ -538,6 +538,11 @@ fn giving_a_shard_up_vouches_for_no_copy_of_it() {
 fn a_disk_that_returns_after_a_recovery_found_no_copy_of_its_shard_goes_on() {
     let (mut cluster, own, index) =
         b_runs_on_until_its_shard_is_given_up(|_| MemoryDisk::default());
+    catalog::change(
+        &mut cluster,
+        A,
+        Change::ListGroups(SHARD, vec![GroupId([2; 20])]),
+    );
     cluster.start_epoch(A);
     cluster.wait(2_000);
     cluster.swap_disk(B, own);
