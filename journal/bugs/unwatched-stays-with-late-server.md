@@ -6,5 +6,6 @@
 - **Fix:** The client greets another server 3.5 s after the group is overdue, and moves unless that one says that it is `swamped`: it is failing 256 or more polls itself.
   So one bad server loses its clients in time, and a late host gets one handshake from each, and no follow or check of access. While the others are swamped, the long wait remains.
   We also weighed asking the other server for the group's head. That is exact, but would send a check of access to the nodes for every client, which is [a loop that we had removed](storm-never-ends.md).
-- **Test:** `a_server_that_only_confirms_nothing_is_left_in_time_to_hear_of_a_retraction`, and `a_late_server_is_kept_for_long_but_not_for_ever_while_the_others_are_swamped`.
+  At first a group that the host had lost also counted as overdue, and its clients moved every half minute. A model running the checker's disasters saw that. A refusal that is no outage now starts the wait anew.
+- **Test:** `a_server_that_only_confirms_nothing_is_left_in_time_to_hear_of_a_retraction`, and `a_late_server_is_kept_for_long_but_not_for_ever_while_the_others_are_swamped`. For the lost group, `a_server_that_says_that_it_has_no_such_group_is_not_late`.
 - **Cost:** While a group stays unconfirmed, each of its unwatched clients makes about one more handshake a minute. A host of an earlier release never says `swamped`.

@@ -333,6 +333,9 @@ impl Follower {
             (self.view.bodies, self.missing, self.loading.regaining) = Default::default();
             self.view.to_regain.clear();
         }
+        if problem.error != ProblemCode::Unavailable {
+            self.excuse(session.now_ms);
+        }
         self.pause(session, problem.is_outage());
         if let Some(busy_ms) = session.busy_ms(&problem) {
             self.paused_ms = session.now_ms + busy_ms;

@@ -60,6 +60,11 @@ impl Follower {
         }
     }
 
+    /// The server has said why it gives no head, and any other would say the same.
+    pub(super) fn excuse(&mut self, now_ms: u64) {
+        (self.polled.since_ms, self.polled.lapses) = (now_ms, 0);
+    }
+
     fn confirmed_ms(&self) -> u64 {
         let by_frames_ms = (self.freshness.fresh_until_ms).saturating_sub(limits::FRESH_MS);
         by_frames_ms.max(self.summaries.as_ref().map_or(0, |it| it.current_ms))

@@ -1,7 +1,7 @@
 //! A group that nobody is looking at makes no work of a server's lateness, and still leaves one that is useless.
 
 use hearth_client::{Event, Following, Unattended};
-use hearth_core::wire::{ClientMessage, ServerMessage};
+use hearth_core::wire::{ClientMessage, Ended, ProblemCode, ServerMessage};
 
 use crate::world::{Health, World};
 
@@ -143,4 +143,19 @@ fn a_group_that_wakes_rests_until_what_was_held_back_has_come() {
     world.delay_ms = 500;
     world.client.attend(world.host.group);
     assert!(world.until(|it| !it.client.is_resting(it.host.group)) >= 500);
+}
+
+#[test]
+fn a_server_that_says_that_it_has_no_such_group_is_not_late() {
+    let mut world = unwatched(Unattended::Rationed);
+    let group = world.host.group;
+    world.meddler = Box::new(move |it| {
+        if matches!(it, ServerMessage::Head(_) | ServerMessage::Heads(_)) {
+            let problem = ProblemCode::NotFound.because("there is no such group");
+            *it = ServerMessage::Ended(Ended { group, problem });
+        }
+        true
+    });
+    world.run(300_000);
+    assert_eq!(world.dials, 1);
 }
