@@ -51,9 +51,10 @@ fn a_group_that_is_set_aside_costs_little_erases_own_records_and_opens_with_its_
     owner.ok(&["group", "set", group, "--public", "false"]);
     flood(&dev, &mut writer, &bob, &member, group);
 
+    let general = owner.fresh(&["group", "show", group])["channels"][0].text("id");
     tap.take();
     owner.ok(&["channel", "create", group, "news"]);
-    let draft = member.post(group, "a draft");
+    let draft = member.ok(&["post", group, &general, "a draft"]).text("uri");
     member.ok(&["revise", &draft, "written with nobody looking"]);
     writer.post(&bob, "a word with @Ann", None);
     (0..500).for_each(|_| _ = writer.post(&bob, "chatter", None));
@@ -181,11 +182,16 @@ fn a_server_that_was_away_witnesses_what_no_feed_remembers_and_keeps_the_group_a
 #[test]
 fn a_post_by_name_goes_to_the_channel_that_has_just_taken_the_name() {
     let mut dev = Dev::start();
-    let ((owner, _), (member, _tap)) = (dev.members(), lone_home(&mut dev));
+    let ((owner, _), (member, tap)) = (dev.members(), lone_home(&mut dev));
     let group = &owner.found_with(&[&member]);
     let mut writer = Writer::new(&dev, &owner, group);
     let bob = writer.join();
     flood(&dev, &mut writer, &bob, &member, group);
+    tap.take();
+    owner.ok(&["channel", "create", group, "news"]);
+    member.post(group, "a name that still holds does not open the group");
+    let bytes = tap.take().bytes[1];
+    assert!(bytes < 10_000, "{bytes} bytes came");
     // A poll may come in between, which could hide the fault in one round.
     for round in ["first", "second", "third"] {
         owner.ok(&["channel", "rename", group, "general", round]);
