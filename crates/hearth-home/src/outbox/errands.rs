@@ -133,6 +133,10 @@ impl Home {
             link.answered(group, author, verdict.id, verdict.verdict.into());
         }
         for (record, stored) in rest {
+            // It was listed as lost during the look-up, and has left the order that held it back.
+            if link.waits.is_stranded(&stored.id()) {
+                continue;
+            }
             if stored.is_refused() || link.guarding.stopped.contains(&stored.id()) {
                 link.client().settle(group, author, stored.id(), None);
                 continue;
@@ -145,5 +149,38 @@ impl Home {
         }
         self.unsaved.notify_one();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::Action;
+
+    use super::*;
+    use crate::writes::writing;
+
+    #[tokio::test]
+    async fn an_edit_that_is_listed_as_lost_during_its_look_up_is_not_sent() {
+        let (folder, group) = (tempfile::tempdir().unwrap(), GroupId([1; 20]));
+        let home = Home::unconnected(folder.path()).await;
+        let member = home.member(None).await.unwrap();
+        let edits = [(); 2].map(|()| {
+            home.prepare(&member.device, Some(group), writing(Action::Leave {}))
+                .unwrap()
+        });
+        let ids = edits.each_ref().map(|it| it.stored.id());
+        let stored = home
+            .db
+            .write(move |db| edits.iter().try_for_each(|it| it.store(db).map(drop)));
+        stored.await.unwrap();
+        let (pair, lost) = ((group, member.did), EditId([1; 28]));
+        home.link
+            .lock()
+            .waits
+            .hold(Instant::now(), pair, ids[0], lost);
+        home.run_errand(group, member.did, ids.into())
+            .await
+            .unwrap();
+        assert_eq!(home.link.lock().errands.unanswered, [ids[1]].into());
     }
 }

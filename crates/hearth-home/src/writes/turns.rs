@@ -64,6 +64,7 @@ impl Home {
         edit.backlog |=
             (turn.iter()).any(|it| it.edit.backlog && Some(it.edit.stored.id()) == after);
         let (stored, (is_stored, mut outcome)) = (edit.stored.clone(), oneshot::channel());
+        self.link.lock().waits.staged.insert(stored.id());
         (self.link.lock().client()).reserve(&member.device, group, stored.id(), &stored.edit);
         turn.push(Staged {
             edit,
@@ -110,6 +111,7 @@ impl Home {
             let mut link = home.link.lock();
             for (edit, caller) in edits.iter().zip(callers) {
                 let it = &edit.stored;
+                link.waits.staged.remove(&it.id());
                 if stored.is_err() {
                     link.client().settle(it.group, it.author, it.id(), None);
                 }

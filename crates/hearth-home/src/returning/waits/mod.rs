@@ -142,6 +142,8 @@ pub(crate) struct Waits {
     stranded: Vec<EditId>,
     woken: BTreeMap<EditId, bool>,
     restrictions: BTreeMap<EditId, Restriction>,
+    /// The edits that are in the client's order, and not yet on disk. They cannot be listed as lost.
+    pub(crate) staged: BTreeSet<EditId>,
 }
 
 /// A waiting profile that is not public.
@@ -231,6 +233,9 @@ impl Waits {
 
     /// Parks an edit that the client holds for one which is listed as lost, and lists it too.
     pub(crate) fn hold(&mut self, now: Instant, pair: Pair, id: EditId, lost: EditId) {
+        if self.staged.contains(&id) {
+            return;
+        }
         let waiter = self.waiters.entry(id).or_insert_with(|| Waiter::new(pair));
         (waiter.told, waiter.is_answered) = (Some((Wait::Waiting, Some(lost))), true);
         self.unreviewed.remove(&id);

@@ -420,3 +420,16 @@ fn a_lost_text_that_a_seal_holds_keeps_back_only_what_names_it() {
         assert_eq!(scene.order, [2, 3, 0, 1]);
     }
 }
+
+#[test]
+fn a_text_is_listed_as_lost_only_once_it_is_on_disk() {
+    let (mut waits, now) = (Waits::default(), Instant::now());
+    let pair = (GroupId([1; 20]), Did::of(&hearth_core::PublicKey([1; 32])));
+    let [private, text] = [1, 2].map(|it| EditId([it; 28]));
+    waits.staged.insert(text);
+    waits.hold(now, pair, text, private);
+    assert_eq!(waits.take_stranded(), []);
+    waits.staged.remove(&text);
+    waits.hold(now, pair, text, private);
+    assert_eq!(waits.take_stranded(), [text]);
+}
