@@ -4,21 +4,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use hearth_client::home::{SWEEP_PAUSE, SWEEPS_AT_ONCE, Sweep, next_sweep_pause};
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::{GetOwnPosts, PostList};
 use hearth_core::{Did, EditId, GroupId, PostUri, Seq, limits};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::Error;
 use crate::connection::{Link, Note};
 use crate::home::Home;
+use crate::members::Member;
 use crate::store::{offers, sweeps};
 use crate::views::CONFIRM_PATIENCE;
 
 /// How often the records are swept of a group that has no view to tell of retractions.
 const UNSEEN_PERIOD: Duration = Duration::from_secs(600);
+/// The groups that `flush` asks about at once.
+const GROUPS_AT_ONCE: usize = 16;
 
 impl Home {
     /// Runs the sweeps that are due, for ever.
@@ -104,7 +108,7 @@ impl Home {
             (is_told || link.trouble().is_some()).then_some(())
         };
         let deadline = Instant::now() + CONFIRM_PATIENCE;
-        tokio::time::timeout_at(deadline, sweeps).await.ok();
+        timeout_at(deadline, sweeps).await.ok();
         self.until(deadline, told).await;
     }
 
@@ -112,24 +116,32 @@ impl Home {
     /// has skipped, or in a group that they are not in. Returns the groups that are not done by `deadline`.
     pub(crate) async fn list_unseen_debts(
         &self,
-        owner: Did,
+        member: &Member,
         deadline: Instant,
     ) -> Result<Vec<GroupId>, Error> {
+        let owner = member.did;
         let list = async |group| {
             let held = self
                 .db
                 .read(move |db| sweeps::oldest_post(db, group, &owner));
-            let Some(oldest) = held.await.ok()? else {
+            let oldest = held.await.ok()?;
+            if !(self.link.lock().seat(group, &owner)).is_some_and(|it| it.seems_inside()) {
+                // No view would tell of a loss either.
+                timeout_at(deadline, self.reach_host(member, group))
+                    .await
+                    .ok()?;
+                if oldest.is_some() {
+                    self.owe_offers(move |db| offers::add_all(db, group, &owner))
+                        .await
+                        .ok()?;
+                    // That starts the uploads of recovered records.
+                    self.settled.notify_waiters();
+                }
+                return Some(());
+            }
+            let Some(oldest) = oldest else {
                 return Some(());
             };
-            let is_inside =
-                (self.link.lock().seat(group, &owner)).is_some_and(|it| it.seems_inside());
-            if !is_inside {
-                return self
-                    .owe_offers(move |db| offers::add_all(db, group, &owner))
-                    .await
-                    .ok();
-            }
             self.link.lock().doubt_records(group, owner, oldest);
             self.changed.notify_waiters();
             let has_heard = |link: &mut Link| {
@@ -140,12 +152,27 @@ impl Home {
             self.until(deadline, has_heard).await
         };
         let groups = self.link.lock().memberships(&owner);
+        let groups = Vec::from_iter(groups.iter().map(|it| it.group));
         let mut undone = Vec::new();
-        for group in groups.iter().map(|it| it.group) {
-            undone.extend(list(group).await.is_none().then_some(group));
+        for some in groups.chunks(GROUPS_AT_ONCE) {
+            let done = join_all(Vec::from_iter(some.iter().copied().map(&list))).await;
+            undone.extend(
+                some.iter()
+                    .zip(done)
+                    .filter(|it| it.1.is_none())
+                    .map(|it| *it.0),
+            );
         }
         self.save(false).await?;
         Ok(undone)
+    }
+
+    /// Waits until the host answers for a group, if only with a refusal.
+    async fn reach_host(&self, member: &Member, group: GroupId) {
+        let ask = || self.own_posts(member, GetOwnPosts::after(group, Seq::MAX));
+        while (ask().await).is_err_and(|it| it.error == ProblemCode::Unavailable) {
+            tokio::time::sleep(SWEEP_PAUSE).await;
+        }
     }
 
     /// Asks for a list of a member's posts, and notes those that are retracted. There is none if the

@@ -170,7 +170,7 @@ impl Home {
         let deadline = began + wait.max(CONFIRM_PATIENCE);
         let mut behind = self.catch_up(member, deadline).await?;
         if behind.is_empty() {
-            behind = self.list_unseen_debts(did, deadline).await?;
+            behind = self.list_unseen_debts(member, deadline).await?;
         }
         let watch = async {
             loop {

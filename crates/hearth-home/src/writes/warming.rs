@@ -8,9 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_core::wire::call::{
-    Absent, BodyRef, GetBodies, GetParts, GetVerdicts, KeepTexts, Keeping, OwnText,
-};
+use hearth_core::wire::call::{Absent, BodyRef, GetBodies, GetParts, KeepTexts, Keeping, OwnText};
 use hearth_core::{Cid, EditId, GroupId, PostUri, Record, Seq, Verdict};
 use tokio::time::Instant;
 
@@ -139,18 +137,16 @@ impl Home {
     /// Asks for the present number of a recovered record's edit, and stores it. It is 0 if the host has lost
     /// that edit, which this server cannot send again.
     async fn renumber(&self, member: &Member, old: Version) -> Result<Option<Seq>, Error> {
-        let question = GetVerdicts {
-            group: old.group,
-            ids: vec![old.id],
-            runs: Vec::new(),
-            signed: false,
+        // The host answers this also for someone who has left a private group.
+        let asked = self.ask_about(old.group, member.did, vec![old.id], |_, found| found);
+        let Ok((found, _)) = asked.await else {
+            return Ok(None);
         };
-        let seq = match self.call(&member.device, question).await {
-            Ok(found) if !found.stale => match found.verdicts.first().map(|it| it.verdict) {
-                Some(Verdict::Saved(seq)) => seq,
-                _ => 0,
-            },
-            _ => return Ok(None),
+        let seq = match found.first().map(|it| it.verdict) {
+            Some(Verdict::Saved(seq)) => seq,
+            // A revoked device is told nothing.
+            _ if self.is_revoked(member, member.device.key.public()).await? => old.seq,
+            _ => 0,
         };
         if seq != old.seq {
             let did = member.did;

@@ -238,7 +238,9 @@ fn a_file_is_stored_though_another_device_has_it_in_an_uncached_post() {
 fn after_a_restore_a_new_device_gives_back_a_recovered_record_or_lists_it_as_lost() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
-    let group = &b.found_with(&[&a]);
+    let (group, left) = (&b.found_with(&[&a]), &b.found_private_with(&[&a]));
+    a.post(left, "in a group that she has left");
+    a.ok(&["leave", left]);
     a.post(group, "before the backup");
     dev.back_up_host();
     a.post(group, "after it");
@@ -268,4 +270,14 @@ fn after_a_restore_a_new_device_gives_back_a_recovered_record_or_lists_it_as_los
             .column("records", "status"),
         ["saved", "lost"]
     );
+}
+
+#[test]
+fn flush_needs_the_host_also_for_a_group_that_was_left_with_no_post() {
+    let mut dev = Dev::start();
+    let (a, b) = (dev.add_home("lone"), dev.members().1);
+    a.ok(&["leave", &b.found_private_with(&[&a])]);
+    a.ok(&["flush"]);
+    dev.go_offline("lone");
+    assert_eq!(a.run(&["flush", "--wait", "0"]).code, PENDING);
 }
