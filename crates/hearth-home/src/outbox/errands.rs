@@ -154,10 +154,10 @@ impl Home {
 
 #[cfg(test)]
 mod tests {
+    use hearth_client::Writing;
     use hearth_core::Action;
 
     use super::*;
-    use crate::writes::writing;
 
     #[tokio::test]
     async fn an_edit_that_is_listed_as_lost_during_its_look_up_is_not_sent() {
@@ -165,8 +165,12 @@ mod tests {
         let home = Home::unconnected(folder.path()).await;
         let member = home.member(None).await.unwrap();
         let edits = [(); 2].map(|()| {
-            home.prepare(&member.device, Some(group), writing(Action::Leave {}))
-                .unwrap()
+            home.prepare(
+                &member.device,
+                Some(group),
+                Writing::new(Action::Leave {}, 1),
+            )
+            .unwrap()
         });
         let ids = edits.each_ref().map(|it| it.stored.id());
         let stored = home
