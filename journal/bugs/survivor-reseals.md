@@ -11,5 +11,4 @@ took that for a lost edit, and so for a sign that she might have lost closings.
 
 **Test.** `sealing::a_role_that_survived_and_is_sent_again_seals_nothing`. **Cost.** One look-up for each returning closing or role.
 
-**Left.** If the role really was lost, and a revoked or waived device brings it after the seal has gone, a former member who was back earlier does not report until the
-seal is waived.
+If the role really was lost, and comes back after the seal has gone, the former member learns of the new seal [by asking](../ranking.md#two-seeds-that-failed).

@@ -153,6 +153,7 @@ impl HomeArgs {
             ended = tokio::spawn(home.clone().keep_attesting()) => ended?,
             ended = tokio::spawn(home.clone().keep_proving()) => ended?,
             ended = tokio::spawn(home.clone().keep_asking_again()) => ended?,
+            ended = tokio::spawn(home.clone().keep_heeding_summons()) => ended?,
             ended = tokio::spawn(home.clone().keep_witnessing()) => ended?,
             ended = tokio::spawn(home.clone().keep_checking_devices()) => ended?,
             ended = tokio::spawn(home.clone().keep_returning()) => ended?,

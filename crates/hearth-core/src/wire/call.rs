@@ -514,6 +514,9 @@ pub struct ListGroups {
     /// Whether to list instead the groups that know the member whose pass comes with the call.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub own: bool,
+    /// With `own`, whether to list only the ids of those whose seals lately awaited the pass's key.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaiting: bool,
 }
 
 /// Groups of a host.

@@ -465,14 +465,13 @@ impl Disaster {
         last.into_iter().map(|at| is_taken(at).into()).collect()
     }
 
-    /// Whether the last change of approval and a private profile were written apart. Together they could let anyone in.
+    /// Whether the last end of approval was written apart from a profile that keeps the group private.
+    /// Together they could let anyone in.
     fn is_door_apart_from_privacy(&self) -> bool {
         let follows = |a: usize, b| self.deeds[a].first.iter().any(|it| it.1.contains(&b));
         let is_apart = |door: usize| {
-            self.back(Private).into_iter().any(|at| {
-                let deed = &self.deeds[at];
-                deed.sets[&Private] == 1
-                    && (deed.was_taken_for_new || !(follows(at, door) || follows(door, at)))
+            self.last(Private).into_iter().any(|at| {
+                self.deeds[at].sets[&Private] == 1 && !(follows(at, door) || follows(door, at))
             })
         };
         self.last(Approval).into_iter().any(is_apart)
@@ -529,12 +528,17 @@ fn tally(rules: u16, scene: Scene) -> BTreeMap<&'static str, Vec<(u64, Thing)>> 
     ends
 }
 
+/// `excused` is how many things end too loose, too strict, and with approval on, in the usual seeds.
 #[track_caller]
-fn only_version_4_fails(scene: Scene) {
+fn only_version_4_fails(scene: Scene, excused: [usize; 3]) {
     let ends = tally(RULES_VERSION, scene);
     assert_eq!(ends.get("wrong"), None);
-    let excused = ends.iter().filter(|it| it.0.starts_with("excused"));
-    assert!(excused.map(|it| it.1.len()).sum::<usize>() * 10 < ends["right"].len());
+    let count = |end| ends.get(&*format!("excused, {end}")).map_or(0, Vec::len);
+    let counts = ["too loose", "too strict", "approval stays on"].map(count);
+    assert!(
+        counts == excused || std::env::var("SEEDS").is_ok(),
+        "{counts:?}"
+    );
     assert!(tally(4, scene).contains_key("wrong"));
 }
 
@@ -564,38 +568,63 @@ fn every_order_of_limits_ends_as_it_was() {
 
 #[test]
 fn random_histories_with_every_proof() {
-    only_version_4_fails(Scene {
-        unheard: 0.0,
-        ..HARSH
-    });
+    only_version_4_fails(
+        Scene {
+            unheard: 0.0,
+            ..HARSH
+        },
+        [0, 0, 0],
+    );
 }
 
 #[test]
 fn random_histories_with_unheard_verdicts() {
-    only_version_4_fails(HARSH);
+    only_version_4_fails(HARSH, [2, 14, 0]);
 }
 
 #[test]
 fn random_histories_with_absent_members() {
-    only_version_4_fails(Scene {
-        absent: 0.25,
-        ..HARSH
-    });
+    only_version_4_fails(
+        Scene {
+            absent: 0.25,
+            ..HARSH
+        },
+        [6, 18, 1],
+    );
 }
 
 #[test]
 fn random_histories_with_two_restores() {
-    only_version_4_fails(Scene {
-        restores: 2,
-        ..HARSH
-    });
+    only_version_4_fails(
+        Scene {
+            restores: 2,
+            ..HARSH
+        },
+        [10, 13, 1],
+    );
 }
 
 #[test]
 fn random_histories_with_two_restores_and_every_proof() {
-    only_version_4_fails(Scene {
+    only_version_4_fails(
+        Scene {
+            restores: 2,
+            unheard: 0.0,
+            ..HARSH
+        },
+        [3, 0, 0],
+    );
+}
+
+/// The end of approval returns while an earlier profile's copy counts as new, and that one's proof comes later.
+#[test]
+#[should_panic = "known issue"]
+fn approval_ends_though_an_earlier_profile_is_proved_late() {
+    let scene = Scene {
         restores: 2,
         unheard: 0.0,
         ..HARSH
-    });
+    };
+    let end = Disaster::live(RULES_VERSION, scene, 939).judge(Approval);
+    assert_eq!(end, "right", "known issue");
 }

@@ -9,6 +9,7 @@ mod losses;
 mod managing;
 mod moderating;
 mod names;
+mod pinning;
 mod random_losses;
 mod ranking;
 mod reactions;

@@ -353,3 +353,18 @@ fn pins_keep_their_order_whichever_is_back_first() {
         }
     }
 }
+
+#[test]
+fn a_ban_with_no_proof_returns_after_its_authors_dismissal() {
+    for (rules, standing) in [(5, Standing::Active), (6, Standing::Banned)] {
+        let mut host = Host::under(rules);
+        let unheard = host.keep("mod", ban("bob", true));
+        let backdated = host.draft("mod", ban("ann", true));
+        let mut dismissal = host.keep("owner", ban("mod", true));
+        host.restore();
+        host.take_back(&mut dismissal);
+        host.replay(&unheard);
+        assert_eq!(host.standing("bob"), Some(standing));
+        assert!(is_rejected(host.replay(&backdated), Reason::Banned));
+    }
+}

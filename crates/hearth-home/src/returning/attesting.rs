@@ -158,7 +158,9 @@ impl Home {
 
     async fn ask_after_disowned(&self) -> Result<(), Error> {
         let mut pairs = HashMap::<_, Vec<_>>::new();
-        for (group, author, id) in self.db.read(attestations::disowned).await? {
+        let has_lost = self.link.lock().host.epoch > Some(1);
+        let failed = self.db.read(move |db| attestations::disowned(db, has_lost));
+        for (group, author, id) in failed.await? {
             pairs.entry((group, author)).or_default().push(id);
         }
         for ((group, author), ids) in pairs {

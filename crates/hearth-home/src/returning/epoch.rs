@@ -10,7 +10,7 @@
 //! under the same key cannot lower it: that is how a host looks that has gone back in time.
 
 use hearth_client::View;
-use hearth_core::{Did, EditId, GroupId, Verdict};
+use hearth_core::{Did, EditId, GroupId, Verdict, limits};
 
 use super::Returns;
 use crate::connection::{Link, Note};
@@ -100,6 +100,17 @@ impl Link {
             self.notes.push(Note::FalseEpoch(epoch));
         }
         self.enter_epoch(Some(epoch));
+    }
+
+    /// The time for an edit that this machine's clock dates `now_us`. After a loss, one that a slow clock had
+    /// dated would pass for the copy of a lost edit, and could lift nothing that was set since.
+    pub(crate) fn date_after_loss(&self, now_us: u64) -> u64 {
+        let host_us = self.host_time_ms().saturating_mul(1000);
+        match self.host.epoch > Some(1) && now_us < host_us {
+            // A greeting rounds the time down to a second.
+            true => host_us.saturating_add(1_000_000).min(limits::TIME_MAX),
+            false => now_us,
+        }
     }
 
     fn enter_epoch(&mut self, epoch: Option<u32>) {

@@ -12,6 +12,7 @@ mod epoch;
 mod proving;
 mod reporting;
 mod stranded;
+mod summons;
 mod waits;
 mod witnessing;
 

@@ -143,15 +143,24 @@ pub(crate) fn unchecked(
     rows(db, sql, params, |row| Ok(EditId(row.get(0)?)))
 }
 
-/// The edits that failed for who signed them, and that their member has not dismissed.
-pub(crate) fn disowned(db: &Connection) -> Result<Vec<(GroupId, Did, EditId)>, Error> {
+/// The edits that failed for who signed them, and that their member has not dismissed. If the host `has_lost` data,
+/// also the other rejected edits of members who have a revoked device, which sees no proof overrule a rejection.
+pub(crate) fn disowned(
+    db: &Connection,
+    has_lost: bool,
+) -> Result<Vec<(GroupId, Did, EditId)>, Error> {
     let sql = "SELECT grp, author, id FROM edits INDEXED BY unsaved_edits
-               WHERE seq IS NULL AND NOT dismissed AND (reason = ? OR refusal = ?)
+               WHERE seq IS NULL AND NOT dismissed AND (reason = ? OR refusal = ? OR ? AND reason NOT NULL)
                AND author IN (SELECT member FROM devices WHERE revoked)";
-    rows(db, sql, (Reason::KeyRevoked as u8, DISOWNED), |row| {
-        let (group, id) = (GroupId(row.get(0)?), EditId(row.get(2)?));
-        Ok((group, did(row, "author")?, id))
-    })
+    rows(
+        db,
+        sql,
+        (Reason::KeyRevoked as u8, DISOWNED, has_lost),
+        |row| {
+            let (group, id) = (GroupId(row.get(0)?), EditId(row.get(2)?));
+            Ok((group, did(row, "author")?, id))
+        },
+    )
 }
 
 /// The host has been asked about these edits, and has said all that it will.

@@ -261,3 +261,36 @@ async fn a_removal_leaves_no_void_tombstone_and_no_closing_that_nobody_can_recal
     });
     assert_eq!(removed.await, Ok([false; 2]));
 }
+
+#[tokio::test]
+async fn after_a_loss_any_rejection_of_a_member_with_a_revoked_device_is_asked_about() {
+    use hearth_core::{Action, Device, Edit, Nonce, Reason, Rejection, SecretKey, Verdict};
+
+    use super::edits::{self, Fate, Stored};
+    use crate::api::KnownDevice;
+
+    let (_folder, db) = open();
+    let (device, key) = (
+        Device::root(SecretKey::from_seed(&[1; 32])),
+        PublicKey([3; 32]),
+    );
+    let edit = Edit {
+        created_us: 1,
+        nonce: Nonce([0; 8]),
+        after: None,
+        action: Action::RevokeKey { key, sig: None },
+    };
+    let draft = device.draft(Some(GROUP), &edit).unwrap();
+    let run = device.seal(Some(GROUP), [&draft].into_iter());
+    let verdict = Verdict::Rejected(Rejection {
+        reason: Reason::NotMember,
+        cause: None,
+    });
+    let counts = db.write(move |db| {
+        edits::put(db, &Stored::open(run, Fate::Decided(verdict))?)?;
+        let (name, revoked) = (String::new(), true);
+        super::members::note_device(db, &device.author, &KnownDevice { key, name, revoked })?;
+        Ok([false, true].map(|it| super::attestations::disowned(db, it).unwrap().len()))
+    });
+    assert_eq!(counts.await, Ok([0, 1]));
+}

@@ -60,7 +60,7 @@ impl Home {
         &self,
         device: &Device,
         group: Option<GroupId>,
-        writing: Writing,
+        mut writing: Writing,
     ) -> Result<Prepared, Error> {
         let withdraws = writing.action.class() == Class::Withdrawal;
         let (queued, is_public) = {
@@ -70,6 +70,7 @@ impl Home {
                     "the outbox holds its limit of {PENDING_EDITS} pending edits; let it drain"
                 )));
             }
+            writing.created_us = link.date_after_loss(writing.created_us);
             let core = group.and_then(|it| link.client().view(it)?.core());
             let is_public = core.is_some_and(|it| it.profile.public);
             (link.client().draft(device, group, writing)?, is_public)

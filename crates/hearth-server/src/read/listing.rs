@@ -22,11 +22,11 @@ use crate::pass::Asker;
 use crate::turns::Line;
 
 /// Groups that one call looks at.
-const EXAMINED: usize = 500;
+pub(super) const EXAMINED: usize = 500;
 /// How many of them at a time.
-const AT_ONCE: usize = 16;
+pub(super) const AT_ONCE: usize = 16;
 /// How long it goes on, so that shards without a majority cannot hold it up.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 
 #[expect(
     clippy::indexing_slicing,
@@ -39,6 +39,9 @@ pub(super) async fn groups(
     line: Line<'_>,
 ) -> Groups {
     let (from, limit) = (list.cursor.unwrap_or(0), list.limit.unwrap_or(DEFAULT_ROWS));
+    if list.own && list.awaiting {
+        return super::awaiting::groups(replicas, limit as usize, asker, line).await;
+    }
     let query = text::fold(list.query.as_deref().unwrap_or_default());
     let mut first = GroupId([0; 20]);
     first.0[..4].copy_from_slice(&from.to_be_bytes());
@@ -125,7 +128,7 @@ async fn read_own(
 }
 
 #[expect(clippy::expect_used, reason = "only a listing names no group")]
-async fn ask<M: Method>(
+pub(super) async fn ask<M: Method>(
     replicas: &Arc<Replicas>,
     input: M,
     asker: &Asker,

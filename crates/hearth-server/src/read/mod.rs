@@ -8,6 +8,7 @@
 mod answer;
 mod attest;
 mod authors;
+mod awaiting;
 mod caller;
 mod digest;
 mod errands;

@@ -45,6 +45,7 @@ pub(crate) struct Replicas {
     peers: Mutex<HashMap<NodeId, Arc<Upstream>>>,
     summaries: Summaries,
     authors: Authors,
+    pub(super) seals: super::awaiting::Seals,
     pub(super) turns: Turns,
     pub(super) stranded: Arc<Stranded>,
     /// Where confirmations run.
@@ -68,6 +69,7 @@ impl Replicas {
             peers: Mutex::default(),
             summaries: Summaries::default(),
             authors: Authors::default(),
+            seals: Default::default(),
             turns,
             runtime: Handle::current(),
         })

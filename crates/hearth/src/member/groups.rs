@@ -160,6 +160,7 @@ impl Group {
                     cursor,
                     limit,
                     own: false,
+                    awaiting: false,
                 });
                 let found = session.home.call(&asked)?;
                 let call::Groups {

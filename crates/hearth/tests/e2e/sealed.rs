@@ -675,3 +675,49 @@ fn a_moderators_ban_waits_for_the_owner_and_is_decided_before_the_seal_goes() {
         eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
     }
 }
+
+#[test]
+fn a_device_reports_to_the_seal_of_a_group_that_it_has_never_heard_of() {
+    let mut dev = Dev::start();
+    let (owner, _) = dev.members();
+    let phone = dev.add_home("phone");
+    add_device(&owner, &phone);
+    // One seal comes to wait for the phone, and the other for the root key.
+    let groups = [&owner, &phone].map(|it| it.found_private_with(&[]));
+    dev.back_up_host();
+    dev.lose_all_since_the_backup();
+    for group in &groups {
+        eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
+    }
+    assert!(
+        !phone
+            .ok(&["group", "list"])
+            .to_string()
+            .contains(&groups[0])
+    );
+}
+
+#[test]
+fn a_slow_clock_does_not_get_a_later_unban_rejected() {
+    let mut dev = Dev::start();
+    let (owner, moderator) = dev.members();
+    let group = &owner.found_with(&[&moderator]);
+    let banned = &Did::of(&PublicKey([7; 32])).to_string();
+    owner.ok(&["role", "create", group, "mod", "--permissions", "ban"]);
+    owner.ok(&["role", "give", group, "mod", &moderator.did()]);
+    dev.back_up_host();
+    dev.kill("home-b");
+    dev.lose_all_since_the_backup();
+    dev.until_noticed("home-a");
+    assert_eq!(
+        owner.verdict(&owner.queue(&["ban", group, banned]))["status"],
+        "saved"
+    );
+
+    dev.restart("home-b");
+    dev.shift_clock("home-b", -3600);
+    eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
+    moderator.fresh(&["members", group]);
+    let unban = moderator.queue(&["unban", group, banned]);
+    assert_eq!(moderator.verdict(&unban)["status"], "saved");
+}

@@ -43,6 +43,7 @@ fn find(look: &Look) -> Markup {
         cursor: look.place.start(),
         limit: Some(LISTED),
         own: false,
+        awaiting: false,
     };
     let name = format!("find {request:?}");
     let found = look.fetch(name, 0, async |home, me| {

@@ -3,7 +3,7 @@
 
 use serde::Serialize;
 
-use super::{Contest, Past, SINCE_RULES, Value};
+use super::{Contest, Past, SINCE_RULES, Value, pins};
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::returning::trail::{Subject, may_lift};
 use crate::rules::{Ledger, Memo};
@@ -49,6 +49,7 @@ impl<L: Ledger> Case<'_, L> {
         for subject in self.supports(&edit.action)? {
             named.extend(self.contest(&ranking, subject)?.names());
         }
+        named.extend(self.deeds_ended_by(&ranking, &edit.action)?);
         let mut after = Vec::new();
         for name in named {
             after.extend((after.len() < Origin::NAMES && !after.contains(&name)).then_some(name));
@@ -59,7 +60,9 @@ impl<L: Ledger> Case<'_, L> {
             ..Past::default()
         };
         let stamp = self.arrive(&mut ranking, &edit.action, past);
+        self.note_deed(&mut ranking, &edit.action)?;
         for (mut contest, value) in contests {
+            self.note_slot(&mut ranking, &stamp, (&contest.subject, &value))?;
             contest.enter(stamp.clone(), value);
             ranking.settle(contest);
         }
@@ -103,6 +106,10 @@ impl<L: Ledger> Case<'_, L> {
                 return Ok(vec![Subject::Standing(member)]);
             }
             (Action::Timeout { .. }, _) => return Ok(vec![Subject::Owner]),
+            (Action::Pin { list, below, .. } | Action::MovePin { list, below, .. }, _) => {
+                let above = below.filter(|_| self.rules >= pins::SINCE_RULES);
+                return Ok(Vec::from_iter(above.map(|it| Subject::pin(list, it))));
+            }
             (Action::CreateInvite { .. }, _) => {
                 (vec![Subject::Standing(author), Subject::Owner], author)
             }

@@ -104,6 +104,12 @@ impl Contest {
         self.winner().filter(|it| Some(it.0.id) != self.in_force)
     }
 
+    /// The newest edit that pinned or moved a post.
+    pub(super) fn last_pinning(&self) -> Option<EditId> {
+        let pinning = (self.setters.iter()).rfind(|it| matches!(it.value, Value::Pinned(..)));
+        pinning.map(|it| it.stamp.id)
+    }
+
     /// The newest profile, but no more public or open than any that is not replaced.
     pub(super) fn profile(&self, present: &Profile) -> Profile {
         let all = self.unreplaced();

@@ -11,6 +11,7 @@
 
 mod anew;
 mod contest;
+mod deeds;
 mod past;
 mod pins;
 mod proving;
@@ -38,6 +39,8 @@ pub(super) struct Ranking {
     lineage: Lineage,
     pasts: BTreeMap<EditId, Past>,
     setters: Vec<(Subject, Setters)>,
+    slots: Option<(pins::SlotsOf, Vec<pins::Slot>)>,
+    deeds: Option<(deeds::DeedsOf, Vec<EditId>)>,
 }
 
 impl Ranking {
@@ -46,6 +49,8 @@ impl Ranking {
             lineage: seal::lineage(ledger)?,
             pasts: BTreeMap::new(),
             setters: Vec::new(),
+            slots: None,
+            deeds: None,
         })
     }
 
@@ -56,6 +61,12 @@ impl Ranking {
         }
         for (subject, setters) in &self.setters {
             contest::SettersOf(subject).put(ledger, setters);
+        }
+        if let Some((memo, slots)) = &self.slots {
+            memo.put(ledger, slots);
+        }
+        if let Some((memo, deeds)) = &self.deeds {
+            memo.put(ledger, deeds);
         }
     }
 }

@@ -23,6 +23,7 @@ impl<L: Ledger> Case<'_, L> {
         let mut past = ranking.past(self.ledger, self.id).map_err(Halt::Storage)?;
         past.is_vouched = self.rules >= 6 && precedent.voucher.is_some();
         let stamp = self.arrive(&mut ranking, action, past);
+        self.note_deed(&mut ranking, action)?;
         let effect = self.set_again(&mut ranking, action, &stamp);
         if matches!(effect, Ok(_) | Err(Halt::Rejected(_))) {
             ranking.store(self.ledger);
@@ -74,6 +75,7 @@ impl<L: Ledger> Case<'_, L> {
         }
         let mut contests = Vec::new();
         for (subject, value) in settings {
+            self.note_slot(ranking, stamp, (&subject, &value))?;
             let mut contest = self.contest(ranking, subject)?;
             contest.enter(stamp.clone(), value);
             contests.push(contest);
@@ -165,7 +167,7 @@ impl<L: Ledger> Case<'_, L> {
                 self.hide(actor, post, on, names)
             }
             (&Subject::Pin(_, post), Value::Pinned(list, below)) => {
-                let below = self.below_newer_pins(ranking, list, (post, winner), *below)?;
+                let below = self.pin_above(ranking, list, (post, winner), *below)?;
                 self.pin_again(actor, list, post, below)
             }
             (&Subject::Pin(_, post), Value::Unpinned(list)) => {
