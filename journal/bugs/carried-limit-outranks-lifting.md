@@ -18,5 +18,5 @@ A model testing recovery from outside found it. The hold is now for each group: 
 **Wrong guesses.** Ranking one key's edits by their times would let an old unban lift a new ban after a clock was set back. Having the rules hold an awaited device's edits until
 it reports would let them race what they had answered, [as they once did](unproven-undo-overtakes.md).
 
-**Left.** A carrier sends a closing at once, and whatever that author queued with it, since an absent moderator's ban must be in force before the seal goes. So a carried ban can outrank its unban. So can a limit by
-someone who returns after the seal has gone. The stricter edit then holds, and a moderator can lift it again.
+**Later.** A carried ban could still outrank its unban. The unban's proof now [names the ban](../ranking.md), so it prevails whichever is back first, and a seal [holds the copy](dismissed-moderator-moderates.md) until its author's root key has reported.
+Only a lifting that nobody has a proof of can still yield.

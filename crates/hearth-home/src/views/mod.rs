@@ -31,7 +31,7 @@ use hearth_core::{Did, GroupId, PageKey, Standing};
 use tokio::time::Instant;
 
 pub(crate) use self::locate::place_in;
-pub(crate) use self::naming::channel_in;
+pub(crate) use self::naming::{channel_in, only_one};
 pub(crate) use self::posts::text_of;
 use crate::Error;
 use crate::api::AsOf;

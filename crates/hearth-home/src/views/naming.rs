@@ -30,11 +30,29 @@ const EVER_IN: [Standing; 4] = [
 pub(crate) fn channel_in<'a>(core: &'a Core, text: &str) -> Result<&'a Channel, Error> {
     let by_id = text.parse().ok().and_then(|id| core.channel(&id));
     let found = by_id.or_else(|| core.channel_named(text));
+    if let (None, Some((_, found))) = (by_id, found) {
+        let open = core.channels.iter().filter(|it| it.closed.is_none());
+        only_one("channel", &found.name, open.map(|it| &it.name))?;
+    }
     found.map(|(_, channel)| channel).ok_or_else(|| {
         Error::NotFound(format!(
             "the group has no channel called \"{text}\"; see `hearth channel list GROUP`"
         ))
     })
+}
+
+/// Refuses a name that several have, as they can after a loss.
+pub(crate) fn only_one<'a>(
+    kind: &str,
+    name: &str,
+    all: impl Iterator<Item = &'a String>,
+) -> Result<(), Error> {
+    match all.filter(|it| *it == name).count() {
+        ..=1 => Ok(()),
+        _ => Err(Error::Invalid(format!(
+            "more than one {kind} is called \"{name}\"; give its id, from `hearth {kind} list GROUP --json`"
+        ))),
+    }
 }
 
 impl Home {

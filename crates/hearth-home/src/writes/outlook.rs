@@ -199,6 +199,10 @@ fn is_free_for_role(core: &Core, name: &str, id: EditId) -> bool {
 pub(super) fn role_in<'a>(core: &'a Core, text: &str) -> Result<&'a Role, Error> {
     let by_id = text.parse().ok().and_then(|id| Some(core.role(&id)?.1));
     let found = by_id.or_else(|| core.role_named(text));
+    if let (None, Some(found)) = (by_id, found) {
+        let names = core.roles.iter().map(|it| &it.spec.name);
+        crate::views::only_one("role", &found.spec.name, names)?;
+    }
     found.ok_or_else(|| {
         Error::NotFound(format!(
             "the group has no role called \"{text}\"; see `hearth role list GROUP`"
@@ -232,5 +236,21 @@ mod tests {
     #[test]
     fn only_a_saved_rename_takes_a_name_that_the_view_gives_to_another() {
         assert_eq!([None, Some(9)].map(general_after_a_rename), [0, 1]);
+    }
+
+    #[test]
+    fn a_name_that_two_channels_have_means_neither() {
+        let (mut page, author) = (Page::empty(PageKey::Core), Did::of(&PublicKey([1; 32])));
+        for (id, name) in [(1, "plans"), (2, "other")] {
+            let (id, name) = (EditId([id; 28]), name.into());
+            foresee(&mut page, author, id, None, &Action::CreateChannel { name });
+        }
+        let mut core = page.core().unwrap().clone();
+        core.channels[1].name = "plans".into();
+        assert!(matches!(
+            crate::views::channel_in(&core, "plans"),
+            Err(Error::Invalid(_))
+        ));
+        assert!(crate::views::channel_in(&core, &EditId([2; 28]).to_string()).is_ok());
     }
 }

@@ -161,9 +161,11 @@ test("after a restore the owner ends the seal, and read marks follow the new num
   await owner.page.locator(".banner.sealed summary").click();
   await owner.sees("a report from the device");
   await eventually("only the keeper is awaited", async () => {
-    return (await owner.page.locator(".banner.sealed .line").count()) === 1;
+    return (await owner.page.locator(".banner.sealed .line bdi").count()) === 1;
   });
-  await owner.confirm("Waive");
+  const [keeper] = (await dev.a.run("group", "show", group)).seal.waits_for;
+  const config = `--config=${configOf(join(restored, nodes[0].name))}`;
+  execFileSync(HEARTH, ["cluster", "unseal", group, `--waive=${keeper.name}`, config]);
   await owner.loses("Sealed.");
   await owner.page.close();
   const { uri } = await carol.run("post", group, "general", "@Ash the workshop is flooded");
