@@ -276,8 +276,10 @@ impl Link {
         if self.has_failed_to_connect() {
             (self.groups.values_mut()).for_each(|it| it.was_awaited = false);
         }
-        self.offline = None;
-        self.waits.reconnected(Instant::now());
+        // A move to another server is no outage.
+        if self.offline.take().is_some() {
+            self.waits.reconnected(Instant::now());
+        }
         if self.host.key.is_none() {
             self.host.key = self.client().host();
             self.notes.push(Note::Host(self.host.clone()));

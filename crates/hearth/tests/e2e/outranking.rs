@@ -51,6 +51,8 @@ fn a_proof_counts_though_another_device_has_brought_its_edit_back_as_a_new_one()
         |it: &Cli| it.fresh(&["group", "show", group])["channels"][0]["slow_seconds"].take();
     dev.restart_offline("phone");
     dev.go_online("phone");
+    eventually("the seal doubts it", || phone.edit(&low)["why"] == "sealed");
+    assert_eq!(dev.on_first_node(&["unseal", group]).code, 0);
     eventually("the copy is in force", || seconds(&phone) == 5);
     dev.kill("phone");
     dev.restart("home-b");
