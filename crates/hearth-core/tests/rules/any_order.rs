@@ -589,7 +589,7 @@ fn random_histories_with_absent_members() {
             absent: 0.25,
             ..HARSH
         },
-        [6, 18, 1],
+        [6, 19, 0],
     );
 }
 
@@ -600,7 +600,7 @@ fn random_histories_with_two_restores() {
             restores: 2,
             ..HARSH
         },
-        [10, 13, 1],
+        [10, 14, 0],
     );
 }
 
