@@ -6,6 +6,8 @@ cd "$(dirname "$0")"
 type cargo-nextest >/dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143
 # Tests of real processes mostly wait, so there are more of them than cores.
 export NEXTEST_TEST_THREADS=${NEXTEST_TEST_THREADS:-$(($(nproc) * 3 / 2))}
+# Hundreds of servers run at once. If each took threads for every core, they could pass the system's limit of 32,768.
+export TOKIO_WORKER_THREADS=${TOKIO_WORKER_THREADS:-8}
 status=0
 cargo nextest run --locked --workspace "$@" || status=$?
 # That runner has no way to run the examples in comments.

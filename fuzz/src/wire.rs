@@ -62,6 +62,7 @@ fn hello() -> ServerMessage {
     let (approach, keys) = (Approach { session, urls }, vec![PublicKey([2; 32])]);
     ServerMessage::Hello(Hello {
         lag_ms: Some(40),
+        swamped: true,
         v: 1,
         host: SAMPLE.host.public(),
         credit: 9,

@@ -8,4 +8,4 @@
 - **Cost:** one more call for each revocation. A device that hears of a revocation while it is offline lists it as pending until it reaches the host.
 
 The first version asked for that verdict by the edit's id, which a private group answers only for members. A model testing the fix found that a former member's revocation then stayed pending for good.
-The server now shows the signed run: `the_host_confirms_the_revocation_of_someone_who_has_left_their_only_private_group`.
+The server now shows the signed run: `the_host_confirms_the_revocation_of_someone_who_has_left_their_only_private_group`. A device that has only seen the entry remembers its group, and takes any fresh reply about that: `and_for_their_device_that_has_seen_it_only_in_a_log`.

@@ -413,7 +413,7 @@ impl Link {
                     self.notes.push(Note::Revised(entry.id, revised.post));
                 }
                 Effect::RevokeKey { key } if self.is_home_of(&author) => {
-                    self.notes.push(Note::Revoked(author, key));
+                    self.notes.push(Note::Revoked(group, author, key));
                     if self
                         .devices
                         .get(&author)

@@ -101,7 +101,7 @@ pub(crate) enum Note {
     Swept(GroupId, Did, Swept),
     /// This revocation is being sent, so the retractions that its key signed wait for its verdict.
     Revoking(EditId),
-    Revoked(Did, PublicKey),
+    Revoked(GroupId, Did, PublicKey),
     /// Someone who does not live here revoked a device.
     PeerRevoked(Did, PublicKey),
     /// What an edit that is carried for a peer now is, if it is still here.
@@ -448,11 +448,11 @@ impl Batch {
                 Note::Retracted(group, uri) => sending.push(retract(db, *group, *uri)?),
                 Note::ToWitness(group, seqs) => witnessed::owe(db, *group, seqs)?,
                 Note::Swept(group, member, swept) => sweeps::put(db, *group, member, *swept)?,
-                Note::Revoked(member, key) => {
+                Note::Revoked(group, member, key) => {
                     // A device that is itself revoked cannot ask the host.
                     match members::signs_here(db, member, *key)? {
                         true => members::note_enforced(db, member, *key)?,
-                        false => members::note_revocation(db, member, *key, None)?,
+                        false => members::note_logged(db, member, *key, *group)?,
                     }
                     doubted.extend(retractions::revoke(db, member, *key)?);
                 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use futures_util::{StreamExt, stream};
 use hearth_core::format::run::grant_claim;
 use hearth_core::wire::ProblemCode;
-use hearth_core::wire::call::GetVerdicts;
+use hearth_core::wire::call::{GetOwnPosts, GetVerdicts};
 use hearth_core::{Device, Did, Invalid, PublicKey, Signature, Standing, limits};
 
 use super::search::Traces;
@@ -147,7 +147,7 @@ impl Home {
         self.devices(member).await
     }
 
-    /// Whether a fresh reply has the verdict on a revocation that is stored here. That takes no membership.
+    /// Whether a fresh reply is about a group whose log has the revocation. That takes no membership.
     async fn host_confirms_revocation(
         &self,
         member: &Member,
@@ -164,13 +164,20 @@ impl Home {
             runs: vec![it.run.clone()],
             signed: false,
         }));
-        let is_confirmed = stream::iter(questions)
+        let mut is_confirmed = stream::iter(questions)
             .map(|it| self.call(&member.device, it))
             .buffer_unordered(GROUPS_AT_ONCE)
             .any(|reply| {
                 std::future::ready(reply.is_ok_and(|it| !it.stale && !it.verdicts.is_empty()))
             })
             .await;
+        let logged_in = self.db.read(move |db| members::logged_in(db, &did, key));
+        if let Some(group) = logged_in.await?.filter(|_| !is_confirmed) {
+            is_confirmed = self
+                .own_posts(member, GetOwnPosts::after(group, 0))
+                .await
+                .is_ok();
+        }
         if is_confirmed {
             let note = move |db: &_| members::note_enforced(db, &did, key);
             self.db.write(note).await?;

@@ -1,6 +1,6 @@
 //! The members who live here, and their devices.
 
-use hearth_core::{Did, PublicKey, Signature};
+use hearth_core::{Did, GroupId, PublicKey, Signature};
 use rusqlite::Connection;
 
 use super::edits::{self, Fate, Stored};
@@ -88,7 +88,7 @@ pub(crate) fn note_device(
     member: &Did,
     device: &KnownDevice,
 ) -> Result<(), Error> {
-    let sql = "INSERT INTO devices VALUES (?1, ?2, ?3, ?4, NULL, 0, 0) ON CONFLICT DO UPDATE
+    let sql = "INSERT INTO devices VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
                SET name = iif(?3 = '', name, ?3), revoked = revoked OR ?4";
     if device.revoked {
         super::peers::revoke(db, member, device.key)?;
@@ -108,6 +108,31 @@ pub(crate) fn note_revocation(
     let sql =
         "UPDATE devices SET revocation = coalesce(revocation, ?) WHERE member = ? AND key = ?";
     execute(db, sql, (sig.map(|it| it.0), member.as_str(), key.0)).map(drop)
+}
+
+/// Remembers that a group's log has a device's revocation.
+pub(crate) fn note_logged(
+    db: &Connection,
+    member: &Did,
+    key: PublicKey,
+    group: GroupId,
+) -> Result<(), Error> {
+    note_device(db, member, &KnownDevice::revoked(key))?;
+    let sql = "UPDATE devices SET logged_in = ? WHERE member = ? AND key = ?";
+    execute(db, sql, (group.0, member.as_str(), key.0)).map(drop)
+}
+
+pub(crate) fn logged_in(
+    db: &Connection,
+    member: &Did,
+    key: PublicKey,
+) -> Result<Option<GroupId>, Error> {
+    let sql =
+        "SELECT logged_in FROM devices WHERE member = ? AND key = ? AND logged_in IS NOT NULL";
+    Ok(rows(db, sql, (member.as_str(), key.0), |row| {
+        Ok(GroupId(row.get(0)?))
+    })?
+    .pop())
 }
 
 /// Remembers the host's word that a device is revoked. An entry or a stale reply is not that, since it may

@@ -30,7 +30,7 @@ pub(crate) fn reopen_all(db: &Connection) -> Result<(), Error> {
     let sql = "INSERT OR IGNORE INTO unreported SELECT member, grp FROM memberships
                WHERE standing IS NOT NULL UNION SELECT author, grp FROM returns";
     execute(db, sql, [])?;
-    execute(db, "UPDATE devices SET enforced = 0", [])?;
+    execute(db, "UPDATE devices SET enforced = 0, logged_in = NULL", [])?;
     edits::reopen(db)
 }
 

@@ -110,7 +110,7 @@ impl Observer for Feeds {
 
 impl Feeds {
     pub(crate) fn start(cores: Cores) -> io::Result<Arc<Self>> {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = tokio::runtime::Handle::current().metrics().num_workers();
         Ok(Arc::new(Self {
             open: RwLock::default(),
             shortfall: Default::default(),

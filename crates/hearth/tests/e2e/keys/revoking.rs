@@ -142,6 +142,26 @@ fn the_host_confirms_the_revocation_of_someone_who_has_left_their_only_private_g
 }
 
 #[test]
+fn and_for_their_device_that_has_seen_it_only_in_a_log() {
+    let mut dev = Dev::start();
+    let (a, _) = dev.members();
+    let (ann, laptop) = (dev.add_home("ann"), dev.add_home("laptop"));
+    let group = &a.found_with(&[&ann]);
+    add_device(&ann, &laptop);
+    let key = &add_device(&ann, &dev.add_home("stolen"));
+    laptop.fresh(&["read", group]);
+    assert!(dev.terminate("laptop").success());
+    ann.ok(&["device", "revoke", key]);
+    ann.ok(&["leave", group]);
+    dev.restart("laptop");
+    eventually("it is revoked, and not pending", || {
+        laptop.fresh(&["read", group]);
+        let list = laptop.ok(&["device", "list"]);
+        list["devices"].to_string().contains(key) && !list["pending"].to_string().contains(key)
+    });
+}
+
+#[test]
 fn a_lost_revocation_is_not_made_again() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
