@@ -230,7 +230,7 @@ By the code, a log of over 16,384 entries can give the counts of an entry betwee
 **Seed 183705.** The patch gives a node its zone by its number, so a replacement joined node 1's zone. Killing that zone took two of three nodes, and `no_majority` was the right answer.
 A replacement now takes the zone of the node that it replaces.
 
-**Still not checked from outside:** which proofs `--exposed` and `--disks` void, that no disk holds a proof key, the key's replacement by `remove`, `cluster found`, the parting of hot shards,
+Void proofs, the new key of `remove` and a relay that lies in a summary have since got [stories](../known-issues/stories/kept). **Not checked from outside at that time:** which proofs `--exposed` and `--disks` void, that no disk holds a proof key, the key's replacement by `remove`, `cluster found`, the parting of hot shards,
 a relay that lies in a summary, how often a personal server asks for a signed one, that a resting feed gets nothing between polls, and who answers over TLS at a relay.
 
 ## The check of release 0.2.0

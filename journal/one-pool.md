@@ -23,6 +23,6 @@ where the server and the personal server each take over a minute, and from tests
   The test now waits for the new post, and the harness points again if the buttons have gone.
 - **The load tool's readers left too early.** `small/silence` twice reported a post that never became visible, on starved cores. Every body that was asked for had come, and the rest had not been asked for yet.
   A reader stayed for 5 s after it first lacked a body, though that time could be all outage. It now stays for 5 s after the last verdict, and the rule on late bodies is as it was.
-  A lead for the client remains: it asks for a missing body only after a probe's answer or 3 s without one, and each new connection starts that wait again.
+  A lead for the client remains: it asks for a missing body only after a probe's answer or 3 s without one, and each new connection starts that wait again. That was later fixed: `reconnecting_puts_off_no_body`.
 - **A throttle once seemed to hold nothing back.** No edit of the second in which it was due waited a second, though 0.1 Mbit/s cannot carry that traffic. Two tests were making their thousands of network queues during the same 110 s,
   and the kernel has one lock for that. We infer that the throttle began late; the run's report was not kept. Those two tests now take turns, and a failure prints the fault's times. The limit and the workload are as they were.

@@ -19,6 +19,8 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 STORIES = HERE / "stories"
+# Stories of promises that are kept, which must pass.
+KEPT = STORIES / "kept"
 PAGES = ("README.md", "docs/guarantees.md")
 STORY_LIMIT_S = 300
 CLEAN_UP_S = 20
@@ -27,6 +29,7 @@ RACES: frozenset[str] = frozenset()
 EXPECTED = "expected failure"
 LUCKY = "passed, as a race may"
 CONTROLLED = "passed without its trigger"
+PASSED = "passed"
 
 
 def mismatches() -> set[str]:
@@ -48,11 +51,13 @@ def environment(hearth: Path, cache: Path) -> dict[str, str]:
     }
 
 
-def judge(name: str, code: int, last: str, *, is_control: bool) -> str:
+def judge(story: Path, code: int, last: str, *, is_control: bool) -> str:
+    if story.parent == KEPT:
+        return "failed" if code else PASSED
     if code == 0 and is_control:
         return CONTROLLED
     if code == 0:
-        return LUCKY if name in RACES else "passed unexpectedly"
+        return LUCKY if story.stem in RACES else "passed unexpectedly"
     if not last.startswith("FAULT: "):
         return "reached no finding"
     return "failed without its trigger" if is_control else EXPECTED
@@ -80,7 +85,7 @@ def tell(story: Path, env: dict[str, str]) -> str:
         process.wait()
         output.seek(0)
         last = output.read().strip().rpartition("\n")[2]
-    word = judge(story.stem, process.returncode, last, is_control=bool(env.get("CONTROL")))
+    word = judge(story, process.returncode, last, is_control=bool(env.get("CONTROL")))
     print(f"{word}: {story.stem}: {last.removeprefix('FAULT: ')[:200]}", flush=True)
     return word
 
@@ -95,12 +100,13 @@ def main() -> None:
     options = parser.parse_args()
     if names := mismatches():
         sys.exit(f"the listed issues and the stories differ in: {', '.join(sorted(names))}")
-    stories = [STORIES / f"{name}.py" for name in options.names] or sorted(STORIES.glob("*.py"))
+    known = {it.stem: it for folder in (KEPT, STORIES) for it in sorted(folder.glob("*.py"))}
+    stories = [known[name] for name in options.names or known]
     env = environment(options.hearth, options.cache)
     with ThreadPoolExecutor(options.jobs) as pool:
         counts = Counter(pool.map(lambda story: tell(story, env), stories))
     print("known issues:", ", ".join(f"{word}: {count}" for word, count in counts.items()))
-    if counts.keys() - {EXPECTED, LUCKY, CONTROLLED}:
+    if counts.keys() - {EXPECTED, LUCKY, CONTROLLED, PASSED}:
         sys.exit("a story did not end as expected")
 
 

@@ -88,7 +88,7 @@ pub(crate) fn note_device(
     member: &Did,
     device: &KnownDevice,
 ) -> Result<(), Error> {
-    let sql = "INSERT INTO devices VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
+    let sql = "INSERT INTO devices (member, key, name, revoked) VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
                SET name = iif(?3 = '', name, ?3), revoked = revoked OR ?4";
     if device.revoked {
         super::peers::revoke(db, member, device.key)?;
