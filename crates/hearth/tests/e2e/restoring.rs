@@ -211,6 +211,22 @@ fn going_back_from_a_restore_asks_and_erases_the_texts_only_if_members_used_it()
 }
 
 #[test]
+fn going_back_a_second_time_asks_too() {
+    let mut dev = Dev::start();
+    back_up(&dev);
+    restore_anew(&mut dev);
+    start_all_restored(&mut dev);
+    go_back_on_word(&mut dev, "--was-real");
+    let word = format!("--was-real {}", status(&dev)["epoch"]);
+    NODES.iter().for_each(|node| dev.kill(node));
+    start_all_restored(&mut dev);
+    let refused = recover_restored(&dev, "");
+    assert!(refused.err.contains(&word), "it did not ask: {refused:?}");
+    let told = recover_restored(&dev, &word);
+    assert_eq!(told.code, 0, "{told:?}");
+}
+
+#[test]
 fn a_trial_writes_nothing_into_the_real_authority() {
     let mut dev = Dev::start();
     let real = rehearse(&mut dev);

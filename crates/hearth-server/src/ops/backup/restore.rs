@@ -222,7 +222,7 @@ pub(crate) fn restore(
     (record.note(host, Some(&old_authority), Reached { serial, epoch })).ok();
     record.note(host, Some(&authority), Reached { serial, epoch })?;
     if !is_trial {
-        record.note_restore(host, &old_authority, Reached { serial, epoch });
+        record.note_restore(host, &old_authority, epoch);
     }
     // A later restore that has none of those notes goes by its clock, and must not be in this second.
     std::thread::sleep(Duration::from_millis(1000 - own_ms() % 1000));

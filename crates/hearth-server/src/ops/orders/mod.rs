@@ -11,6 +11,7 @@
 //! An authority's folder has the orders of its own cluster, and serves no other.
 
 pub(crate) mod reached;
+mod reigns;
 pub(crate) mod trials;
 
 use std::collections::BTreeMap;
@@ -37,8 +38,6 @@ use crate::{credentials, files};
 const TRIAL: &str = "trial";
 /// That of an empty file, which says that its cluster was restored with `--trial`.
 const REHEARSAL: &str = "rehearsal";
-/// That of the note of the host's last real restore.
-const RESTORED: &str = "restored";
 
 /// The user's own record, which has a file for each cluster.
 #[derive(Debug, Args)]
@@ -241,24 +240,22 @@ impl OwnRecord {
         reached: Reached,
     ) -> Result<()> {
         self.upgrade(host, authority);
-        raise_any(self.notes(host, authority), reached)
+        let raise = |path: PathBuf| {
+            let raised = make_room(&path).and_then(|()| reached.raise(&path));
+            raised.with_context(|| format!("cannot write {}", path.display()))
+        };
+        let raised = self.notes(host, authority).map(raise).reduce(Result::or);
+        raised.context("there is no folder for the note")?
     }
 
     /// Notes a real restore, for a recovery of the cluster that it replaces.
-    pub(crate) fn note_restore(&self, host: PublicKey, old_authority: &Path, new: Reached) {
-        let paths = self.of_host(host, Some(old_authority), RESTORED);
-        if let Err(error) = raise_any(paths.into_iter(), new) {
-            eprintln!("warning: {error:#}; if you ever recover the old nodes, add --images yes");
-        }
+    pub(crate) fn note_restore(&self, host: PublicKey, old_authority: &Path, epoch: u64) {
+        reigns::note(
+            &self.of_host(host, Some(old_authority), reigns::NOTE),
+            epoch,
+            epoch,
+        );
     }
-}
-
-fn raise_any(paths: impl Iterator<Item = PathBuf>, reached: Reached) -> Result<()> {
-    let raise = |path: PathBuf| {
-        let raised = make_room(&path).and_then(|()| reached.raise(&path));
-        raised.with_context(|| format!("cannot write {}", path.display()))
-    };
-    (paths.map(raise).reduce(Result::or)).context("there is no folder for the note")?
 }
 
 /// Whether the orders at `path` are known to be a trial's.
@@ -364,32 +361,48 @@ impl OrderArgs {
         self.own.reached(host, authority.as_deref())
     }
 
-    /// The epoch in which the host's last restore began that is not known to be a trial, or 0.
-    pub(crate) fn last_restore(&self, client: &AdminClient, word: &Word) -> Result<u64> {
-        let host = host_of(client)?;
+    /// Notes that a recovery has begun `epoch`, unless the cluster is a trial.
+    pub(crate) fn note_recovery(&self, client: &AdminClient, epoch: u64) -> Result<()> {
+        let cluster: Cluster = client.get("/status")?;
+        let authority = self.authority(cluster.host)?.map(|(folder, _)| folder);
+        if cluster.serial != Warrant::TRIAL_SERIAL {
+            let paths = (self.own).of_host(cluster.host, authority.as_deref(), reigns::NOTE);
+            reigns::note(&paths, cluster.first_epoch, epoch);
+        }
+        Ok(())
+    }
+
+    /// The last epoch of any other cluster of the host that is not known to be a trial, or 0. It also says
+    /// whether the operator has called that cluster real.
+    pub(crate) fn last_elsewhere(&self, client: &AdminClient, word: &Word) -> Result<(u64, bool)> {
+        let Cluster {
+            host, first_epoch, ..
+        } = client.get("/status")?;
         let authority = self.authority(host)?.map(|(folder, _)| folder);
         let with_orders = self.own.of_restored(host).into_iter();
-        let mut epochs =
-            Vec::from_iter(with_orders.filter(|it| !is_rehearsal(&it.1)).map(|it| it.0));
-        for path in self.own.of_host(host, authority.as_deref(), RESTORED) {
-            epochs.extend(
-                path.exists()
-                    .then(|| Reached::load(&path))
-                    .transpose()?
-                    .map(|it| it.epoch),
-            );
+        let mut all = Vec::from_iter(
+            with_orders
+                .filter(|it| !is_rehearsal(&it.1))
+                .map(|it| (it.0, it.0)),
+        );
+        for path in self.own.of_host(host, authority.as_deref(), reigns::NOTE) {
+            all.extend(reigns::load(&path)?);
         }
         let origin = authority.map(|it| Origin::of_authority(&it));
-        epochs.extend(
+        all.extend(
             origin
                 .filter(|it| it.serial != Warrant::TRIAL_SERIAL)
-                .map(|it| it.epoch),
+                .map(|it| (it.epoch, it.epoch)),
         );
-        Ok(epochs
-            .into_iter()
-            .filter(|it| !word.was_trial.contains(it))
-            .max()
-            .unwrap_or(0))
+        // The operator may name a cluster by its first epoch or its last.
+        let names = |epochs: &[u64], began| {
+            epochs.contains(&began) || all.iter().any(|it| it.0 == began && epochs.contains(&it.1))
+        };
+        let others = all
+            .iter()
+            .filter(|it| it.0 != first_epoch && !names(&word.was_trial, it.0));
+        let last = others.max_by_key(|it| it.1);
+        Ok(last.map_or((0, false), |it| (it.1, names(&word.was_real, it.0))))
     }
 
     /// Hands the node all that is written down for it. Returns the authority's newest signing key.

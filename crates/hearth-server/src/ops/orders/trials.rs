@@ -41,7 +41,7 @@ pub(crate) struct Word {
     pub(super) was_trial: Vec<u64>,
     /// Says that they were real, and keeps their orders in force.
     #[arg(long, value_name = "EPOCHS", value_delimiter = ',')]
-    pub(crate) was_real: Vec<u64>,
+    pub(super) was_real: Vec<u64>,
 }
 
 /// The backup or the authority that a restore goes on from.

@@ -87,7 +87,7 @@ pub(super) fn on_orders(nodes: &BTreeSet<NodeId>) -> String {
 
 pub(super) fn on_restore(epoch: u64) -> String {
     format!(
-        "this host was restored after these nodes' last epoch. If members used that cluster, add --was-real \
+        "another cluster of this host has begun a later epoch than these nodes'. If members used it, add --was-real \
          {epoch}, which gives up what only it and its backups hold, and erases all texts and files here, since \
          some may have been retracted there. If nobody used it, add --was-trial {epoch}"
     )

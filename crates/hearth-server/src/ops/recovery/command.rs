@@ -73,10 +73,10 @@ impl RecoverArgs {
             "/epoch?epoch={epoch}&without={without}&withoutGroups={}&withoutBackup={}&lastNode={last_node}",
             self.without_groups, self.without_backup
         );
-        let restored_in = record.last_restore(&client, &self.word)?;
+        let (last_elsewhere, was_real) = record.last_elsewhere(&client, &self.word)?;
         let notes = Notes {
-            restored_in,
-            was_real: self.word.was_real.contains(&restored_in),
+            last_elsewhere,
+            was_real,
             key,
             backups: Reach::noted(record, &client)?,
             replacements: Replacements::load(&record.of_host(&client, replaced::NOTE)?),
@@ -95,6 +95,7 @@ impl RecoverArgs {
             unreadable,
         } = client.post(&path, &notes)?;
         println!("Epoch {epoch} has begun.");
+        record.note_recovery(&client, epoch.into())?;
         if notes.fate == Some(Fate::Stolen) {
             record.write_down(&client)?;
         }

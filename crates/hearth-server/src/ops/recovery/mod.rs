@@ -72,9 +72,9 @@ pub(crate) struct Notes {
     /// Whether it has no record of the orders, and the operator has not given those up.
     #[serde(default)]
     lacks_orders: bool,
-    /// The epoch of the host's last real restore, or 0.
+    /// The last epoch of any other real cluster of the host, or 0.
     #[serde(default)]
-    restored_in: u64,
+    last_elsewhere: u64,
     /// Whether the operator has said that members used it.
     #[serde(default)]
     was_real: bool,
@@ -227,8 +227,8 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
                 short_of(&backups, &plan, None),
             );
             // Every shard here has missed whatever was retracted on a cluster that replaced this one.
-            let restored_in = terms.notes.restored_in;
-            let goes_back = restored_in > plan.ended_epoch.max(node.credentials.first_epoch);
+            let last_elsewhere = terms.notes.last_elsewhere;
+            let goes_back = last_elsewhere > plan.ended_epoch.max(node.credentials.first_epoch);
             let may_spare =
                 if goes_back || !short_of(&backups, &plan, Some(0)).is_subset(&plan.damaged()) {
                     Some(false)
@@ -246,7 +246,7 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
             let questions = [
                 lost_books.map(|it| advice::on_orders(&it)),
                 (goes_back && !terms.notes.was_real && !terms.without_backup)
-                    .then(|| advice::on_restore(restored_in)),
+                    .then(|| advice::on_restore(last_elsewhere)),
                 may_spare.is_none().then(|| advice::ON_IMAGES.into()),
                 (!groups.is_empty() && !terms.without_groups).then(|| advice::on_groups(&groups)),
                 (!short.is_empty() && !terms.without_backup).then(|| advice::on_backup(&short)),
