@@ -23,4 +23,4 @@ The test is the simulator's `a_leader_whose_only_follower_cannot_apply_says_so_a
 
 - If one node stopped the group first, the other needed its snapshot, and named a vote that results without that group can never bear out. The shard stayed stopped. No vote is now held against such results.
 - The third node could lose its sound copy. It mends the others only if it has the very same layer, and it gave way to their majority after 15 seconds. Now they give way to it, and take its snapshot.
-  The shard waits meanwhile. `nor_do_rows_that_no_running_node_has` gives the third node other layers for that reason.
+  The shard waits meanwhile. The test is the simulator's `a_sound_copy_prevails_over_a_majority_that_has_stopped_a_group`.

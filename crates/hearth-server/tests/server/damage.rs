@@ -443,7 +443,7 @@ async fn rows_go_bad_while_a_node_is_down(restarted: &[usize]) {
     let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
     let damaged = client.found(&owner).await;
-    // It then has other layers than they, and so cannot mend theirs.
+    // It must then catch up before it can mend them.
     if restarted.contains(&1) {
         cluster.stop(3);
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hearth_core::{GroupId, Hash, Seq};
 use hearth_replica::NodeId;
-use hearth_replica::consensus::{Refusal, ReplicaStatus, Report};
+use hearth_replica::consensus::{Mark, Refusal, ReplicaStatus, Report};
 use hearth_replica::machine::Command;
 use hearth_sim::{Cluster, Edits, Outcome, Server, Settings, Workload};
 use rand::SeedableRng;
@@ -311,4 +311,30 @@ fn a_state_whose_files_are_deleted_while_its_node_runs_outlasts_a_restart() {
         let served = story.served.len();
         story.until("it goes on", |it| it.served.len() > served + 50);
     }
+}
+
+#[test]
+fn a_sound_copy_prevails_over_a_majority_that_has_stopped_a_group() {
+    let cluster = &mut crate::cluster(3);
+    crate::write(cluster, A);
+    cluster.wait(1_000);
+    cluster.isolate(C);
+    // Each reports one more result, which the two reach without a group.
+    let index = crate::status(cluster, A).last_index + 1;
+    for id in [A, B, C] {
+        let is_partial = id != C;
+        let hash = Hash([is_partial.into(); 32]);
+        let report = Report::Reached(Mark {
+            index,
+            hash,
+            is_partial,
+        });
+        cluster.consensus(id).unwrap().report(SHARD, report);
+    }
+    cluster.wait(1_000);
+    cluster.mend_cuts();
+    cluster.wait_until("the two give way", |it| {
+        assert!(crate::answers(it, C), "the sound copy gave way");
+        !crate::answers(it, A) && !crate::answers(it, B)
+    });
 }
