@@ -52,6 +52,8 @@ pub(super) struct News {
     /// `None` if it may have gained anything.
     pub(super) gains: Option<Vec<(GroupId, Seq)>>,
     pub(super) is_filled: bool,
+    /// Whether its shelves have no body at all, as while a new disk catches up.
+    pub(super) is_empty: bool,
 }
 
 impl Request for WhatIsNew {
@@ -90,6 +92,7 @@ impl Bodies {
             end,
             gains,
             is_filled,
+            is_empty: ward.shelves().iter().all(|it| it.is_empty()),
         })
     }
 

@@ -139,7 +139,7 @@ impl Mender {
         }
         let mut fellows = catalog.holders(ward.shard);
         fellows.retain(|node| *node != bodies.node.id());
-        self.read_news(&fellows, round).await?;
+        self.read_news(&fellows, round, is_awaited).await?;
         self.lacks_room = false;
         loop {
             let is_last = !is_awaited || ward.marks_in(round)?.is_swept_to(&heads);
@@ -224,7 +224,8 @@ impl Mender {
         Some(())
     }
 
-    async fn read_news(&mut self, fellows: &[NodeId], round: u64) -> Option<()> {
+    /// An empty fellow is left in peace, unless a move waits for this round. It may have a body in transit.
+    async fn read_news(&mut self, fellows: &[NodeId], round: u64, is_awaited: bool) -> Option<()> {
         let (bodies, shard, known) = (
             &self.bodies,
             self.ward.shard,
@@ -240,7 +241,7 @@ impl Mender {
             }
         };
         for (node, news) in join_all(fellows.iter().map(ask)).await {
-            if let Some(Some(news)) = news {
+            if let Some(news) = news.flatten().filter(|it| is_awaited || !it.is_empty) {
                 self.ward.marks_in(round)?.ask_again(news.gains);
                 self.present.insert(node, (news.end, news.is_filled));
             }

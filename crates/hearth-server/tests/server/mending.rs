@@ -266,3 +266,33 @@ async fn a_node_on_a_new_disk_is_ready_only_once_it_has_every_text() {
         cluster.ready().await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_on_a_new_disk_is_not_asked_for_the_texts_that_the_others_lack() {
+    let (mut cluster, mut wires) = (Cluster::write(3, |layout| layout.shards = 1), Vec::new());
+    for node in 1..=2 {
+        let wire = crate::wire::Wire::to(cluster.configs[&usize::from(node)].peer_listen).await;
+        let peers = &mut cluster.configs.get_mut(&3).unwrap().peers;
+        peers.insert(node, wire.address.to_string());
+        wires.push(wire);
+    }
+    (1..=3).for_each(|node| cluster.start_node(node));
+    cluster.ready().await;
+    cluster.stop(3);
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    for _ in 0..40 {
+        let (_, run) = owner.run(Some(group.id), vec![group.post(b"never sent"); 250]);
+        client.save(&[run]).await;
+    }
+    std::fs::remove_dir_all(&cluster.configs[&3].data).unwrap();
+    cluster.start_node(3);
+    cluster.until_at_rest(3).await;
+    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+    // One of them has sent the log.
+    let sent_bytes = wires
+        .iter()
+        .map(|it| it.down_bytes.load(std::sync::atomic::Ordering::Relaxed));
+    let least_bytes = sent_bytes.min().unwrap();
+    assert!(least_bytes < 1 << 20, "{least_bytes}");
+}
