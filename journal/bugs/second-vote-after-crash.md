@@ -18,3 +18,6 @@
 | Visible, p50 | 12.7, 12.5, 11.9 | 14.8, 13.6, 14.5 |
 | Visible, p99 | 29.1, 23.6, 21.3 | 28.7, 25.1, 25.4 |
 | Writes of the log, in thousands | 41, 41, 40 | 65, 70, 65 |
+- **A change to the simulator.** With the new timing, `a_log_that_went_on_alone_is_not_joined_to_the_real_one_after_a_restart` could not set itself up. It kills a node, cuts it off and starts an old image in one millisecond.
+  A heartbeat for the old process reached the new one, which rightly found itself old and never led. That cannot happen, since a packet belongs to a connection of the process that has died.
+  So a start now drops such packets, though only on ways that are cut. On all others they are still delivered.

@@ -234,7 +234,9 @@ async fn nor_does_such_a_post_stop_a_node_that_has_the_only_copy() {
 #[tokio::test]
 async fn an_audit_comes_to_the_root_that_was_stored_while_a_block_was_lost() {
     // A post is not committed if the node has noticed first.
+    let mut tries = 0..5;
     let (scene, log, sound) = loop {
+        tries.next().expect("the node always noticed first");
         let mut scene = Neighbours::new(1).await;
         let log = only_file(&state(&scene.cluster, 1), "blocks");
         let sound = fs::read(&log).unwrap();
@@ -485,8 +487,14 @@ async fn rows_go_bad_while_a_node_is_down(restarted: &[usize]) {
             .1
     };
     let (runs, mut client) = ([0, 499].map(retract), cluster.connect(1).await);
-    client.submit(&runs).await;
+    let first = client.submit(&runs).await;
+    assert!(
+        !restarted.contains(&1) || verdicts(&first).is_none(),
+        "no edit needed the block"
+    );
     assert_eq!(client.save(&owner.posts(sound, 1)).await, [3]);
+    let has_met_it = async || state(&cluster, 2).join("0.holes").exists().then_some(());
+    eventually("node 2 knows of the block", has_met_it).await;
 
     // The node that was away still has the rows, and nothing was given up meanwhile.
     cluster.start_node(3);

@@ -204,3 +204,12 @@ fn a_recovery_goes_on_unasked_from_no_longer_history_that_rests_on_an_old_disk()
         choose_the_real_history(cluster, &[B, C], A);
     }
 }
+
+/// No system can fix this: the two have the same bytes as if one had only been paused while A failed.
+#[test]
+#[should_panic = "known issue"]
+fn a_machine_that_is_put_back_with_its_memory_gives_no_number_twice() {
+    let cluster = &mut cluster(3);
+    let index = the_others_go_on_without_what_a_has(cluster);
+    assert!(write(cluster, C) > index, "known issue");
+}
