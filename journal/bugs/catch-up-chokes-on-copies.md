@@ -8,3 +8,4 @@
 - **Cost.** A large append that really is lost is sent again about one round trip later.
 - **A second cause,** found by a model that ran the story again. Its link still carried 110 MB for a log of 41. The other replicas asked the empty node for every text that they lacked, and again as it caught up.
   An empty cache is now asked only when a move waits for the answer: `a_node_on_a_new_disk_is_not_asked_for_the_texts_that_the_others_lack`.
+  The story then took 39 s, and its link carried 43 MB.
