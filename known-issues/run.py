@@ -52,14 +52,16 @@ def environment(hearth: Path, cache: Path) -> dict[str, str]:
 
 
 def judge(story: Path, code: int, last: str, *, is_control: bool) -> str:
-    if story.parent == KEPT:
-        return "failed" if code else PASSED
+    if code == 0 and story.parent == KEPT:
+        return PASSED
     if code == 0 and is_control:
         return CONTROLLED
     if code == 0:
         return LUCKY if story.stem in RACES else "passed unexpectedly"
     if not last.startswith("FAULT: "):
         return "reached no finding"
+    if story.parent == KEPT:
+        return "failed"
     return "failed without its trigger" if is_control else EXPECTED
 
 

@@ -8,3 +8,5 @@
 - **Keep the texts, and show each on its owner's word:** A server that can give that word has the record, and already sends it. One that has lost its records has lost its retractions too. So no reader would gain a text, and retracted ones would stay on the disks for good.
 - **Show them when the seal ends:** Witnesses bring back only the retractions that they saw, so one that was made while they were offline would be ignored.
 - **Show them if the survivor was the last leader:** It cannot know that. The others may have elected another behind a broken link.
+
+A model that reviewed this agreed that no reader may be shown such a text, but not that it must be erased. A survivor could keep it withheld, as it does a hidden one, until its author or the operator releases it. That has not been tried, so this is a known issue.

@@ -104,6 +104,16 @@ fn a_late_server_is_kept_for_long_but_not_for_ever_while_the_others_are_swamped(
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn a_late_server_is_left_in_time_though_the_others_are_swamped() {
+    let mut world = unwatched(Unattended::Rationed);
+    world.meddler = Box::new(|it| !matches!(it, ServerMessage::Head(_) | ServerMessage::Heads(_)));
+    world.swamped = true;
+    world.run(29_000);
+    assert!(moves(&world) > 0, "known issue");
+}
+
+#[test]
 fn a_resting_group_seldom_asks_for_a_missing_body_until_someone_looks() {
     let mut world = unwatched(Unattended::Rationed);
     world.host.post("ann", 0, "late");

@@ -150,11 +150,14 @@ async fn a_backup_of_what_the_survivors_do_not_know_to_be_committed_erases_no_te
             .iter()
             .for_each(|it: &Wire| _ = it.carries.send_replace(is_on))
     };
+    let logged = async || shard(&cluster, leader).await["replica"]["lastIndex"].as_u64();
+    let before = logged().await;
     carry(false);
-    let run = owner.posts(group, 1);
-    tokio::time::timeout(Duration::from_millis(500), client.submit(&run))
-        .await
-        .ok();
+    client.send_runs(&owner.posts(group, 1)).await;
+    eventually("it is logged", async || {
+        (logged().await > before).then_some(())
+    })
+    .await;
     (1..=3).for_each(|node| cluster.kill(node));
     carry(true);
     std::fs::remove_dir_all(&cluster.configs[&(leader % 3 + 1)].data).unwrap();

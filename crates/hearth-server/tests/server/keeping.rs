@@ -248,10 +248,24 @@ async fn a_text_that_only_one_replica_can_write_is_not_called_paid_and_holds_up_
 
 #[tokio::test]
 async fn a_former_member_is_asked_for_a_missing_text_though_no_recent_unhiding_names_it() {
-    let (cluster, mut client, _, group) = setting().await;
+    let (cluster, mut client, owner, group) = setting().await;
     let member = client.join(group).await;
     save(&mut client, &member, group, TEXT, true).await;
     client.act(&member, group, Action::Leave {}).await;
+    for _ in 0..70_000 / 250 {
+        let (ids, chat) = owner.run(Some(group.id), (0..249).map(|_| group.post(b"chat")));
+        client.save(&[chat]).await;
+        client
+            .act(
+                &owner,
+                group,
+                Action::Hide {
+                    post: ids[0],
+                    on: true,
+                },
+            )
+            .await;
+    }
     let has_listed_and_supplied = async || {
         let mut asker = cluster.connect(1).await;
         let request = Request {

@@ -52,8 +52,16 @@ fn so_it_is_while_one_that_only_dials_is_off() {
     desk.ok(&["flush"]);
 }
 
-/// A file is hidden and shown again while its owner is out of the group, and off. They then flush, and are gone for good.
-fn check_flush_gives_back_what_was_unhidden(rejoins: bool) {
+#[derive(Clone, Copy, PartialEq)]
+enum Owner {
+    Leaves,
+    Rejoins,
+    /// They stay, and return on a thin line to 3 MB of posts.
+    FallsBehind,
+}
+
+/// A file is hidden and shown again while its owner is off. They then flush, and are gone for good.
+fn check_flush_gives_back_what_was_unhidden(owner: Owner) {
     let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
     let (a, moderator) = dev.members();
     let (group, plans) = (
@@ -65,19 +73,29 @@ fn check_flush_gives_back_what_was_unhidden(rejoins: bool) {
         .text("uri");
     until_cached(&dev, "plans 0");
     a.ok(&["flush"]);
-    a.ok(&["leave", group]);
-    eventually("the view is gone", || a.run(&["read", group]).code != 0);
-    a.ok(&["flush"]);
-    dev.kill("home-a");
+    if owner == Owner::FallsBehind {
+        dev.kill("home-a");
+        for _ in 0..60 {
+            let noise = Vec::from_iter((0..25_000).map(|_| rand::random::<u8>()));
+            moderator.post(group, &data_encoding::HEXLOWER.encode(&noise));
+        }
+    } else {
+        a.ok(&["leave", group]);
+        eventually("the view is gone", || a.run(&["read", group]).code != 0);
+        a.ok(&["flush"]);
+        dev.kill("home-a");
+    }
     moderator.ok(&["hide", post]);
     dev.empty_caches();
     moderator.ok(&["unhide", post]);
-    if rejoins {
+    if owner == Owner::Rejoins {
         dev.restart_offline("home-a");
         a.queue(&["join", group]);
         dev.kill("home-a");
     }
-    let node = dev.process("node-1").address.parse().unwrap();
+    let (node, [_, down]) = dev.thin_link();
+    down.bytes_s
+        .store(500_000, std::sync::atomic::Ordering::Relaxed);
     dev.run_against("home-a", slow_link(node, Duration::from_millis(400)));
     a.ok(&["flush"]);
     dev.kill("home-a");
@@ -89,12 +107,17 @@ fn check_flush_gives_back_what_was_unhidden(rejoins: bool) {
 
 #[test]
 fn flush_waits_for_an_unhiding_in_a_group_that_the_member_has_left() {
-    check_flush_gives_back_what_was_unhidden(false);
+    check_flush_gives_back_what_was_unhidden(Owner::Leaves);
 }
 
 #[test]
 fn and_for_one_that_the_view_has_skipped() {
-    check_flush_gives_back_what_was_unhidden(true);
+    check_flush_gives_back_what_was_unhidden(Owner::Rejoins);
+}
+
+#[test]
+fn and_for_one_that_the_view_has_yet_to_reach() {
+    check_flush_gives_back_what_was_unhidden(Owner::FallsBehind);
 }
 
 #[test]
@@ -160,6 +183,17 @@ fn a_recovered_post_goes_to_a_paired_device_which_gives_its_file_back_after_an_u
     );
     dev.kill("home-a");
     desk.ok(&["fetch-records"]);
+    dev.kill("desk");
+    moderator.ok(&["hide", post]);
+    dev.empty_caches();
+    moderator.ok(&["unhide", post]);
+    dev.restart("desk");
+    desk.ok(&["flush"]);
+    dev.kill("desk");
+    let holds = |node: &&&str| !dev.files_holding(node, "plans 0").is_empty();
+    assert!(NODES.iter().filter(holds).count() >= 2);
+
+    dev.restart("desk");
     let laptop = dev.add_paired(&desk.typing(&phrase), "laptop");
     assert_eq!(laptop.records(group), ["the plan"]);
     assert_eq!(laptop.texts(group), ["the plan"]);
