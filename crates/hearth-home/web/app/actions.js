@@ -8,7 +8,7 @@ import { all, on, one } from "./dom.js";
 import { fieldsOf, handOver, isCheckbox, isOvertaken, isUnsaved } from "./fields.js";
 import { ask } from "./live.js";
 import { agrees, copy, reveal, toast } from "./notices.js";
-import { callInOrder } from "./order.js";
+import { callInOrder, holdPlace } from "./order.js";
 import { adjust, go, place } from "./place.js";
 import { saveAs } from "./saving.js";
 import { showStrays } from "./strays.js";
@@ -128,13 +128,15 @@ async function act(source) {
   // A form of changes is guarded only until it is sent: it does not send a change twice.
   const done = () => busy.get(source) === request && busy.delete(source);
   busy.set(source, request);
+  const held = holdPlace(requests.map(({ does, input }) => [does.call ?? "", input]));
   try {
     if (!(await agreesToAll(requests, yes ?? ""))) return;
     if (changes !== undefined) done();
-    await carryOut(requests, dialog);
+    await carryOut(requests, dialog, held);
   } catch (error) {
     report(error);
   } finally {
+    held?.leave(false);
     done();
   }
 }
@@ -142,8 +144,9 @@ async function act(source) {
 /**
  * @param {Request[]} requests
  * @param {HTMLDialogElement | null} dialog The one that they were made in.
+ * @param {ReturnType<typeof holdPlace>} held
  */
-async function carryOut(requests, dialog) {
+async function carryOut(requests, dialog, held) {
   const [{ part: source, does }, isIdle] = [requests[0], whileIdle()];
   /** @type {(import("./verdicts.js").Outcome & { output?: Output, release: ReturnType<typeof handOver> })[]} */
   const made = [];
@@ -155,13 +158,16 @@ async function carryOut(requests, dialog) {
     for (const { part, input, does } of requests) {
       const [name, release] = [does.changes, handOver(fieldsOf(part))];
       try {
-        const output = /** @type {Output} */ (await callInOrder(does.call ?? "", input));
+        const output = /** @type {Output} */ (
+          await callInOrder(does.call ?? "", input, held?.ahead)
+        );
         made.push({ name, release, output, edits: output.edits ?? [] });
       } catch (error) {
         made.push({ name, release, edits: [], refusal: messageOf(error) });
       }
     }
     const isTaken = made.every((it) => it.output);
+    held?.leave(isTaken);
     if (isTaken && source instanceof HTMLFormElement && "clear" in does) source.reset();
     // A dialog with a typed name waits for the verdict, so that a rejected one can be put right.
     const waits = source instanceof HTMLFormElement && dialog && one("input:not([type])", dialog);

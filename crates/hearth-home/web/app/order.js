@@ -41,23 +41,45 @@ export function takePlace() {
   return { mayGo: taken.then((all) => all.every((it) => it.status === "fulfilled")), leave };
 }
 
+/** What a press that is made now comes after, if anything. */
+function allAhead() {
+  return unsent.size > 0 || waitingWrites > 0 ? [pressed, ...unsent] : [];
+}
+
+/**
+ * Gives a press its place at once, if it shuts someone out, though questions may come before its calls.
+ * Later posts wait until it leaves that place, and go only if the server has taken it.
+ * @param {[method: string, input: unknown][]} calls
+ */
+export function holdPlace(calls) {
+  if (!calls.some((it) => closes(...it))) return undefined;
+  /** @type {(isTaken: boolean) => void} */
+  let leave = () => {};
+  const ours = closings;
+  const place = new Promise((resolve, reject) => {
+    leave = (isTaken) => (isTaken ? resolve : reject)(ours.delete(place));
+  });
+  place.catch(() => {});
+  ours.add(place);
+  return { ahead: allAhead(), leave };
+}
+
 /**
  * Makes a call after the posts that were written before it, unless it may pass them.
  * @param {string} method
  * @param {unknown} input
  */
-export function callInOrder(method, input) {
+export function callInOrder(method, input, ahead = allAhead()) {
   const isAll = method === "retract-all";
   const ask = () => (closes(method, input) ? writeClosing(input) : call(method, input));
-  const isBehind = unsent.size > 0 || waitingWrites > 0;
-  if (!isBehind || !connection() || !(isAll || waits(method, input))) return ask();
+  if (ahead.length === 0 || !connection() || !(isAll || waits(method, input))) return ask();
   // The posts that are up come down at once, and those on their way as they arrive.
   const first = isAll && ask().catch(() => {});
   toast("This waits for your posts that are on their way. Keep this page open.", "pending");
-  const done = Promise.all([first, pressed, ...unsent]).then(ask);
+  const done = Promise.all([first, ...ahead]).then(ask);
   const count = isAll ? 0 : 1;
   waitingWrites += count;
-  pressed = done.catch(() => {}).then(() => (waitingWrites -= count));
+  pressed = Promise.allSettled([pressed, done]).then(() => (waitingWrites -= count));
   return done;
 }
 
@@ -88,7 +110,7 @@ function closes(method, input) {
   if (method !== "write") return false;
   const [kind, fields] = changeOf(input);
   const putsOut = ["ban", "ban_and_hide", "remove"].includes(kind) && fields.on !== false;
-  return putsOut || fields.public === false;
+  return putsOut || fields.public === false || fields.open === false || fields.approval === true;
 }
 
 /**

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { eventually } from "./harness/dev.js";
 import { dev, together } from "./harness/scene.js";
 
 test("with no majority, every edit is marked pending until it is saved", async () => {
@@ -59,4 +60,51 @@ test("with no majority, every edit is marked pending until it is saved", async (
     for (const pid of nodes) process.kill(pid, "SIGCONT");
   }
   await ash.loses("pending");
+});
+
+/** @param {() => Promise<void>} story It is told while the host is silent. */
+async function inSilence(story) {
+  const nodes = ["node-1", "node-2", "node-3"].map((name) => dev.process(name).pid);
+  for (const pid of nodes) process.kill(pid, "SIGSTOP");
+  try {
+    await story();
+  } finally {
+    for (const pid of nodes) process.kill(pid, "SIGCONT");
+  }
+}
+
+/** @param {string} group The actions of Ash's pending edits there, in their order. */
+async function queued(group) {
+  /** @type {{ edits: { group: string, action: string }[] }} */
+  const { edits } = await dev.a.run("outbox", "--status=pending");
+  return edits.filter((it) => it.group === group).map((it) => it.action);
+}
+
+for (const unticked of [["public", "open"], ["open"]]) {
+  test(`a post stays behind the unticking of ${unticked.join(" and ")}, while that is weighed`, async () => {
+    const { group, ash } = await together();
+    await ash.box.fill("for members only");
+    await ash.press("Settings");
+    for (const name of unticked) await ash.page.locator(`[name$="/${name}"]`).uncheck();
+    await inSilence(async () => {
+      await ash.press("Save the profile");
+      await ash.page.locator("#side .channel").first().click();
+      await ash.box.press("Enter");
+      await eventually("both are queued", async () => (await queued(group)).length === 2);
+      assert.deepEqual(await queued(group), ["setProfile", "post"]);
+    });
+  });
+}
+
+test("a name that is put right at once is saved too", { todo: "known issue" }, async () => {
+  const { group, ash } = await together();
+  await ash.page.locator('[data-adjust="dialog=name"]').first().click();
+  await ash.fill("Display name", "Typo");
+  await inSilence(async () => {
+    ash.page.setDefaultTimeout(15_000);
+    await ash.press("Save");
+    await ash.fill("Display name", "Right");
+    await ash.finish("Save");
+    assert.deepEqual(await queued(group), ["setName", "setName"]);
+  });
 });
