@@ -460,6 +460,16 @@ def a_seal_waits_for_a_moderator_whose_ban_waits_for_nobody(record: Record) -> N
 
 
 @breaks("seals")
+def a_seal_waits_for_a_moderator_whose_ban_waits_for_an_equal(record: Record) -> None:
+    record.seals.append(Seal("g", ["ann", "bob"], [], ["bob"], [], ["bob"], {"ann": 0, "bob": 0}))
+
+
+@breaks()
+def a_seal_waits_for_a_moderator_whose_ban_waits_for_the_owner(record: Record) -> None:
+    record.seals.append(Seal("g", ["ann", "bob"], [], ["bob"], [], ["bob"], {"ann": 2, "bob": 0}))
+
+
+@breaks("seals")
 def a_seal_waits_for_a_closing_whose_author_is_back(record: Record) -> None:
     record.seals.append(Seal("g", [], ["removal"], ["ann", "bob"]))
 

@@ -22,3 +22,4 @@ A reader could wait out a remembered miss and search again. That would hold near
 
 Each has a likely cause that was fixed later: [an edit that waited twice](../ranking.md#two-seeds-that-failed), and [a saving with no proof](saved-with-no-proof.md). Neither record was kept.
 We ran each seed six times on the release build, and all twelve held. A seed does not fix the timing, so that proves neither cause.
+Seeds 710001 to 710144, 711001 to 711024 and 712001 to 712024 later showed no saved edit that ended rejected in the log.

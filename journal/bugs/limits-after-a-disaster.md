@@ -12,7 +12,7 @@ only a synchronous copy off the site would tell them apart. It can wait for whoe
 | The earlier owner could end the seal while a hand-over was away. | This is [fixed](earlier-owner-ends-seal.md), but they can still keep the hand-over back. |
 | A moderator whose ban was away could still ban, remove and hide. | This is [fixed](dismissed-moderator-moderates.md). |
 | Whoever could read at the backup can read what survived, and sees who posted when. | They had what survived already. Until someone proves that edit, the past without it looks the same, so only stopping every reader would stop them. Once a private group's seal lists it, [they are refused](listed-ban-still-reads.md). So are strangers, once it [lists a change to private](listed-privacy-still-public.md). No lost text is given meanwhile. |
-| A post whose retraction is away. | No fix is possible while the retracting device and [all witnesses](restore-revives-text.md) are away. The host and the author's other device then hold just what they would if the first device had broken before retracting anything, and in that past the text must return. Waiting for all of an author's devices would blank their posts for as long as one is broken, and would miss a device that was paired after the backup. |
+| A post whose retraction is away. | A paired device now [withholds the text](paired-device-revives-text.md). Any other holder of a copy cannot ask the retracting device, and only a [witness](restore-revives-text.md) can tell the host. |
 | An edit with no valid proof is decided anew. | Waiting for a proof would leave a new offline edit without a verdict, rejecting it would lose a saved one, and the operator knows no more than the host. The host cannot tell it from one that was never saved, and a [replaced key](replaced-key-attests.md) must admit nothing. [Claims](seal-ends-before-ban.md), also of [a revoked device's closings](revoked-ban-lost.md), and [their order](unproven-undo-overtakes.md) keep that from leaking. A revoked device's retraction is signed again, which was [tried and undone](../ranking.md#what-was-tried-before) for its unban, a [carrier waits for the author](carried-limit-outranks-lifting.md), and a peer's log [settles nothing](saved-with-no-proof.md). |
 | A pin that returns late can change its list's order. | This is [fixed](returning-pins-change-order.md). |
 | After a seal is ended early, new posts can reach someone whom an absent moderator had banned. | No fix is possible. While that moderator and all who saw the ban are away, the past without it looks the same. The default is to wait, so this takes the owner's or the operator's own command. |

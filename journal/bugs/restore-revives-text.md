@@ -15,7 +15,7 @@ Later it [gained a proof](witnessed-retraction-rejected.md), and a way to [retur
 
 **Cost.** Up to about 17 calls to the host for each retraction, and 10,000 stored runs for each group on a witness's disk.
 
-**Wrong guesses.** Having a device withhold its texts until it has met its siblings would leave them blank for as long as any is away. Showing the host a signed frame
+**Wrong guesses.** We declined to have a device withhold its texts until it has met its siblings, and [later did so](paired-device-revives-text.md). Showing the host a signed frame
 would need a new call and a new kind of state. Carrying a retraction back before its post would take the parent from every reply.
 
 **Left.** The text shows until a witness or the retracting device is back. If none of them saw the retraction or returns, all that is left is exactly what there

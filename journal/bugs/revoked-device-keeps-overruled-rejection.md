@@ -11,3 +11,6 @@
 **Test.** `after_a_loss_any_rejection_of_a_member_with_a_revoked_device_is_asked_about`, of the store alone. The seed does not fix the order of return.
 
 **Cost.** On such a host, one call a minute for each group in which such a member has a rejected edit that they have not dismissed.
+
+**Left.** Seed 714006 showed the same for a post, with this fix. It was judged under 10 s after the device with the proof had started, and the old one asks only every 2 s or more, so we cannot tell whether it would have learned.
+A whole fix would have a revoked device report no rejection of an edit that it once saw saved. That was not tried.

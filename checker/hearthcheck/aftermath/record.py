@@ -115,6 +115,8 @@ class Seal:
     """What all that is waived by."""
     moderating: list[str] = field(default_factory=list)
     """The devices whose moderation it held."""
+    ranks: dict[str, int] = field(default_factory=dict)
+    """Those of the owner and of the members who had a role."""
 
 
 @dataclass

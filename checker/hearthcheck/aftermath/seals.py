@@ -17,6 +17,8 @@ from .record import Seal
 ENDED_S = 2.0
 """How long readers get to pry after the seals are ended, and before anything is waived."""
 MODERATION = {*CAN_BE_UNDONE, *TIGHTENING, "approve", "timeout", "setProfile"} - {"leave"}
+MODERATOR, NO_ROLE, OWNER = range(3)
+"""All roles here have one rank. Someone who is awaited with none counts as just below the owner."""
 
 
 def check_seals(facts: Facts) -> Iterator[str]:
@@ -33,10 +35,16 @@ def needless_waits(facts: Facts, seal: Seal) -> Iterator[str]:
     def standing_for(devices: Iterable[str]) -> set[str]:
         return {name for it in devices for name in (it, f"any of {record.members[it]}")}
 
-    due = standing_for(back)
-    if set(seal.awaited) - due:
-        # A device reports after its moderation, which may wait for whoever is away.
-        due -= standing_for(seal.moderating)
+    def rank(who: str) -> int:
+        return seal.ranks.get(record.members.get(who, who.removeprefix("any of ")), NO_ROLE)
+
+    def is_doubted(device: str) -> bool:
+        """A member's first device has their name, and their root key."""
+        return any(who == record.members[device] or rank(who) > rank(device) for who in away)
+
+    away = set(seal.awaited) - standing_for(back)
+    # A device reports only once its moderation is decided.
+    due = standing_for(back) - standing_for(filter(is_doubted, seal.moderating))
     for who in seal.awaited:
         if who in due:
             yield f"{where} still waits for a report from {who}"
@@ -108,7 +116,10 @@ class Warden:
         names += [base32(it["id"]) for it in claimed]
         missing += [base32(it["closing"]["id"]) for it in claimed]
         moderating = [it.name for it in self.homes if await self._moderates(it, group)]
-        return Seal(group, awaited, missing, returned, names, moderating)
+        state = await self.host.state(group, {home.did: home.member for home in self.homes})
+        ranks = {it.member: MODERATOR for it in self.homes if state.get(f"role/{it.member}")}
+        ranks[str(state.get("owner"))] = OWNER
+        return Seal(group, awaited, missing, returned, names, moderating, ranks)
 
     async def _moderates(self, home: Home, group: str) -> bool:
         edits = await home.outbox() if home.online else []

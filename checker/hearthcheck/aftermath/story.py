@@ -14,7 +14,7 @@ from ..run.faults import Faults, restore_copy, wipe
 from ..run.session import http_session
 from .audits import Auditor
 from .checks import LOST_WAIT_S, PROMPT_S, check_outboxes, check_views
-from .devices import UNANSWERED, Home
+from .devices import UNANSWERED, Home, Refused
 from .facts import Facts
 from .host import Host
 from .play import EMOJI, INVITE_S, SHORT_INVITE_S, Group, Play
@@ -359,8 +359,17 @@ class Story:
                 self._begin(self.play.post(group))
             await self._live(6, [])
 
+    async def _give_up_devices(self) -> None:
+        """A device withholds its member's texts until it is told that the other will not return."""
+        for home in self.people:
+            for other in self.people:
+                if home.member == other.member and home.online and not other.online:
+                    with suppress(Refused):  # It is no peer if it is revoked.
+                        await home.ask("remove-peer", key=other.key)
+
     async def _end(self) -> None:
         """Nobody acts. Looks until all is as it should be, or has had all the time it may take."""
+        await self._give_up_devices()
         calm, returned = time(), [home for home in self.people if home.online]
         # The servers wait by a steady clock. The wall's may jump, as when a machine is resumed.
         began = since = monotonic()

@@ -311,14 +311,14 @@ fn a_group_that_was_founded_after_a_loss_keeps_its_order_across_an_upgrade() {
 }
 
 #[test]
-#[should_panic = "no system can fix"]
+#[should_panic = "known issue"]
 fn a_lifting_that_nobody_has_a_proof_of_prevails_if_it_is_back_first() {
     let mut host = Host::new();
     let [mut high, low] = host.slows([600, 5]);
     host.restore();
     host.replay(&low);
     host.take_back(&mut high);
-    assert_eq!(host.slowness(), 5, "no system can fix this");
+    assert_eq!(host.slowness(), 5, "known issue");
 }
 
 #[test]

@@ -301,6 +301,8 @@ impl Home {
                 Sending::Stop(stored) => link.cancel(stored.group, &stored.author, stored.id()),
                 Sending::Reopened(epoch, pairs) => {
                     link.returns.reopening &= link.host.epoch != epoch;
+                    // Their texts wait for a sync with their other devices.
+                    link.stirred.extend(pairs.iter().map(|(_, author)| *author));
                     pairs
                         .into_iter()
                         .for_each(|(group, author)| link.resume_return(group, author));

@@ -173,6 +173,8 @@ impl Home {
         {
             return Err(unknown(key));
         }
+        // Texts may have waited for that device.
+        self.link.lock().has_new_offers = true;
         self.list_peers(member).await
     }
 

@@ -16,7 +16,7 @@ use super::nudging::nudge;
 use super::site::Resident;
 use crate::api::Meeting;
 use crate::home::{Home, now_us};
-use crate::store::peers;
+use crate::store::{peers, unmet};
 
 /// How long a connection may take until both sides know who the other is.
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
@@ -187,6 +187,8 @@ impl Resident {
         }
         let mut lingers = false;
         if peer.did == did {
+            let was_unmet = db.read(move |db| unmet::has(db, peer)).await;
+            let was_unmet = was_unmet.map_err(io::Error::from)?;
             lingers = self
                 .sync_own(session, peer, chosen.is_none() && !session.dialled())
                 .await?;
@@ -194,6 +196,10 @@ impl Resident {
             if unfinished.map_err(io::Error::from)?.contains(&peer.key) {
                 let finished = db.write(move |db| peers::finish(db, peer)).await;
                 finished.map_err(io::Error::from)?;
+            }
+            if was_unmet {
+                let met = self.home.owe_offers(move |db| unmet::meet(db, peer));
+                met.await.map_err(io::Error::from)?;
             }
         }
         let ear = session.line().ear();

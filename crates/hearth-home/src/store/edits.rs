@@ -44,9 +44,10 @@ const HOLDING: [Reason; 3] = [
     Reason::AlreadyRetracted,
 ];
 
-/// Whether the edit's body is [withheld](super::closings).
+/// Whether the edit's body is withheld, for a [closing](super::closings) or a [device](super::unmet).
 const WITHHELD: &str = "EXISTS (SELECT 1 FROM closings
-    WHERE closings.grp = edits.grp AND unrecalled) AS is_withheld";
+    WHERE closings.grp = edits.grp AND unrecalled) OR EXISTS (SELECT 1 FROM devices
+    WHERE devices.member = edits.author AND NOT revoked AND unmet >= edits.place) AS is_withheld";
 
 /// The edit that was [sent in place](super::resends) of a failed one, preferably one that stands.
 /// For a copy, that is a later copy of the same edit.

@@ -43,6 +43,7 @@ pub(crate) mod sweeps;
 #[cfg(test)]
 mod tests;
 pub(crate) mod unconfirmed;
+pub(crate) mod unmet;
 pub(crate) mod uploads;
 pub(crate) mod views;
 pub(crate) mod web;

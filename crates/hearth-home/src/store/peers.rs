@@ -80,6 +80,7 @@ pub(crate) fn remove(db: &Connection, member: &Did, key: PublicKey) -> Result<bo
     let params = (key.0, member.as_str());
     let sql = "UPDATE devices SET calls = 0 WHERE key = ? AND member = ? AND calls";
     let callers = execute(db, sql, params)?;
+    super::unmet::meet(db, Peer { did: *member, key })?;
     let sql = "DELETE FROM peers WHERE key = ? AND member = ?";
     Ok(callers + execute(db, sql, params)? > 0)
 }

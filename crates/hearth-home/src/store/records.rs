@@ -87,7 +87,7 @@ pub(crate) fn get_shown(
     group: GroupId,
     at: &BodyRef,
 ) -> Result<Option<Body>, Error> {
-    let is_withheld = closings::withhold(db, group)?;
+    let is_withheld = closings::withhold(db, group)? || super::unmet::withholds(db, &at.uri)?;
     Ok(get(db, group, at)?.filter(|_| !is_withheld))
 }
 

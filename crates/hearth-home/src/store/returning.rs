@@ -31,6 +31,7 @@ pub(crate) fn reopen_all(db: &Connection) -> Result<(), Error> {
                WHERE standing IS NOT NULL UNION SELECT author, grp FROM returns";
     execute(db, sql, [])?;
     execute(db, "UPDATE devices SET enforced = 0, logged_in = NULL", [])?;
+    super::unmet::reopen(db)?;
     edits::reopen(db)
 }
 

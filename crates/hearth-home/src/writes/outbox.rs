@@ -19,7 +19,8 @@ use crate::views::intents::{about, action_name, intent};
 
 /// What is said of a saved post whose body is withheld.
 const WITHHELD: &str = "Its text is withheld, because the host lost data and cannot yet tell who may \
-    read it. `hearth group show` says what the group waits for.";
+    read it. `hearth group show` says what the group waits for. It also waits until this server has synced \
+    with each paired device, which `hearth peer remove` gives up on.";
 /// What is said of a post that is in the log, while the host may still lose its text.
 pub(super) const UNCONFIRMED: &str = "The group has it, but has not said that most of its nodes have the text on \
     disk; it is saved when they do.";

@@ -381,8 +381,10 @@ fn what_was_lost_with_such_a_copy_goes_to_the_one_that_is_shown() {
     let twin = laptop.queue(&resend);
     assert_eq!(laptop.verdict(&twin)["status"], "saved");
     // So the device that has the text never hears of that sending.
+    let away = laptop.ok(&["whoami"]).text("device");
     dev.kill("laptop");
     dev.restart("home-b");
+    b.ok(&["peer", "remove", &away]);
     until_saved_again(&dev, "home-b", &b, &revision);
     eventually("its owner gives the text", || a.texts(group) == [text]);
     // For a while, the nodes have in memory the text that came with the edit.

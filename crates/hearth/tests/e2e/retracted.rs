@@ -130,14 +130,27 @@ fn before_a_loss() -> (Dev, String, Cli, Cli) {
     (dev, group.clone(), b, laptop)
 }
 
-/// The host loses a retraction, and only a device that missed it returns. Gives the group, and a
-/// reader who saw the retraction and is away.
-fn after_a_lost_retraction() -> (Dev, String, Cli) {
+/// The host loses a retraction, and only a device that missed it returns. Gives the group, a
+/// reader who saw the retraction and is away, and that device.
+fn with_a_lost_retraction() -> (Dev, String, Cli, Cli) {
     let (mut dev, ref group, b, laptop) = before_a_loss();
     dev.kill("home-b");
     dev.lose_all_since_the_backup();
     dev.restart("laptop");
     dev.until_noticed("laptop");
+    (dev, group.clone(), b, laptop)
+}
+
+fn unpair(device: &Cli) {
+    for address in device.ok(&["peer", "list"]).column("peers", "address") {
+        device.ok(&["peer", "remove", address.as_str().unwrap()]);
+    }
+}
+
+/// The same, once its member has told that device to stop waiting for the other.
+fn after_a_lost_retraction() -> (Dev, String, Cli) {
+    let (dev, ref group, b, laptop) = with_a_lost_retraction();
+    unpair(&laptop);
     eventually("the laptop has returned", || laptop.texts(group) == [TEXT]);
     (dev, group.clone(), b)
 }
@@ -182,15 +195,44 @@ fn a_witness_leaves_a_host_that_has_no_seals_and_brings_the_retraction_once_it_i
 }
 
 #[test]
+fn a_device_gives_no_text_from_before_a_loss_until_it_has_met_its_pair() {
+    let (mut dev, ref group, _, laptop) = with_a_lost_retraction();
+    let newcomer = dev.add_home("newcomer");
+    dev.waive_seal(group);
+    laptop.verdict(&laptop.queue(&["post", group, "general", "new"]));
+    for reader in [&laptop, &newcomer] {
+        assert_eq!(reader.texts(group), ["(unavailable)", "new"]);
+    }
+    dev.restart("home-a");
+    eventually("it is back", || {
+        newcomer.texts(group) == ["(retracted)", "new"]
+    });
+}
+
+#[test]
+fn paired_devices_give_their_texts_once_they_have_met() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    a.post(group, TEXT);
+    dev.add_paired(&a, "laptop");
+    dev.back_up_host();
+    dev.lose_all_since_the_backup();
+    let newcomer = dev.add_home("newcomer");
+    eventually("it is back", || newcomer.texts(group) == [TEXT]);
+}
+
+#[test]
 #[should_panic = "known issue"]
 fn a_newcomer_is_shown_no_text_while_all_who_could_bring_its_retraction_back_are_away() {
-    let (mut dev, ref group, _) = after_a_lost_retraction();
+    let (mut dev, ref group, _, laptop) = with_a_lost_retraction();
+    unpair(&laptop);
     let newcomer = dev.add_home("newcomer");
-    eventually("the post is retracted", || {
-        let shown = newcomer.texts(group);
-        assert_ne!(shown, [TEXT], "known issue");
-        shown == ["(retracted)"]
-    });
+    for _ in 0..100 {
+        for reader in [&laptop, &newcomer] {
+            assert_ne!(reader.texts(group), [TEXT], "known issue");
+        }
+    }
 }
 
 #[test]
