@@ -8,3 +8,6 @@
 - **Cost.** Two folders are listed each second. A node that stops within that second still finds the file missing.
 - **A gap in that fix,** found by a model testing it: a cache whose whole folder was deleted could not be listed, and so seemed sound. The folder is now made again, and every step of the scrub looks at all shelves:
   `so_are_those_of_a_whole_folder`. A node whose folder `wal` or `state` is gone stops with an error, as it does if its volume is.
+
+A model testing that fix found that only a shelf's own folder was made again. With `bodies` or `bodies/parts` gone too, the nodes exited and lost their texts or files.
+Every folder below the data folder is now made again, also for an empty shelf, and `so_are_those_of_a_whole_folder` deletes each level.

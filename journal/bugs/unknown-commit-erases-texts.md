@@ -6,3 +6,5 @@
 - **Fix:** Only a backup that goes past the end of the best log erases. Otherwise the operator's word on images decides.
 - **Test:** `a_backup_of_what_the_survivors_do_not_know_to_be_committed_erases_no_text`.
 - **Cost:** The question about the backup is still asked then, though it is needless.
+
+A model reading this fix saw that `--images no` then passed over the check for a halted host. It now goes through that check too. That case has no test.

@@ -34,7 +34,7 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes this folder's list of names durable.
     fn sync(&self) -> io::Result<()>;
-    /// Makes this folder again, durably, if it alone was deleted.
+    /// Makes this folder again, durably, unless the whole data folder was deleted.
     fn remake(&self) -> io::Result<()> {
         Ok(())
     }

@@ -13,6 +13,8 @@ use super::{Disk, File};
 #[derive(Clone, Debug)]
 pub struct RealDisk {
     path: PathBuf,
+    /// The folder that was opened by its path, of which this is a part.
+    root: PathBuf,
 }
 
 impl RealDisk {
@@ -24,7 +26,8 @@ impl RealDisk {
             fs::create_dir_all(&path)?;
             parent.map_or(Ok(()), |parent| parent.sync())?;
         }
-        Ok(Self { path })
+        let root = path.clone();
+        Ok(Self { path, root })
     }
 
     fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Box<dyn File>> {
@@ -57,7 +60,8 @@ impl RealDisk {
 
 impl Disk for RealDisk {
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
-        Ok(Arc::new(Self::new(self.path.join(name))?))
+        let (path, root) = (Self::new(self.path.join(name))?.path, self.root.clone());
+        Ok(Arc::new(Self { path, root }))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -89,8 +93,8 @@ impl Disk for RealDisk {
     }
 
     fn remake(&self) -> io::Result<()> {
-        fs::create_dir(&self.path)?;
-        fs::File::open(self.path.join(".."))?.sync_all()
+        fs::metadata(&self.root)?;
+        Self::new(&self.path).map(drop)
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

@@ -232,9 +232,11 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
             let may_spare =
                 if goes_back || !short_of(&backups, &plan, Some(0)).is_subset(&plan.damaged()) {
                     Some(false)
-                } else if !short.is_subset(&plan.damaged()) {
+                } else if !short.is_subset(&plan.damaged())
+                    && terms.notes.images != Some(sparing::Images::No)
+                {
                     // The log is long enough, and a crash may only have taken the knowledge that it is committed.
-                    terms.notes.images.map(|it| it == sparing::Images::No)
+                    terms.notes.images.map(|_| false)
                 } else {
                     sparing::may_spare(node, &plan, &nodes, terms.notes.images).await?
                 };

@@ -46,7 +46,7 @@ impl Shelf {
         let mut numbers = self.numbers_of(|it| it.file.is_some());
         let names = match self.disk.list() {
             Ok(names) => names,
-            Err(error) if error.kind() == io::ErrorKind::NotFound && !numbers.is_empty() => {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 self.disk.remake().ok();
                 Vec::new()
             }

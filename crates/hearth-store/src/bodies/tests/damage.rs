@@ -73,13 +73,18 @@ fn the_bodies_of_a_file_that_is_deleted_while_open_are_written_again() {
 
 #[test]
 fn so_are_those_of_a_whole_folder() {
-    let folder = tempfile::tempdir().unwrap();
-    let open = || BodyCache::new(Arc::new(crate::disk::RealDisk::new(folder.path()).unwrap()));
-    let cache = open();
-    let shelf = cache.shelf(ShardId(0)).unwrap();
-    (0..40).for_each(|number| _ = shelf.store(label(), &post(number), &text(number)));
-    assert!(shelf.sync().unwrap());
-    std::fs::remove_dir_all(folder.path().join("0")).unwrap();
-    cache.scrub(1).unwrap();
-    assert_eq!(lost(&open().shelf(ShardId(0)).unwrap()), [0; 0]);
+    for deleted in ["bodies/parts/0", "bodies/parts", "bodies"] {
+        let folder = tempfile::tempdir().unwrap();
+        let data = crate::disk::RealDisk::new(folder.path()).unwrap();
+        let open = || BodyCache::new(data.folder("bodies/parts").unwrap());
+        let cache = open();
+        let [shelf, empty] = [0, 1].map(|it| cache.shelf(ShardId(it)).unwrap());
+        (0..40).for_each(|number| _ = shelf.store(label(), &post(number), &text(number)));
+        assert!(shelf.sync().unwrap());
+        std::fs::remove_dir_all(folder.path().join(deleted)).unwrap();
+        cache.scrub(1).unwrap();
+        empty.store(label(), &post(0), &text(0));
+        assert!(empty.sync().unwrap());
+        assert_eq!(lost(&open().shelf(ShardId(0)).unwrap()), [0; 0]);
+    }
 }

@@ -1,0 +1,7 @@
+# Open: a shard stops if its sound copy dies just after it has prevailed
+
+- **Found by** a model testing [the fix for a flawed pair](flawed-pair-outvotes-sound-copy.md), which caused it. That fix stays, since the old bug lost data and this one costs only time.
+- **How it showed:** two of three nodes were up, and their sound groups saved nothing until the third was back.
+- **Cause:** both give up their states at once, before they have the snapshot.
+- **Fix:** none has been tried.
+- **Test:** the story of that name, which is expected to fail. It counts as a race, since its set-up does not always stop the group.
