@@ -3,6 +3,7 @@
 from collections.abc import Container, Iterator
 from dataclasses import replace
 from functools import partial
+from math import inf
 
 from ..model.formats import Map, choice, encode, present
 from ..model.rules import NEVER_WAIT, Edit, Rejected, Waiting
@@ -84,7 +85,14 @@ class Decisions:
             return []
         failed = self.replay.group.failed.values()
         others = (it for it in failed if it.author == text.author and it.key != text.key)
-        return [it.id for it in others if it.created < text.created and shuts_out(it)]
+        live = (it for it in others if self.rejections[it.id]["reason"] != "key_revoked")
+        closings = filter(shuts_out, live)
+        return [it.id for it in closings if it.created < text.created < self.rejected_by(it)]
+
+    def rejected_by(self, edit: Edit) -> float:
+        """The host's time, in microseconds, of an entry that surely came after a rejection."""
+        log, last = self.facts.log, self.facts.at_most(self.facts.decided[edit.id])
+        return log[last].time * 1000 if last < len(log) else inf
 
     def check_rejection(self, edit: Edit, seq: int, last: int) -> None:
         """Tries each number from `seq` to `last`, at which the edit could have been decided."""

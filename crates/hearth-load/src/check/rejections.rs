@@ -47,7 +47,11 @@ impl Rejections {
         let mut waiting = Vec::new();
         for (offset, rejection, fate) in rejected {
             let request = Request::decode(part.sent_at(offset)?)?;
-            model.note_rejected(&request, rejection.reason);
+            model.note_rejected(
+                &request,
+                rejection.reason,
+                timeline.at_most(fate.answered_us).saturating_add(1),
+            );
             // The edit that it depended on may have a rejection that had not arrived by the end.
             if unsettled
                 && rejection.reason == Reason::DependencyRejected

@@ -1,7 +1,7 @@
 //! Texts whose authors named a ban, a removal or a change to private as their guard.
 
 use foldhash::HashMap;
-use hearth_core::{Action, EditId, Reason, Standing};
+use hearth_core::{Action, EditId, Reason, Seq, Standing};
 
 use super::{Judgment, Model, Print, Request};
 
@@ -11,12 +11,17 @@ pub(in crate::check) struct Exclusions {
     guards: HashMap<Print, Vec<EditId>>,
     /// Each author's edits that have failed to shut someone out.
     failed: HashMap<Print, Vec<Failure>>,
+    /// The time of each failure's `next` entry, once the replay has met that.
+    times_ms: HashMap<Seq, u64>,
 }
 
 struct Failure {
     id: EditId,
     key: Print,
     whom: Whom,
+    is_revoked: bool,
+    /// An entry that surely came after the rejection.
+    next: Seq,
 }
 
 enum Whom {
@@ -36,7 +41,13 @@ impl Exclusions {
         all.shrink_to_fit();
     }
 
-    pub(super) fn note_rejected(&mut self, request: &Request, reason: Reason) {
+    pub(super) fn note_entry(&mut self, seq: Seq, time_ms: u64) {
+        if let Some(it) = self.times_ms.get_mut(&seq) {
+            *it = time_ms;
+        }
+    }
+
+    pub(super) fn note_rejected(&mut self, request: &Request, reason: Reason, next: Seq) {
         let whom = match &request.edit.action {
             Action::SetProfile { profile, .. } if !profile.public && !profile.open => {
                 Whom::Uninvited
@@ -59,7 +70,14 @@ impl Exclusions {
         };
         if fails {
             let (id, key) = (request.id, request.key);
-            (self.failed.entry(request.author).or_default()).push(Failure { id, key, whom });
+            (self.failed.entry(request.author).or_default()).push(Failure {
+                id,
+                key,
+                whom,
+                is_revoked: reason == Reason::KeyRevoked,
+                next,
+            });
+            self.times_ms.insert(next, u64::MAX);
         }
     }
 }
@@ -89,7 +107,9 @@ impl Model {
             .into_iter()
             .flatten();
         let guards_it = |it: &Failure| {
-            it.key != request.key && it.id < request.id
+            let is_between = it.id < request.id
+                && request.edit.created_us / 1000 < self.exclusions.times_ms[&it.next];
+            it.key != request.key && !it.is_revoked && is_between
                 || self.guards_of(&request.id).any(|id| id == it.id)
         };
         if request.edit.action.content().is_some()

@@ -156,13 +156,13 @@ impl Model {
     }
 
     /// Learns of a rejection. This comes before the replay, since a rejection has no place in it.
-    pub(super) fn note_rejected(&mut self, request: &Request, reason: Reason) {
+    pub(super) fn note_rejected(&mut self, request: &Request, reason: Reason, next: Seq) {
         if let Some(own) = Own::taken_back_by(&request.edit.action)
             && matches!(reason, Reason::NothingToRetract | Reason::NotMember)
         {
             self.withdrawn_by_outsiders.insert((request.author, own));
         }
-        self.exclusions.note_rejected(request, reason);
+        self.exclusions.note_rejected(request, reason, next);
     }
 
     /// Every objection to `request`, if it is decided now, at some time in `times_ms`.
@@ -283,6 +283,7 @@ impl Model {
             self.withdrawn.insert((request.author, own), entry.seq);
         }
         self.note_changes(request, entry);
+        self.exclusions.note_entry(entry.seq, entry.time_ms);
         match request.edit.action {
             Action::Abandon { edit } => Some(Effect::Abandon { edit, seal: None }),
             Action::RevokeKey { key, .. } => Some(Effect::RevokeKey { key }),

@@ -551,14 +551,25 @@ fn nor_can_one_that_reaches_the_host_after_the_failure_though_its_device_has_hea
 }
 
 #[test]
-#[should_panic = "no system can fix"]
+#[should_panic = "known issue"]
+fn nor_is_a_post_saved_that_is_written_after_the_failure_on_a_device_that_has_not_heard() {
+    let mut scene = Scene::new(Cli::found_private_with);
+    let (phone, him) = (scene.add_phone(), scene.him.clone());
+    let ban = scene.queue_on("home-a", &["ban", &him]);
+    scene.dev.restart("home-a");
+    assert_eq!(scene.mo.verdict(&ban)["reason"], "not_permitted");
+    scene.dev.kill("home-a");
+    let post = scene.queue_on("phone", &["post", "general", "about Bob"]);
+    scene.dev.restart("phone");
+    assert_eq!(phone.verdict(&post)["reason"], EXPOSED, "known issue");
+}
+
+#[test]
+#[should_panic = "known issue"]
 fn nor_can_one_that_reaches_the_host_before_that_device() {
     let (mut scene, ..) = carried();
     scene.sync();
-    assert!(
-        read_once_delivered(&mut scene).is_empty(),
-        "no system can fix"
-    );
+    assert!(read_once_delivered(&mut scene).is_empty(), "known issue");
 }
 
 #[test]
