@@ -139,6 +139,9 @@ pub struct FetchedRecords {
     pub records: u64,
     /// Those of which the host did not give the text, or some file.
     pub missing: u64,
+    /// Those among them that it withholds, as while their group is sealed.
+    #[serde(default)]
+    pub withheld: u64,
     /// Where it goes on, unless this is the log's end.
     pub next: Option<Seq>,
 }

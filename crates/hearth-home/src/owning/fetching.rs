@@ -3,7 +3,9 @@
 //! The host signs which versions are current, and each record is checked against that. The edits cannot
 //! come back: the host has them in the runs that they were sent in, and only the lost key could sign them singly.
 
-use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetOwnPosts, GetParts, OwnVersion, Part};
+use hearth_core::wire::call::{
+    Absent, Body, BodyRef, GetBodies, GetOwnPosts, GetParts, OwnVersion, Part,
+};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{Cid, GroupId, PostUri, Record};
 
@@ -74,29 +76,31 @@ impl Home {
             Ok(lacking)
         });
         let lacking = lacking.await?;
-        let (mut rest, mut records) = (lacking.iter().copied().peekable(), 0);
+        let (mut rest, mut records, mut withheld) = (lacking.iter().copied().peekable(), 0, 0);
         while rest.peek().is_some() {
             let (mut some, mut size_bytes) = (Vec::new(), 0);
             while let Some(next) = rest.next_if(|_| size_bytes < CALL_BYTES) {
                 size_bytes = next.1.size.saturating_add(size_bytes);
                 some.push(next);
             }
-            records += self.fetch_versions(member, group, &some).await?;
+            let (whole, refused) = self.fetch_versions(member, group, &some).await?;
+            (records, withheld) = (records + whole, withheld + refused);
         }
         Ok(FetchedRecords {
             records,
             missing: lacking.len() as u64 - records,
+            withheld,
             next: list.more.then_some(list.last),
         })
     }
 
-    /// Stores what the host has of these versions, and says how many came with all their files.
+    /// Stores what the host has of these versions, and says how many came with all their files, and how many it withholds.
     async fn fetch_versions(
         &self,
         member: &Member,
         group: GroupId,
         versions: &[(PostUri, OwnVersion)],
-    ) -> Result<u64, Error> {
+    ) -> Result<(u64, u64), Error> {
         let refs = Vec::from_iter(
             versions
                 .iter()
@@ -138,11 +142,12 @@ impl Home {
             }
         }
         self.keep(member, checked).await?;
+        let withheld = reply.absent.iter().filter(|it| it.why == Absent::Withheld);
         match reply.stale && reply.bodies.len() < versions.len() {
             true => Err(Error::Unavailable(
                 "the host cannot tell just now which of your texts it has".into(),
             )),
-            false => Ok(whole),
+            false => Ok((whole, withheld.count() as u64)),
         }
     }
 

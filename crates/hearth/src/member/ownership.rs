@@ -80,7 +80,11 @@ impl Command {
             }
             Self::FetchRecords => {
                 let fetched = recovery::fetch(session)?;
-                Ok(session.show_done(&fetched, |it| output::line(it.to_string())))
+                let done = session.show_done(&fetched, |it| output::line(it.to_string()));
+                Ok(match fetched.withheld {
+                    0 => done,
+                    _ => super::outbox::exit_code(hearth_home::api::Status::Pending),
+                })
             }
             Self::RetractAll { group, .. } => {
                 session.hand_over(|home| home.call(&RetractAll { group }), report_retracting)

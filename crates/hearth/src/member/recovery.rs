@@ -16,6 +16,7 @@ pub(super) struct Fetched {
     groups: Vec<GroupId>,
     records: u64,
     missing: u64,
+    pub(super) withheld: u64,
 }
 
 impl fmt::Display for Fetched {
@@ -32,6 +33,13 @@ impl fmt::Display for Fetched {
                 self.missing
             )?;
         }
+        if self.withheld > 0 {
+            write!(
+                out,
+                " It withholds {} of those, as while a group is sealed, so run `hearth fetch-records` again later.",
+                self.withheld
+            )?;
+        }
         Ok(())
     }
 }
@@ -43,6 +51,7 @@ impl Fetched {
             let some = session.home.call(&FetchRecords { group, after })?;
             self.records += some.records;
             self.missing += some.missing;
+            self.withheld += some.withheld;
             next = some.next;
         }
         self.groups.push(group);

@@ -315,3 +315,22 @@ fn flush_needs_the_host_also_for_a_group_that_was_left_with_no_post() {
     dev.go_offline("lone");
     assert_eq!(a.run(&["flush", "--wait", "0"]).code, PENDING);
 }
+
+#[test]
+fn fetching_records_is_pending_while_a_seal_withholds_them() {
+    let mut dev = Dev::start();
+    let (a, owner) = dev.members();
+    let group = &owner.found_with(&[&a]);
+    dev.back_up_host();
+    let post = a.ok(&["post", group, "general", "withheld"]);
+    dev.kill("home-b");
+    dev.lose_all_since_the_backup();
+    crate::outranking::until_saved_again(&dev, "home-a", &a, &post);
+    let new = recovered(&mut dev, &a, "new");
+    eventually("it is pending", || {
+        new.run(&["fetch-records"]).code == PENDING
+    });
+    dev.restart("home-b");
+    eventually("it is done", || new.run(&["fetch-records"]).code == 0);
+    assert_eq!(new.records(group), ["withheld"]);
+}

@@ -13,7 +13,7 @@ impl Post {
 }
 
 impl Story {
-    fn start_all(&mut self) {
+    pub(super) fn start_all(&mut self) {
         self.free_disk();
         for server in Vec::from_iter(self.servers.keys().cloned()) {
             self.switch(&server, Power::Online);
@@ -61,7 +61,7 @@ impl Story {
         for post in self.posts.iter_mut().filter(|it| it.owner == member) {
             let all = records["records"].as_array().unwrap().iter();
             let versions = Vec::from_iter(all.filter(|it| it["uri"] == post.uri));
-            if post.is_retracted || post.is_forfeit {
+            if post.is_retracted || post.is_forfeit || post.is_unfetched {
                 assert!(!post.is_retracted || versions.is_empty(), "kept: {post:?}");
                 continue;
             }
@@ -88,7 +88,7 @@ impl Story {
                 "{post:?} has gone back to {versions:?}"
             );
             post.saved = current;
-            if let Some(current) = current.filter(|_| !post.may_be_hidden) {
+            if let Some(current) = current {
                 for text in file.into_iter().chain([&post.texts[current]]) {
                     let copies = nodes.iter().filter(|node| holds(node, text)).count();
                     assert!(copies >= 2, "{copies} nodes have {text} of {post:?}");
@@ -115,7 +115,10 @@ impl Story {
                 self.moderator
                     .run(&["unhide", &post.uri, "--group", &post.group, "--wait", wait]);
             assert!(ran.code == 0 || ran.out.contains("no_change"), "{ran:?}");
-            post.may_be_hidden = false;
+            if std::mem::take(&mut post.is_unfetched) {
+                let cli = &self.members[post.owner].devices[0].cli;
+                eventually("it is fetched", || cli.run(&["fetch-records"]).code == 0);
+            }
         }
         self.flush_all();
         self.check_erased();

@@ -58,7 +58,9 @@ impl Story {
 
     /// One of a member's posts that is still there to act on.
     fn post_of(&mut self, member: usize) -> Option<usize> {
-        let is_theirs = |it: &Post| it.owner == member && !it.is_retracted && !it.is_forfeit;
+        let is_theirs = |it: &Post| {
+            it.owner == member && !it.is_retracted && !it.is_forfeit && !it.is_unfetched
+        };
         let theirs = Vec::from_iter((0..self.posts.len()).filter(|it| is_theirs(&self.posts[*it])));
         let lot = usize::from(self.rng.random::<u16>());
         theirs.get(lot % theirs.len().max(1)).copied()
@@ -237,7 +239,8 @@ impl Story {
         self.flush_together(member, &device);
         self.destroy_servers(member);
         for post in self.posts.iter_mut().filter(|it| it.owner == member) {
-            post.is_forfeit |= post.may_be_hidden || post.saved.is_none();
+            post.is_forfeit |= post.saved.is_none();
+            post.is_unfetched |= post.may_be_hidden;
         }
         // Nobody could send their edits again.
         self.back_up();
@@ -249,6 +252,9 @@ impl Story {
         eventually("it is connected", || {
             new.cli.ok(&["status"])["connected"] == true
         });
+        if self.is_restored {
+            self.start_all();
+        }
         eventually("the records are fetched", || {
             self.run(member, &new, &["fetch-records"]).code == 0
         });

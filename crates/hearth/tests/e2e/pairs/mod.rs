@@ -61,8 +61,10 @@ struct Post {
     is_retracted: bool,
     may_be_hidden: bool,
     was_hidden: bool,
-    /// Whether its owner lost every device while the host was not meant to have it.
+    /// Whether its owner lost every device though it was never saved.
     is_forfeit: bool,
+    /// Whether they recovered while it may have been hidden, when the host gives it to nobody.
+    is_unfetched: bool,
 }
 
 struct Story {
