@@ -179,16 +179,13 @@ impl Search<'_> {
         let Some(((), version, record)) = self.find(named, REQUEST_BYTES).next() else {
             return Vec::new();
         };
-        // The record decides. A part can be marked by a device that has the same bytes in another post.
-        if get.warm && record.uncached {
-            return Vec::new();
-        }
         let pinned = version.parts(&record);
         let asked = |cid| pinned.iter().find(|it| it.reference.cid == cid);
         let asked = get.parts.iter().copied().filter_map(asked);
         let found = self.find(asked.map(|shown| ((), Ok(*shown))), REQUEST_BYTES);
         let part = |((), shown, body): (_, Shown, Body)| {
-            if get.warm {
+            // The record decides. A part can be marked by a device that has the same bytes in another post.
+            if get.warm && !record.uncached {
                 self.warmed.push((shown, body.bytes.clone()));
             }
             Part {

@@ -316,6 +316,10 @@ impl Story {
             self.diary.push("the host is restored".into());
             self.dev.lose_all_since_the_backup();
             self.dev.until_noticed(MODERATOR);
+            // A known issue: the host had the only copies of these.
+            self.posts
+                .iter_mut()
+                .for_each(|it| it.is_forfeit |= it.is_unfetched);
             // A lost hiding returns with its post, and may do so ahead of its lifting.
             self.posts
                 .iter_mut()
