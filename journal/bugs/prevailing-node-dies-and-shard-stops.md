@@ -1,6 +1,6 @@
 # Open: a shard stops if its sound copy dies just after it has prevailed
 
-- **Found by** a model testing [the fix for a flawed pair](flawed-pair-outvotes-sound-copy.md), which caused it. That fix stays, since the old bug lost data and this one costs only time.
+- **Found by** a model testing [the fix for a flawed pair](bad-block-stops-whole-shard.md), which caused it. That fix stays, since the old bug lost data and this one costs only time.
 - **How it showed:** two of three nodes were up, and their sound groups saved nothing until the third was back.
 - **Cause:** both give up their states at once, before they have the snapshot.
 - **Fix:** none has been tried.

@@ -77,6 +77,8 @@ class Story:
         """The devices that are in the midst of an episode."""
         self._viewed_in: float | None = None
         """When the last calm began in which views were taken."""
+        self._given_up_at: float | None = None
+        """When absent devices were given up, or 0 if there proved to be none."""
 
     async def run(self) -> None:
         log.info("%s; never returning: %s", self.disasters, self.absent)
@@ -361,15 +363,16 @@ class Story:
 
     async def _give_up_devices(self) -> None:
         """A device withholds its member's texts until it is told that the other will not return."""
+        self._given_up_at = 0.0
         for home in self.people:
             for other in self.people:
                 if home.member == other.member and home.online and not other.online:
                     with suppress(Refused):  # It is no peer if it is revoked.
                         await home.ask("remove-peer", key=other.key)
+                        self._given_up_at = monotonic()
 
     async def _end(self) -> None:
         """Nobody acts. Looks until all is as it should be, or has had all the time it may take."""
-        await self._give_up_devices()
         calm, returned = time(), [home for home in self.people if home.online]
         # The servers wait by a steady clock. The wall's may jump, as when a machine is resumed.
         began = since = monotonic()
@@ -383,6 +386,8 @@ class Story:
                 await asyncio.sleep(LINGER_S)
             elif await self._is_over(Ending(calm, monotonic() - since), returned):
                 break
+            elif (self._given_up_at or 0) > since:
+                calm, since = time(), monotonic()
             if monotonic() - since > LOST_WAIT_S + 2 * PROMPT_S:
                 raise Stuck("the logs still grow, though nobody acts")
             await asyncio.sleep(1)
@@ -406,6 +411,11 @@ class Story:
             return overdue
         if any(it.status == "pending" for rows in ending.outboxes.values() for it in rows):
             return False
+        # Only texts may wait for an absent device, so all else has been judged by now.
+        if self._given_up_at is None:
+            await self._give_up_devices()
+            if self._given_up_at:
+                return False
 
         async def take_views(home: Home) -> None:
             names = self._names()

@@ -539,6 +539,7 @@ fn only_version_4_fails(scene: Scene, excused: [usize; 3]) {
         counts == excused || std::env::var("SEEDS").is_ok(),
         "{counts:?}"
     );
+    assert!(counts.iter().sum::<usize>() * 10 < ends["right"].len());
     assert!(tally(4, scene).contains_key("wrong"));
 }
 

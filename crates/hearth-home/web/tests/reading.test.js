@@ -121,7 +121,7 @@ test("only what others wrote, and can be read, is unread", async () => {
   await birch.badge("1");
 });
 
-test("after a restore the owner ends the seal, and read marks follow the new numbers", async () => {
+test("after a restore the operator ends the seal, and read marks follow the new numbers", async () => {
   const { group, ash, birch } = await together();
   const carol = await dev.a.housemate("carol");
   await carol.run("join", group);

@@ -441,12 +441,12 @@ async fn nor_do_such_rows_stop_the_shard_of_a_node_that_has_the_only_copy() {
 }
 
 /// Node 3 is down. Node 2 has restarted, and so needs the bad rows. Node 1 has them in memory unless it has too.
-async fn rows_go_bad_while_a_node_is_down(restarted: &[usize]) {
+async fn rows_go_bad_while_a_node_is_down(restarted: &[usize], is_behind: bool) {
     let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
     let damaged = client.found(&owner).await;
     // It must then catch up before it can mend them.
-    if restarted.contains(&1) {
+    if is_behind {
         cluster.stop(3);
     }
     let mut posts = Vec::new();
@@ -465,7 +465,7 @@ async fn rows_go_bad_while_a_node_is_down(restarted: &[usize]) {
     }
     let leads = async || (cluster.leader(sound.id).await == 1).then_some(());
     eventually("node 1 leads", leads).await;
-    if !restarted.contains(&1) {
+    if !is_behind {
         cluster.kill(3);
     }
     for node in 1..=2 {
@@ -503,12 +503,17 @@ async fn rows_go_bad_while_a_node_is_down(restarted: &[usize]) {
 
 #[tokio::test]
 async fn rows_that_only_the_leaders_memory_has_stop_no_other_group_while_a_node_is_down() {
-    rows_go_bad_while_a_node_is_down(&[2]).await;
+    rows_go_bad_while_a_node_is_down(&[2], false).await;
 }
 
 #[tokio::test]
 async fn nor_do_rows_that_no_running_node_has() {
-    rows_go_bad_while_a_node_is_down(&[1, 2]).await;
+    rows_go_bad_while_a_node_is_down(&[1, 2], false).await;
+}
+
+#[tokio::test]
+async fn nor_if_the_sound_node_must_first_catch_up() {
+    rows_go_bad_while_a_node_is_down(&[1, 2], true).await;
 }
 
 /// Every node's layers, once they hold a new group.

@@ -191,7 +191,7 @@ fn a_post_by_name_goes_to_the_channel_that_has_just_taken_the_name() {
     owner.ok(&["channel", "create", group, "news"]);
     member.post(group, "a name that still holds does not open the group");
     let bytes = tap.take().bytes[1];
-    assert!(bytes < 10_000, "{bytes} bytes came");
+    assert!(bytes < 4_000, "{bytes} bytes came");
     // A poll may come in between, which could hide the fault in one round.
     for round in ["first", "second", "third"] {
         owner.ok(&["channel", "rename", group, "general", round]);

@@ -252,7 +252,8 @@ impl Story {
         eventually("it is connected", || {
             new.cli.ok(&["status"])["connected"] == true
         });
-        if self.is_restored {
+        // A seal withholds texts until the others are back.
+        if self.is_restored && self.run(member, &new, &["fetch-records"]).code != 0 {
             self.start_all();
         }
         eventually("the records are fetched", || {
