@@ -4,4 +4,4 @@
 - **How it showed:** two of three nodes were up, and their sound groups saved nothing until the third was back.
 - **Cause:** both give up their states at once, before they have the snapshot.
 - **Fix:** none has been tried.
-- **Test:** the story of that name, which is expected to fail. It counts as a race, since its set-up does not always stop the group.
+- **Test:** [its story](../experiments/prevailing-node-dies-and-shard-stops.py) showed the bug in six runs of seven. In the other, the sound node never prevailed, and we do not know why. So it is not in CI, where a set-up that fails ends the run.
