@@ -28,7 +28,15 @@ test("a closed app is told of a mention and a reply, with nothing of their texts
   await home.run("post", group, "general", "@Wren the key is under the mat");
   const data = await service.next();
   assert.doesNotMatch(data, /under the mat|Olive/);
+  // Chromium forgets a notification if the list is read while that is being shown.
+  const [worker] = tab.page.context().serviceWorkers();
+  await worker.evaluate(`{
+    const show = registration.showNotification.bind(registration);
+    registration.showNotification = (...all) => show(...all).then(() => (self.hasShown = true));
+    self.hasShown = false;
+  }`);
   await tools.send("ServiceWorker.deliverPushMessage", { origin, registrationId, data });
+  await eventually("the worker has shown it", () => worker.evaluate("self.hasShown"));
   const shown = () =>
     tab.page.evaluate(async () => {
       const all = await (await navigator.serviceWorker.ready).getNotifications();
