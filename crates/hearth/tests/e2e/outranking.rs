@@ -36,6 +36,10 @@ fn a_proof_counts_though_another_device_has_brought_its_edit_back_as_a_new_one()
     let slow = |seconds| ["channel", "limit", group, "general", "--slow", seconds];
     let high = member.ok(&slow("600s"));
     until_proved(&dev, &member, &high);
+    let seconds =
+        |it: &Cli| it.fresh(&["group", "show", group])["channels"][0]["slow_seconds"].take();
+    // A limit whose author has not seen the one in force meets `conflict`.
+    eventually("the phone has seen it", || seconds(&phone) == 600);
     ["home-a", "phone"].iter().for_each(|it| dev.go_offline(it));
     let low = phone.queue(&slow("5s"));
     eventually("they have synced", || {
@@ -44,11 +48,10 @@ fn a_proof_counts_though_another_device_has_brought_its_edit_back_as_a_new_one()
     dev.kill("phone");
     dev.go_online("home-a");
     until_proved(&dev, &owner, &low);
+    assert_eq!(owner.verdict(&low)["status"], "saved");
     ["home-a", "home-b"].iter().for_each(|it| dev.kill(it));
     dev.lose_all_since_the_backup();
 
-    let seconds =
-        |it: &Cli| it.fresh(&["group", "show", group])["channels"][0]["slow_seconds"].take();
     dev.restart_offline("phone");
     dev.go_online("phone");
     eventually("the seal doubts it", || phone.edit(&low)["why"] == "sealed");
