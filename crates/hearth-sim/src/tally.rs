@@ -114,6 +114,7 @@ impl Machine for Tally {
                 index,
                 hash: Hash([0; 32]),
                 is_partial: false,
+                detours: 0,
             };
             self.reports.push((shard, Report::Reached(mark)));
         }

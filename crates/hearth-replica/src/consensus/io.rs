@@ -122,6 +122,8 @@ pub struct Mark {
     pub hash: Hash,
     /// Whether a group is stopped for want of its rows, so that its runs are left undecided.
     pub is_partial: bool,
+    /// Sums up where groups were stopped and taken up again. Sound copies that differ in that differ in `hash` too.
+    pub detours: u64,
 }
 
 /// What the machine says about one shard. A shard's reports must arrive in order.

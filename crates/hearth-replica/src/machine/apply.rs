@@ -43,7 +43,10 @@ pub(super) fn apply(
             admission.rules
         ))));
     }
-    applied.groups = shard.take_up_mended()?;
+    // Copies are mended at different times, but must take a group up at the same place to go on agreeing.
+    if command.runs().next().is_none() {
+        applied.groups = shard.take_up_mended()?;
+    }
     let mut places = HashMap::from_iter(applied.groups.iter().map(|it| it.0).zip(0..));
     let mut unpaused_edits = 0;
     let open = |run| Run::open_admitted_shared(&bytes.slice_ref(run));

@@ -72,7 +72,7 @@ impl Machine {
         self.store.dead_ends(id)
     }
 
-    /// Whether a stopped group has its rows again, and waits only for the shard's next command.
+    /// Whether a stopped group has its rows again, and waits only for a command with no runs.
     pub fn awaits_command(&self, id: ShardId) -> bool {
         !self.shard(id).mended_groups().is_empty()
     }

@@ -59,6 +59,7 @@ impl Replica {
             index,
             hash: self.shard.results(),
             is_partial: self.shard.has_stopped_groups(),
+            detours: self.shard.detours(),
         };
         listener.report(self.id, Report::Reached(mark));
     }

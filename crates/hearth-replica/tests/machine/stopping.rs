@@ -60,6 +60,7 @@ fn held_runs_outlast_a_crash_and_a_snapshot_and_get_the_verdicts_that_they_alway
         model.grow(3);
         for mut node in [node.crash(0), fellow] {
             assert_eq!(mend(&node, &sound, false), 0);
+            try_apply(&node, Command::encode(0, 0, false, []));
             node.catch_up(&model);
             node.flush().unwrap();
             model.check(&node.machine);
@@ -67,6 +68,32 @@ fn held_runs_outlast_a_crash_and_a_snapshot_and_get_the_verdicts_that_they_alway
         }
     }
     assert!(stopped.contains(&1) && !stopped.contains(&3), "{stopped:?}");
+}
+
+#[test]
+fn copies_that_are_mended_at_different_times_take_up_their_group_at_the_same_command() {
+    let mut all = Vec::new();
+    for mended_before in 0..2 {
+        let (mut model, mut node, sound) = gone_on(0);
+        model.grow(1);
+        let next = model.commands[node.applied].0.clone();
+        let mut results = Vec::new();
+        for (step, command) in [next, Command::encode(0, 0, false, [])]
+            .into_iter()
+            .enumerate()
+        {
+            if step == mended_before {
+                assert_eq!(mend(&node, &sound, false), 0);
+            }
+            let applied = node.apply(2 * node.applied as u64 + 1, command);
+            let entries = Vec::from_iter(applied.groups.iter().map(|it| it.1.entries().len()));
+            results.push((applied.answers, entries));
+            node.applied += 1;
+        }
+        model.check(&node.machine);
+        all.push(results);
+    }
+    assert_eq!(all[0], all[1]);
 }
 
 #[test]

@@ -103,14 +103,16 @@ async fn compare(node: &Node) {
                 );
                 (node.with_consensus(move |it| it.report(shard, Report::Damaged))).await;
             }
-        } else if replica.settled && node.route(shard).answers {
-            node.machine.compare(shard, &theirs, replica.voters.len());
+        } else if node.route(shard).answers {
+            if replica.settled {
+                node.machine.compare(shard, &theirs, replica.voters.len());
+            }
             resume_mended(node, shard).await;
         }
     }
 }
 
-/// Gives an idle shard an empty command, if a stopped group needs one to be read again.
+/// Gives a shard an empty command, if a stopped group needs one to go on.
 async fn resume_mended(node: &Node, shard: ShardId) {
     if node.machine.awaits_command(shard) {
         let command = Command::encode(0, 0, false, []);

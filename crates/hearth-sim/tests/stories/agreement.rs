@@ -313,9 +313,7 @@ fn a_state_whose_files_are_deleted_while_its_node_runs_outlasts_a_restart() {
     }
 }
 
-#[test]
-fn a_sound_copy_prevails_over_a_majority_that_has_stopped_a_group() {
-    let cluster = &mut crate::cluster(3);
+fn let_the_sound_copy_prevail(cluster: &mut crate::Cluster) {
     crate::write(cluster, A);
     cluster.wait(1_000);
     cluster.isolate(C);
@@ -328,6 +326,7 @@ fn a_sound_copy_prevails_over_a_majority_that_has_stopped_a_group() {
             index,
             hash,
             is_partial,
+            detours: is_partial.into(),
         });
         cluster.consensus(id).unwrap().report(SHARD, report);
     }
@@ -336,5 +335,41 @@ fn a_sound_copy_prevails_over_a_majority_that_has_stopped_a_group() {
     cluster.wait_until("the two give way", |it| {
         assert!(crate::answers(it, C), "the sound copy gave way");
         !crate::answers(it, A) && !crate::answers(it, B)
+    });
+}
+
+#[test]
+fn a_sound_copy_prevails_over_a_majority_that_has_stopped_a_group() {
+    let_the_sound_copy_prevail(&mut crate::cluster(3));
+}
+
+#[test]
+fn that_majority_goes_on_if_the_sound_copy_dies_before_it_has_given_its_state() {
+    let cluster = &mut crate::cluster(3);
+    let_the_sound_copy_prevail(cluster);
+    cluster.kill(C);
+    crate::write(cluster, A);
+}
+
+#[test]
+fn copies_that_took_up_a_group_at_different_places_give_way_to_the_leaders() {
+    let cluster = &mut crate::cluster(3);
+    crate::write(cluster, A);
+    cluster.wait(1_000);
+    let index = crate::status(cluster, A).last_index + 1;
+    for (id, way) in [(A, 1), (B, 2), (C, 0)] {
+        let report = Report::Reached(Mark {
+            index,
+            hash: Hash([way; 32]),
+            is_partial: false,
+            detours: way.into(),
+        });
+        cluster.consensus(id).unwrap().report(SHARD, report);
+    }
+    let mut left = vec![B, C];
+    cluster.wait_until("the two give way", |it| {
+        assert!(crate::answers(it, A), "the leader gave way");
+        left.retain(|id| crate::answers(it, *id));
+        left.is_empty()
     });
 }

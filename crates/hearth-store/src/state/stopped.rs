@@ -4,7 +4,7 @@
 //! acknowledged it. But no other group's verdict depends on it. So a copy that is reopened *stops* the group
 //! as of its last checkpoint, and *holds* the group's later runs with their terms, in each layer's note.
 //! A stopped group cannot be read, since it may be behind what was acknowledged. If its rows come back, the
-//! shard's next command first has the held runs decided, which gives them the verdicts that they always had.
+//! shard's next empty command has the held runs decided, which gives them the verdicts that they always had.
 //! Leaders propose nothing for a group that they know to have bad rows, so little more is held than a checkpoint's worth.
 //!
 //! Safety: groups share only the shard's time, which a held run still moves. Under earlier rules they also shared a
@@ -125,6 +125,11 @@ impl Shard {
     /// Whether any group is stopped.
     pub fn has_stopped_groups(&self) -> bool {
         self.space.stops.has_any.load(SeqCst)
+    }
+
+    /// Sums up where groups were stopped and taken up again.
+    pub fn detours(&self) -> u64 {
+        self.space.stops.detours()
     }
 
     /// Has this copy, which was just opened on the files of `old`, stop the groups that `old` had stopped, and
@@ -300,10 +305,11 @@ impl Shard {
             }
         }
         tracing::warn!(shard = %self.space.shard, %group, "a stopped group has its rows again, and goes on");
+        let index = self.live.lock().veil.command.unwrap_or(0);
         let mut noted = stops.noted.lock();
         noted.groups.remove(&group.0);
         noted.size_bytes = noted.groups.values().flatten().map(|it| it.run.len()).sum();
-        noted.add_detour(group, all.len() as u64);
+        noted.add_detour(group, index);
         stops.has_any.store(!noted.groups.is_empty(), SeqCst);
         Ok(())
     }

@@ -57,6 +57,8 @@ pub(super) struct Agreement {
     pub(super) is_disputed: bool,
     /// Whether the operator is being told that it is stuck.
     pub(super) is_alarming: bool,
+    /// The peer that it has [given way](super::yielding) to, while its own state is still fit to go on from.
+    pub(super) yields_to: Option<NodeId>,
     /// When each peer last asked for a snapshot, and its last vote then.
     needy: BTreeMap<NodeId, (u64, Option<Mark>)>,
 }
@@ -193,7 +195,10 @@ impl Replica {
             return self.on_contradicted(host);
         }
         let news = (tally.tellable(), tally.agreed);
-        let before = std::mem::replace(&mut agreement.announced, news);
+        if self.yield_if_due(host) {
+            return;
+        }
+        let before = std::mem::replace(&mut self.agreement.announced, news);
         self.show_agreed(host);
         // Of three, a follower and its leader are a majority, so the leader's mark is all it needs.
         let is_awaited = self.is_leading() && self.members.all().count() > 3;

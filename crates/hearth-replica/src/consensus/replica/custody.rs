@@ -244,6 +244,7 @@ impl Replica {
     /// Acts on the machine's word that it cannot go on with its state. A node cannot go on without the
     /// only copy of the catalog, but its other shards can without that of another.
     pub(super) fn on_damaged(&mut self, host: &mut Host) {
+        self.agreement.yields_to = None;
         if self.shard == crate::ShardId::CATALOG && self.is_only_copy(host) {
             let failure = Failure::OnlyCopy(self.shard);
             host.output.events.push(Event::Failed(failure));

@@ -28,6 +28,7 @@ mod reads;
 mod resume;
 mod saved;
 mod tally;
+mod yielding;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -363,6 +364,7 @@ impl Replica {
         self.beat_agreement(host);
         self.beat_reads(host);
         self.beat_fetch(host);
+        self.beat_yielding(host);
         self.end_exports(host, export::Export::is_abandoned);
         self.beat_survey(host);
         self.settle(host);

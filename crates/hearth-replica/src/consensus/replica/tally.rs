@@ -181,6 +181,11 @@ impl Tally {
         self.peers.clear();
     }
 
+    /// Drops what `node` has said, since it may return with another state.
+    pub(super) fn forget_peer(&mut self, node: NodeId) {
+        self.peers.remove(&node);
+    }
+
     /// Each mark of a peer's that this replica has one beside: its own, the peer's, and its weight.
     fn pairs<'a>(
         &'a self,
@@ -255,15 +260,29 @@ impl Tally {
         })
     }
 
-    /// Whether this copy must give way. One with a stopped group does so to any without.
+    /// Whether a majority has other results, and not because just one side has stopped a group.
     pub(super) fn is_outvoted(&self) -> bool {
-        let loses =
-            |(own, theirs, weight): (Mark, Mark, _)| match own.is_partial == theirs.is_partial {
-                true => weight == Weight::Agreed,
-                false => own.is_partial,
-            };
-        self.conflicts().any(loses)
-            || self.is_partial() && self.peers.values().any(|it| it.prevails)
+        (self.conflicts()).any(|(own, theirs, weight)| {
+            own.is_partial == theirs.is_partial && weight == Weight::Agreed
+        })
+    }
+
+    /// The peers that have gone on with a group that this copy has stopped.
+    pub(super) fn fuller_peers(&self) -> impl Iterator<Item = NodeId> {
+        let has_more = |peer: &Peer| {
+            self.is_partial() && peer.prevails
+                || (self.pairs(peer)).any(|(own, theirs, _)| own.is_partial && !theirs.is_partial)
+        };
+        let peers = self.peers.iter();
+        peers.filter_map(move |(node, peer)| has_more(peer).then_some(*node))
+    }
+
+    /// Whether `node` has as many groups as this copy, but has stopped or taken up one at another place.
+    pub(super) fn has_parted_from(&self, node: NodeId) -> bool {
+        let last = (self.peers.get(&node)).and_then(|peer| self.pairs(peer).next_back());
+        last.is_some_and(|(own, theirs, _)| {
+            own.is_partial == theirs.is_partial && own.detours != theirs.detours
+        })
     }
 
     /// Whether every voter now has other results than were once agreed, or than a majority voted for.
