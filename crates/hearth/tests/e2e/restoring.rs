@@ -199,8 +199,10 @@ fn going_back_from_a_restore_asks_and_erases_the_texts_only_if_members_used_it()
         let epoch = fs::read_to_string(dev.dir().join("restored/authority/first-epoch")).unwrap();
         NODES.iter().for_each(|node| dev.restart(node));
         NODES.iter().for_each(|node| dev.until_ready(node));
-        let refused = dev.operate("node-1", &["recover", "--accept-loss"]);
-        assert!(refused.err.contains(word), "it did not ask: {refused:?}");
+        for other in [&[][..], &["--without-backup"]] {
+            let refused = dev.operate("node-1", &[&["recover", "--accept-loss"], other].concat());
+            assert!(refused.err.contains(word), "it did not ask: {refused:?}");
+        }
         dev.order("node-1", &["recover", "--accept-loss", word, epoch.trim()]);
         let cold = dev.add_home("cold");
         eventually("it is read", || cold.texts(group) == [shown]);

@@ -247,8 +247,7 @@ async fn plan(node: &Node, epoch: u32, terms: &Terms) -> Result<(Recovery, Vec<N
             };
             let questions = [
                 lost_books.map(|it| advice::on_orders(&it)),
-                (goes_back && !terms.notes.was_real && !terms.without_backup)
-                    .then(|| advice::on_restore(last_elsewhere)),
+                (goes_back && !terms.notes.was_real).then(|| advice::on_restore(last_elsewhere)),
                 may_spare.is_none().then(|| advice::ON_IMAGES.into()),
                 (!groups.is_empty() && !terms.without_groups).then(|| advice::on_groups(&groups)),
                 (!short.is_empty() && !terms.without_backup).then(|| advice::on_backup(&short)),
