@@ -308,3 +308,19 @@ fn the_removal_of_a_node_that_never_was_leaves_nothing_to_finish() {
     assert!(refused.err.contains("no such node"), "{refused:?}");
     dev.order("node-1", &["status"]);
 }
+
+#[test]
+fn a_removal_that_is_refused_leaves_no_node_noted_as_stolen() {
+    let dev = Dev::start();
+    crate::following::keep_one_replica(&dev);
+    for node in ["1", "2"] {
+        dev.order("node-1", &["drain", node, "--no-wait"]);
+    }
+    // The node itself refuses, and so does the cluster, which has no other place for its shards.
+    for asked in ["node-3", "node-1"] {
+        let refused = dev.operate(asked, &["remove", "3", "--replaced-keys=stolen"]);
+        assert_ne!(refused.code, 0, "{refused:?}");
+    }
+    dev.order("node-1", &["undrain", "1"]);
+    dev.order("node-1", &["remove", "3", "--keep-secrets", "--no-wait"]);
+}

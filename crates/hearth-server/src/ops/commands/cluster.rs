@@ -186,7 +186,8 @@ impl Command {
                 writeln!(out, "  hearth server --config {}", path.display())?;
             }
             Self::Drain { emptying, admin } => {
-                emptying.run(&admin, Duty::Draining, false, out)?;
+                assign(&admin, emptying.node, Duty::Draining)?;
+                emptying.see_through(&admin, Duty::Draining, false, out)?;
             }
             Self::Remove(removal) => removal.run(out)?,
             Self::Undrain { node, admin } => assign(&admin, node, Duty::Serving)?,
@@ -236,16 +237,25 @@ fn assign(admin: &AdminArgs, node: u16, duty: Duty) -> Result<()> {
     admin.client()?.post("/cluster/node", &change)
 }
 
+fn has_code(error: &anyhow::Error, code: ProblemCode) -> bool {
+    (error.downcast_ref::<Problem>()).is_some_and(|it| it.error == code)
+}
+
 impl Removal {
     /// A node that is not listed has no shards to move. It is removed already, or a recovery has
     /// missed its joining, and the order alone shuts it out.
     #[expect(clippy::indexing_slicing, reason = "the value is a JSON object")]
     fn run(self, out: &mut impl Write) -> Result<()> {
         let (node, admin) = (NodeId(self.emptying.node), self.record.node.client()?);
-        let listed = admin.get::<Overview>("/cluster")?.nodes;
-        let is_listed = listed.iter().any(|it| it.node == node);
+        let overview: Overview = admin.get("/cluster")?;
+        let is_listed = overview.nodes.iter().any(|it| it.node == node);
+        ensure!(
+            !is_listed || overview.node != node,
+            "node {node} cannot see its own removal through; ask another node"
+        );
         let mut removals = Removals::load(&self.record, &admin)?;
-        let mut intent = removals.intent(node).cloned().unwrap_or_default();
+        let noted = removals.intent(node).cloned();
+        let mut intent = noted.clone().unwrap_or_default();
         let passes: Vec<_> = admin.get("/backup/passes")?;
         match is_listed && removals.unfinished().is_none() {
             true => intent.backups = passes,
@@ -263,10 +273,20 @@ impl Removal {
         );
         let backups = intent.backups.clone();
         removals.set(node, (!keeps_secrets).then_some(intent))?;
+        if is_listed && let Err(error) = assign(&self.record.node, node.0, Duty::Leaving) {
+            // After any other failure the cluster may yet remove it.
+            if has_code(&error, ProblemCode::InvalidRequest) {
+                removals.set(node, noted)?;
+            }
+            return Err(error);
+        }
         let ending = match is_listed {
-            true => self
-                .emptying
-                .run(&self.record.node, Duty::Leaving, self.without_texts, out)?,
+            true => self.emptying.see_through(
+                &self.record.node,
+                Duty::Leaving,
+                self.without_texts,
+                out,
+            )?,
             false => Ending::Unseen,
         };
         if ending == Ending::Stays {
@@ -281,8 +301,7 @@ impl Removal {
             done += " It has not said that it erased its texts and secrets, so destroy its disk if you cannot.";
         }
         if let Err(error) = (self.record).give(&admin, Order::RemoveNode(cluster, node), &done) {
-            if (error.downcast_ref::<Problem>()).is_some_and(|it| it.error == ProblemCode::NotFound)
-            {
+            if has_code(&error, ProblemCode::NotFound) {
                 removals.set(node, None)?;
             }
             return Err(error);
@@ -317,7 +336,8 @@ enum Ending {
 }
 
 impl Emptying {
-    fn run(
+    /// Waits until the node, which has been given `duty`, is empty.
+    fn see_through(
         &self,
         args: &AdminArgs,
         duty: Duty,
@@ -325,12 +345,6 @@ impl Emptying {
         out: &mut impl Write,
     ) -> Result<Ending> {
         let (node, admin) = (self.node, args.client()?);
-        let before: Overview = admin.get("/cluster")?;
-        ensure!(
-            duty != Duty::Leaving || before.node.0 != node,
-            "node {node} cannot see its own removal through; ask another node"
-        );
-        assign(args, node, duty)?;
         if self.no_wait {
             return Ok(Ending::Stays);
         }
