@@ -8,4 +8,5 @@
 - **Test:** `it_goes_on_after_a_dead_node_is_removed_and_one_that_began_after_the_death_does_not`.
 - **Cost:** Someone who copied the token while every node ran, and has been following since, is shut out only by one of those two commands.
 - **What was guessed wrong:** That a thief could enrol just as the backup does. The thief of a dead node's disk can do so only after the death.
-- **Left:** Hashes are kept in memory. A backup that began after the death still needs the new token, and so does any if all nodes have restarted since.
+- **A gap in that fix:** The hashes were only in memory, so the backup still stalled if every node had restarted since the death. Each node now keeps them in its data folder, and the test restarts all nodes before the removal.
+- **Left:** A backup that began after the death needs the new token, since it has shown nothing that a thief lacks.

@@ -595,7 +595,7 @@ fn it_takes_no_folder_that_holds_something_else() {
 }
 
 /// Each shard's name, and the node that leads it, as `node` sees them.
-fn leaders(dev: &Dev, node: &str) -> Vec<(String, Option<&'static str>)> {
+pub(crate) fn leaders(dev: &Dev, node: &str) -> Vec<(String, Option<&'static str>)> {
     let status: Value = serde_json::from_str(&dev.look(node, "/status").unwrap()).unwrap();
     let of = |shard: &Value| {
         let leader = shard["leader"].as_u64().map(|it| NODES[it as usize - 1]);
@@ -766,6 +766,9 @@ fn it_goes_on_after_a_dead_node_is_removed_and_one_that_began_after_the_death_do
         !files(&elsewhere).is_empty() || folder(&elsewhere).join("sites").exists()
     });
 
+    NODES.iter().for_each(|node| dev.kill(node));
+    NODES.iter().for_each(|node| dev.restart(node));
+    NODES.iter().for_each(|node| dev.until_ready(node));
     dev.order("node-1", &["remove", "4"]);
     until_caught_up(&dev, "node-1");
     let is_refused = |dev| log(dev).contains("not this node's admin token");

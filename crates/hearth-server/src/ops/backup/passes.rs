@@ -15,8 +15,9 @@ use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use futures_util::future::join_all;
 use hearth_core::Hash;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 
 use crate::files;
 use crate::node::{Message, Node, Request};
@@ -24,6 +25,8 @@ use crate::ops::admin::{Admin, AdminClient};
 
 /// The secret's file in a backup's folder.
 const FILE: &str = "pass";
+/// The file in a node's data folder with the hashes that it remembers.
+const NOTE: &str = "backup-passes";
 /// The most backups that a node remembers.
 const MOST: usize = 16;
 
@@ -68,7 +71,7 @@ pub(crate) fn shown_in(headers: &HeaderMap) -> Option<Hash> {
 }
 
 /// The hashes of a backup's pass, and of the token that it came with.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Known {
     pass: Hash,
     token: Option<Hash>,
@@ -89,19 +92,35 @@ impl Request for ListPasses {
 
 /// Has this node remember passes, and list them.
 pub(super) fn serve(node: &Node) {
-    let all = std::sync::Arc::new(Mutex::new(VecDeque::new()));
-    let heard = all.clone();
+    let path = node.data_path().join(NOTE);
+    let noted = serde_json::from_slice(&std::fs::read(&path).unwrap_or_default());
+    let (heard, all) = watch::channel::<VecDeque<Known>>(noted.unwrap_or_default());
+    tokio::spawn(keep_noting(path, all.clone()));
     node.peers().on_message(move |_, known: Known| {
-        let mut all = heard.lock();
-        all.retain(|it| *it != known);
-        all.push_front(known);
-        all.truncate(MOST);
+        heard.send_if_modified(|all| {
+            let is_new = !all.contains(&known);
+            all.retain(|it| *it != known);
+            all.push_front(known);
+            all.truncate(MOST);
+            is_new
+        });
     });
     node.peers().on_request(move |_, ListPasses(token)| {
-        let all = all.lock();
+        let all = all.borrow();
         let its = all.iter().filter(|it| it.token == token);
         std::future::ready(its.map(|it| it.pass).collect())
     });
+}
+
+/// Keeps the hashes on disk, since none is taken again after a restart while a node is dead.
+async fn keep_noting(path: PathBuf, mut known: watch::Receiver<VecDeque<Known>>) {
+    while known.changed().await.is_ok() {
+        let (path, all) = (path.clone(), known.borrow_and_update().clone());
+        let write = move || files::write_private(&path, &serde_json::to_vec(&all)?);
+        if let Ok(Err(error)) = spawn_blocking(write).await {
+            tracing::warn!(%error, "cannot note which backups follow the cluster");
+        }
+    }
 }
 
 /// Tells every node of the pass that a request has reported, unless one is away.
