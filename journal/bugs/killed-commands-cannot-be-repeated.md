@@ -7,3 +7,6 @@
   `join` first leaves a secret claim in its folder, and the node answers that claim again while the token lasts.
 - **Test:** The module `interrupted`, which also kills `remove`, `recover`, `backup`, the orders and the changes of duty after each synced name and each answered request.
 - **Cost:** None.
+
+`init` had the same fault, and now writes such a draft too. Its folder may hold other things, and a node's folder may be another volume, which is given copies.
+The module now also kills `init`, `give-up`, `adopt`, `moved`, `go-on` and `unseal`. Only `init` needed a fix.

@@ -7,7 +7,9 @@ use std::process::Command;
 use serde_json::{Value, json};
 
 use crate::disasters::{restoring, start_restored};
+use crate::following::{catalog_keeper, keep_one_replica, leaders};
 use crate::harness::{Cli, Dev, NODES, eventually};
+use crate::last_run::until_it_waits_for;
 use crate::removing::join;
 
 fn start() -> Dev {
@@ -48,6 +50,19 @@ fn look(dev: &Dev, path: &str) -> Value {
 
 fn read(dev: &Dev, path: &str) -> String {
     fs::read_to_string(dev.dir().join(path)).unwrap()
+}
+
+fn until_linked(dev: &Dev) {
+    eventually("all are linked", || {
+        let links = |node| {
+            Some(
+                serde_json::from_str::<Value>(&dev.look(node, "/status")?).ok()?["linked"]
+                    .as_array()?
+                    .len(),
+            )
+        };
+        NODES.map(links) == [Some(2); 3]
+    });
 }
 
 /// The names in a folder, in order.
@@ -114,16 +129,7 @@ fn recover() {
             fs::remove_dir_all(dev.process(node).dir.join("data")).unwrap();
             dev.restart(node);
         }
-        eventually("all are linked", || {
-            let links = |node| {
-                Some(
-                    serde_json::from_str::<Value>(&dev.look(node, "/status")?).ok()?["linked"]
-                        .as_array()?
-                        .len(),
-                )
-            };
-            NODES.map(links) == [Some(2); 3]
-        });
+        until_linked(&dev);
         let recovery =
             "cluster recover --accept-loss --replaced-keys=stolen --config=node-1/config.toml";
         let has_more = kill_and_repeat(&dev, step, hearth(&dev, recovery));
@@ -342,4 +348,146 @@ fn orders_and_changes_of_duty() {
         for_each_step(|step| kill_and_repeat(&dev, step, command()));
         assert_eq!(look(&dev, "/cluster").pointer(place), Some(&value));
     }
+}
+
+#[test]
+fn init() {
+    let dev = start();
+    let init = |folder: usize| {
+        // The folder has other things in it, and one node's is on another volume.
+        let [own, volume] = [format!("{folder}"), format!("{folder}/volume")];
+        fs::create_dir_all(dev.dir().join(&volume)).unwrap();
+        std::os::unix::fs::symlink("volume", dev.dir().join(own).join("node-2")).unwrap();
+        let nodes =
+            [1, 2].map(|it| format!("--node=127.0.0.1:{it}1,127.0.0.1:{it}2,127.0.0.1:{it}3"));
+        let words = format!(
+            "cluster init --dir={folder} --replicas=1 {}",
+            nodes.join(" ")
+        );
+        hearth(&dev, &words)
+    };
+    assert!(init(0).output().unwrap().status.success());
+    for_each_step(|step| {
+        let has_more = kill_and_repeat(&dev, step, init(step));
+        for part in [
+            "",
+            "authority",
+            "node-1/data",
+            "volume",
+            "volume/credentials",
+            "volume/data",
+        ] {
+            let [made, model] = [step, 0].map(|it| names(&dev, &format!("{it}/{part}")));
+            assert_eq!(made, model);
+        }
+        let keys = ["authority", "node-1/credentials", "volume/credentials"].map(|it| {
+            let file = read(&dev, &format!("{step}/{it}/signing.key"));
+            file.lines()
+                .find(|it| it.starts_with("host"))
+                .unwrap()
+                .to_owned()
+        });
+        assert!(keys.iter().all(|it| *it == keys[0]));
+        has_more
+    });
+}
+
+#[test]
+fn go_on() {
+    let mut dev = start();
+    let (member, _) = dev.members();
+    let group = &member.found_with(&[]);
+    for_each_step(|step| {
+        NODES.iter().for_each(|node| dev.kill(node));
+        NODES.iter().for_each(|node| dev.empty_memory(node));
+        NODES[..2].iter().for_each(|node| dev.restart(node));
+        (NODES[..2].iter()).for_each(|node| until_it_waits_for(&dev, node, 3));
+        let word = hearth(
+            &dev,
+            "cluster go-on --accept-loss --config=node-1/config.toml",
+        );
+        let has_more = kill_and_repeat(&dev, step, word);
+        member.post(group, "saved by two");
+        dev.restart("node-3");
+        NODES.iter().for_each(|node| dev.until_ready(node));
+        has_more
+    });
+}
+
+#[test]
+fn moved() {
+    let mut dev = start();
+    for_each_step(|step| {
+        NODES.iter().for_each(|node| dev.kill(node));
+        for node in NODES {
+            dev.back_up(node);
+            dev.restore(node);
+            fs::remove_dir_all(dev.dir().join(format!("{node}.backup"))).unwrap();
+            dev.restart(node);
+        }
+        until_linked(&dev);
+        let word = hearth(&dev, "cluster moved --config=node-1/config.toml");
+        let has_more = kill_and_repeat(&dev, step, word);
+        NODES.iter().for_each(|node| dev.until_ready(node));
+        has_more
+    });
+}
+
+#[test]
+fn give_up_and_adopt() {
+    for_each_step(|step| {
+        let mut dev = start();
+        keep_one_replica(&dev);
+        let keeper = catalog_keeper(&dev);
+        let (victim, number) = (NODES.into_iter().zip(1..))
+            .find(|it| it.0 != keeper)
+            .unwrap();
+        let mut dead = leaders(&dev, victim);
+        dead.retain(|(_, leader)| *leader == Some(victim));
+        let dead = Vec::from_iter(dead.into_iter().map(|(shard, _)| shard));
+        dev.kill(victim);
+        fs::remove_dir_all(dev.process(victim).dir.join("data")).unwrap();
+        dev.restart(victim);
+        let stands_in = || look(&dev, "/cluster")["nodes"][number - 1]["standsIn"] == true;
+        until_linked(&dev);
+        eventually("its shards are lost", || {
+            let is_led =
+                |(shard, leader): &(_, Option<_>)| dead.contains(shard) && leader.is_some();
+            stands_in() && !leaders(&dev, keeper).iter().any(is_led)
+        });
+        let mut has_more = false;
+        for word in [
+            format!("give-up {}", dead.join(",")),
+            format!("adopt {number}"),
+        ] {
+            let word = format!("cluster {word} --config={keeper}/config.toml");
+            has_more |= kill_and_repeat(&dev, step, hearth(&dev, &word));
+        }
+        eventually("both are in force", || {
+            !stands_in() && look(&dev, "/cluster")["givenUp"] == dead.len()
+        });
+        has_more
+    });
+}
+
+#[test]
+fn unseal() {
+    let mut dev = start();
+    let (owner, member) = dev.members();
+    let groups = [(); 8].map(|()| owner.found_with(&[&member]));
+    let waiver = format!("--waive={}", owner.did());
+    dev.kill("home-a");
+    dev.order("node-1", &["recover", "--accept-loss", "--images=no"]);
+    for_each_step(|step| {
+        let (group, mut has_more) = (&groups[step - 1], false);
+        eventually("it is sealed", || {
+            dev.seals(group).contains("sealed. It waits")
+        });
+        for (words, said) in [("", "takes writes"), (&waiver, "Nothing is sealed")] {
+            let words = format!("cluster unseal {group} {words} --config=node-1/config.toml");
+            has_more |= kill_and_repeat(&dev, step, hearth(&dev, &words));
+            assert!(dev.seals(group).contains(said), "{}", dev.seals(group));
+        }
+        has_more
+    });
 }

@@ -50,7 +50,7 @@ fn a_rollback_of_the_volume_with_the_data_and_the_credentials_is_seen_with_no_pe
     until_logged(&dev, "node-3", "older than this node's last run");
 }
 
-fn until_it_waits_for(dev: &Dev, node: &str, absent: u16) {
+pub(crate) fn until_it_waits_for(dev: &Dev, node: &str, absent: u16) {
     let words = format!("until these nodes are back: {absent}.");
     until_logged(dev, node, &words);
     eventually(&words, || {

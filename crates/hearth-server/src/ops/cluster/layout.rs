@@ -146,19 +146,10 @@ impl Layout {
     /// Writes `authority/` and `node-1/`, `node-2/` and so on into `folder`, and returns each
     /// node's configuration file. The cluster comes to life once all its nodes have started.
     pub fn write(&self, folder: &Path) -> Result<Vec<PathBuf>> {
-        let plan = self.plan()?;
-        let configs = self.nodes.iter().map(|node| self.config_of(node, &plan));
-        let configs = configs.collect::<Result<Vec<_>>>()?;
+        let (plan, configs) = self.check()?;
         let home_of = |node: &NodeId| folder.join(format!("node-{node}"));
         let authority_folder = folder.join("authority");
-        for path in plan
-            .nodes
-            .keys()
-            .map(home_of)
-            .chain([authority_folder.clone()])
-        {
-            ensure_empty(&path)?;
-        }
+        self.ensure_room(folder)?;
 
         let write = || {
             let authority = Authority::generate()?;
@@ -175,6 +166,20 @@ impl Layout {
             anyhow::Ok(paths)
         };
         write().with_context(|| format!("cannot write the cluster into {}", folder.display()))
+    }
+
+    /// Gives the plan and each node's configuration, if they are sound.
+    pub(crate) fn check(&self) -> Result<(Plan, Vec<Config>)> {
+        let plan = self.plan()?;
+        let configs = self.nodes.iter().map(|node| self.config_of(node, &plan));
+        let configs = configs.collect::<Result<_>>()?;
+        Ok((plan, configs))
+    }
+
+    /// Fails if anything in `folder` is in the cluster's way.
+    pub(crate) fn ensure_room(&self, folder: &Path) -> Result<()> {
+        let homes = (1..=self.nodes.len()).map(|node| format!("node-{node}"));
+        (homes.chain(["authority".into()])).try_for_each(|name| ensure_empty(&folder.join(name)))
     }
 
     pub(crate) fn plan(&self) -> Result<Plan> {

@@ -18,6 +18,7 @@ use crate::ops::admin::short_id::whole_id;
 use crate::ops::admin::unsealing::{SealsArgs, UnsealArgs};
 use crate::ops::backup::{self, Summary};
 use crate::ops::cluster::admin::Overview;
+use crate::ops::cluster::ensure_empty;
 use crate::ops::commands::InitArgs;
 use crate::ops::drafting;
 use crate::ops::orders::OrderArgs;
@@ -128,15 +129,12 @@ impl Command {
             Self::Backup { file, record } => back_up(&record, &file),
             Self::Follow(args) => args.run(),
             Self::Restore(args) => args.cluster.write(|layout, folder| {
-                let config = |node| folder.join(format!("node-{node}/config.toml"));
-                let paths = Vec::from_iter((1..=layout.nodes.len()).map(config));
                 let (file, key, fate) = (&args.file, &args.host_key, args.fate.replaced_keys);
                 // Nothing is founded without the first node, and its folder comes last.
-                drafting::fill(folder, "authority", |draft| {
+                drafting::fill(folder, "authority", ensure_empty, |draft| {
                     backup::restore(file, key, &args.purpose, &args.earlier, fate, layout, draft)
                 })
-                .with_context(|| format!("cannot restore {}", file.display()))?;
-                Ok(paths)
+                .with_context(|| format!("cannot restore {}", file.display()))
             }),
             Self::Recover(args) => args.run(),
             Self::Found(node) => crate::ops::founding::run(&node),
@@ -238,7 +236,7 @@ fn reissue(node: NodeId, authority: &Path, out: &Path) -> Result<()> {
     files.extend(token.map(|it| (credentials::ADMIN_TOKEN.into(), it)));
     let host = key.host;
     let orders = book::load(&authority.join(book::FILE), host)?;
-    drafting::fill(out, book::FILE, |draft| {
+    drafting::fill(out, book::FILE, ensure_empty, |draft| {
         credentials::write_all(draft, files)?;
         book::add(&draft.join(book::FILE), host, &orders)
     })?;

@@ -18,6 +18,7 @@ use crate::api::sound_certificate;
 use crate::node::upgrade;
 use crate::ops::cluster::{Addresses, Layout};
 use crate::ops::commands::overrides::Overrides;
+use crate::ops::drafting;
 use crate::{Config, Server, Tls};
 
 /// How clients' connections are secured.
@@ -165,7 +166,11 @@ impl ClusterArgs {
     pub fn run(self) -> Result<()> {
         match self.command {
             ClusterCommand::Change(command) => command.run(),
-            ClusterCommand::Init(args) => args.write(|layout, folder| layout.write(folder)),
+            ClusterCommand::Init(args) => args.write(|layout, folder| {
+                let write = |draft: &Path| layout.write(draft).map(drop);
+                layout.check()?;
+                drafting::fill(folder, "authority", |it| layout.ensure_room(it), write)
+            }),
             ClusterCommand::Care(command) => command.run(),
         }?;
         super::output::finish()
@@ -174,10 +179,7 @@ impl ClusterArgs {
 
 impl InitArgs {
     /// Has `write` put the cluster into its folder, and says how to start it.
-    pub(crate) fn write(
-        &self,
-        write: impl FnOnce(Layout, &Path) -> Result<Vec<PathBuf>>,
-    ) -> Result<()> {
+    pub(crate) fn write(&self, write: impl FnOnce(Layout, &Path) -> Result<()>) -> Result<()> {
         let mut layout = Layout::new(self.nodes.clone());
         ensure!(
             self.nodes.len() != 2 || self.replicas.is_some(),
@@ -189,9 +191,10 @@ impl InitArgs {
         layout.config.founders = self.founders.clone();
         layout.config.anyone_may_found = self.anyone_may_found;
         self.tls.apply(&mut layout.config)?;
-        let paths = write(layout.clone(), &self.dir)?;
+        write(layout.clone(), &self.dir)?;
         println!("The cluster is founded once all its nodes have started. Start each with:");
-        for path in paths {
+        for node in 1..=layout.nodes.len() {
+            let path = self.dir.join(format!("node-{node}/config.toml"));
             println!("  hearth server --config {}", path.display());
         }
         if layout.replicas == 1 {
