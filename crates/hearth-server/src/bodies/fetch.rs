@@ -3,7 +3,8 @@
 //! Every node is asked at once. Each answers from its own cache, or else asks the owner, if the
 //! owner is connected to it. So an owner who is offline costs one round trip between nodes, not a
 //! timeout. Readers who miss the same body share one flight. A node that cannot be heard is asked by
-//! way of [another](super::detour) too.
+//! way of [another](super::detour) too. A record is called missing only by a flight that began after the
+//! reader asked, since its owner may have come back in between.
 //!
 //! A reader waits only a short while, and not at all for a node that is quiet. But the search goes on
 //! without it, and what that finds is kept for its next call. So a slow way is never taken for none.
@@ -23,7 +24,7 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::detour::{AskOnward, Seeker};
 use super::ward::Ward;
@@ -38,8 +39,10 @@ const OWNER_WAIT: Duration = Duration::from_millis(1500);
 const PARTS_WAIT: Duration = Duration::from_secs(8);
 /// How long a flight waits for a node that is heard from, but does not answer.
 pub(super) const NODE_WAIT: Duration = Duration::from_secs(2);
-/// How long a flight's result, found or not, answers later misses too.
+/// How long what a flight has found is given to later readers too.
 const RESULT_STAY: Duration = Duration::from_millis(250);
+/// The least time between two flights for one body.
+const FLIGHT_PERIOD: Duration = Duration::from_millis(50);
 /// How long a body that came after its readers had stopped waiting is kept for them. One that lacks
 /// thousands takes most of this to ask for each again.
 pub(super) const LATE_STAY: Duration = Duration::from_secs(20);
@@ -48,7 +51,11 @@ const LATE_BYTES: usize = 64 << 20;
 /// Past this many bodies in flight, further ones are unavailable.
 const IN_FLIGHT: usize = 100_000;
 
-type Flight = Shared<BoxFuture<'static, Arc<Found<Fetched>>>>;
+#[derive(Clone)]
+struct Flight {
+    began: Instant,
+    result: Shared<BoxFuture<'static, Arc<Found<Fetched>>>>,
+}
 
 /// What a search has brought.
 #[derive(Default, Serialize, Deserialize)]
@@ -62,6 +69,16 @@ impl Found {
     fn sure(bodies: Vec<Body>) -> Self {
         let is_unsure = false;
         Self { bodies, is_unsure }
+    }
+}
+
+impl Found<Fetched> {
+    /// Takes over what a flight says of one body.
+    fn add(&mut self, reference: BodyRef, result: &Self) {
+        match result.bodies.get(&reference) {
+            Some(body) => _ = self.bodies.insert(reference, body.clone()),
+            None => self.is_unsure |= result.is_unsure,
+        }
     }
 }
 
@@ -140,25 +157,56 @@ impl Bodies {
         origin: Origin,
         missing: Vec<Shown>,
     ) -> Found<Fetched> {
+        let (asked, mut found) = (Instant::now(), Found::<Fetched>::default());
+        let (mut again, mut again_at) = (Vec::new(), asked);
+        for (shown, flight) in self.board(origin, missing, None, &mut found.bodies) {
+            let result = flight.result.await;
+            let is_missed = !result.bodies.contains_key(&shown.reference);
+            if is_missed && flight.began < asked && shown.part.is_none() {
+                again_at = again_at.max(flight.began + FLIGHT_PERIOD);
+                again.push(shown);
+            } else {
+                found.add(shown.reference, &result);
+            }
+        }
+        if again_at > Instant::now() {
+            sleep_until(again_at).await;
+        }
+        for (shown, flight) in self.board(origin, again, Some(asked), &mut found.bodies) {
+            found.add(shown.reference, &*flight.result.await);
+        }
+        found.bodies.retain(|_, _| self.is_in(origin.epoch));
+        found
+    }
+
+    /// Gives each of `missing` a flight that began `since` then, but for those that it adds to `bodies`.
+    fn board(
+        self: &Arc<Self>,
+        origin: Origin,
+        missing: Vec<Shown>,
+        since: Option<Instant>,
+        bodies: &mut Fetched,
+    ) -> Vec<(Shown, Flight)> {
         let (result, landed) = oneshot::channel();
-        let flight = landed.map(Result::unwrap_or_default).boxed().shared();
+        let new = Flight {
+            began: Instant::now(),
+            result: landed.map(Result::unwrap_or_default).boxed().shared(),
+        };
         let (mut wanted, mut joined) = (Vec::new(), Vec::new());
-        let mut bodies = Fetched::default();
         for shown in missing {
             if let Some(late) = self.flights.late.lock().0.get(&shown.reference) {
                 bodies.insert(shown.reference, late.clone());
                 continue;
             }
             let mut flights = self.flights.under_way.lock();
-            if flights.len() < IN_FLIGHT {
-                let board = || {
+            match flights.get(&shown.reference) {
+                Some(flight) if Some(flight.began) >= since => joined.push((shown, flight.clone())),
+                None if flights.len() >= IN_FLIGHT => {}
+                _ => {
+                    flights.insert(shown.reference, new.clone());
                     wanted.push(shown);
-                    flight.clone()
-                };
-                joined.push((
-                    shown.reference,
-                    flights.entry(shown.reference).or_insert_with(board).clone(),
-                ));
+                    joined.push((shown, new.clone()));
+                }
             }
         }
         if !wanted.is_empty() {
@@ -168,21 +216,17 @@ impl Bodies {
                 wanted,
                 seeker: None,
             };
-            tokio::spawn(self.clone().fly(ask, result));
+            tokio::spawn(self.clone().fly(ask, new.began, result));
         }
-        let mut is_unsure = false;
-        for (reference, flight) in joined {
-            let found = flight.await;
-            match found.bodies.get(&reference) {
-                Some(body) => _ = bodies.insert(reference, body.clone()),
-                None => is_unsure |= found.is_unsure,
-            }
-        }
-        bodies.retain(|_, _| self.is_in(origin.epoch));
-        Found { bodies, is_unsure }
+        joined
     }
 
-    async fn fly(self: Arc<Self>, ask: Ask, result: oneshot::Sender<Arc<Found<Fetched>>>) {
+    async fn fly(
+        self: Arc<Self>,
+        ask: Ask,
+        began: Instant,
+        result: oneshot::Sender<Arc<Found<Fetched>>>,
+    ) {
         let (peers, ask) = (self.node.peers(), &ask);
         // Any majority has each saved text.
         let voters = self.node.voters_of(ask.origin.shard);
@@ -238,7 +282,12 @@ impl Bodies {
             sleep(RESULT_STAY).await;
             let mut flights = self.flights.under_way.lock();
             for shown in &ask.wanted {
-                flights.remove(&shown.reference);
+                if flights
+                    .get(&shown.reference)
+                    .is_some_and(|it| it.began == began)
+                {
+                    flights.remove(&shown.reference);
+                }
             }
         };
         _ = tokio::join!(land, timeout(LATE_STAY, go_on));

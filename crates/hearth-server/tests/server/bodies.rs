@@ -581,6 +581,25 @@ async fn an_author_who_has_left_can_fill_every_replica_with_their_own_body_and_l
 }
 
 #[tokio::test]
+async fn a_read_that_begins_after_the_owner_is_back_is_not_answered_by_an_earlier_miss() {
+    let (cluster, mut client, _, group) = setting().await;
+    for _ in 0..3 {
+        let member = client.join(group).await;
+        let (reference, run) = post(&member, group);
+        let (seq, mut holder) = (client.save(&[run]).await[0], cluster.connect(2).await);
+        assert_eq!(body(&cluster, 1, group, seq, reference).await, None);
+        let own_pass = pass(&holder, &member);
+        hold(&mut holder, own_pass).await;
+        let read = body(&cluster, 1, group, seq, reference);
+        tokio::select! {
+            biased;
+            asked = want(&mut holder) => assert_eq!(asked.refs, [reference]),
+            _ = read => panic!("the owner was not asked"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn many_misses_make_one_fetch_from_an_owner_on_another_node() {
     let (cluster, mut client, owner, group) = setting().await;
     let (reference, seq) = post_and_hold(&mut client, &owner, group).await;
