@@ -85,17 +85,20 @@ impl Bodies {
         self.epoch.is_unbroken.load(SeqCst)
     }
 
-    /// Brings the caches into each new epoch.
+    /// Brings the caches into each new epoch, and each new placement.
     pub(super) async fn keep_to_the_epoch(self: Arc<Self>) {
         let mut catalogs = self.node.watch_catalog();
         loop {
             let catalog = catalogs.borrow_and_update().clone();
             if catalog.epoch() as u32 > self.epoch.number.load(SeqCst) {
-                let this = self.clone();
+                let (this, catalog) = (self.clone(), catalog.clone());
                 let entered = tokio::task::spawn_blocking(move || this.enter(&catalog));
                 if let Ok(Err(error)) = entered.await {
                     return self.fail(error);
                 }
+            }
+            for ward in self.wards() {
+                self.note_placement(&catalog, &ward);
             }
             if catalogs.changed().await.is_err() {
                 return;
@@ -111,6 +114,10 @@ impl Bodies {
                 epoch,
                 "a new epoch has begun; dropping the cached bodies of the shards that may have lost entries"
             );
+            // A recovery may take the placements' versions back.
+            for ward in self.wards() {
+                ward.marks.lock().placed_at = None;
+            }
             let filled = self.filled();
             self.discard(goes)?;
             // A replica that is away has nothing of this epoch, so no move need wait for it.

@@ -3,9 +3,9 @@
 //! Applying an entry does at once what a [sweep](super::sweep) would do later, and moves the mark
 //! past it. So a replica that keeps up never reads its log again for its bodies' sake.
 
-use hearth_core::{Blob, EditId, Effect, Entry, GroupId};
+use hearth_core::{Blob, EditId, Effect, Entry, GroupId, Seq};
 use hearth_replica::machine::Applied;
-use hearth_store::bodies::Label;
+use hearth_store::bodies::{Label, Shelf};
 
 use super::marks::GroupMark;
 use super::transit::{Kind, Waiting};
@@ -26,14 +26,16 @@ impl Bodies {
                     continue;
                 }
                 mark.advance(entry.seq, entry.id);
-                match revised_blind(ward, entry, &transit).filter(|_| marks.is_level) {
+                // The sweeper may find the state level just before its last command is followed.
+                let is_level = marks.is_level && !is_cached_revision(ward, entry);
+                match revised_blind(ward, entry, &transit).filter(|_| is_level) {
                     Some(post) => {
                         ward.records.erase(&post);
                         ward.parts.erase_as(&post, None);
                         marks.reprieves.grant(post, (*group, entry.seq));
                     }
                     None => {
-                        let post = erase_outdated(ward, mark, entry, marks.is_level, &transit);
+                        let post = erase_outdated(ward, mark, entry, is_level, &transit);
                         post.inspect(|post| _ = marks.reprieves.end(post));
                     }
                 }
@@ -41,7 +43,10 @@ impl Bodies {
                     continue;
                 };
                 if !has_left && !catalog.orders().purged.contains_key(&post) {
-                    self.shelve(ward, (*group, mark), (entry, post), &mut transit);
+                    match !is_level && may_hold_later(&ward.records, &post, entry.seq) {
+                        true => mark.add_hole(entry.seq),
+                        false => self.shelve(ward, (*group, mark), (entry, post), &mut transit),
+                    }
                 }
                 if entry.seq <= mark.asked_to {
                     marks.gains.add(*group, entry.seq);
@@ -104,7 +109,9 @@ impl Bodies {
                 continue;
             }
             let mut marks = ward.marks.lock();
-            if !shelf.restock(tickets[number], label, &uri.post, &id, body) {
+            if !is_level && may_hold_later(shelf, &id, seq)
+                || !shelf.restock(tickets[number], label, &uri.post, &id, body)
+            {
                 is_whole = false;
                 continue;
             }
@@ -118,6 +125,21 @@ impl Bodies {
         }
         Some(is_whole)
     }
+}
+
+/// Whether a body that entry `seq` made could take the place of a later one. A state that is not level
+/// cannot tell that from its own entries.
+fn may_hold_later(shelf: &Shelf, id: &EditId, seq: Seq) -> bool {
+    let is_later = |(_, made): (_, Option<Seq>)| made.is_none_or(|it| it > seq);
+    !shelf.is_indexed() || shelf.holding_of(id).is_some_and(is_later)
+}
+
+/// Whether `entry` is a revision whose text is here already, or a later one's.
+fn is_cached_revision(ward: &Ward, entry: &Entry) -> bool {
+    let Effect::Revise(revised) = &entry.effect else {
+        return false;
+    };
+    ward.records.holding_of(&revised.post).and_then(|it| it.1) >= Some(entry.seq)
 }
 
 /// The post that `entry` revises, if it may have files here, and the new text has not come.

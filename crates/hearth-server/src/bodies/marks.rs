@@ -32,6 +32,8 @@ pub(super) struct Marks {
     /// Whether the cache has had all that every other replica could lend, or a majority that was filled. It
     /// stays so though it misses later bodies, since it has then not helped to save them.
     pub(super) is_filled: bool,
+    /// The last version of the shard's placement that was seen to name this node.
+    pub(super) placed_at: Option<u64>,
     /// Whether the cache is known to hold no body whose post the state lacks.
     pub(super) is_sifted: bool,
     /// Whether the state has come as far as a leader's. Until then the cache may be ahead of it.
@@ -100,6 +102,15 @@ impl Marks {
             losses: self.losses,
             ..Self::default()
         };
+    }
+
+    /// Notes a placement that names this node. If one since the last may have left it out, texts may have
+    /// been saved by a majority that it was no part of, so its cache must be filled anew.
+    pub(super) fn note_placed(&mut self, version: u64) {
+        if self.placed_at.is_some_and(|last| last + 1 < version) && self.is_filled {
+            (self.is_filled, self.round) = (false, self.round + 1);
+        }
+        self.placed_at = self.placed_at.max(Some(version));
     }
 
     /// Has every entry swept again.

@@ -116,6 +116,7 @@ impl Mender {
             (marks.round, marks.is_surveyed, holes, unasked)
         };
         let catalog = bodies.node.catalog();
+        bodies.note_placement(&catalog, &ward);
         let awaited = bodies.awaited(&catalog, ward.shard);
         let is_awaited = awaited.is_some_and(|lent_at| {
             let fell_short = |it: Mended| !it.absent.is_empty() || it.lacks_room;

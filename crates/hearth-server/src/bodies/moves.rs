@@ -68,6 +68,15 @@ impl Bodies {
         !self.unfilled().is_subset(self.node.catalog().given_up())
     }
 
+    /// See [`Marks::note_placed`](super::marks::Marks::note_placed).
+    pub(super) fn note_placement(&self, catalog: &Catalog, ward: &Ward) {
+        if let Some(Placement { version, nodes }) = catalog.placements().get(&ward.shard)
+            && nodes.contains(&self.node.id())
+        {
+            ward.marks.lock().note_placed(*version);
+        }
+    }
+
     /// The shards whose caches this node has filled.
     pub(crate) fn filled(&self) -> Vec<ShardId> {
         let filled = self

@@ -3,11 +3,10 @@
 //! They may take whatever the disk has free, but for a reserve. As the logs grow into the reserve, the
 //! caches shrink. On one disk, attachments give way to texts until they have a quarter of the room.
 //!
-//! A cache that has room again looks for what it evicted, once: on the other replicas, and with the owners.
+//! A cache that has room looks for what was evicted, here or elsewhere: on the other replicas, and with the owners.
 
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -15,6 +14,7 @@ use hearth_core::{EditId, GroupId, PageKey};
 use hearth_replica::ShardId;
 use hearth_store::bodies::{BodyCache, Usage};
 use tokio::task::spawn_blocking;
+use tokio::time::Instant;
 
 use super::Bodies;
 use crate::Config;
@@ -134,15 +134,16 @@ impl Bodies {
         self.cache.shrink(text_bytes, pinned)
     }
 
-    /// Makes holes of the evicted records, or else parts, of each shelf that has evicted any since the last time.
+    /// Makes holes of the evicted records, or else parts, and has their owners asked until those are filled.
     #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn fetch_back(&self, cache: usize) -> io::Result<()> {
         for ward in self.wards() {
             let shelf = ward.shelves()[cache];
-            let evicted = shelf.usage().evicted;
-            if ward.fetched_back[cache].swap(evicted, Relaxed) < evicted && shelf.forget_evictions()
-            {
-                ward.seek_again()?;
+            if shelf.has_known_evictions() {
+                (ward.marks.lock().asks_owners_since).get_or_insert_with(Instant::now);
+                if shelf.forget_evictions() {
+                    ward.seek_again()?;
+                }
             }
         }
         Ok(())

@@ -12,7 +12,7 @@ use std::time::Duration;
 use hearth_store::bodies::BodyCache;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Bodies, TEND_PERIOD};
 
@@ -58,19 +58,20 @@ impl Bodies {
 
     /// Damage counts as a loss of its shelf's, so a [sweep](super::sweep) then finds what is missing.
     async fn keep_scrubbing(self: Arc<Self>, cache: fn(&Self) -> &BodyCache) {
-        let mut pause = SCRUB_REST;
+        let mut rests_until = Instant::now() + SCRUB_REST;
         loop {
-            sleep(pause).await;
+            sleep(SCRUB_PAUSE).await;
             let this = self.clone();
-            let scrub = move || {
-                cache(&this)
-                    .scrub(SCRUB_BYTES)
-                    .map_err(|error| this.fail(error))
+            let scrub = move || match Instant::now() < rests_until {
+                // A deleted file lasts only as long as this process.
+                true => cache(&this).replace_unfit().map(|()| false),
+                false => cache(&this).scrub(SCRUB_BYTES),
             };
-            pause = match spawn_blocking(scrub).await {
-                Ok(Ok(false)) => SCRUB_PAUSE,
-                _ => SCRUB_REST,
-            };
+            match spawn_blocking(scrub).await {
+                Ok(Ok(false)) => {}
+                Ok(Err(error)) => self.fail(error),
+                _ => rests_until = Instant::now() + SCRUB_REST,
+            }
         }
     }
 

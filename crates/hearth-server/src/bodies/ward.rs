@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use hearth_core::GroupId;
@@ -43,8 +42,6 @@ pub(super) struct Ward {
     pub(super) tried: watch::Sender<Instant>,
     /// The last sync of each shelf that has succeeded.
     synced: [Arc<Mutex<Option<Synced>>>; 2],
-    /// How many bodies each shelf had evicted when it last had room for them again.
-    pub(super) fetched_back: [AtomicU64; 2],
     pub(super) to_sweep: Notify,
     pub(super) to_mend: Notify,
     /// One for each shelf and one for the file, so that a hung disk ties up only a thread for each.
@@ -67,6 +64,8 @@ struct Stored {
     groups: BTreeMap<GroupId, GroupMark>,
     is_filled: bool,
     extents: [Extent; 2],
+    /// Absent up to format 6.
+    placed_at: Option<u64>,
 }
 
 impl Ward {
@@ -81,6 +80,7 @@ impl Ward {
         let mut marks = Marks::default();
         match stored.clone() {
             Some(it) => {
+                marks.placed_at = it.placed_at;
                 (marks.groups, marks.is_filled, marks.is_sifted) = (it.groups, it.is_filled, true)
             }
             None => {
@@ -99,7 +99,6 @@ impl Ward {
             mended: Mutex::default(),
             tried: watch::Sender::new(Instant::now()),
             synced: Default::default(),
-            fetched_back: Default::default(),
             to_sweep: Notify::new(),
             to_mend: Notify::new(),
             turns: Default::default(),
@@ -136,13 +135,12 @@ impl Ward {
         remove(&*self.disk, self.shard)
     }
 
-    /// Has every entry swept again, also after a restart, and its owner asked for what no fellow has.
+    /// Has every entry swept again, also after a restart.
     pub(super) fn seek_again(&self) -> io::Result<()> {
         let mut stored = self.stored.lock();
         let mut marks = self.marks.lock();
         marks.round += 1;
         marks.sweep_again();
-        marks.asks_owners_since = Some(Instant::now());
         drop(marks);
         *stored = None;
         remove(&*self.disk, self.shard)
@@ -156,6 +154,7 @@ impl Ward {
             groups: marks.groups.clone(),
             is_filled: marks.is_filled,
             extents: self.shelves().map(|shelf| shelf.extent()),
+            placed_at: marks.placed_at,
         };
         for (group, seq) in marks.reprieves.revisions() {
             draft.groups.entry(group).or_default().unswept.insert(seq);
@@ -199,7 +198,8 @@ fn read(disk: &dyn Disk, name: &str) -> Option<Stored> {
     file.read_at(0, &mut bytes).ok()?;
     let (bytes, checksum) = bytes.split_last_chunk()?;
     (crc32fast::hash(bytes).to_le_bytes() == *checksum).then_some(())?;
-    postcard::from_bytes(bytes).ok()
+    // The zero stands for a last field that is absent, and is otherwise left unread.
+    postcard::from_bytes(&[bytes, &[0]].concat()).ok()
 }
 
 fn remove(disk: &dyn Disk, shard: ShardId) -> io::Result<()> {

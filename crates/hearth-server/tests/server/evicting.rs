@@ -96,7 +96,7 @@ async fn a_move_after_evictions_takes_all_that_is_left_and_counts_only_true_hole
     let left = left.await;
 
     let new = cluster.join(&cluster.token()).await.unwrap();
-    cluster.configs.get_mut(&new).unwrap().body_cache_mib = None;
+    cluster.configs.get_mut(&new).unwrap().body_cache_mib = Some(1);
     cluster.start_node(new);
     cluster.drain(1);
     cluster.until_drained(1).await;
@@ -162,4 +162,31 @@ async fn a_text_that_every_cache_evicted_is_fetched_back_once_its_owner_is_there
     let owner = Member::new();
     let cluster = after_a_shortage(1, &owner).await;
     while_supplying(&cluster, 1, &owner, TEXT, until_copies(&cluster, TEXT, 1)).await;
+}
+
+#[tokio::test]
+async fn so_it_is_by_a_replica_that_only_heard_of_the_eviction_and_has_restarted_since() {
+    let mut cluster = Cluster::write(1, |layout| layout.shards = 1);
+    cluster.configs.get_mut(&1).unwrap().body_cache_mib = Some(0);
+    cluster.start_node(1);
+    cluster.ready().await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    let guest = client.join(group).await;
+    save(&mut client, &owner, group, TEXT, false).await;
+    save(&mut client, &guest, group, b"a question", false).await;
+    let are_gone = async || (metric(&cluster, 1, "texts_evicted_total").await >= 2).then_some(());
+    eventually("both are evicted", are_gone).await;
+
+    let new = cluster.join(&cluster.token()).await.unwrap();
+    cluster.configs.get_mut(&new).unwrap().body_cache_mib = None;
+    cluster.start_node(new);
+    cluster.drain(1);
+    cluster.until_drained(1).await;
+    for (member, text) in [(&owner, TEXT), (&guest, b"a question")] {
+        while_supplying(&cluster, new, member, text, until_copies(&cluster, text, 1)).await;
+        cluster.stop(new);
+        cluster.start_node(new);
+        cluster.ready().await;
+    }
 }

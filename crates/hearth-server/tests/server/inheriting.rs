@@ -239,6 +239,42 @@ async fn a_checkpoint_between_two_replayed_revisions_costs_no_text() {
 }
 
 #[tokio::test]
+async fn a_post_that_is_sent_again_during_a_replay_does_not_overwrite_its_revision() {
+    let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
+    let owner = Member::new();
+    let group = cluster.connect(1).await.found(&owner).await;
+    cluster.until_at_rest(1).await;
+    for node in 1..=3 {
+        cluster.until_checkpoint(node, group, 2).await;
+    }
+    for resent in 0..2 {
+        let (post, run) = owner.edit(group.id, group.post(FILE));
+        let runs = [
+            &[attach(run, FILE, false)][..],
+            &revisions(&owner, group, post),
+        ]
+        .concat();
+        cluster.connect(1).await.save(&runs).await;
+        let has_it = |node: &usize| cluster.copies_on(*node, TEXT) > resent;
+        let keeper = (1..=3).find(has_it).unwrap();
+        cluster.kill(keeper);
+        let others = Vec::from_iter((1..=3).filter(|it| *it != keeper));
+        others.iter().for_each(|node| cluster.kill(*node));
+        // Its replay waits for the others' results, and meanwhile the older text comes.
+        cluster.start_node(keeper);
+        let mut carrier = cluster.connect(keeper).await;
+        carrier.send_runs(&runs[resent..=resent]).await;
+        carrier.try_outcomes(1).await;
+        for node in others {
+            fs::remove_dir_all(cluster.configs[&node].data.join("bodies")).unwrap();
+            cluster.start_node(node);
+        }
+        cluster.ready().await;
+        until_copies(&cluster, TEXT, 3 * (resent + 1)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_replay_erases_a_hidden_text_only_if_it_was_retracted_too() {
     let mut cluster = Cluster::start(1).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
@@ -377,6 +413,28 @@ async fn post_with_late_text(client: &mut Client, owner: &Member, group: Group) 
     let bare = post(owner, group).1;
     client.save(std::slice::from_ref(&bare)).await;
     client.save(&[attach(bare, TEXT, false)]).await;
+}
+
+#[tokio::test]
+async fn a_lone_nodes_texts_outlast_the_deletion_of_their_folder_between_a_start_and_a_stop() {
+    let mut cluster = lone_host().await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    client.post(&owner, group, TEXT).await;
+    for posts_again in [false, true] {
+        cluster.stop(1);
+        cluster.start_node(1);
+        let folder = cluster.configs[&1].data.join("bodies");
+        // It is moved first, since the node may be writing in it.
+        fs::rename(&folder, folder.with_extension("gone")).unwrap();
+        fs::remove_dir_all(folder.with_extension("gone")).unwrap();
+        cluster.ready().await;
+        if posts_again {
+            cluster.connect(1).await.post(&owner, group, TEXT).await;
+        }
+    }
+    cluster.stop(1);
+    assert_eq!(cluster.copies_on(1, TEXT), 2);
 }
 
 #[tokio::test]

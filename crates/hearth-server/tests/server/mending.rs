@@ -296,3 +296,47 @@ async fn a_node_on_a_new_disk_is_not_asked_for_the_texts_that_the_others_lack() 
     let least_bytes = sent_bytes.min().unwrap();
     assert!(least_bytes < 1 << 20, "{least_bytes}");
 }
+
+#[tokio::test]
+async fn a_node_that_is_a_replica_again_is_ready_only_with_the_texts_that_were_saved_without_it() {
+    let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    // For this hole's sake an absent node stays a lender, and keeps its cache.
+    client.act(&owner, group, group.post(b"never sent")).await;
+    cluster.until_at_rest(1).await;
+    cluster.stop(3);
+    let keep = async |cluster: &Cluster, replicas: usize| {
+        let (admin, policy) = (
+            cluster.admin_client(1),
+            serde_json::json!({"replicas": replicas}),
+        );
+        let is_set = async || admin.post::<()>("/cluster/policy", &policy).ok();
+        eventually("the policy is set", is_set).await;
+    };
+    let until_voters = async |cluster: &Cluster, count: usize| {
+        eventually("the votes have moved", async || {
+            let status = cluster.admin(cluster.leader(group.id).await, "/status");
+            let status = status.await;
+            let placed = cluster.admin(1, &format!("/groups/{}", group.id)).await;
+            let is_settled = status["shards"][0]["replica"]["settled"] == true;
+            (placed["replicas"].as_array()?.len() == count && is_settled).then_some(())
+        })
+        .await;
+    };
+    keep(&cluster, 1).await;
+    until_voters(&cluster, 1).await;
+    let (mut client, long) = (cluster.connect(1).await, [TEXT, &[b'x'; 50_000]].concat());
+    for _ in 0..100 {
+        client.post(&owner, group, &long).await;
+    }
+    keep(&cluster, 3).await;
+    cluster.start_node(3);
+    until_voters(&cluster, 3).await;
+    eventually("it votes, and is ready", async || {
+        (cluster.admin(3, "/status").await["shards"][0]["answers"] == true).then_some(())?;
+        cluster.admin_client(3).download("/ready").ok().map(drop)
+    })
+    .await;
+    assert_eq!(cluster.copies_on(3, TEXT), 100);
+}

@@ -55,9 +55,16 @@ impl Evicted {
 
     /// Counts no body as evicted any more, and says whether it did any.
     pub(super) fn forget(&mut self) -> bool {
-        let had_any = !std::mem::take(&mut self.horizons).is_empty();
-        self.is_changed |= had_any;
-        had_any
+        let any = self.horizons.iter().find(|(_, horizon)| **horizon > 0);
+        let Some((&pile, _)) = any else { return false };
+        // One that covers no entry stays, to show that there were some.
+        (self.horizons, self.is_changed) = (HashMap::from_iter([(pile, 0)]), true);
+        true
+    }
+
+    /// Whether it has ever counted a body as evicted.
+    pub(super) fn has_had_any(&self) -> bool {
+        self.count > 0 || !self.horizons.is_empty()
     }
 
     /// What to [`write`], if there is a change.

@@ -13,6 +13,7 @@ mod index;
 mod inventory;
 mod label;
 mod reading;
+mod remade;
 mod segment;
 mod shares;
 mod shelf;
@@ -66,7 +67,7 @@ impl BodyCache {
     /// The cache in `disk`. It reads nothing yet.
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         Self {
-            disk,
+            disk: Arc::new(remade::Remade(disk)),
             limit_files: u64::MAX,
             is_tended: AtomicBool::new(false),
             shelves: RwLock::default(),
@@ -80,7 +81,7 @@ impl BodyCache {
         self
     }
 
-    /// A shard's shelf. The first call lists its files, which [`BodyCache::tend`] then reads.
+    /// A shard's shelf. The first call opens its files, which [`BodyCache::tend`] then reads.
     pub fn shelf(&self, shard: ShardId) -> io::Result<Arc<Shelf>> {
         if let Some(shelf) = self.shelves.read().get(&shard) {
             return Ok(shelf.clone());
@@ -90,6 +91,8 @@ impl BodyCache {
             return Ok(shelf.clone());
         }
         let shelf = Arc::new(Shelf::open(unmade::folder(&self.disk, shard.to_string())?)?);
+        let open_files = shelves.values().map(|it| it.open_files()).sum();
+        shelf.open_unread(self.limit_files.saturating_sub(open_files));
         shelves.insert(shard, shelf.clone());
         Ok(shelf)
     }
@@ -116,11 +119,16 @@ impl BodyCache {
         Ok(has_more)
     }
 
+    /// Moves the bodies out of the files that were deleted, or are known to be damaged.
+    pub fn replace_unfit(&self) -> io::Result<()> {
+        let all = Vec::from_iter(self.shelves.read().values().cloned());
+        all.iter().try_for_each(|shelf| shelf.replace_unfit())
+    }
+
     /// Checks the next files until it has read `bytes`, and says whether that ended a round of all.
     pub fn scrub(&self, mut bytes: usize) -> io::Result<bool> {
         let mut next = self.unscrubbed.lock();
-        let all = Vec::from_iter(self.shelves.read().values().cloned());
-        all.iter().try_for_each(|shelf| shelf.replace_unfit())?;
+        self.replace_unfit()?;
         let shelves = self.shelves.read().clone().split_off(&next.0);
         for (shard, shelf) in shelves {
             *next = (*next).max((shard, 0));
@@ -217,8 +225,9 @@ impl BodyCache {
 }
 
 impl Drop for BodyCache {
-    /// Keeps the newest bodies across a restart, if that can be done.
+    /// Keeps the newest bodies across a restart, and those of deleted files, if that can be done.
     fn drop(&mut self) {
         self.tend().ok();
+        self.replace_unfit().ok();
     }
 }

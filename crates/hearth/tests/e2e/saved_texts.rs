@@ -111,6 +111,33 @@ fn a_post_that_a_carrier_delivered_bare_is_pending_on_every_device_until_the_hos
     assert_eq!(author.verdict(&post)["status"], "saved");
 }
 
+/// The survivor, the group's owner and the operator see just what they would if it had not been retracted.
+#[test]
+fn a_survivors_text_whose_retraction_nobody_brings_back_is_not_shown_after_the_seal() {
+    let mut dev = Dev::start();
+    let (owner, author) = dev.members();
+    let group = &owner.found_with(&[&author]);
+    let post = author.post(group, "regretted");
+    crate::attachments::until_cached(&dev, "regretted");
+    ["home-a", "node-1"].iter().for_each(|it| dev.kill(it));
+    author.ok(&["retract", &post]);
+    dev.kill("home-b");
+    NODES[1..].iter().for_each(|node| dev.kill(node));
+    for node in &NODES[1..] {
+        fs::remove_dir_all(dev.process(node).dir.join("data")).unwrap();
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+    eventually("it is recovered", || {
+        dev.operate("node-1", &["recover", "--accept-loss"]).code == 0
+    });
+    dev.restart("home-a");
+    eventually("the seal ends by itself", || {
+        dev.seals(group).contains("Nothing is sealed")
+    });
+    assert_eq!(dev.add_home("cold").texts(group), ["(unavailable)"]);
+    dev.until_erased("node-1", "regretted");
+}
+
 #[test]
 #[should_panic = "known issue"]
 fn a_survivors_text_that_nobody_retracted_is_read_while_its_owner_is_away() {

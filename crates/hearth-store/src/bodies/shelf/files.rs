@@ -108,8 +108,8 @@ impl Shelf {
     }
 
     pub(in crate::bodies) fn open_files(&self) -> u64 {
-        self.numbers_of(|it| it.file.is_some() && !it.is_closed)
-            .len() as u64
+        let read = self.numbers_of(|it| it.file.is_some() && !it.is_closed);
+        (read.len() + self.state.lock().opened.len()) as u64
     }
 
     /// Gives up the descriptor of the oldest file that has nothing to sync, if there is one.

@@ -17,9 +17,22 @@ use crate::bodies::spent;
 use crate::disk::File;
 
 impl Shelf {
+    /// Opens up to `count` of the files that are yet to be read.
+    pub(in crate::bodies) fn open_unread(&self, count: u64) {
+        let state = &mut *self.state.lock();
+        for (number, _) in state.unread.iter().rev().zip(0..count) {
+            let file = self.disk.open(&number.to_string());
+            state.opened.extend(file.map(|it| (*number, it.into())));
+        }
+    }
+
     /// Indexes a file, and says whether all of it could be read.
     pub(super) fn read_old(&self, number: u32) -> io::Result<bool> {
-        let file: Arc<dyn File> = patiently(|| self.disk.open(&number.to_string()))?.into();
+        let opened = self.state.lock().opened.remove(&number);
+        let file: Arc<dyn File> = match opened {
+            Some(file) => file,
+            None => patiently(|| self.disk.open(&number.to_string()))?.into(),
+        };
         let size_bytes = patiently(|| file.size_bytes())?;
         let (bytes, readable_bytes) = readable(&*file, bytes_to_walk(size_bytes));
         let Contents {

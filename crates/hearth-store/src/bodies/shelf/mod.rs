@@ -469,6 +469,11 @@ impl Shelf {
         self.evicted.lock().forget()
     }
 
+    /// Whether it has ever evicted a body, or heard that other replicas have. Its owner owes that no more.
+    pub fn has_known_evictions(&self) -> bool {
+        self.evicted.lock().has_had_any()
+    }
+
     /// What it holds, and has given up.
     pub fn usage(&self) -> Usage {
         let evicted = self.evicted.lock().count;

@@ -32,7 +32,8 @@ impl Shelf {
     pub(in crate::bodies) fn replace_unfit(&self) -> io::Result<()> {
         self.note_deleted();
         let unfit = self.state.lock().unfit.clone();
-        for number in unfit.into_iter().filter(|_| self.is_indexed()) {
+        for number in unfit {
+            while self.read_newest_unread(&mut self.files.lock())? {}
             if self.compact(number, None)? {
                 self.state.lock().unfit.remove(&number);
             }
@@ -44,12 +45,10 @@ impl Shelf {
     fn note_deleted(&self) {
         let _files = self.files.lock();
         let mut numbers = self.numbers_of(|it| it.file.is_some());
+        numbers.extend(self.state.lock().opened.keys());
         let names = match self.disk.list() {
             Ok(names) => names,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.disk.remake().ok();
-                Vec::new()
-            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             Err(_) => return,
         };
         numbers.retain(|it| names.binary_search(&it.to_string()).is_err());

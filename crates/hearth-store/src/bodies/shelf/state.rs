@@ -31,6 +31,8 @@ pub(super) struct State {
     pub(super) erased: Vec<Place>,
     /// Files from before the start that are not indexed yet, oldest first.
     pub(super) unread: Vec<u32>,
+    /// Those of them that are open already, and so outlast a deletion.
+    pub(super) opened: HashMap<u32, Arc<dyn File>>,
     /// The records that were only [searched for](segment::search), while there are unread files.
     pub(super) strays: HashSet<Place>,
     /// Files that cannot be walked or synced, whose bodies are to move to another.

@@ -88,3 +88,14 @@ fn so_are_those_of_a_whole_folder() {
         assert_eq!(lost(&open().shelf(ShardId(0)).unwrap()), [0; 0]);
     }
 }
+
+#[test]
+fn and_those_of_a_file_that_has_yet_to_be_read_when_the_cache_is_closed() {
+    let (disk, cache, shelf) = filled();
+    drop((cache, shelf));
+    let cache = BodyCache::new(std::sync::Arc::new(disk.clone()));
+    cache.open_all().unwrap();
+    disk.remove("0/0").unwrap();
+    drop(cache);
+    assert_eq!(lost(&open(&disk).1), [0; 0]);
+}
