@@ -1,9 +1,19 @@
-# A revision whose text is pending erases the saved version (open)
+# A revision whose text is pending erased the saved version
 
 - **Found by:** a model reading the code.
-- **How it showed:** A revision gets its number, and its text does not reach a majority: a carrier dropped it, or the power failed within milliseconds. The author sees `pending`, and the post is blank until their server next reaches the host.
+- **How it showed:** A revision got its number, and its text did not reach a majority's disks, since they failed or lost power. The author saw `pending`, and the post was blank until their server next reached the host.
 - **Cause:** An entry does not wait for its text, and applying it erases the version before.
-- **Fix:** None was built.
-- **Test:** `a_post_keeps_some_text_while_that_of_its_revision_is_pending`, which is expected to fail.
-- **Why the old version is not kept:** Once the log has the revision, every view refuses the old text, so nobody could be given it. And a revision that comes bare may be one that forbids caching, whose old version must be erased.
-- **What would do:** For a revision that comes with its text, sync that on a majority before the entry is proposed. That needs a store for undecided texts, and a wait in admission that keeps each sender's order. It would not help with a bare one.
+- **Fix:** A majority syncs a revision's text in `bodies/staged` before its run is proposed, and a start puts such texts into transit again. If too few can, the run is put off and the post stays as it was.
+  Only that connection's later runs in the same group wait behind it.
+- **Tests:** `a_revision_gets_no_number_while_its_text_cannot_be_synced` and `the_text_of_a_revision_that_has_its_number_outlasts_a_crash_before_it_is_cached`.
+- **Cost:** A revision waits for one more round trip and one more sync. The text of a rejected one is on the disks for a few seconds, and for 20 at most.
+- **Not chosen:** Holding the whole batch back. One long revision would then delay everyone's edits in its shard.
+
+## What is left
+
+A revision that is sent without its text still leaves the post blank: `a_post_keeps_some_text_while_that_of_its_revision_is_pending` is expected to fail. No fix keeps the other promises.
+
+- **It cannot be put off.** The protocol has always let a carrier send an edit alone, and promises it a verdict.
+- **The old version cannot be shown or kept.** The author may have revised the post to take words back, and was promised their erasure. If the new version forbids caching, its text never comes.
+
+For the same reason a run that also holds a retraction or moderation waits only a second for its texts, and is then proposed without them.

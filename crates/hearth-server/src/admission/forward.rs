@@ -41,7 +41,7 @@ const STRAINED_WAIT: Duration = Duration::from_secs(20);
 const JAMMED_EDITS: usize = 48;
 /// A batch that is this late stops filling the window, so that a frozen leader holds up only its
 /// own shards. It goes on counting against its shard, and against the window too in a full network.
-const OVERDUE: Duration = Duration::from_millis(300);
+pub(super) const OVERDUE: Duration = Duration::from_millis(300);
 /// A shard that has answered nothing for this long while a batch waited is not merely busy.
 const STUCK: Duration = Duration::from_secs(2);
 /// The most backlog that all the nodes together send to one shard at once.

@@ -21,6 +21,7 @@ use super::lobby::Lobby;
 use super::pace::{self, Waiting};
 use super::piles::{Key, Piles};
 use super::queue::Queue;
+use super::revising::Revising;
 use super::shipping::Shipped;
 use super::ticket::{Class, Courier, Size, Tempo, Ticket, busy, retry};
 use super::{Admission, attest};
@@ -72,6 +73,8 @@ pub(super) struct Gate<'a> {
     is_blocked: [bool; 2],
     foundings: Foundings<'a>,
     checker: Checker,
+    /// One for each tempo.
+    revising: [Revising; 2],
     forwarder: Forwarder<'a>,
     courier: Courier,
 }
@@ -90,6 +93,7 @@ impl<'a> Gate<'a> {
             is_blocked: [false; 2],
             foundings: Foundings::new(&admission.node, &admission.founders),
             checker: Checker::new(),
+            revising: Default::default(),
             forwarder: Forwarder::new(&admission.node, number, admission.inboxes.len()),
             courier: Courier::new(admission.pacer.clone()),
         }
@@ -103,6 +107,7 @@ impl<'a> Gate<'a> {
         loop {
             let is_waiting = self.is_blocked.contains(&true)
                 || !self.forwarder.is_idle()
+                || !self.revising.iter().all(Revising::is_empty)
                 || !self.foundings.is_empty();
             let deadline = self.has_work().then_some(start);
             let mail = (self.inbox).take(deadline.or(is_waiting.then_some(review_at)), tick);
@@ -192,12 +197,23 @@ impl<'a> Gate<'a> {
             Tempo::Live => !self.live.is_empty(),
             Tempo::Backlog => self.has_backlog(),
         };
-        has_next && !self.is_blocked[tempo as usize] && self.forwarder.room(tempo) > 0
+        let has_room = self.revising[tempo as usize].edits <= self.forwarder.window_edits(tempo);
+        has_next && has_room && !self.is_blocked[tempo as usize] && self.forwarder.room(tempo) > 0
     }
 
     fn review(&mut self) {
         self.is_blocked = [false; 2];
         self.forwarder.review(&mut self.courier);
+        for (tempo, revising) in [Tempo::Live, Tempo::Backlog]
+            .into_iter()
+            .zip(&mut self.revising)
+        {
+            let mut released = revising.release(&mut self.courier).into_iter().peekable();
+            while released.peek().is_some() {
+                let round = fill_round(COMMAND_EDITS, &mut released);
+                self.forwarder.forward(tempo, round, &mut self.courier);
+            }
+        }
         self.hurry();
         if self.admission.node.spare.strain.is_jammed() {
             self.admission.hush.tell(hearth_client::now_ms());
@@ -400,6 +416,7 @@ impl<'a> Gate<'a> {
         None
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn check_and_forward(&mut self, tempo: Tempo, round: Vec<(ShardId, Ticket)>) {
         let mut opened: Vec<(ShardId, Ticket, OpenRun)> = Vec::with_capacity(round.len());
         for (shard, mut ticket) in round {
@@ -430,6 +447,8 @@ impl<'a> Gate<'a> {
                 Err(outcome) => self.courier.answer(ticket, outcome),
             }
         }
+        let gate = (self.admission, self.number);
+        self.revising[tempo as usize].hold(gate, &mut shipment, &mut genuine);
         self.admission.bodies.ship(shipment);
         self.forwarder.forward(tempo, genuine, &mut self.courier);
     }

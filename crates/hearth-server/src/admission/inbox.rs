@@ -24,7 +24,7 @@ pub(super) struct Mail {
     pub(super) fates: Vec<(NodeId, u64, Fate)>,
     /// The answers that have waited for their texts.
     pub(super) released: Vec<Decided>,
-    /// Whether a route or the catalog changed.
+    /// Whether a route or the catalog changed, or revisions have had their texts synced.
     pub(super) rerouted: bool,
     pub(super) stop: bool,
     /// Whether the gate will come for tickets by itself, so that they need not wake it.

@@ -27,6 +27,7 @@ mod lobby;
 mod pace;
 mod piles;
 mod queue;
+mod revising;
 mod shipping;
 mod sleepers;
 mod spread;

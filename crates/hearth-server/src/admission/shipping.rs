@@ -28,14 +28,14 @@ const UNSYNCED: Answer = Answer::Retry(Retry {
     edit: None,
 });
 /// The longest that texts hold up the answer to a retraction, or to moderation, in the same run.
-const URGENT_WAIT: Duration = Duration::from_secs(1);
+pub(super) const URGENT_WAIT: Duration = Duration::from_secs(1);
 
 /// The texts of a run that the replicas are to keep.
 pub(super) struct Shipped {
     shard: ShardId,
     epoch: u32,
     texts: Vec<Cacheable>,
-    has_urgent_edit: bool,
+    pub(super) has_urgent_edit: bool,
     /// The shard's voters, once its leader has named them.
     voters: Vec<NodeId>,
 }
@@ -53,6 +53,10 @@ impl Shipped {
             has_urgent_edit: (run.edits.iter()).any(|(_, it)| it.action.class() != Class::Ordinary),
             voters: Vec::new(),
         })
+    }
+
+    pub(super) fn has_revision(&self) -> bool {
+        (self.texts.iter()).any(|(_, shown, _)| shown.version != shown.reference.uri.post)
     }
 
     /// Notes a leader's word in the tickets of the batch that it has applied.

@@ -140,6 +140,6 @@ impl Bodies {
     fn erase_all(&self) -> io::Result<bool> {
         self.discard(|_| true)?;
         let (texts, parts) = (self.cache.settle(), self.parts.settle());
-        Ok(texts? & parts?)
+        Ok(texts? & parts? & self.staging.cache.settle()?)
     }
 }

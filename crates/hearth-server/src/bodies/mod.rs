@@ -3,6 +3,7 @@
 //! | Step | Where |
 //! |---|---|
 //! | A text goes ahead of its edit to the replicas, and waits there. | [`transit`] |
+//! | A revision's is synced there first. | [`staging`] |
 //! | Applying the entry caches it, erases what it outdates, and moves the group's mark. | [`intake`], [`marks`] |
 //! | A majority syncs it before the sender hears "saved". What they lacked is given to them. | [`synced`], [`handover`] |
 //! | The shelves are synced, and then the marks are stored. | [`ward`] |
@@ -42,6 +43,7 @@ mod reprieves;
 mod reshown;
 mod room;
 mod share;
+mod staging;
 mod stalled;
 mod stock;
 mod stopping;
@@ -78,6 +80,7 @@ use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
 pub(crate) use self::moves::Inheritance;
 pub(crate) use self::report::Erasing;
+use self::staging::{Stage, Staging};
 pub(crate) use self::synced::Quorum;
 pub(crate) use self::transit::{Cacheable, Shipment};
 use self::transit::{Parcels, Transit};
@@ -101,6 +104,7 @@ pub(crate) struct Bodies {
     cache: BodyCache,
     /// The same for the parts of attachments.
     parts: BodyCache,
+    staging: Staging,
     /// See [`Erasing`].
     copy_on_write: Option<&'static str>,
     epoch: CacheEpoch,
@@ -145,6 +149,8 @@ impl Bodies {
         let folder = node.data().folder("bodies")?;
         let parts = folder.folder("parts")?;
         let epoch = CacheEpoch::open(folder.clone(), node.epoch(), node.was_only_restarted)?;
+        let transit = Transit::default();
+        let staging = Staging::open(&folder, &transit)?;
         let bodies = Arc::new_cyclic(|this| Self {
             node: node.clone(),
             cache: BodyCache::new(folder).with_file_limit(descriptors / 4),
@@ -152,7 +158,8 @@ impl Bodies {
             epoch,
             left_at: AtomicU64::new(0),
             erasure: Default::default(),
-            transit: Transit::default(),
+            transit,
+            staging,
             wards: RwLock::default(),
             unwritten: Default::default(),
             borrowing: Semaphore::new(BORROWS),
@@ -215,6 +222,12 @@ impl Bodies {
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, ask| this.clone().tell_synced(ask));
+        let this = bodies.clone();
+        node.peers()
+            .on_request(move |_, Stage::<true>(parcels)| this.clone().take_staged(parcels));
+        let this = bodies.clone();
+        node.peers()
+            .on_request(move |_, Stage::<false>(parcels)| this.clone().take_staged(parcels));
         detour::serve(node.peers());
         let this = bodies.clone();
         node.peers()
@@ -308,6 +321,7 @@ impl Bodies {
         // A command that is being applied has now put its bodies.
         *self.transit.lock() = Default::default();
         self.flights.clear();
+        self.staging.cache.discard()?;
         let shards = BTreeSet::from_iter([self.cache.open_all()?, self.parts.open_all()?].concat());
         let mut shards = shards.into_iter().filter(|it| goes(*it));
         shards.try_for_each(|shard| self.give_up(&*self.open_ward(shard)?))

@@ -42,6 +42,7 @@ impl Unwritten {
 impl Bodies {
     pub(super) fn start_tending(self: &Arc<Self>) {
         self.repeat(|this| this.tend(&this.cache));
+        self.repeat(Self::tend_staged);
         self.repeat(|this| {
             this.end_reprieves();
             this.tend(&this.parts)

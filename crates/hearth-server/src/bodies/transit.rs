@@ -97,12 +97,58 @@ pub(crate) type Cacheable = (u8, Shown, Blob);
 
 /// The texts of one round of admission.
 #[derive(Default)]
-pub(crate) struct Shipment(HashMap<ShardId, Load>);
+pub(crate) struct Shipment {
+    loads: HashMap<ShardId, Load>,
+    /// Those that are to be [staged](super::staging) instead, each in a parcel of its own.
+    pub(crate) revisions: HashMap<ShardId, Load>,
+}
 
+/// Encoded parcels, back to back.
 #[derive(Default)]
-struct Load {
+pub(crate) struct Load {
     parcels: Vec<u8>,
     count: usize,
+}
+
+/// A parcel with the text of one revision.
+pub(super) struct Revision<'a> {
+    pub(super) shard: ShardId,
+    pub(super) edit: EditId,
+    pub(super) post: EditId,
+    pub(super) parcel: &'a [u8],
+}
+
+/// Takes apart a load of [`Shipment::revisions`].
+pub(super) fn revisions(mut parcels: &[u8]) -> impl Iterator<Item = Revision<'_>> {
+    std::iter::from_fn(move || {
+        let (Parcel { address, texts }, rest) = postcard::take_from_bytes(parcels).ok()?;
+        let text = texts.first()?;
+        Some(Revision {
+            shard: address.shard,
+            edit: text.edit,
+            post: **text.revises.as_ref()?,
+            parcel: parcels.split_off(..parcels.len() - rest.len())?,
+        })
+    })
+}
+
+impl Load {
+    #[expect(clippy::expect_used, reason = "plain data always encodes")]
+    fn add(&mut self, address: Address, texts: Vec<Text>) {
+        self.count += texts.len();
+        postcard::to_io(&Parcel { address, texts }, &mut self.parcels)
+            .expect("memory takes every byte");
+    }
+
+    pub(super) fn is_light(&self) -> bool {
+        self.parcels.len() <= LIGHT_BYTES.0 + self.count * LIGHT_BYTES.1
+    }
+}
+
+impl From<Load> for Blob {
+    fn from(load: Load) -> Self {
+        load.parcels.into()
+    }
 }
 
 /// Edits whose texts wait, by group, each with whether this is its last look.
@@ -169,7 +215,6 @@ fn pinned(run: &OpenRun, attached: &AttachedBody) -> Option<Shown> {
 
 impl Shipment {
     /// Adds the texts that came with a genuine run, and gives those that the replicas are to keep.
-    #[expect(clippy::expect_used, reason = "plain data always encodes")]
     pub(crate) fn add(
         &mut self,
         shard: ShardId,
@@ -178,33 +223,36 @@ impl Shipment {
     ) -> Vec<Cacheable> {
         let mut cacheable = Vec::with_capacity(bodies.len());
         let mut texts = Vec::with_capacity(bodies.len());
+        let (group, owner) = (run.group, run.run.author);
+        let address = Address {
+            shard,
+            group,
+            owner,
+        };
         for attached in bodies {
             let Some(shown) = pinned(run, attached) else {
                 continue;
             };
             let (edit, post, kind) = (shown.version, shown.reference.uri.post, Kind::of(attached));
-            texts.push(Text {
+            let text = Text {
                 edit,
                 revises: (post != edit).then(|| Box::new(post)),
                 kind,
                 body: &attached.bytes,
-            });
+            };
+            match post != edit && kind.is_cached() {
+                true => self
+                    .revisions
+                    .entry(shard)
+                    .or_default()
+                    .add(address, vec![text]),
+                false => texts.push(text),
+            }
             let text = || (attached.edit, shown, attached.bytes.clone());
             cacheable.extend(kind.is_cached().then(text));
         }
         if !texts.is_empty() {
-            let (group, owner) = (run.group, run.run.author);
-            let (address, load) = (
-                Address {
-                    shard,
-                    group,
-                    owner,
-                },
-                self.0.entry(shard).or_default(),
-            );
-            load.count += texts.len();
-            postcard::to_io(&Parcel { address, texts }, &mut load.parcels)
-                .expect("memory takes every byte");
+            self.loads.entry(shard).or_default().add(address, texts);
         }
         cacheable
     }
@@ -382,7 +430,7 @@ impl Bodies {
         // Shards with the same replicas share one message.
         let mut loads = HashMap::<Vec<NodeId>, Load>::default();
         let catalog = self.node.catalog();
-        for (shard, load) in shipment.0 {
+        for (shard, load) in shipment.loads {
             let mut replicas = catalog.holders(shard);
             replicas.sort_unstable();
             match loads.entry(replicas) {
@@ -394,10 +442,10 @@ impl Bodies {
                 }
             }
         }
-        for (replicas, Load { parcels, count }) in loads {
-            match parcels.len() > LIGHT_BYTES.0 + count * LIGHT_BYTES.1 {
-                true => self.send(replicas, Parcels::<false>(parcels.into())),
-                false => self.send(replicas, Parcels::<true>(parcels.into())),
+        for (replicas, load) in loads {
+            match load.is_light() {
+                true => self.send(replicas, Parcels::<true>(load.into())),
+                false => self.send(replicas, Parcels::<false>(load.into())),
             }
         }
     }

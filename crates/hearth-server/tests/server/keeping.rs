@@ -283,6 +283,96 @@ async fn a_former_member_is_asked_for_a_missing_text_though_no_recent_unhiding_n
     while_supplying(&cluster, 1, &member, TEXT, recalled).await;
 }
 
+/// A lone node saves a post, and can then make no file in some `folders`. It is sent a revision to [`TEXT`],
+/// crashes, and starts with a sound disk. Gives the text that it then has for the post.
+async fn text_after_a_crash_while_revising(folders: &[&str]) -> Option<Vec<u8>> {
+    let mut cluster = Cluster::start_with(1, |layout| layout.shards = 1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    let (post, _) = client.post(&owner, group, b"as it was").await;
+    cluster.stop(1);
+    let data = &cluster.configs[&1].data;
+    let names = |folder| (0..500).map(move |file| data.join(format!("bodies/{folder}/{file}")));
+    let blocks = Vec::from_iter(folders.iter().flat_map(names).filter(|it| !it.exists()));
+    (blocks.iter()).for_each(|it| std::fs::create_dir_all(it).unwrap());
+    cluster.start_node(1);
+    cluster.ready().await;
+    let (replaces, content) = (post, Content::of(TEXT));
+    let (_, run) = owner.edit(
+        group.id,
+        Action::Revise {
+            post,
+            replaces,
+            content,
+        },
+    );
+    let (mut client, runs) = (cluster.connect(1).await, [attach(run, TEXT, false)]);
+    eventually("the text is what holds it up", async || {
+        let retry = match client.submit(&runs).await.pop()? {
+            Outcome::Retry(retry) => retry,
+            Outcome::Answers(all) if let Answer::Retry(retry) = all[0] => retry,
+            other => panic!("it was not put off: {other:?}"),
+        };
+        (retry.why == Wait::Text).then_some(())
+    })
+    .await;
+    cluster.kill(1);
+    (blocks.iter()).for_each(|it| _ = std::fs::remove_dir(it));
+    cluster.start_node(1);
+    cluster.ready().await;
+    let fresh = eventually("a read is fresh", async || {
+        let mut reader = cluster.connect(1).await;
+        let posts = reader.call(crate::calls::newest(group), None).await;
+        posts.ok().filter(|it| !it.stale)
+    });
+    Some(fresh.await.posts.pop()?.body?.to_vec())
+}
+
+#[tokio::test]
+async fn a_revision_gets_no_number_while_its_text_cannot_be_synced() {
+    let text = text_after_a_crash_while_revising(&["0", "staged/0"]).await;
+    assert_eq!(text.as_deref(), Some(&b"as it was"[..]));
+}
+
+#[tokio::test]
+async fn the_text_of_a_revision_that_has_its_number_outlasts_a_crash_before_it_is_cached() {
+    let text = text_after_a_crash_while_revising(&["0"]).await;
+    assert_eq!(text.as_deref(), Some(TEXT));
+}
+
+#[tokio::test]
+async fn runs_keep_their_order_behind_a_revision_and_a_rejected_one_leaves_no_text() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (post, seq) = client.post(&owner, group, b"as it was").await;
+    let revise = |member: &Member, text| {
+        let (replaces, content) = (post, Content::of(text));
+        let (_, run) = member.edit(
+            group.id,
+            Action::Revise {
+                post,
+                replaces,
+                content,
+            },
+        );
+        attach(run, text, false)
+    };
+    let runs = [
+        revise(&Member::new(), b"a stranger's"),
+        revise(&owner, TEXT),
+        owner.edit(group.id, group.post(b"next")).1,
+    ];
+    // Runs that are put off lose their turn, and then show nothing.
+    if let Some(verdicts) = crate::support::verdicts(&client.submit(&runs).await) {
+        assert_eq!(
+            crate::support::numbers(verdicts[1..].into()),
+            [seq + 1, seq + 2]
+        );
+    }
+    client.decide(&runs).await;
+    until_copies(&cluster, b"a stranger's", 0).await;
+    until_copies(&cluster, TEXT, 3).await;
+}
+
 #[tokio::test]
 #[should_panic = "known issue"]
 async fn a_post_keeps_some_text_while_that_of_its_revision_is_pending() {

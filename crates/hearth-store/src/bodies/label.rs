@@ -17,7 +17,7 @@ pub(super) struct Account {
 }
 
 /// What is stored with a body, beside its post's id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     pub(super) account: Account,
     pub(super) seq: Seq,

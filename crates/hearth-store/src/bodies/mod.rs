@@ -75,6 +75,11 @@ impl BodyCache {
         }
     }
 
+    /// The cache in the folder `name` of `parent`, which may be too full to make that yet.
+    pub fn inside(parent: &Arc<dyn Disk>, name: &str) -> io::Result<Self> {
+        Ok(Self::new(unmade::folder(parent, name.into())?))
+    }
+
     /// Has it hold no more than about this many files open.
     pub fn with_file_limit(mut self, limit_files: u64) -> Self {
         self.limit_files = limit_files;

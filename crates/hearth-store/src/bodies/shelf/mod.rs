@@ -291,7 +291,7 @@ impl Shelf {
                 .place(key(post))
                 .filter(|it| tried != Some(*it))?;
             tried = Some(place);
-            if let Some(body) = Self::read(state, place, post) {
+            if let Some((_, body)) = Self::read(state, place).filter(|it| it.0 == *post) {
                 return Some(body);
             }
         }
@@ -321,7 +321,14 @@ impl Shelf {
         bodies.collect()
     }
 
-    fn read(state: MutexGuard<State>, place: Place, post: &EditId) -> Option<Bytes> {
+    /// Every body that can be read, of a shelf that is small and [indexed](Self::is_indexed).
+    pub fn read_all(&self) -> Vec<Bytes> {
+        let read = |place| Some(Self::read(self.state.lock(), place)?.1);
+        self.inventory().0.into_values().filter_map(read).collect()
+    }
+
+    /// A record's post and body.
+    fn read(state: MutexGuard<State>, place: Place) -> Option<(EditId, Bytes)> {
         let segment = state.segments.get(&place.segment())?;
         let record = match place.offset().checked_sub(segment.written) {
             Some(offset) => {
@@ -338,7 +345,7 @@ impl Shelf {
             }
         };
         let (owner, _, body) = segment::read(&record)?;
-        (owner == *post).then(|| record.slice_ref(body))
+        Some((owner, record.slice_ref(body)))
     }
 
     /// Makes sure that no crash undoes an erasure so far. A shard calls this before its flush
@@ -359,6 +366,13 @@ impl Shelf {
     /// How often the disk's faults may have cost bodies since the start.
     pub fn losses(&self) -> u64 {
         self.state.lock().losses
+    }
+
+    /// Whether the [losses](Self::losses) are still `losses`, once the write that is under way has ended.
+    pub fn has_lost_none_since(&self, losses: u64) -> bool {
+        // Whoever holds it may be about to count a loss.
+        let _files = self.files.lock();
+        self.losses() == losses
     }
 
     /// Whether a file from before the start was found damaged since the last call.
@@ -408,9 +422,7 @@ impl Shelf {
                 }
             }
         }
-        // Whoever holds it may be about to count a loss.
-        let _files = self.files.lock();
-        Ok(self.losses() == losses)
+        Ok(self.has_lost_none_since(losses))
     }
 
     /// Takes every body that was erased so far out of the files, durably. Says whether it could, which

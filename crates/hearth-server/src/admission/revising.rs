@@ -1,0 +1,121 @@
+//! Holding a run back until a majority has synced the texts of its revisions.
+//!
+//! The runs that its connection sends to the same group after it wait too, and so keep their order. Nobody
+//! else's do. If the texts cannot be synced, the run goes back to its outbox, and its posts stay as they were.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use foldhash::HashMap;
+use hearth_core::{GroupId, Wait};
+use hearth_replica::ShardId;
+
+use super::Admission;
+use super::forward::OVERDUE;
+use super::shipping::URGENT_WAIT;
+use super::ticket::{Courier, Ticket, retry};
+use crate::bodies::Shipment;
+
+const RETRY_MS: u32 = 500;
+
+/// What came of the texts that one round had for a shard.
+type Synced = Arc<OnceLock<Result<(), Wait>>>;
+
+/// One gate's runs of one tempo that wait.
+#[derive(Default)]
+pub(super) struct Revising {
+    /// By sender and group, in the order sent.
+    lines: HashMap<(u64, GroupId), VecDeque<Waiter>>,
+    /// The edits of those that are not overdue. The gate takes no more than a window of them.
+    pub(super) edits: usize,
+}
+
+struct Waiter {
+    shard: ShardId,
+    ticket: Ticket,
+    since: Instant,
+    /// `None` if it waits only for its turn.
+    synced: Option<Synced>,
+}
+
+impl Waiter {
+    /// Whether it has a retraction or moderation, which no text may hold up for long.
+    fn is_urgent(&self) -> bool {
+        let shipped = self.ticket.shipped.as_ref();
+        self.ticket.class.is_urgent() || shipped.is_some_and(|it| it.has_urgent_edit)
+    }
+}
+
+impl Revising {
+    pub(super) fn is_empty(&self) -> bool {
+        self.lines.is_empty()
+    }
+
+    /// Has the revisions in `shipment` synced, and takes the runs that must wait out of their `round`.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each gate")]
+    pub(super) fn hold(
+        &mut self,
+        (admission, gate): (&Arc<Admission>, usize),
+        shipment: &mut Shipment,
+        round: &mut Vec<(ShardId, Ticket)>,
+    ) {
+        if shipment.revisions.is_empty() && self.is_empty() {
+            return;
+        }
+        let (mut shards, since) = (HashMap::<_, Synced>::default(), Instant::now());
+        for (shard, load) in shipment.revisions.drain() {
+            let (admission, synced) = (admission.clone(), shards.entry(shard).or_default().clone());
+            tokio::spawn(async move {
+                synced.set(admission.bodies.stage(shard, load).await).ok();
+                admission.inboxes[gate].reroute();
+            });
+        }
+        for (shard, ticket) in std::mem::take(round) {
+            let revises = ticket.shipped.as_ref().is_some_and(|it| it.has_revision());
+            let key = (ticket.sender.id, ticket.group);
+            if revises || self.lines.contains_key(&key) {
+                self.edits += ticket.size.edits;
+                let synced = shards.get(&shard).filter(|_| revises).cloned();
+                let waiter = Waiter {
+                    shard,
+                    ticket,
+                    since,
+                    synced,
+                };
+                self.lines.entry(key).or_default().push_back(waiter);
+            } else {
+                round.push((shard, ticket));
+            }
+        }
+    }
+
+    /// Gives the runs that may go on, and answers those that may not.
+    pub(super) fn release(&mut self, courier: &mut Courier) -> Vec<(ShardId, Ticket)> {
+        let mut released = Vec::new();
+        self.lines.retain(|_, line| {
+            let is_late = |it: &Waiter| it.is_urgent() && it.since.elapsed() >= URGENT_WAIT;
+            let may_wait = line.iter().rev().take_while(|it| !is_late(it)).count();
+            let outcome = |it: &Waiter| {
+                it.synced
+                    .as_ref()
+                    .map_or(Some(Ok(())), |it| it.get().copied())
+            };
+            while (line.len() > may_wait || line.front().and_then(outcome).is_some())
+                && let Some(first) = line.pop_front()
+            {
+                match outcome(&first).unwrap_or(Err(Wait::Text)) {
+                    Err(why) if !first.is_urgent() => {
+                        courier.answer(first.ticket, retry(why, RETRY_MS))
+                    }
+                    _ => released.push((first.shard, first.ticket)),
+                }
+            }
+            !line.is_empty()
+        });
+        let waiting = self.lines.values().flatten();
+        let recent = waiting.filter(|it| it.since.elapsed() < OVERDUE);
+        self.edits = recent.map(|it| it.ticket.size.edits).sum();
+        released
+    }
+}
