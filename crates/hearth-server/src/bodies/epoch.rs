@@ -114,11 +114,13 @@ impl Bodies {
                 epoch,
                 "a new epoch has begun; dropping the cached bodies of the shards that may have lost entries"
             );
-            // A recovery may take the placements' versions back.
+            let mut filled = Vec::new();
             for ward in self.wards() {
-                ward.marks.lock().placed_at = None;
+                let mut marks = ward.marks.lock();
+                // A recovery may take the placements' versions back.
+                marks.placed_at = None;
+                filled.extend((marks.is_filled || marks.was_filled).then_some(ward.shard));
             }
-            let filled = self.filled();
             self.discard(goes)?;
             // A replica that is away has nothing of this epoch, so no move need wait for it.
             for shard in filled.into_iter().filter(|it| goes(*it)) {

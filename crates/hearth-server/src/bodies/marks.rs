@@ -32,6 +32,8 @@ pub(super) struct Marks {
     /// Whether the cache has had all that every other replica could lend, or a majority that was filled. It
     /// stays so though it misses later bodies, since it has then not helped to save them.
     pub(super) is_filled: bool,
+    /// Whether it was so until a start that may have been an image's.
+    pub(super) was_filled: bool,
     /// The last version of the shard's placement that was seen to name this node.
     pub(super) placed_at: Option<u64>,
     /// Whether the cache is known to hold no body whose post the state lacks.

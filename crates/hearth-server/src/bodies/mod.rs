@@ -182,6 +182,8 @@ impl Bodies {
             let ward = bodies.open_ward(shard)?;
             if !node.had_log(shard) {
                 ward.void()?;
+            } else if !node.was_only_restarted {
+                ward.doubt()?;
             }
         }
         tokio::spawn(bodies.clone().keep_catching_up());

@@ -135,6 +135,16 @@ impl Ward {
         remove(&*self.disk, self.shard)
     }
 
+    /// Has the cache filled anew, durably, since it may be an old image that lacks texts which it helped to save.
+    pub(super) fn doubt(&self) -> io::Result<()> {
+        let (mut stored, mut marks) = (self.stored.lock(), self.marks.lock());
+        marks.was_filled = std::mem::take(&mut marks.is_filled);
+        match stored.take_if(|it| std::mem::take(&mut it.is_filled)) {
+            Some(unfilled) => (self.write(&unfilled)).or_else(|_| remove(&*self.disk, self.shard)),
+            None => Ok(()),
+        }
+    }
+
     /// Has every entry swept again, also after a restart.
     pub(super) fn seek_again(&self) -> io::Result<()> {
         let mut stored = self.stored.lock();

@@ -267,6 +267,31 @@ async fn a_node_on_a_new_disk_is_ready_only_once_it_has_every_text() {
     }
 }
 
+#[tokio::test]
+async fn so_is_a_node_on_an_old_image() {
+    let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
+    let owner = Member::new();
+    let group = cluster.connect(1).await.found(&owner).await;
+    cluster.until_at_rest(1).await;
+    let data = cluster.configs[&3].data.clone();
+    let image = data.with_extension("image");
+    cluster.stop(3);
+    crate::loss::copy_folder(&data, &image);
+    cluster.start_node(3);
+    cluster.ready().await;
+    let (mut client, long) = (cluster.connect(1).await, [TEXT, &[b'x'; 50_000]].concat());
+    for _ in 0..100 {
+        client.post(&owner, group, &long).await;
+    }
+    cluster.kill(3);
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(image, data).unwrap();
+    cluster.start_node(3);
+    let is_ready = async || cluster.admin_client(3).download("/ready").ok().map(drop);
+    eventually("it is ready", is_ready).await;
+    assert_eq!(cluster.copies_on(3, TEXT), 100);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_on_a_new_disk_is_not_asked_for_the_texts_that_the_others_lack() {
     let (mut cluster, mut wires) = (Cluster::write(3, |layout| layout.shards = 1), Vec::new());
