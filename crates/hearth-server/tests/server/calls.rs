@@ -317,6 +317,35 @@ async fn no_http_reply_may_be_stored() {
     }
 }
 
+/// So leaving rejected edits out would not keep a banned member's words out of an export.
+#[tokio::test]
+async fn a_banned_members_retraction_is_saved_and_proved_whatever_bytes_they_put_into_it() {
+    let (_cluster, mut client, owner, group) = founded(1).await;
+    let banned = client.join(group).await;
+    let (post, _) = client.post(&banned, group, b"spam").await;
+    let (member, words) = (banned.device.author, "words that nobody can refuse");
+    let (_, after) = (client.act(&owner, group, Action::Ban { member, on: true })).await;
+    let retraction = hearth_core::Edit {
+        created_us: post.created_us(),
+        nonce: hearth_core::Nonce(rand::random()),
+        after: Some(hearth_core::EditId(words.as_bytes().try_into().unwrap())),
+        action: Action::Retract { post },
+    };
+    let draft = banned.device.draft(Some(group.id), &retraction).unwrap();
+    let (_, mut submission) = banned.edit(group.id, retraction.action);
+    submission.run = banned.device.seal(Some(group.id), [draft].iter());
+    client.save(&[submission]).await;
+    let get = GetLog {
+        group: group.id,
+        after,
+        limit: None,
+        evidence: true,
+    };
+    let runs = client.call(get, None).await.unwrap().evidence;
+    assert!(String::from_utf8_lossy(&runs[0]).contains(words));
+    hearth_core::Run::open(&runs[0]).unwrap().verify().unwrap();
+}
+
 #[tokio::test]
 #[should_panic = "known issue"]
 async fn the_evidence_for_a_log_holds_no_words_that_a_banned_member_was_refused() {

@@ -255,9 +255,13 @@ async fn a_post_that_is_sent_again_during_a_replay_does_not_overwrite_its_revisi
         ]
         .concat();
         cluster.connect(1).await.save(&runs).await;
-        let has_it = |node: &usize| cluster.copies_on(*node, TEXT) > resent;
-        let keeper = (1..=3).find(has_it).unwrap();
+        let folder = |node, name| cluster.configs[&node].data.join("bodies").join(name);
+        let keeper = (1..=3)
+            .find(|it| copies(&folder(*it, "0"), TEXT) > resent)
+            .unwrap();
+        let staged = folder(keeper, "staged");
         cluster.kill(keeper);
+        fs::remove_dir_all(staged).unwrap();
         let others = Vec::from_iter((1..=3).filter(|it| *it != keeper));
         others.iter().for_each(|node| cluster.kill(*node));
         // Its replay waits for the others' results, and meanwhile the older text comes.
