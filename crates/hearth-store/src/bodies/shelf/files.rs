@@ -10,7 +10,7 @@ use super::state::Segment;
 use super::{BATCH, Shelf, key};
 use crate::bodies::closed::Closed;
 use crate::bodies::evicted;
-use crate::bodies::reading::readable_start;
+use crate::bodies::reading::{readable, readable_start};
 use crate::bodies::segment::{self, Contents, LENGTH_BYTES, Record, SEGMENT_BYTES};
 use crate::bodies::spent;
 use crate::disk::File;
@@ -32,7 +32,7 @@ impl Shelf {
         }
         // The next start would find an erased body in a tail.
         for number in self.numbers_of(|it| it.has_tail && has_erased) {
-            self.lose(number)?;
+            self.evacuate(number)?;
         }
         self.remove_paid_debts();
         Ok(())
@@ -64,7 +64,11 @@ impl Shelf {
             segment.synced.max(segment.old).min(segment.written)
         });
         self.cut(number, confirmed, &mut BTreeSet::new())?;
-        if sync()? { Ok(()) } else { self.lose(number) }
+        if sync()? {
+            Ok(())
+        } else {
+            self.evacuate(number)
+        }
     }
 
     /// Says whether it read an old file, and so may have more to read.
@@ -84,10 +88,7 @@ impl Shelf {
         }
         self.store_evicted();
         for number in self.numbers_of(|it| !it.unwritten.is_empty()) {
-            if self.write_out(number).is_err() {
-                let written = self.with_segment(number, |it| it.written);
-                self.cut(number, written, &mut unsynced)?;
-            }
+            self.write_or_cut(number, &mut unsynced)?;
         }
         // A checkpoint may be waiting, and the next call may follow at once.
         MutexGuard::unlock_fair(unsynced);
@@ -173,7 +174,7 @@ impl Shelf {
         Ok(true)
     }
 
-    /// Zeroes the erased records. A file that fails is removed, so a full or faulty disk costs
+    /// Zeroes the erased records. A file that fails is removed, so a full or faulty disk may cost
     /// bodies but never an erasure.
     fn zero_erased(&self, unsynced: &mut BTreeSet<u32>) -> io::Result<()> {
         let erased = self.state.lock().take_erased();
@@ -184,9 +185,16 @@ impl Shelf {
             unsynced.insert(place.segment());
             let zeros = vec![0; place.len() - LENGTH_BYTES];
             file.write_at((place.offset() + LENGTH_BYTES) as u64, &zeros)
-                .or_else(|_| self.lose(place.segment()))?;
+                .or_else(|_| self.evacuate(place.segment()))?;
         }
         Ok(())
+    }
+
+    fn write_or_cut(&self, number: u32, unsynced: &mut BTreeSet<u32>) -> io::Result<()> {
+        self.write_out(number).or_else(|_| {
+            let written = self.with_segment(number, |it| it.written);
+            self.cut(number, written, unsynced)
+        })
     }
 
     fn write_out(&self, number: u32) -> io::Result<()> {
@@ -253,6 +261,32 @@ impl Shelf {
         let segments = &mut self.state.lock().segments;
         let segment = segments.get_mut(&number);
         work(segment.expect("only a holder of the files lock removes"))
+    }
+
+    /// Removes a file in which an erasure has failed. That cannot wait for a compaction, so the bodies
+    /// that can still be read are synced in another at once, if the disk takes them.
+    fn evacuate(&self, number: u32) -> io::Result<()> {
+        let mut copies = BTreeSet::new();
+        if let Some((file, written)) = self.written(number) {
+            let (bytes, _) = readable(&*file, written);
+            for record in self.salvage(number, &bytes) {
+                let mut state = self.state.lock();
+                state.close(number);
+                if state.row_of(&record).is_some()
+                    && state.store(record.label, &record.post, &bytes[record.body])
+                {
+                    copies.insert(state.newest);
+                }
+            }
+        }
+        for copy in copies {
+            self.write_or_cut(copy, &mut BTreeSet::new())?;
+            let sync = |file: Arc<dyn File>| file.sync().and_then(|()| self.disk.sync());
+            if self.file(copy).is_some_and(|file| sync(file).is_err()) {
+                self.with_segment(copy, |it| it.is_in_doubt = true);
+            }
+        }
+        self.lose(number)
     }
 
     /// Removes a file that has failed. That is counted once its bodies can no longer be found.

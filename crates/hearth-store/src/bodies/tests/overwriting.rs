@@ -263,3 +263,27 @@ fn a_file_that_can_never_be_synced_again_is_replaced_and_costs_no_body() {
     shelf.settle().unwrap();
     assert!((0..=confirmed.unwrap()).all(|it| shelf.get(&post(it)).is_some()));
 }
+
+#[test]
+fn an_erasure_that_fails_costs_no_other_body_of_its_file() {
+    for fails_to_sync in [false, true] {
+        let disk = MemoryDisk::default();
+        let (worn, cache, shelf) = open_worn(&disk);
+        shelf.store(label(), &post(1), b"before it");
+        shelf.store(label(), &post(2), &b"a regret".repeat(600));
+        shelf.store(label(), &post(3), b"behind it");
+        assert!(shelf.sync().unwrap());
+        match fails_to_sync {
+            true => *worn.unsyncable.lock() = disk.open("0/0").unwrap().fingerprint().ok(),
+            false => worn.unreadable.store(1, Relaxed),
+        }
+        shelf.erase(&post(2));
+        shelf.settle().unwrap();
+        drop((cache, shelf));
+        disk.lose_power(&mut StdRng::seed_from_u64(1));
+        let (_cache, shelf) = open(&disk);
+        shelf.settle().unwrap();
+        assert!(!holds(&raw(&disk), b"a regret"));
+        assert!([1, 3].iter().all(|it| shelf.get(&post(*it)).is_some()));
+    }
+}
