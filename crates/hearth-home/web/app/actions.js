@@ -5,11 +5,20 @@ import { call } from "./api.js";
 import { backToBox, whileIdle } from "./cursor.js";
 import { closeDialog } from "./dialogs.js";
 import { all, on, one } from "./dom.js";
-import { fieldsOf, handOver, isCheckbox, isOvertaken, isUnsaved } from "./fields.js";
+import {
+  discard,
+  fieldsOf,
+  handOver,
+  isCheckbox,
+  isOvertaken,
+  isUnsaved,
+  valuesOf,
+} from "./fields.js";
 import { ask } from "./live.js";
 import { agrees, copy, reveal, toast } from "./notices.js";
-import { callInOrder, holdPlace } from "./order.js";
+import { awaitClosings, callInOrder, holdPlace } from "./order.js";
 import { adjust, go, place } from "./place.js";
+import { beginPress } from "./presses.js";
 import { saveAs } from "./saving.js";
 import { showStrays } from "./strays.js";
 import { confirmLeavingIf } from "./tray.js";
@@ -17,12 +26,9 @@ import { isRejected, sumUp, verdictsOn } from "./verdicts.js";
 
 /**
  * @typedef {import("./verdicts.js").Edit} Edit
- * @typedef {{ part: HTMLElement, input: unknown, does: Record<string, string | undefined> }} Request
+ * @typedef {{ part: HTMLElement, input: unknown, values: ReturnType<typeof valuesOf>, does: Record<string, string | undefined> }} Request
  * @typedef {{ edits?: Edit[], items?: unknown[], next?: number | null, unsearched?: string[], refused?: string[], code?: string, link?: string }} Output
  */
-
-/** The request of each button or form that is under way. @type {WeakMap<HTMLElement, string | undefined>} */
-const busy = new WeakMap();
 
 export function handleActions() {
   confirmLeavingIf(() => all("form[data-changes]").flatMap(fieldsOf).some(isUnsaved));
@@ -110,34 +116,33 @@ export function messageOf(error) {
 
 /** @param {HTMLElement} source */
 async function act(source) {
-  const { input: request, changes } = source.dataset;
-  const parts = partsOf(source);
-  // A switch that has turned since its last press has another request, and may be pressed again.
-  if (busy.has(source) && busy.get(source) === request) return;
+  const forms = formsWith(source);
+  const parts = forms.filter((it) => !("changes" in it.dataset) || fieldsOf(it).some(isUnsaved));
   if (parts.some((it) => it instanceof HTMLFormElement && !it.reportValidity())) return;
+  const press = beginPress(forms);
+  if (!press) return;
   if (parts.length === 0) {
+    press.end();
     if (source.closest("dialog")) adjust({ dialog: "" });
     return toast("Nothing was changed", "saved");
   }
   // What is sent is what was on the page when the member was asked.
-  const requests = parts.map((part) => ({ part, input: inputOf(part), does: { ...part.dataset } }));
+  const requests = parts.map((part) => {
+    return { part, input: inputOf(part), values: valuesOf(part), does: { ...part.dataset } };
+  });
   const [yes, dialog] = [
     (source.querySelector("button") ?? source).textContent,
     source.closest("dialog"),
   ];
-  // A form of changes is guarded only until it is sent: it does not send a change twice.
-  const done = () => busy.get(source) === request && busy.delete(source);
-  busy.set(source, request);
-  const held = holdPlace(requests.map(({ does, input }) => [does.call ?? "", input]));
+  const held = holdPlace(requests);
   try {
-    if (!(await agreesToAll(requests, yes ?? ""))) return;
-    if (changes !== undefined) done();
-    await carryOut(requests, dialog, held);
+    if (!(await agreesToAll(requests, yes ?? "", press))) return;
+    await carryOut(requests, dialog, held, press);
   } catch (error) {
     report(error);
   } finally {
     held?.leave(false);
-    done();
+    press.end();
   }
 }
 
@@ -145,8 +150,9 @@ async function act(source) {
  * @param {Request[]} requests
  * @param {HTMLDialogElement | null} dialog The one that they were made in.
  * @param {ReturnType<typeof holdPlace>} held
+ * @param {import("./presses.js").Press} press
  */
-async function carryOut(requests, dialog, held) {
+async function carryOut(requests, dialog, held, press) {
   const [{ part: source, does }, isIdle] = [requests[0], whileIdle()];
   /** @type {(import("./verdicts.js").Outcome & { output?: Output, release: ReturnType<typeof handOver> })[]} */
   const made = [];
@@ -154,10 +160,16 @@ async function carryOut(requests, dialog, held) {
   // The member types on without waiting for the server. A revision that it refuses goes to the tray.
   if (dialog?.matches(".dialog-Revise, .dialog-React")) closeDialog(dialog);
   else backToBox(source.closest(".post")?.closest(".pane"));
+  const releases = requests.map(({ values }) => handOver(values));
+  // Nothing is closed or cleared over what the member has entered since.
+  const fields = requests.flatMap(({ values }) => [...values.keys()]);
+  const isAsSent = () => press.isLast && !fields.some(isUnsaved);
   try {
-    for (const { part, input, does } of requests) {
-      const [name, release] = [does.changes, handOver(fieldsOf(part))];
+    await press.takeTurn();
+    for (const [at, { input, does }] of requests.entries()) {
+      const [name, release] = [does.changes, releases[at]];
       try {
+        await awaitClosings({ does, input });
         const output = /** @type {Output} */ (
           await callInOrder(does.call ?? "", input, held?.ahead)
         );
@@ -168,10 +180,11 @@ async function carryOut(requests, dialog, held) {
     }
     const isTaken = made.every((it) => it.output);
     held?.leave(isTaken);
-    if (isTaken && source instanceof HTMLFormElement && "clear" in does) source.reset();
+    press.endTurn();
+    if (isTaken && "clear" in does && isAsSent()) fields.forEach(discard);
     // A dialog with a typed name waits for the verdict, so that a rejected one can be put right.
     const waits = source instanceof HTMLFormElement && dialog && one("input:not([type])", dialog);
-    if (isTaken && !waits && isOpen()) adjust({ dialog: "" });
+    if (isTaken && !waits && isOpen() && isAsSent()) adjust({ dialog: "" });
     ask();
     await Promise.all(made.map(async (it) => Object.assign(it, await verdictsOn(it.edits))));
     const [{ output = {}, edits }, { words, tone }] = [made[0], sumUp(made)];
@@ -179,7 +192,7 @@ async function carryOut(requests, dialog, held) {
     if (does.then && isIdle() && edits[0]?.reason === "approval_required")
       go(does.then + edits[0].group);
     if (tone === "rejected") return toast(words, tone);
-    if (waits && isOpen()) adjust({ dialog: "" });
+    if (waits && isOpen() && isAsSent()) adjust({ dialog: "" });
     if (output.refused?.length)
       toast("The host does not know you or this device in some groups.", "rejected");
     else if (output.unsearched?.length)
@@ -203,18 +216,19 @@ async function carryOut(requests, dialog, held) {
  * Asks each question in turn. The group may change while one is open, so the server is then asked anew.
  * @param {Request[]} requests
  * @param {string} yes
+ * @param {import("./presses.js").Press} press Nothing more is asked once another has taken its place.
  */
-async function agreesToAll(requests, yes) {
+async function agreesToAll(requests, yes, press) {
   const agreed = new Set();
   let open = [...requests.flatMap(({ part }) => questionsOn(part)), ...(await weigh(requests))];
   while (open.length > 0) {
     for (const question of open) {
-      if (!(await agrees(question, yes))) return false;
+      if (!press.isLast || !(await agrees(question, yes))) return false;
       agreed.add(question);
     }
     open = (await weigh(requests)).filter((question) => !agreed.has(question));
   }
-  return true;
+  return press.isLast;
 }
 
 /**
@@ -232,10 +246,9 @@ async function weigh(all) {
  * Saving one form of changes saves all that were changed beside it, in its dialog or its page.
  * @param {HTMLElement} source
  */
-function partsOf(source) {
+function formsWith(source) {
   if (!("changes" in source.dataset)) return [source];
-  const forms = all("form[data-changes]", source.closest("dialog, .pane") ?? document);
-  return forms.filter((form) => fieldsOf(form).some(isUnsaved));
+  return all("form[data-changes]", source.closest("dialog, .pane") ?? document);
 }
 
 /**

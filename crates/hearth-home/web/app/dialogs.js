@@ -2,7 +2,7 @@
 
 import { backToBox } from "./cursor.js";
 import { all, on, one } from "./dom.js";
-import { fieldsOf, isUnsaved, restore } from "./fields.js";
+import { discard, fieldsOf, isUnsaved } from "./fields.js";
 import { askAfresh } from "./live.js";
 import { agrees } from "./notices.js";
 import { adjust } from "./place.js";
@@ -42,7 +42,7 @@ export function handleDialogs() {
 /** @param {HTMLElement} inside A dialog whose changes the member gives up, or a part of it. */
 function dismiss(inside) {
   const dialog = /** @type {HTMLElement} */ (inside.closest("dialog"));
-  for (const field of fieldsOf(dialog)) restore(field);
+  for (const field of fieldsOf(dialog)) discard(field);
   closeDialog(dialog);
 }
 

@@ -27,7 +27,17 @@ export function isField(element) {
 
 /** @param {Field} field Whether it holds a change that the server has not been given. */
 export function isUnsaved(field) {
-  return ![served(field), sent.get(field)?.to].includes(held(field));
+  return held(field) !== given(field);
+}
+
+/** @param {Field} field The value that the server has, or is being given. */
+function given(field) {
+  return sent.get(field)?.to ?? served(field);
+}
+
+/** @param {ParentNode} within What its fields hold now. */
+export function valuesOf(within) {
+  return new Map(fieldsOf(within).map((field) => [field, held(field)]));
 }
 
 /** @param {Field} field Whether its change is on its way, and may yet be refused. */
@@ -42,20 +52,19 @@ export function isOvertaken(field) {
 
 /**
  * Notes that the server is being given these fields' values.
- * @param {Field[]} fields
+ * @param {Map<Field, string>} values
  * @returns {(isTaken: boolean, isRejected: boolean) => void} What to call once it has taken them, or has not.
  */
-export function handOver(fields) {
-  const values = fields.map(held);
-  for (const field of fields.filter(isUnsaved))
-    sent.set(field, { from: served(field), to: held(field) });
+export function handOver(values) {
+  for (const [field, to] of values)
+    if (to !== given(field)) sent.set(field, { from: given(field), to });
   return (isTaken, isRejected) => {
-    for (const [at, field] of fields.entries()) {
-      if (sent.get(field)?.to !== values[at]) continue;
+    for (const [field, value] of values) {
+      if (sent.get(field)?.to !== value) continue;
       sent.delete(field);
-      if (isRejected) rejected.set(field, values[at]);
+      if (isRejected) rejected.set(field, value);
       else rejected.delete(field);
-      if (isTaken && held(field) === values[at]) restore(field);
+      if (isTaken && held(field) === value) restore(field);
     }
   };
 }
@@ -71,8 +80,14 @@ export function carryOver(old, field) {
   return field;
 }
 
+/** @param {Field} field The member is done with what it holds. */
+export function discard(field) {
+  sent.delete(field);
+  restore(field);
+}
+
 /** @param {Field} field It takes the server's value. */
-export function restore(field) {
+function restore(field) {
   overtaken.delete(field);
   hold(field, served(field));
 }
@@ -87,6 +102,7 @@ export function keepingChange(field, redraw) {
   // A list with no value from the server is a question, and its answer is the member's alone.
   const isOwn =
     value !== before ||
+    sent.has(field) ||
     value === rejected.get(field) ||
     (chosen && !field.querySelector("[selected]"));
   redraw();

@@ -6,7 +6,12 @@ import { toast } from "./notices.js";
 import { connection } from "./socket.js";
 import { confirmLeavingIf, onDiscarding } from "./tray.js";
 
+/** @typedef {{ input: unknown, does: Record<string, string | undefined> }} Request */
+
 export const RETRY_MS = 500;
+
+export const NOT_SHUT_OUT =
+  "This was not sent, since what you did before it to shut someone out has failed.";
 
 /** The changes that need not wait for a post, as in the outbox. */
 const WITHDRAWALS = ["retract", "abandon"];
@@ -37,8 +42,12 @@ export function takePlace() {
     leave = () => resolve(unsent.delete(place));
   });
   unsent.add(place);
-  const taken = Promise.allSettled([pressed, ...closings]);
-  return { mayGo: taken.then((all) => all.every((it) => it.status === "fulfilled")), leave };
+  return { mayGo: areTaken([pressed, ...closings]), leave };
+}
+
+/** @param {Iterable<Promise<unknown>>} presses */
+async function areTaken(presses) {
+  return (await Promise.allSettled(presses)).every((it) => it.status === "fulfilled");
 }
 
 /** What a press that is made now comes after, if anything. */
@@ -48,11 +57,12 @@ function allAhead() {
 
 /**
  * Gives a press its place at once, if it shuts someone out, though questions may come before its calls.
- * Later posts wait until it leaves that place, and go only if the server has taken it.
- * @param {[method: string, input: unknown][]} calls
+ * Later texts wait until it leaves that place, and go only if the server has taken it.
+ * @param {Request[]} requests
  */
-export function holdPlace(calls) {
-  if (!calls.some((it) => closes(...it))) return undefined;
+export function holdPlace(requests) {
+  if (!requests.some(({ does, input }) => does.resends === "closing" || closes(does.call, input)))
+    return undefined;
   /** @type {(isTaken: boolean) => void} */
   let leave = () => {};
   const ours = closings;
@@ -62,6 +72,16 @@ export function holdPlace(calls) {
   place.catch(() => {});
   ours.add(place);
   return { ahead: allAhead(), leave };
+}
+
+/**
+ * Keeps a request that sends a text behind the presses that shut someone out, and fails if one of those does.
+ * @param {Request} request
+ */
+export async function awaitClosings({ does, input }) {
+  const revises = does.call === "write" && changeOf(input)[0] === "revise";
+  if ((revises || does.resends === "text") && !(await areTaken(closings)))
+    throw new Error(NOT_SHUT_OUT);
 }
 
 /**
@@ -103,7 +123,7 @@ function changeOf(input) {
 
 /**
  * Whether a call shuts someone out.
- * @param {string} method
+ * @param {string | undefined} method
  * @param {unknown} input
  */
 function closes(method, input) {

@@ -8,7 +8,7 @@ import { changeDraft, draftOf } from "./drafts.js";
 import { encode } from "./files.js";
 import { ask } from "./live.js";
 import { toast } from "./notices.js";
-import { handleClosings, RETRY_MS, takePlace } from "./order.js";
+import { handleClosings, NOT_SHUT_OUT, RETRY_MS, takePlace } from "./order.js";
 import { connection } from "./socket.js";
 import { confirmLeavingIf, fillTray, onDiscarding } from "./tray.js";
 
@@ -75,9 +75,7 @@ async function offer(post) {
   if (!queue.includes(post)) return;
   if (!mayGo) {
     post.place.mayGo = Promise.resolve(true);
-    throw new Error(
-      "This was not sent, since what you did before it to shut someone out has failed.",
-    );
+    throw new Error(NOT_SHUT_OUT);
   }
   if (!connection()) throw new Unanswered();
   const { draft, form, once } = post;

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { eventually } from "./harness/dev.js";
-import { dev, together } from "./harness/scene.js";
+import { dev, signIn, together } from "./harness/scene.js";
 
 test("with no majority, every edit is marked pending until it is saved", async () => {
   const { group, ash, birch } = await together();
@@ -96,15 +96,100 @@ for (const unticked of [["public", "open"], ["open"]]) {
   });
 }
 
-test("a name that is put right at once is saved too", { todo: "known issue" }, async () => {
+/**
+ * Keeps the server's answers to one method from a tab, until the returned function is called.
+ * @param {import("./harness/tab.js").Tab} tab
+ * @param {string} method
+ */
+async function holding({ page }, method) {
+  const release = await page.evaluateHandle((method) => {
+    const { send } = WebSocket.prototype;
+    const held = /** @type {(() => void)[]} */ ([]);
+    let isOver = false;
+    WebSocket.prototype.send = function (data) {
+      const call = typeof data === "string" && JSON.parse(data);
+      const hear = this.onmessage?.bind(this);
+      if (call.method === method)
+        this.onmessage = (event) => {
+          const isIt = typeof event.data === "string" && JSON.parse(event.data).id === call.id;
+          return isIt && !isOver ? held.push(() => hear?.(event)) : hear?.(event);
+        };
+      send.call(this, data);
+    };
+    return () => {
+      isOver = true;
+      for (const hear of held.splice(0)) hear();
+    };
+  }, method);
+  return () => release.evaluate((it) => it());
+}
+
+test("a name that is put right at once is saved too", async () => {
   const { group, ash } = await together();
   await ash.page.locator('[data-adjust="dialog=name"]').first().click();
   await ash.fill("Display name", "Typo");
   await inSilence(async () => {
-    ash.page.setDefaultTimeout(15_000);
+    const release = await holding(ash, "settle");
     await ash.press("Save");
     await ash.fill("Display name", "Right");
-    await ash.finish("Save");
+    await ash.press("Save");
+    await release();
+    await ash.dialog.waitFor({ state: "detached" });
     assert.deepEqual(await queued(group), ["setName", "setName"]);
+  });
+});
+
+for (const method of ["weigh", "write", "settle"]) {
+  test(`a second Save takes back a change to public whose "${method}" is under way`, async () => {
+    const { group } = await dev.a.run("group", "create", "Secret");
+    const ash = await signIn(dev.a);
+    await ash.enter(group);
+    await ash.press("Settings");
+    const [box, yes] = ['[name$="/public"]', "#confirm-yes"].map((it) => ash.page.locator(it));
+    await box.check();
+    await inSilence(async () => {
+      await ash.press("Save the profile");
+      await yes.waitFor();
+      const release = await holding(ash, method);
+      await yes.click();
+      const before = method === "weigh" ? 0 : 1;
+      await eventually("it is under way", async () => (await queued(group)).length === before);
+      await box.uncheck();
+      await ash.fill("About", "Second thoughts");
+      await ash.press("Save the profile");
+      await release();
+      await eventually("it is queued", async () => (await queued(group)).length > before);
+    });
+    await eventually("all is saved", async () => (await queued(group)).length === 0);
+    await eventually("the group is as it was left", async () => {
+      const shown = await dev.a.run("group", "show", group);
+      return shown.about === "Second thoughts" && !shown.public;
+    });
+  });
+}
+
+test("a revision and a post that is sent again stay behind a change to private", async () => {
+  const { group, ash } = await together();
+  await dev.a.run("post", group, "general", "first draft");
+  await dev.a.run("channel", "create", group, "old");
+  await inSilence(async () => {
+    await dev.a.run("channel", "close", group, "old", "--wait", "0").catch(() => {});
+    await dev.a.run("post", group, "old", "too late", "--wait", "0").catch(() => {});
+  });
+  await eventually("it is rejected", async () => (await queued(group)).length === 0);
+  await ash.press("Settings");
+  for (const name of ["public", "open"]) await ash.page.locator(`[name$="/${name}"]`).uncheck();
+  await inSilence(async () => {
+    const release = await holding(ash, "weigh");
+    await ash.press("Save the profile");
+    await ash.page.locator("#side .channel").first().click();
+    await ash.use("first draft", "Revise");
+    await ash.fill("Text", "for members only");
+    await ash.finish("Save");
+    await ash.go("page=outbox");
+    await ash.press("Send there");
+    await release();
+    await eventually("all are queued", async () => (await queued(group)).length === 3);
+    assert.equal((await queued(group))[0], "setProfile");
   });
 });

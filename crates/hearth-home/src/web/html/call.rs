@@ -1,6 +1,7 @@
 //! Buttons and forms that call the local API. The request is written here, whole and type-checked,
 //! and the browser only fills in the fields: each one's name is a path in the request.
 
+use hearth_core::rules::Exclusion;
 use hearth_core::{Action, GroupId};
 use maud::{Markup, Render, html};
 
@@ -14,6 +15,7 @@ pub(in crate::web) struct Call {
     input: String,
     confirm: Option<String>,
     weigh: bool,
+    resends: Option<&'static str>,
     changes: Option<&'static str>,
     then: Option<&'static str>,
     reveal: Option<&'static str>,
@@ -57,6 +59,13 @@ impl Call {
             weigh: true,
             ..self
         }
+    }
+
+    /// Says what it sends again, since the browser lets no text pass what shuts someone out.
+    pub(in crate::web) fn resends(self, action: &Action) -> Self {
+        let closing = Exclusion::of(action).map(|_| "closing");
+        let resends = closing.or(action.content().map(|_| "text"));
+        Self { resends, ..self }
     }
 
     /// Makes it a form of changes. Only the fields that the member has changed are sent, and the
@@ -118,7 +127,7 @@ impl Call {
             button class=(class) type="button" data-call=(self.method) data-input=(self.input)
                 data-confirm=[self.confirm] data-then=[self.then] data-reveal=[self.reveal]
                 data-save=[self.save] data-quiet[self.quiet] data-weigh[self.weigh]
-                aria-pressed=[self.pressed] { (label) }
+                data-resends=[self.resends] aria-pressed=[self.pressed] { (label) }
         }
     }
 
@@ -128,7 +137,7 @@ impl Call {
             form class=(class) autocomplete="off" data-call=(self.method) data-input=(self.input)
                 data-confirm=[self.confirm] data-then=[self.then] data-reveal=[self.reveal]
                 data-quiet[self.quiet] data-clear[self.clear] data-changes=[self.changes]
-                data-weigh[self.weigh] data-says=[self.says] { (fields) }
+                data-weigh[self.weigh] data-resends=[self.resends] data-says=[self.says] { (fields) }
         }
     }
 }

@@ -233,6 +233,7 @@ fn again(edit: &OwnEdit) -> Markup {
             channel: None,
             yes: is_weighed,
         })
+        .resends(&edit.action)
         .quiet();
         if is_weighed { call.weigh() } else { call }
     };
