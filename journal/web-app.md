@@ -80,7 +80,6 @@ pass too fast to read; scrolling up holds them still.
 Each rendering must be cheap, so each search that it makes has an end. The manual gives the bounds that a member is likely to meet. These are the others.
 
 - A search lists its newest 1,000 matches, and "Search older posts" fetches 10,000 at a time. Members are searched 1,024 at a time.
-- A count of unread posts passes over up to 12,800 that do not count, and takes all before those for unread.
 - Mentions are looked for in a group's first 256 channels. One is told from that of a longer name only if that member is among the group's first 128, or has lately been shown.
 - Files move at 64 KiB for each round trip, taking turns with other calls, so that a retraction does not wait for a photo.
 - The parts of a page are read one after another. In a busy group, one can be a few edits ahead of another until the next rendering.

@@ -7,4 +7,4 @@
   unread posts passes over 12,800.
 - **Tests.** `mentions.rs` in the end-to-end tests.
 - **Cost.** An open page fetches texts of unread posts that the view has let go of.
-- **Still so.** Posts behind a hidden raid of over 12,800 count as unread.
+- **Fixed later.** Posts behind [a hidden raid](hidden-raid-counts-as-unread.md) of over 12,800 counted as unread.

@@ -158,6 +158,11 @@ impl View {
         self.pages.last_change(key).unwrap_or(self.seq)
     }
 
+    /// No entry after this one has lifted a post's hiding.
+    pub fn last_unhiding(&self) -> Seq {
+        self.pages.reshown
+    }
+
     /// Every page that is held, in no order. What is on none of them may still exist.
     pub fn pages(&self) -> impl Iterator<Item = (PageKey, &Page)> {
         self.pages.iter()

@@ -46,6 +46,8 @@ pub(crate) struct Pages {
     /// The number that it began at, and the last entry after that to change each [family](family_of) of pages.
     began: Seq,
     changes: HashMap<PageKey, Seq>,
+    /// No entry after this one has lifted a hiding.
+    pub(super) reshown: Seq,
     /// How many pages were left by the last trimming, and when that was.
     trimmed: (usize, u64),
 }
@@ -56,6 +58,7 @@ impl Pages {
         Self {
             floor: seq,
             began: seq,
+            reshown: seq,
             ..Self::default()
         }
     }
@@ -152,6 +155,9 @@ impl Pages {
                 needed_ms: 0,
             };
             self.held.insert(key, held);
+        }
+        if matches!(entry.effect, Effect::Hide { on: false, .. }) {
+            self.reshown = entry.seq;
         }
         let mut missed = false;
         for key in entry.touches().into_iter().filter(followed) {

@@ -60,6 +60,15 @@ fn no_flood_of_posts_makes_an_open_page_miss_or_forget_a_mention() {
 
 #[test]
 fn a_long_raid_that_is_hidden_is_not_unread() {
+    assert_one_is_unread_behind(2100);
+}
+
+#[test]
+fn nor_is_one_of_more_pages_than_are_asked_for_at_once() {
+    assert_one_is_unread_behind(14_000);
+}
+
+fn assert_one_is_unread_behind(hidden_posts: usize) {
     let mut dev = Dev::start();
     let a = dev.add_home("ann");
     let group = &a.found_with(&[]);
@@ -67,7 +76,7 @@ fn a_long_raid_that_is_hidden_is_not_unread() {
     let (bob, raider) = (writer.join(), writer.join());
     writer.post(&bob, "worth reading", None);
     writer.flush();
-    (0..2100).for_each(|_| _ = writer.post(&raider, "spam", None));
+    (0..hidden_posts).for_each(|_| _ = writer.post(&raider, "spam", None));
     writer.flush();
     a.ok(&["ban", group, raider.author.as_str(), "--hide-posts"]);
     let (mut tab, place) = (Tab::open(&a), format!("group={group}&page=members"));

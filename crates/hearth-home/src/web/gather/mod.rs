@@ -6,6 +6,7 @@ mod own;
 mod posts;
 mod search;
 mod subject;
+mod tally;
 mod thread;
 mod unread;
 mod watch;

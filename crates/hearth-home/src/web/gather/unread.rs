@@ -16,11 +16,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hearth_client::View;
-use hearth_core::page::{Core, HiddenAuthor, PAGE_ROWS, Seal};
+use hearth_core::page::{Core, HiddenAuthor, Seal};
 use hearth_core::{ChannelNo, Did, GroupId, PageKey, PostAt, Seq};
 use parking_lot::Mutex;
 
 use super::Look;
+use super::tally::{COUNTED, Tally};
 use super::watch::{Lacks, SCANNED, Watch, is_for, wrapper};
 use crate::Error;
 use crate::home::Home;
@@ -30,10 +31,6 @@ use crate::store::read_marks::{self, ReadMark, ReadMarks, ReadReply};
 /// How often read marks are written, while a channel is busy.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
 
-/// Counting stops here, since a badge shows only that there are more than 99.
-const COUNTED: u32 = 100;
-/// The most posts that counting passes over because they do not count. All before those count.
-const PASSED: u32 = 12_800;
 /// How many of the pages that a group's marks lack are asked for at a time.
 const PAGES: usize = 512;
 /// How many that its mentions lack are asked for at a time, in each channel.
@@ -81,6 +78,7 @@ struct Counted {
     /// The epoch, and what the core said of which posts may be shown.
     under: (Option<u32>, Vec<HiddenAuthor>, Option<Box<Seal>>),
     channels: HashMap<ChannelNo, (Grounds, u32)>,
+    tallies: HashMap<ChannelNo, Tally>,
 }
 
 /// What else a channel's count depends on.
@@ -98,6 +96,7 @@ impl Counted {
         let has_changed = std::mem::replace(&mut self.under, under) != self.under;
         if has_changed {
             self.channels.clear();
+            self.tallies.clear();
         }
         has_changed
     }
@@ -398,7 +397,8 @@ impl Look<'_> {
                 .filter(|it| it.0 == grounds)
                 .map(|it| it.1);
             let posts = known.unwrap_or_else(|| {
-                let (posts, is_sure) = worth_reading(view, channel, unread, counts, &mut pages);
+                let tally = counted.tallies.entry(channel).or_default();
+                let (posts, is_sure) = tally.count(view, channel, unread, counts, &mut pages);
                 counted
                     .channels
                     .extend(is_sure.then_some((channel, (grounds, posts))));
@@ -442,45 +442,4 @@ impl Look<'_> {
         let unread = channels.zip(gathered).map(count);
         unread.map(Option::unwrap_or_default).collect()
     }
-}
-
-/// How many of the `unread` posts count and may be shown, up to [`COUNTED`]. Those that cannot
-/// be looked at yet all count, and it then says that it is not sure. It adds the pages that it needs to `pages`.
-fn worth_reading(
-    view: &View,
-    channel: ChannelNo,
-    mut unread: Range<u32>,
-    counts: impl Fn(u32, &Did) -> bool,
-    pages: &mut Vec<PageKey>,
-) -> (u32, bool) {
-    let (count, mut is_sure) = (unread.end, true);
-    let (mut posts, oldest) = (0, unread.end.saturating_sub(PASSED));
-    while posts < COUNTED && unread.end > unread.start.max(oldest) {
-        let index = unread.end - 1;
-        let at = PostAt { channel, index };
-        let keys = [PageKey::timeline(at), PageKey::marks(at)];
-        if !pages.ends_with(&keys) {
-            pages.extend(keys);
-        }
-        let held = wrapper(view, at)
-            .zip(view.page(keys[1]).ok())
-            .zip(view.core());
-        let Some(((post, marks), core)) = held else {
-            // After many that do not count, as many more are likely.
-            let passed = (count - unread.end - posts).min(unread.len() as u32);
-            for index in (unread.end - passed..index)
-                .rev()
-                .step_by(PAGE_ROWS as usize)
-            {
-                let at = PostAt { channel, index };
-                pages.extend([PageKey::timeline(at), PageKey::marks(at)]);
-            }
-            is_sure = false;
-            break;
-        };
-        let is_shown = post.showable(marks.mark(at), core).is_some();
-        posts += u32::from(is_shown && counts(index, &post.owner));
-        unread.end = index;
-    }
-    ((posts + unread.len() as u32).min(COUNTED), is_sure)
 }
