@@ -77,7 +77,8 @@ pub enum Event {
     /// Pages that were asked for are now in the view.
     Loaded { group: GroupId },
     /// A request for bodies ended, and these came. It also tells of one that was
-    /// [offered](crate::Client::offer_body) and taken.
+    /// [offered](crate::Client::offer_body) and taken. With none, it may also say that the view has
+    /// dropped bodies, and is to be stored again.
     Bodies { group: GroupId, bodies: Vec<Body> },
     /// These posts were retracted: erase every version of them, saved views included.
     Erase { group: GroupId, posts: Vec<PostUri> },

@@ -273,6 +273,9 @@ impl Client {
             self.session.flow.is_amid(),
         ) {
             self.closed(socket, "a move to it would not help".into());
+            for group in Vec::from_iter(self.followers.keys().copied()) {
+                self.with_follower(group, |_, _| ());
+            }
         } else if let Some(server) = self.session.link.greeted(self.session.now_ms, socket) {
             self.session.events.push_back(Event::Connected { server });
             self.switch(Some(hello));

@@ -376,6 +376,7 @@ impl Follower {
         self.install(session);
         self.review_summaries(session);
         let ticket = self.freshness.reached(self.view.seq);
+        self.drop_doubtful_bodies(session);
         let Status { seq, fresh } = self.status(now_ms);
         if std::mem::replace(&mut self.told_fresh, fresh) != fresh {
             self.replaying = false;

@@ -4,7 +4,7 @@
 //! the same lateness. So such a group asks for nothing more when it goes stale. It is probed only once it is *overdue*,
 //! which takes twice as long after each move that has not helped. Its server is then left if it is silent or says that it
 //! cannot serve. One that is only late is left for another that is not swamped, or else much later, since a move costs
-//! the host more than many polls.
+//! the host more than many polls. A group that stays for that reason may miss a retraction, so it gives up its bodies.
 
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::{GroupHead, Head};
@@ -13,6 +13,7 @@ use rand::Rng;
 
 use super::Follower;
 use super::freshness::PROBE_MS;
+use crate::Event;
 use crate::link::Owed;
 use crate::session::Session;
 
@@ -47,6 +48,8 @@ pub(super) struct Polled {
     spread_ms: u64,
     /// No body is asked for until then, while it rests.
     bodies_ms: u64,
+    /// Whether it has stayed with a late server to spare the host, and has not been fresh since.
+    has_forborne: bool,
 }
 
 impl Follower {
@@ -107,6 +110,19 @@ impl Follower {
             true if is_kept && session.now_ms >= self.overdue_ms() => Owed::Backlog,
             false if is_waiting => Owed::Progress,
             _ => Owed::Nothing,
+        }
+    }
+
+    /// Drops the bodies, unless someone is looking or a retraction would be heard of in time. A look fetches them again.
+    pub(super) fn drop_doubtful_bodies(&mut self, session: &mut Session) {
+        let is_unwatched = self.is_unwatched(session);
+        self.polled.has_forborne &= !self.status(session.now_ms).fresh;
+        self.polled.has_forborne |=
+            is_unwatched && session.link.forbears() && session.now_ms >= self.doubtful_ms();
+        if self.polled.has_forborne && is_unwatched && !self.view.bodies.is_empty() {
+            self.view.bodies.retain(|_| false);
+            let (group, bodies) = (self.view.group, Vec::new());
+            session.events.push_back(Event::Bodies { group, bodies });
         }
     }
 

@@ -252,6 +252,11 @@ impl Link {
         is_swamped || is_arriving || is_uploading
     }
 
+    /// Whether it stays with a late server because another is swamped.
+    pub(crate) fn forbears(&self) -> bool {
+        self.scouting.iter().any(|it| it.has_found_swamped)
+    }
+
     fn scouting_by(&mut self, socket: Socket) -> Option<&mut Scouting> {
         let is_it = self
             .advised

@@ -17,6 +17,7 @@ const SWAMPED_MS: u64 = 64_000;
 pub(super) struct Scouting {
     tries: u32,
     pub(super) next_ms: u64,
+    pub(super) has_found_swamped: bool,
 }
 
 impl Scouting {
@@ -36,6 +37,6 @@ impl Scouting {
     }
 
     pub(super) fn found_swamped(&mut self, now_ms: u64) {
-        self.next_ms = now_ms + SWAMPED_MS;
+        (self.next_ms, self.has_found_swamped) = (now_ms + SWAMPED_MS, true);
     }
 }

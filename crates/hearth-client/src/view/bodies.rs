@@ -81,6 +81,10 @@ impl Bodies {
         Some(self.copy(&self.held[self.find(post)?]))
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
     pub(crate) fn has(&self, post: &EditId) -> bool {
         self.find(post).is_some()
     }

@@ -1,6 +1,6 @@
 //! A group that nobody is looking at makes no work of a server's lateness, and still leaves one that is useless.
 
-use hearth_client::{Event, Following, Unattended};
+use hearth_client::{Changes, Event, Following, Unattended};
 use hearth_core::wire::{ClientMessage, Ended, ProblemCode, ServerMessage};
 
 use crate::world::{Health, World};
@@ -104,13 +104,31 @@ fn a_late_server_is_kept_for_long_but_not_for_ever_while_the_others_are_swamped(
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn a_late_server_is_left_in_time_though_the_others_are_swamped() {
+fn meanwhile_no_text_is_kept_that_may_have_been_retracted_30_seconds_ago() {
     let mut world = unwatched(Unattended::Rationed);
+    let (group, mut disk) = (world.host.group, Changes::default());
+    let mut is_on_disk = |world: &mut World| {
+        disk = std::mem::take(&mut disk).then(world.client.take_changes(group).unwrap());
+        let mut parts = disk.parts.values().flatten();
+        parts.any(|it| String::from_utf8_lossy(it).contains("in doubt"))
+    };
+    world.host.post("ann", 0, "in doubt");
+    world.run(10_000);
+    assert!(is_on_disk(&mut world));
     world.meddler = Box::new(|it| !matches!(it, ServerMessage::Head(_) | ServerMessage::Heads(_)));
     world.swamped = true;
     world.run(29_000);
-    assert!(moves(&world) > 0, "known issue");
+    assert!(!is_on_disk(&mut world));
+    assert_eq!(world.count(|it| matches!(it, Event::Bodies { .. })), 1);
+
+    world.meddler = Box::new(|_| true);
+    world.client.attend(group);
+    world.until(|it| {
+        it.client
+            .posts(group, 0, None, 1)
+            .is_some_and(|it| it.settled)
+    });
+    assert!(is_on_disk(&mut world));
 }
 
 #[test]
