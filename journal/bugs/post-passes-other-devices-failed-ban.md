@@ -14,5 +14,21 @@
 - **Cost:** A device whose clock is slow can have posts rejected needlessly, for no longer than the ban was queued.
   `resend --yes` gets those through. `resend` also asks about a reply to someone else's rejected post, which it cannot
   tell from this.
-- **What is left:** A post that reaches the host before the ban does, or that is dated after the failure. Only to wait
-  for all of a member's devices would stop the first, and a lost device would then hold up every post.
+
+## A post that is dated after the failure
+
+- **Cause:** The rule took every device to know of a failure from the moment of its rejection.
+- **Fix:** The host now notes for each key since when it knows. A device that has heard names the failed edit as the `after` of its next text.
+  One that has not is told by the rejection of its next text, so earlier releases are not rejected for good, as we had feared.
+- **Test:** `nor_is_a_post_saved_that_is_written_after_the_failure_on_a_device_that_has_not_heard` was the expected failure.
+  New are `but_one_is_saved_that_is_written_on_a_device_that_has` and `so_is_a_later_one_until_its_device_or_its_author_is_known_to_have_heard`.
+- **Cost:** One needless rejection on a device that has not synced, though its member knows. The same on one whose first text after hearing
+  must name a pending edit in place of the failure. Each later text of such an author costs the host a look-up.
+
+## Why a post that arrives first cannot be stopped
+
+Take two histories. In one, the laptop is off with a ban in its outbox. In the other, it is off with nothing, or lies at the bottom of a lake.
+The phone and the host get exactly the same messages in both, so they must do the same with the phone's post. If they save it, the first history
+has the fault, and a saved edit may not be taken back. If they wait for the laptop, the post in the second never gets a verdict, and if they reject
+it, a member with one device switched off can never post. So only giving up independent devices would end it.
+`nor_can_one_that_reaches_the_host_before_that_device` stays as an expected failure.

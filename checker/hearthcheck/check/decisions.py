@@ -87,7 +87,26 @@ class Decisions:
         others = (it for it in failed if it.author == text.author and it.key != text.key)
         live = (it for it in others if self.rejections[it.id]["reason"] != "key_revoked")
         closings = filter(shuts_out, live)
-        return [it.id for it in closings if it.created < text.created < self.rejected_by(it)]
+        return [it.id for it in closings if it.created < text.created < self.heard(it, text)]
+
+    def heard(self, failure: Edit, text: Edit) -> float:
+        """The host's time, in microseconds, of the first later text saved by this one's key."""
+        for entry in self.facts.log:
+            it = self.facts.edits.get(entry.id)
+            is_later = it and it.key == text.key and it.created > failure.created
+            if it and is_later and choice(it.action)[0] in ("post", "revise"):
+                return entry.time * 1000
+        return inf
+
+    def lifts_anothers(self, edit: Edit) -> list[Map]:
+        """The conflicts of a lifting that is dated between a needless edit and its rejection."""
+        needless = (id for id, it in self.rejections.items() if it["reason"] == "no_change")
+        own = (it for id in needless if (it := self.facts.edits[id]).author == edit.author)
+        return [
+            present(reason="conflict", cause=self.rejections[it.id].get("cause"))
+            for it in own
+            if lifting_of(it) == edit.action and it.created <= edit.created < self.rejected_by(it)
+        ]
 
     def rejected_by(self, edit: Edit) -> float:
         """The host's time, in microseconds, of an entry that surely came after a rejection."""
@@ -107,6 +126,8 @@ class Decisions:
             outcomes.append({"reason": "key_revoked"})
         if given == {"reason": "dependency_rejected"} and (unheard := self.unheard_by(edit)):
             outcomes += self.outcomes(replace(edit, guards=unheard), times[0])
+        if given["reason"] == "conflict" and not edit.first:
+            outcomes += self.lifts_anothers(edit)
         if given not in outcomes and seq < last:
             self.replay.at(seq + 1, partial(self.check_rejection, edit, seq + 1, last))
             return
@@ -121,6 +142,13 @@ def shuts_out(edit: Edit) -> bool:
         return not fields["profile"]["public"]
     switch = {"ban": "on", "setDoor": "approval"}.get(name)
     return bool(fields.get(switch)) if switch else name in ("banAndHide", "remove")
+
+
+def lifting_of(edit: Edit) -> Map | None:
+    name, fields = choice(edit.action)
+    name, on = ("ban", True) if name == "banAndHide" else (name, fields.get("on"))
+    restricts = (name, on) in (("ban", True), ("hide", True), ("assignRole", False))
+    return {name: {**fields, "on": not on}} if restricts else None
 
 
 def bar_of(edit: Edit) -> tuple[str, str, bytes]:

@@ -105,6 +105,14 @@ impl Home {
         }
         for stored in db.read(edits::failed_deeds_and_stopped).await? {
             link.note_stored(&stored);
+            let (pair, id) = ((stored.group, stored.author), stored.id());
+            if link.guarding.unnamed.contains(&(pair, id))
+                && db
+                    .read(move |db| crate::store::guards::has_later_text(db, pair, id))
+                    .await?
+            {
+                link.guarding.unnamed.remove(&(pair, id));
+            }
         }
         let pending = db.read(|db| {
             let with_record = |stored: edits::Stored| Ok((stored.record(db)?, stored));

@@ -19,6 +19,8 @@ pub struct Writing {
     /// Whether it names an earlier edit of the author's as its `after`. This client keeps its
     /// [order](crate::Client::expect) either way.
     pub chained: bool,
+    /// An edit with a verdict, which it names as its `after` if it follows no pending one.
+    pub after: Option<EditId>,
     /// Whether it is bulk work, which may wait behind live edits.
     pub backlog: bool,
     /// Drawn from the client's seed if absent.
@@ -37,6 +39,7 @@ impl Writing {
             body: None,
             uncached: false,
             chained: true,
+            after: None,
             backlog: false,
             nonce: None,
             resends: None,

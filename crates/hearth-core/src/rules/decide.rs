@@ -95,6 +95,7 @@ impl<L: Ledger> Case<'_, L> {
         };
         if self.rules >= SIGHT_SINCE_RULES {
             self.check_sight(&edit.action, &effect)?;
+            self.lifts_its_own(edit)?;
         }
         self.end_invites(&mut effect)?;
         if self.rules >= 2 {

@@ -10,6 +10,7 @@ mod door;
 mod guards;
 mod invites;
 mod ledger;
+mod liftings;
 mod manage;
 mod membership;
 mod memo;
@@ -251,6 +252,17 @@ fn admit_edit<L: Ledger>(
     if let Decided::Rejected(why) = decided {
         unheard::note(ledger, signer, (run, place), why, terms)?;
     }
+    if precedent.is_none() {
+        unheard::note_text(ledger, signer, edit, decided, terms)?;
+    }
+    liftings::note(
+        ledger,
+        signer.did,
+        edit,
+        decided,
+        precedent.is_some(),
+        terms,
+    )?;
     match overruled {
         Some(_) => ledger.overrule(id, decided),
         None => ledger.put_decided(id, decided),

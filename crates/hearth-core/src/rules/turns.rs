@@ -161,7 +161,9 @@ impl<L: Ledger> Case<'_, L> {
                 }
             }
             // A copy is sent on purpose, whatever its clock says.
-            if run.first_sending(place).is_none() && self.is_behind_unheard_failure()? {
+            if run.first_sending(place).is_none()
+                && self.is_behind_unheard_failure(&run.edits[place].1)?
+            {
                 self.is_exposed = true;
             }
         }

@@ -1,20 +1,27 @@
 //! Texts that another of the author's devices wrote behind a ban or the like, without having heard of it.
 //!
-//! Such a text names no [guard](super::guards). But if it is dated between that edit's writing and its
-//! failure, its author counted on the edit and cannot have known better. So the host adds the guard itself.
-//! The date only ever counts against a text: a wrong clock can get it rejected, with a reason.
+//! Such a text names no [guard](super::guards), though its author counted on that edit. So the host adds the
+//! guard itself, to each text that is dated between the edit's writing and the time by which its author can
+//! have known of the failure. The date only ever counts against a text: a wrong clock can get it rejected, with a reason.
+//!
+//! A device knows once a text of its own names the edit as its `after`, or is rejected for it. The author
+//! knows, on every device, once they have gone on posting from the device whose edit failed.
 
 use serde::Serialize;
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
 use super::decide::{Case, Halt, Ruling};
-use super::{Barred, Exclusion, Ledger, Memo, Signer, Terms};
-use crate::{Did, EditId, OpenRun, PublicKey, Rejection};
+use super::{Barred, Decided, Exclusion, Ledger, Memo, Signer, Terms};
+use crate::{Did, Edit, EditId, OpenRun, PublicKey, Reason, Rejection};
 
 /// The first version of the rules that does this.
 const SINCE_RULES: u16 = 6;
 /// How many of an author's newest failures count.
 const KEPT: usize = 64;
+/// How many devices are remembered to know of one. Any other has a text rejected once more.
+const DEVICES: usize = 8;
+/// Later than any edit's date.
+const NEVER_US: u64 = 1 << 62;
 
 /// Names an author's failures to shut someone out, oldest first.
 #[derive(Serialize)]
@@ -26,6 +33,21 @@ struct Failure {
     /// Its own device names it as a guard where that is due.
     key: PublicKey,
     failed_us: u64,
+    /// Since when its author knows of it, and since when single devices do.
+    known_us: u64,
+    told: Vec<(PublicKey, u64)>,
+}
+
+impl Failure {
+    fn known_us(&self, key: PublicKey) -> u64 {
+        let told = self.told.iter().find(|it| it.0 == key);
+        told.map_or(self.known_us, |it| it.1)
+    }
+
+    /// A device that has heard of one failure has heard of that key's earlier ones.
+    fn is_up_to(&self, named: Option<(PublicKey, EditId)>) -> bool {
+        named.is_some_and(|(key, id)| self.key == key && self.id <= id)
+    }
 }
 
 impl Memo for Failures {
@@ -54,26 +76,91 @@ pub(super) fn note<L: Ledger>(
     // A thief must not be able to go on having the member's posts rejected.
     if counts && !signer.is_revoked && ledger.tombstone(&did, &Barred::Key(key))?.is_none() {
         let mut all = Failures(did).get(ledger)?.unwrap_or_default();
-        all.push(Failure { id, key, failed_us });
+        all.push(Failure {
+            id,
+            key,
+            failed_us,
+            known_us: NEVER_US,
+            told: Vec::new(),
+        });
         all.drain(..all.len().saturating_sub(KEPT));
         Failures(did).put(ledger, &all);
-        // No other text looks them up.
-        signer.known.barred.add_all(edit.created_us, failed_us);
+        // No other author's text looks them up.
+        signer.known.barred.add_all(edit.created_us, NEVER_US);
     }
     Ok(())
 }
 
+/// Takes note of what the verdict on a text shows its author to know.
+pub(super) fn note_text<L: Ledger>(
+    ledger: &mut L,
+    signer: &Signer,
+    text: &Edit,
+    decided: Decided,
+    terms: Terms,
+) -> Result<(), L::Error> {
+    let (now_us, mut has_news) = (terms.now_ms.saturating_mul(1000), false);
+    let mut all = failures_around(ledger, signer, text, terms.rules)?;
+    let named = named_by(text, &all);
+    for it in &mut all {
+        if it.known_us(signer.key) < NEVER_US || text.created_us <= it.id.created_us() {
+            continue;
+        }
+        let is_own = it.key == signer.key;
+        match decided {
+            Decided::Saved { .. } if is_own && text.created_us > it.failed_us => {
+                it.known_us = now_us
+            }
+            _ if is_own => continue,
+            _ if it.is_up_to(named) => it.told.push((signer.key, it.failed_us)),
+            Decided::Rejected(why) if why.reason != Reason::DependencyRejected => continue,
+            // If it is saved, the failure no longer lets anyone in.
+            _ => it.told.push((signer.key, now_us)),
+        }
+        it.told.drain(..it.told.len().saturating_sub(DEVICES));
+        has_news = true;
+    }
+    if has_news {
+        Failures(signer.did).put(ledger, &all);
+    }
+    Ok(())
+}
+
+/// The author's failures, unless none can bear on this edit.
+fn failures_around<L: Ledger>(
+    ledger: &mut L,
+    signer: &Signer,
+    edit: &Edit,
+    rules: u16,
+) -> Result<Vec<Failure>, L::Error> {
+    let may_bear = rules >= SINCE_RULES
+        && signer.known.barred.covers(edit.created_us)
+        && edit.action.content().is_some();
+    match may_bear {
+        true => Ok(Failures(signer.did).get(ledger)?.unwrap_or_default()),
+        false => Ok(Vec::new()),
+    }
+}
+
+/// The failure that a text was written after, with its key.
+fn named_by(text: &Edit, all: &[Failure]) -> Option<(PublicKey, EditId)> {
+    let named = all.iter().find(|it| Some(it.id) == text.after)?;
+    Some((named.key, named.id))
+}
+
 impl<L: Ledger> Case<'_, L> {
     /// Whether this text would gain a reader by the failure of another device's edit.
-    pub(super) fn is_behind_unheard_failure(&mut self) -> Ruling<bool, L> {
-        let created_us = self.id.created_us();
-        if self.rules < SINCE_RULES || !self.signer.known.barred.covers(created_us) {
-            return Ok(false);
-        }
-        let all = Failures(self.signer.did).get(self.ledger);
-        for it in all.map_err(Halt::Storage)?.into_iter().flatten() {
-            let is_between = it.id.created_us() < created_us && created_us < it.failed_us;
-            if is_between && it.key != self.signer.key && self.has_failed(it.id)? {
+    pub(super) fn is_behind_unheard_failure(&mut self, text: &Edit) -> Ruling<bool, L> {
+        let all =
+            failures_around(self.ledger, self.signer, text, self.rules).map_err(Halt::Storage)?;
+        let (key, named) = (self.signer.key, named_by(text, &all));
+        for it in all {
+            let known_us = match it.is_up_to(named) {
+                true => it.failed_us,
+                false => it.known_us(key),
+            };
+            let is_between = it.id.created_us() < text.created_us && text.created_us < known_us;
+            if is_between && it.key != key && self.has_failed(it.id)? {
                 return Ok(true);
             }
         }

@@ -397,7 +397,7 @@ fn another_devices_text_is_guarded_by_a_failure_that_it_cannot_have_known_of() {
         let between = s.write("ann/phone", s.post());
         s.now_ms += 10_000;
         assert_eq!(s.send(&closing), rejected(Reason::NotPermitted, None));
-        let knowing = s.write_at("ann/phone", s.now_ms * 1000 + 1, None, s.post());
+        let knowing = s.write_at("ann/phone", s.now_ms * 1000 + 1, Some(closing.id), s.post());
         s.admit(&before);
         s.admit(&knowing);
         if rules < 6 {
@@ -407,6 +407,64 @@ fn another_devices_text_is_guarded_by_a_failure_that_it_cannot_have_known_of() {
             s.admit(&copy(&s, "ann/phone", &between));
         }
     }
+}
+
+/// The answer to an edit that is written and sent a second from now.
+fn ask_later(s: &mut Stage, name: &str, action: Action) -> Answer {
+    s.now_ms += 1000;
+    let written = s.write_at(name, s.now_ms * 1000, None, action);
+    s.send(&written)
+}
+
+#[test]
+fn so_is_a_later_one_until_its_device_or_its_author_is_known_to_have_heard() {
+    let mut s = Stage::new();
+    let (closing, post) = (set_public(&s, false), s.post());
+    assert_eq!(s.ask("ann", closing), rejected(Reason::NotPermitted, None));
+    let queued = [1, 2].map(|it| s.write_at("ann/phone", s.now_ms * 1000 + it, None, s.post()));
+    s.now_ms += 1000;
+    let exposed = rejected(Reason::DependencyRejected, None);
+    assert_eq!(queued.map(|it| s.send(&it)), [exposed; 2]);
+    let names = ["ann/phone", "ann/tablet", "ann", "ann/watch"];
+    let are_saved = names.map(|it| matches!(ask_later(&mut s, it, post.clone()), Answer::Saved(_)));
+    assert_eq!(are_saved, [true, false, true, true]);
+}
+
+#[test]
+fn taking_back_ones_own_needless_restriction_lifts_nobody_elses() {
+    let mut s = Stage::new();
+    let (post, member) = (s.save("ann", s.post()), did("bob"));
+    let ban = |on| Action::Ban { member, on };
+    let hide = |on| Action::Hide { post, on };
+    for [impose, lift] in [[true, false].map(ban), [true, false].map(hide)] {
+        for (first, is_lifted) in [("mod", true), ("owner", false)] {
+            s.save(first, impose.clone());
+            let cause = s.head();
+            let queued = [&impose, &lift].map(|it| s.write("mod", it.clone()));
+            let lifting = match is_lifted {
+                true => Answer::Saved(cause + 1),
+                false => rejected(Reason::Conflict, cause),
+            };
+            assert_eq!(
+                queued.map(|it| s.send(&it)),
+                [rejected(Reason::NoChange, cause), lifting]
+            );
+        }
+        assert!(matches!(ask_later(&mut s, "mod", lift), Answer::Saved(_)));
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn nor_does_it_on_a_device_whose_clock_is_ahead() {
+    let (mut s, member) = (Stage::new(), did("bob"));
+    s.save("owner", Action::Ban { member, on: true });
+    let (ban, ahead_us) = (s.head(), (s.now_ms + 60_000) * 1000);
+    for (step, on) in [(0, true), (1, false)] {
+        let queued = s.write_at("mod", ahead_us + step, None, Action::Ban { member, on });
+        s.send(&queued);
+    }
+    assert_eq!(s.head(), ban, "known issue");
 }
 
 #[test]

@@ -477,6 +477,7 @@ mod tests {
                 backlog: false,
                 nonce: None,
                 resends: None,
+                after: None,
             };
             let queued = link.client().draft(&device, Some(group), writing).unwrap();
             let run = device.seal(Some(group), [&queued.draft].into_iter());

@@ -22,8 +22,20 @@ pub(crate) struct Guarding {
     pending: BTreeMap<EditId, bool>,
     /// Those that have failed to.
     failed: BTreeSet<(Pair, EditId)>,
+    /// Those of other devices, pending or failed, that no text of this one has named yet.
+    pub(crate) unnamed: BTreeSet<(Pair, EditId)>,
     /// Those that an export has without a verdict. Its texts may come in a later request.
     imported: BTreeSet<EditId>,
+}
+
+impl Guarding {
+    /// The newest failure of another device's that the host does not know this one to have heard of.
+    /// The next text names it, or the host would reject that text as written in ignorance.
+    pub(crate) fn take_unnamed(&mut self, pair: Pair) -> Option<EditId> {
+        let all = (pair, EditId([0; 28]))..=(pair, EditId([u8::MAX; 28]));
+        let failed = self.unnamed.extract_if(all, |it| self.failed.contains(it));
+        failed.last().map(|(_, id)| id)
+    }
 }
 
 impl Link {
@@ -31,6 +43,10 @@ impl Link {
     pub(crate) fn note_stored(&mut self, stored: &Stored) {
         let (group, author, id) = (stored.group, stored.author, stored.id());
         let of = &mut self.guarding;
+        let is_own = || (self.devices.get(&author)).is_some_and(|it| it.key.public() == stored.key);
+        if Exclusion::of(&stored.edit.action).is_some() && stored.seq().is_none() && !is_own() {
+            of.unnamed.insert(((group, author), id));
+        }
         match stored.fate {
             Fate::Decided(verdict) if stored.fails_by(verdict) => {
                 of.failed.insert(((group, author), id));
@@ -57,7 +73,10 @@ impl Link {
                     self.client().guard(group, author, text, &[id]);
                 }
             }
-            (Verdict::Saved(_), _) => drop(self.guarding.failed.remove(&((group, author), id))),
+            (Verdict::Saved(_), _) => {
+                self.guarding.failed.remove(&((group, author), id));
+                self.guarding.unnamed.remove(&((group, author), id));
+            }
             _ => {}
         }
     }

@@ -5,7 +5,7 @@
 
 use hearth_client::FAILED_GUARDS;
 use hearth_core::rules::Exclusion;
-use hearth_core::{EditId, Reason, Verdict};
+use hearth_core::{Did, EditId, GroupId, Reason, Verdict};
 use rusqlite::{Connection, Row};
 
 use super::edits::{self, Fate, LOST, Stored};
@@ -67,4 +67,15 @@ pub(super) fn note(db: &Connection, id: EditId, verdict: Verdict) -> Result<(), 
         execute(db, sql, (encode(&text.guards), text.id().0))?;
     }
     Ok(())
+}
+
+/// Whether a member has had a text saved that is dated after an edit.
+pub(crate) fn has_later_text(
+    db: &Connection,
+    (group, author): (GroupId, Did),
+    id: EditId,
+) -> Result<bool, Error> {
+    let sql = "SELECT EXISTS (SELECT 1 FROM edits WHERE id > ? AND +author = ? AND +grp = ?
+               AND post NOT NULL AND NOT withdraws AND seq NOT NULL)";
+    Ok(db.query_row(sql, (id.0, author.as_str(), group.0), |row| row.get(0))?)
 }

@@ -15,7 +15,7 @@ pub(crate) mod edits;
 pub(crate) mod false_epochs;
 pub(crate) mod forgotten;
 pub(crate) mod groups;
-mod guards;
+pub(crate) mod guards;
 pub(crate) mod guesses;
 pub(crate) mod journal;
 pub(crate) mod members;

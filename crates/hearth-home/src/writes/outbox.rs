@@ -32,6 +32,9 @@ const NOT_HIDDEN: &str = "No moderator has hidden this post by itself. If it doe
 /// What is said of a text that the host has rejected for its guards.
 const EXPOSED: &str = "An edit that this one builds on was rejected. You wrote it after a ban, a removal \
     or a change to private that failed, so it could have had readers whom you meant to shut out.";
+/// The same if it had none, so that the host may have added one.
+const MAYBE_EXPOSED: &str = "An edit that this one builds on was rejected. That may be a ban, a removal \
+    or a change to private that you made on another device.";
 /// What is said of a copy that changes nothing.
 const SENT_ALREADY: &str = "This is already so. If another of your devices has sent it again too, only \
     the first copy is saved.";
@@ -194,6 +197,9 @@ impl EditState {
                     (Action::Hide { on: false, .. }, Reason::NoChange) => NOT_HIDDEN,
                     (_, Reason::NoChange) if stored.edit.first_sending().is_some() => SENT_ALREADY,
                     (_, Reason::DependencyRejected) if !stored.guards.is_empty() => EXPOSED,
+                    (Action::Post { .. } | Action::Revise { .. }, Reason::DependencyRejected) => {
+                        MAYBE_EXPOSED
+                    }
                     (Action::RequestJoin {}, Reason::NotPermitted) => {
                         "This group takes no requests; try to join it, or use an invite."
                     }

@@ -1,7 +1,7 @@
 //! Texts whose authors named a ban, a removal or a change to private as their guard.
 
 use foldhash::HashMap;
-use hearth_core::{Action, EditId, Reason, Seq, Standing};
+use hearth_core::{Action, EditId, Reason, Standing};
 
 use super::{Judgment, Model, Print, Request};
 
@@ -11,8 +11,6 @@ pub(in crate::check) struct Exclusions {
     guards: HashMap<Print, Vec<EditId>>,
     /// Each author's edits that have failed to shut someone out.
     failed: HashMap<Print, Vec<Failure>>,
-    /// The time of each failure's `next` entry, once the replay has met that.
-    times_ms: HashMap<Seq, u64>,
 }
 
 struct Failure {
@@ -20,8 +18,8 @@ struct Failure {
     key: Print,
     whom: Whom,
     is_revoked: bool,
-    /// An entry that surely came after the rejection.
-    next: Seq,
+    /// When each device first had a later text saved. It bears on none that is written there afterwards.
+    heard_ms: HashMap<Print, u64>,
 }
 
 enum Whom {
@@ -41,13 +39,15 @@ impl Exclusions {
         all.shrink_to_fit();
     }
 
-    pub(super) fn note_entry(&mut self, seq: Seq, time_ms: u64) {
-        if let Some(it) = self.times_ms.get_mut(&seq) {
-            *it = time_ms;
+    pub(super) fn note_entry(&mut self, request: &Request, time_ms: u64) {
+        for it in self.failed.get_mut(&request.author).into_iter().flatten() {
+            if it.id < request.id && request.edit.action.content().is_some() {
+                it.heard_ms.entry(request.key).or_insert(time_ms);
+            }
         }
     }
 
-    pub(super) fn note_rejected(&mut self, request: &Request, reason: Reason, next: Seq) {
+    pub(super) fn note_rejected(&mut self, request: &Request, reason: Reason) {
         let whom = match &request.edit.action {
             Action::SetProfile { profile, .. } if !profile.public && !profile.open => {
                 Whom::Uninvited
@@ -75,9 +75,8 @@ impl Exclusions {
                 key,
                 whom,
                 is_revoked: reason == Reason::KeyRevoked,
-                next,
+                heard_ms: HashMap::default(),
             });
-            self.times_ms.insert(next, u64::MAX);
         }
     }
 }
@@ -108,7 +107,8 @@ impl Model {
             .flatten();
         let guards_it = |it: &Failure| {
             let is_between = it.id < request.id
-                && request.edit.created_us / 1000 < self.exclusions.times_ms[&it.next];
+                && (it.heard_ms.get(&request.key))
+                    .is_none_or(|&ms| request.edit.created_us / 1000 < ms);
             it.key != request.key && !it.is_revoked && is_between
                 || self.guards_of(&request.id).any(|id| id == it.id)
         };

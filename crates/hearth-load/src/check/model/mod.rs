@@ -7,6 +7,7 @@
 mod exclusions;
 mod guards;
 mod judgment;
+mod liftings;
 mod people;
 mod posts;
 mod resets;
@@ -135,6 +136,7 @@ pub(super) struct Model {
     /// What outsiders have taken back at any time, with no entry to show for it.
     withdrawn_by_outsiders: HashSet<(Print, Own)>,
     exclusions: Exclusions,
+    liftings: liftings::Liftings,
 }
 
 impl Model {
@@ -162,7 +164,8 @@ impl Model {
         {
             self.withdrawn_by_outsiders.insert((request.author, own));
         }
-        self.exclusions.note_rejected(request, reason, next);
+        self.exclusions.note_rejected(request, reason);
+        self.liftings.note_rejected(request, reason, next);
     }
 
     /// Every objection to `request`, if it is decided now, at some time in `times_ms`.
@@ -192,6 +195,7 @@ impl Model {
         self.people
             .judge_author(request, *times_ms.start(), &mut judgment);
         self.judge_exclusions(request, &mut judgment);
+        self.liftings.judge(request, &mut judgment);
         let mut targets_saved = true;
         for target in request.targets() {
             match fates.verdict(&target) {
@@ -283,7 +287,8 @@ impl Model {
             self.withdrawn.insert((request.author, own), entry.seq);
         }
         self.note_changes(request, entry);
-        self.exclusions.note_entry(entry.seq, entry.time_ms);
+        self.exclusions.note_entry(request, entry.time_ms);
+        self.liftings.note_entry(entry.seq, entry.time_ms);
         match request.edit.action {
             Action::Abandon { edit } => Some(Effect::Abandon { edit, seal: None }),
             Action::RevokeKey { key, .. } => Some(Effect::RevokeKey { key }),

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, NODES, eventually};
+use crate::harness::{Cli, Dev, Fields, NODES, REJECTED, eventually};
 
 /// The host's reason for a text that would gain a reader.
 const EXPOSED: &str = "dependency_rejected";
@@ -551,7 +551,6 @@ fn nor_can_one_that_reaches_the_host_after_the_failure_though_its_device_has_hea
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn nor_is_a_post_saved_that_is_written_after_the_failure_on_a_device_that_has_not_heard() {
     let mut scene = Scene::new(Cli::found_private_with);
     let (phone, him) = (scene.add_phone(), scene.him.clone());
@@ -561,7 +560,29 @@ fn nor_is_a_post_saved_that_is_written_after_the_failure_on_a_device_that_has_no
     scene.dev.kill("home-a");
     let post = scene.queue_on("phone", &["post", "general", "about Bob"]);
     scene.dev.restart("phone");
-    assert_eq!(phone.verdict(&post)["reason"], EXPOSED, "known issue");
+    assert_eq!(phone.verdict(&post)["reason"], EXPOSED);
+    assert!(phone.edit(&post).text("message").contains("another device"));
+    phone.post(&scene.group, "written knowing that");
+}
+
+#[test]
+fn but_one_is_saved_that_is_written_on_a_device_that_has() {
+    for restarts in [false, true] {
+        let mut scene = Scene::new(Cli::found_private_with);
+        let (phone, him) = (scene.add_phone(), scene.him.clone());
+        scene.dev.restart("home-a");
+        let ban = scene.mo.expect(REJECTED, &["ban", &scene.group, &him]);
+        scene.dev.restart("phone");
+        eventually("the phone has heard", || {
+            phone.run(&["peer", "sync"]).code == 0 && phone.edit(&ban)["status"] == "rejected"
+        });
+        if restarts {
+            scene.dev.go_online("phone");
+        }
+        for text in ["Bob stays", "for now"] {
+            phone.post(&scene.group, text);
+        }
+    }
 }
 
 #[test]

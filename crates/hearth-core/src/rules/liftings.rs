@@ -1,0 +1,106 @@
+//! Keeping someone who takes back their own ban or the like from lifting another's.
+//!
+//! A moderator may ban someone and unban them again while offline. If another has banned that person
+//! meanwhile, the ban changes nothing, and the unban would lift a ban that its author never saw. So a lifting
+//! meets a conflict if it is dated between such a needless edit of its author's and the verdict on that.
+//! Like a [note](super::turns), the memo can only count against an edit.
+
+use serde::Serialize;
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
+
+use super::decide::{Case, Halt, Ruling};
+use super::{Decided, Ledger, Memo, SIGHT_SINCE_RULES, Terms};
+use crate::{Action, Did, Edit, EditId, Reason, Seq};
+
+/// What an edit imposes or lifts.
+#[derive(Clone, Copy, Serialize)]
+enum Restriction {
+    Banned(Did),
+    Hidden(EditId),
+    WithoutRole(EditId, Did),
+}
+
+impl Restriction {
+    /// That of an action, and whether the action imposes it.
+    fn of(action: &Action) -> Option<(Self, bool)> {
+        Some(match *action {
+            Action::Ban { member, on } => (Self::Banned(member), on),
+            Action::BanAndHide { member } => (Self::Banned(member), true),
+            Action::Hide { post, on } => (Self::Hidden(post), on),
+            Action::AssignRole { role, member, on } => (Self::WithoutRole(role, member), !on),
+            _ => return None,
+        })
+    }
+}
+
+/// Names who last imposed a restriction.
+#[derive(Serialize)]
+struct Imposer(Restriction);
+
+impl Memo for Imposer {
+    const KIND: &str = "imposer";
+    type Value = Did;
+}
+
+/// Names an author's last word on a restriction.
+#[derive(Serialize)]
+struct LastWord(Did, Restriction);
+
+#[derive(Default, Serialize_tuple, Deserialize_tuple)]
+struct Word {
+    /// The times between which they took another's for their own, and its entry if that is known.
+    mistaken_us: (u64, u64),
+    cause: Option<Seq>,
+}
+
+impl Memo for LastWord {
+    const KIND: &str = "last word";
+    type Value = Word;
+}
+
+/// Takes note of a verdict. The rejection of an edit that `has_returned` after a loss is long known.
+pub(super) fn note<L: Ledger>(
+    ledger: &mut L,
+    author: Did,
+    edit: &Edit,
+    decided: Decided,
+    has_returned: bool,
+    terms: Terms,
+) -> Result<(), L::Error> {
+    let found = Restriction::of(&edit.action).filter(|_| terms.rules >= SIGHT_SINCE_RULES);
+    let Some((restriction, imposes)) = found else {
+        return Ok(());
+    };
+    let (name, mut word) = (LastWord(author, restriction), Word::default());
+    match decided {
+        Decided::Saved { .. } if imposes => Imposer(restriction).put(ledger, &author),
+        Decided::Rejected(why) if imposes && why.reason == Reason::NoChange && !has_returned => {
+            // Earlier rules noted nobody, and a role that was never given has not been taken.
+            let imposer = Imposer(restriction).get(ledger)?;
+            if imposer.map_or(why.cause.is_none(), |it| it == author) {
+                return Ok(());
+            }
+            word.mistaken_us = (edit.created_us, terms.now_ms.saturating_mul(1000));
+            word.cause = why.cause;
+        }
+        _ => return Ok(()),
+    }
+    name.put(ledger, &word);
+    Ok(())
+}
+
+impl<L: Ledger> Case<'_, L> {
+    /// Rejects a lifting that was meant for a restriction which never came to be. A copy is sent on purpose.
+    pub(super) fn lifts_its_own(&mut self, edit: &Edit) -> Ruling<(), L> {
+        let Some((restriction, false)) = Restriction::of(&edit.action) else {
+            return Ok(());
+        };
+        let word = LastWord(self.signer.did, restriction).get(self.ledger);
+        let word = word.map_err(Halt::Storage)?.unwrap_or_default();
+        let is_mistaken = (word.mistaken_us.0..word.mistaken_us.1).contains(&edit.created_us);
+        match is_mistaken && edit.first_sending().is_none() {
+            true => Err(Reason::Conflict.by(word.cause).into()),
+            false => Ok(()),
+        }
+    }
+}
