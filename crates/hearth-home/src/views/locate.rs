@@ -1,13 +1,12 @@
 //! Finding a post from its address, which names its owner but not its group or channel.
 
-use std::collections::HashSet;
 use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use hearth_client::View;
 use hearth_core::page::PAGE_ROWS;
-use hearth_core::wire::call::{GetLog, GetPosts, GetVerdicts, Verdicts};
+use hearth_core::wire::call::{GetLog, GetOwnPosts, GetPosts, GetVerdicts, Verdicts};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{
     Cid, EditId, Effect, Entry, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict,
@@ -23,9 +22,6 @@ use crate::store::recovered;
 
 /// How long an edit waits for the host to say which group its post is in.
 const CHECK_PATIENCE: Duration = Duration::from_secs(1);
-/// The channels in which a copy of a post is looked for, and the pages of the likely one.
-const CHANNELS: usize = 64;
-const LIKELY_PAGES: usize = 32;
 
 impl Home {
     /// Which of a member's groups a post is in: by what this server holds, or else by asking.
@@ -323,46 +319,45 @@ impl Home {
             .find(|it| it.seq == seq)
     }
 
-    /// The member's post that began with this record, if it is among the newest of the `likely`
-    /// channel, the very newest of any other, or whatever else is held.
+    /// The member's post that began with this record, among all that the host has saved after an entry.
     pub(crate) async fn own_post_with(
         &self,
         visit: Visit<'_>,
         cid: Cid,
-        likely: EditId,
-    ) -> Option<PostUri> {
-        let (likely, counts) = {
-            let mut link = self.link.lock();
-            let core = visit.view(&mut link).ok()?.0.core()?;
-            let all = (0..).zip(&core.channels).map(|(number, _)| number);
-            let likely = core.channel(&likely).map(|(number, _)| number);
-            (
-                likely,
-                Vec::from_iter(likely.into_iter().chain(all.take(CHANNELS))),
-            )
-        };
-        self.load(
-            visit,
-            &Vec::from_iter(counts.iter().map(|&it| PageKey::Count(it))),
-        )
-        .await;
-        let mut keys = HashSet::new();
-        for channel in counts {
-            let mut link = self.link.lock();
-            let count = visit.view(&mut link).ok()?.0.page(PageKey::Count(channel));
-            let pages = count
-                .ok()
-                .and_then(Page::count)
-                .unwrap_or(0)
-                .div_ceil(PAGE_ROWS);
-            let newest = (0..pages).rev().take(if Some(channel) == likely {
-                LIKELY_PAGES
-            } else {
-                1
-            });
-            keys.extend(newest.map(|page| PageKey::Timeline(channel, page)));
+        mut after: Seq,
+    ) -> Result<Option<PostUri>, Problem> {
+        let Visit { member, group, .. } = visit;
+        loop {
+            let request = GetOwnPosts {
+                versions: true,
+                ..GetOwnPosts::after(group, after)
+            };
+            let list = match self.own_posts(member, request).await {
+                Err(problem) if problem.error == ProblemCode::NotFound => return Ok(None),
+                listed => listed?,
+            };
+            for listed in list.posts {
+                let (owner, post) = (member.did, listed.id);
+                let first = match listed.version.filter(|it| it.edit == post) {
+                    Some(version) => Some(version.cid),
+                    None => {
+                        (self.entry_of(visit, post).await).and_then(|it| Some(it.content()?.1.cid))
+                    }
+                };
+                let unread = || ProblemCode::Unavailable.because("an entry cannot be read");
+                if first.ok_or_else(unread)? == cid {
+                    return Ok(Some(PostUri { owner, post }));
+                }
+            }
+            if !list.more {
+                return Ok(None);
+            }
+            after = list.last;
         }
-        self.load(visit, &Vec::from_iter(keys)).await;
+    }
+
+    /// The same among the pages that are held.
+    pub(crate) fn held_post_with(&self, visit: Visit<'_>, cid: Cid) -> Option<PostUri> {
         let (mut link, owner) = (self.link.lock(), visit.member.did);
         let view = visit.view(&mut link).ok()?.0;
         view.pages().find_map(|page| {

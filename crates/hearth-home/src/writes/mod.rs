@@ -7,6 +7,7 @@ mod access;
 mod audience;
 mod changes;
 mod confirming;
+mod copies;
 mod files;
 mod guesses;
 mod holdups;
@@ -71,6 +72,9 @@ impl Home {
                 )));
             }
             writing.created_us = link.date_after_loss(writing.created_us);
+            if let Some(group) = group.filter(|_| writing.action.content().is_some()) {
+                writing.after = link.guarding.take_unnamed((group, device.author));
+            }
             let core = group.and_then(|it| link.client().view(it)?.core());
             let is_public = core.is_some_and(|it| it.profile.public);
             (link.client().draft(device, group, writing)?, is_public)

@@ -24,11 +24,9 @@ use crate::api::{Resend, Written};
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
-use crate::store::{members, resends, web};
+use crate::store::resends;
 use crate::views::CONFIRM_PATIENCE;
 
-/// How many of a group's newest entries are searched for another device's copy.
-const SEARCHED_ENTRIES: u64 = 2048;
 /// For how long, and how often, a host that cannot confirm its answer is asked whether it has a post.
 const DELIVERY_PATIENCE: Duration = Duration::from_secs(10);
 const DELIVERY_PAUSE: Duration = Duration::from_millis(250);
@@ -58,12 +56,12 @@ impl Home {
             }
             _ => None,
         };
-        self.check_log_for_copy(member, &stored).await?;
         if matches!(stored.edit.action, Action::Post { .. })
             && let Some(post) = self.again(member, request.clone()).await?.unsent
         {
             self.check_undelivered(member, stored.group, post).await?;
         }
+        self.check_log_for_copy(member, &stored).await?;
         let _turn = self.turn(member).await;
         let has_agreed = request.yes;
         let again = self.again_with(member, request, fetched).await?;
@@ -272,44 +270,6 @@ impl Home {
         Ok(question.await?.map(String::from))
     }
 
-    /// Refuses an edit whose copy, from a device that has not synced, is among the group's newest
-    /// entries. The host knows of no copy that an earlier release has made. A post is [found by its record](Self::repost) instead.
-    async fn check_log_for_copy(&self, member: &Member, stored: &Stored) -> Result<(), Error> {
-        if stored.stands() || matches!(stored.edit.action, Action::Post { .. }) {
-            return Ok(());
-        }
-        let (did, old) = (member.did, stored.clone());
-        let known = (self.db)
-            .read(move |db| Ok((members::devices(db, &did)?, resends::sendings(db, old)?)));
-        let (devices, sendings) = known.await?;
-        if devices.len() < 2 || sendings.iter().any(Stored::stands) {
-            return Ok(());
-        }
-        let visit = self.visit(member, stored.group, REFRESH_PATIENCE).await;
-        let head = visit
-            .ok()
-            .filter(|it| it.confirmed)
-            .and_then(|it| Some(it.view(&mut self.link.lock()).ok()?.0.seq()));
-        let Some(head) = head else {
-            return Ok(());
-        };
-        let saved = self.own_nonces(member, stored.group, head.saturating_sub(SEARCHED_ENTRIES));
-        let saved = saved.await.map_err(|problem| {
-            Error::Unavailable(format!(
-                "the host cannot say now whether another of your devices sent this again ({}); try \
-                 again later",
-                problem.message
-            ))
-        })?;
-        let copy = |it: &Stored| saved.get(&Nonce::of_copies(it.id()).0);
-        match sendings.iter().find_map(copy) {
-            Some(id) => Err(Error::Invalid(format!(
-                "this edit was sent again already, on another of your devices, and is saved as {id}"
-            ))),
-            None => Ok(()),
-        }
-    }
-
     /// The rejected copies that a post's retraction must take too. If the device that sent it again
     /// has not synced, only their having the same record shows them. Also says whether that could be
     /// looked into.
@@ -361,7 +321,7 @@ impl Home {
         channel: EditId,
         action: Action,
     ) -> Result<Composed, Error> {
-        let (did, id, old) = (member.did, stored.id(), stored.clone());
+        let old = stored.clone();
         let found = self.db.read(move |db| {
             let record = old.record(db)?.ok_or_else(retracted)?;
             Ok((old.parts(db, Some(&record))?, record))
@@ -369,11 +329,8 @@ impl Home {
         let (parts, record) = found.await?;
         let visit = self.visit(member, stored.group, REFRESH_PATIENCE).await?;
         let cid = Content::of(&record.bytes).cid;
-        if let Some(post) = self.own_post_with(visit, cid, channel).await {
-            self.db.write(move |db| web::dismiss(db, &did, id)).await?;
-            return Err(Error::Invalid(format!(
-                "this post was sent again already, on another of your devices, and is saved as {post}"
-            )));
+        if let Some(post) = self.held_post_with(visit, cid) {
+            self.refuse_second_copy(stored, post).await?;
         }
         let core = self.outlook(member, stored.group).await?;
         if core.is_some_and(|it| {

@@ -2,11 +2,12 @@
 
 use std::fs;
 
+use hearth_core::{Action, Content};
 use hearth_home::api::{DecideRetractions, ListRetractions};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, NODES, REJECTED, eventually};
+use crate::harness::{Cli, Dev, Fields, NODES, REJECTED, Writer, eventually};
 
 /// Makes edits of `b`'s that a timeout rejects, and then lifts it.
 fn rejected<const N: usize>(a: &Cli, b: &Cli, group: &str, commands: [&[&str]; N]) -> [Value; N] {
@@ -217,6 +218,62 @@ fn a_device_that_has_not_heard_of_a_resend_finds_it_in_the_group() {
     dev.restart("laptop");
     laptop.fresh(&["group", "show", group]);
     refuses(&laptop, &post, "sent again already");
+}
+
+/// Gives a device that has not heard of the copy, and the rejected post.
+fn with_an_earlier_releases_copy() -> (Dev, Cli, Value) {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    a.ok(&["channel", "create", group, "side"]);
+    let [post] = rejected(&a, &b, group, [&["post", group, "side", "only once"]]);
+    let cid = b.ok(&["records", "--group", group])["records"][0]["cid"].to_string();
+    let (cid, size) = (serde_json::from_str(&cid).unwrap(), 50);
+    let mut writer = Writer::new(&dev, &a, group);
+    // Such a copy has the same record, and does not name the first sending.
+    let copy = Action::Post {
+        channel: writer.channel,
+        content: Content { cid, size },
+        parent: None,
+    };
+    writer.write(&b.root(), copy);
+    let other = writer.join();
+    writer.flush();
+    (0..1000).for_each(|_| _ = writer.post(&other, "chatter", None));
+    writer.flush();
+    let laptop = dev.add_paired(&b, "laptop");
+    laptop.fresh(&["group", "show", group]);
+    (dev, laptop, post)
+}
+
+#[test]
+fn so_it_does_far_back_in_another_channel_where_an_earlier_release_has_put_it() {
+    let (_dev, laptop, post) = with_an_earlier_releases_copy();
+    refuses(&laptop, &post, "sent again already");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn and_if_it_sends_the_post_again_offline() {
+    let (mut dev, laptop, post) = with_an_earlier_releases_copy();
+    dev.go_offline("laptop");
+    let again = laptop.queue(&["resend", &post.text("id")]);
+    dev.go_online("laptop");
+    assert_ne!(laptop.verdict(&again)["status"], "saved", "known issue");
+}
+
+#[test]
+fn a_ban_that_is_made_and_lifted_offline_does_not_lift_another_moderators() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let (group, eve) = (&with_deputy(&a, &b, "ban"), &dev.add_home("eve").did());
+    dev.go_offline("home-b");
+    let queued = ["ban", "unban"].map(|deed| b.queue(&[deed, group, eve]));
+    a.ok(&["ban", group, eve]);
+    dev.go_online("home-b");
+    let reasons = queued.map(|it| b.verdict(&it)["reason"].clone());
+    assert_eq!(reasons, ["no_change", "conflict"]);
+    b.ok(&["unban", group, eve]);
 }
 
 #[test]
