@@ -10,6 +10,7 @@ mod retract_all;
 mod revoking;
 mod search;
 mod sweep;
+mod textless;
 mod undoing;
 
 pub(crate) use self::archive::Checked;

@@ -132,9 +132,10 @@ impl Home {
         let tombstones: HashSet<_> = tombstones.into_iter().collect();
         let (mut prepared, mut under_way) = (Vec::new(), Vec::new());
         for (group, mut traces) in found {
+            // One that the host has lost has no number, and another device may still bring it back.
             let unseen = recovered
                 .iter()
-                .filter(|it| it.group == group && it.seq > traces.began);
+                .filter(|it| it.group == group && !(1..=traces.began).contains(&it.seq));
             traces.posts.extend(unseen.map(|it| it.record.uri.post));
             for stored in own.iter().filter(|stored| stored.group == group) {
                 match stored.edit.action {

@@ -46,6 +46,7 @@ impl Home {
         // If the host cannot tell now, the revocation is spread once it can.
         let found = self.unknown_groups(member).await.unwrap_or_default();
         let _turn = self.turn(member).await;
+        self.abandon_textless(member, Some(key)).await;
         let memberships = self.link.lock().memberships(&did);
         let mut made = self.revocations_made(member).await?;
         let done = reached(&made, &memberships);
@@ -160,6 +161,7 @@ impl Home {
     /// The same, also in groups that were `found` at the host.
     async fn spread_to(&self, member: &Member, found: &[GroupId]) -> Result<bool, Error> {
         let _turn = self.turn(member).await;
+        self.abandon_textless(member, None).await;
         let memberships = self.link.lock().memberships(&member.did);
         let joined = memberships.iter().filter(|it| it.standing.is_some());
         let groups = BTreeSet::from_iter(joined.map(|it| it.group).chain(found.iter().copied()));

@@ -45,9 +45,12 @@ const HOLDING: [Reason; 3] = [
 ];
 
 /// Whether the edit's body is withheld, for a [closing](super::closings) or a [device](super::unmet).
-const WITHHELD: &str = "EXISTS (SELECT 1 FROM closings
-    WHERE closings.grp = edits.grp AND unrecalled) OR EXISTS (SELECT 1 FROM devices
-    WHERE devices.member = edits.author AND NOT revoked AND unmet >= edits.place) AS is_withheld";
+const WITHHELD: &str = concat!(
+    "EXISTS (SELECT 1 FROM closings
+    WHERE closings.grp = edits.grp AND unrecalled) OR edits.post NOT NULL AND ",
+    super::unmet::waits!("edits.author", "edits.post"),
+    " AS is_withheld"
+);
 
 /// The edit that was [sent in place](super::resends) of a failed one, preferably one that stands.
 /// For a copy, that is a later copy of the same edit.
@@ -534,6 +537,18 @@ pub(crate) fn revocations(db: &Connection, author: &Did) -> Result<Vec<Stored>, 
     let mut all = select(db, sql, [author.as_str()])?;
     all.retain(|stored| matches!(stored.edit.action, Action::RevokeKey { .. }));
     Ok(all)
+}
+
+/// Whether an edit's abandonment is here.
+pub(crate) fn is_abandoned(db: &Connection, stored: &Stored) -> Result<bool, Error> {
+    let (sql, edit) = (
+        "WHERE author = ? AND withdraws AND post IS NULL",
+        stored.id(),
+    );
+    let all = select(db, sql, [stored.author.as_str()])?;
+    Ok(all
+        .iter()
+        .any(|it| it.edit.action == Action::Abandon { edit }))
 }
 
 /// A member's retractions that are pending, or that failed for who signed them.

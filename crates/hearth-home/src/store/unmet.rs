@@ -3,6 +3,11 @@
 //! The host may have lost that retraction, and this device may have missed it. So in a new epoch, this device
 //! gives nobody a text that was saved before, until it has synced with each paired device. One that is
 //! revoked or removed is not waited for.
+//!
+//! That goes by the post, for all its versions and files, however its record came here. Only a post that was
+//! pending when this server heard of the loss, or is dated later, is known not to have been saved before.
+
+use std::time::UNIX_EPOCH;
 
 use hearth_client::peer::Peer;
 use hearth_core::PostUri;
@@ -11,11 +16,25 @@ use rusqlite::Connection;
 use super::execute;
 use crate::Error;
 
+/// An SQL condition: whether the texts of this owner's post wait for some device.
+macro_rules! waits {
+    ($owner:literal, $post:literal) => {
+        concat!(
+            "EXISTS (SELECT 1 FROM devices WHERE devices.member = ", $owner,
+            " AND NOT revoked AND unmet AND NOT EXISTS (SELECT 1 FROM edits AS first WHERE first.id = ", $post,
+            " AND first.place >= unmet AND (first.place <= loss_place OR first.id > loss_time)))"
+        )
+    };
+}
+pub(super) use waits;
+
 /// A new epoch has begun, and the edits that it may have lost are [listed](super::returning::reopen_all).
 pub(super) fn reopen(db: &Connection) -> Result<(), Error> {
-    let sql = "UPDATE devices SET unmet = coalesce((SELECT max(place) FROM returns WHERE author = devices.member), 0)
+    let sql = "UPDATE devices SET unmet = 1 + coalesce((SELECT max(place) FROM returns WHERE author = devices.member), 0),
+                   loss_place = (SELECT max(place) FROM edits), loss_time = ?
                WHERE calls OR key IN (SELECT key FROM peers WHERE peers.member = devices.member)";
-    execute(db, sql, []).map(drop)
+    let now_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    execute(db, sql, [now_us.to_be_bytes()]).map(drop)
 }
 
 /// Whether a device is waited for.
@@ -32,8 +51,7 @@ pub(crate) fn meet(db: &Connection, Peer { did, key }: Peer) -> Result<(), Error
 
 /// Whether a post's text waits for some device.
 pub(super) fn withholds(db: &Connection, uri: &PostUri) -> Result<bool, Error> {
-    let sql = "SELECT 1 FROM devices WHERE member = ?1 AND NOT revoked AND unmet AND unmet >= coalesce(
-               (SELECT max(place) FROM edits INDEXED BY edits_by_post WHERE post = ?2 AND author = ?1), 0)";
+    let sql = concat!("SELECT 1 WHERE ", waits!("?1", "?2"));
     Ok(db
         .prepare_cached(sql)?
         .exists((uri.owner.as_str(), uri.post.0))?)

@@ -210,6 +210,60 @@ fn a_device_gives_no_text_from_before_a_loss_until_it_has_met_its_pair() {
 }
 
 #[test]
+fn nor_one_that_it_has_recovered_imported_since_or_begun_to_revise() {
+    let mut dev = Dev::start();
+    let (old, b) = dev.members();
+    let group = &b.found_with(&[&old]);
+    let first = old.post(group, "recovered");
+    let laptop = recovered(&mut dev, &old, "laptop");
+    eventually("it is fetched", || laptop.run(&["fetch-records"]).code == 0);
+    let laptop = laptop.typing(&old.ok(&["key", "phrase"]).text("phrase"));
+    dev.kill("home-a");
+    let second = laptop.post(group, "revised");
+    let phone = dev.add_paired(&laptop, "phone");
+    dev.kill("laptop");
+    let (third, export) = (phone.post(group, "imported"), dev.dir().join("export"));
+    phone.ok(&["export-records", export.to_str().unwrap()]);
+    dev.back_up_host();
+    dev.kill("home-b");
+    for uri in [&first, &second, &third] {
+        phone.ok(&["retract", uri]);
+    }
+    dev.kill("phone");
+    dev.restart_offline("laptop");
+    laptop.queue(&["revise", &second, "revised again"]);
+    dev.lose_all_since_the_backup();
+    dev.go_online("laptop");
+    dev.until_noticed("laptop");
+    dev.waive_seal(group);
+    laptop.verdict(&laptop.queue(&["post", group, "general", "new"]));
+    laptop.ok(&["import-records", export.to_str().unwrap()]);
+    let shown = dev.add_home("newcomer").texts(group);
+    assert_eq!(shown, [["(unavailable)"; 3].as_slice(), &["new"]].concat());
+}
+
+#[test]
+fn retracting_everything_takes_a_recovered_post_that_the_host_has_lost() {
+    let mut dev = Dev::start();
+    let (old, b) = dev.members();
+    let group = &b.found_with(&[&old]);
+    dev.back_up_host();
+    old.post(group, TEXT);
+    let new = recovered(&mut dev, &old, "new");
+    dev.kill("home-a");
+    eventually("it is fetched", || new.run(&["fetch-records"]).code == 0);
+    dev.lose_all_since_the_backup();
+    eventually("it is lost", || {
+        new.ok(&["records", "--group", group])
+            .column("records", "status")
+            == ["lost"]
+    });
+    let retracted = new.ok(&["retract-all", group]);
+    assert_eq!(retracted.column("edits", "status"), ["saved"]);
+    assert!(new.records(group).is_empty());
+}
+
+#[test]
 fn paired_devices_give_their_texts_once_they_have_met() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();

@@ -141,3 +141,39 @@ fn a_text_is_shown_again_though_the_view_has_no_revocation_and_nobody_carried_th
     dev.restart("home-b");
     eventually("it is shown", || b.texts(group) == ["mine"]);
 }
+
+#[test]
+fn queued_edits_whose_texts_a_thief_has_erased_are_abandoned_and_destroy_nothing() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let (uri, stolen) = (&a.post(group, "kept"), dev.add_paired(&a, "stolen"));
+    let key = &stolen.ok(&["whoami"]).text("device");
+    ["home-a", "stolen"]
+        .iter()
+        .for_each(|it| dev.go_offline(it));
+    let queued = [
+        &["revise", uri, "erased"][..],
+        &["post", group, "general", "erased"],
+    ]
+    .map(|it| a.queue(it));
+    let sync = || {
+        eventually("they have synced", || {
+            stolen.run(&["peer", "sync"]).code == 0
+        })
+    };
+    sync();
+    for edit in &queued {
+        stolen.queue(&["retract", &edit.text("uri")]);
+    }
+    sync();
+    dev.kill("stolen");
+    a.queue(&["device", "revoke", key]);
+    dev.go_online("home-a");
+    assert_eq!(
+        queued.map(|it| a.verdict(&it)["reason"].take()),
+        ["abandoned"; 2]
+    );
+    eventually("the text is back", || a.records(group) == ["kept"]);
+    assert_eq!(b.texts(group), ["kept"]);
+}
