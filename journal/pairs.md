@@ -15,6 +15,5 @@ Whenever `flush` exits with 0, the device must have each of the member's live re
 files. The test looks at the disks, since a read would have the host fetch what it lacks. At the end it also checks that
 no disk has a retracted text, and that the host shows every live post while all owners are off.
 
-It leaves out the web app, so the row of a sign-up is written by the test. A post that was hidden when its owner
-recovered is fetched at the end. If the host is restored first, it is lost, which is a known issue. The test excuses that,
-and a retracted text on a server whose key its owner had revoked. A seed fixes the draws, but not the timing.
+It leaves out the web app, so the row of a sign-up is written by the test. It excuses only
+a retracted text on a server whose key its owner had revoked. A seed fixes the draws, but not the timing.

@@ -448,7 +448,15 @@ impl Follower {
             let token = session.token();
             let refs = self.missing.ask(now_ms, token);
             if !refs.is_empty() {
-                self.call(session, token, Call::GetBodies(GetBodies { group, refs }));
+                self.call(
+                    session,
+                    token,
+                    Call::GetBodies(GetBodies {
+                        group,
+                        refs,
+                        hidden: false,
+                    }),
+                );
             }
         }
     }

@@ -418,7 +418,14 @@ impl<S: Site> Access<'_, S> {
         bodies.extend(held.into_iter().filter(|body| found.insert(body.uri)));
         refs.retain(|wanted| !found.contains(&wanted.uri));
         if !refs.is_empty() && !self.cut_off {
-            let fetched = self.site.call(GetBodies { group, refs }).await;
+            let fetched = self
+                .site
+                .call(GetBodies {
+                    group,
+                    refs,
+                    hidden: false,
+                })
+                .await;
             bodies.extend(fetched.into_iter().flat_map(|reply| reply.bodies));
         }
         let mut bytes = 0;

@@ -427,6 +427,9 @@ pub struct GetBodies {
     pub group: GroupId,
     /// The versions.
     pub refs: Vec<BodyRef>,
+    /// Whether to give those of hidden posts too. It counts only if all are the asker's own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hidden: bool,
 }
 
 /// The bodies that could be had and may be shown.
@@ -476,6 +479,9 @@ pub struct GetParts {
     /// Whether only to have every replica cache them, and send back no bytes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub warm: bool,
+    /// Whether to give them though the post is hidden. It counts only if that is the asker's own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hidden: bool,
 }
 
 /// The parts that could be had and may be shown.

@@ -5,7 +5,8 @@
 //! read the group. Records that may have such a retraction wait here for a *sweep*, which asks the
 //! host.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::time::Instant;
 
 use hearth_client::View;
 use hearth_core::{Did, GroupId, PostUri, Seq};
@@ -23,6 +24,8 @@ pub(crate) struct Sweeps {
     pub(crate) running: bool,
     /// The retractions that are yet to be written. A full disk leaves them here.
     pub(crate) heard: Vec<Known>,
+    /// Where `flush` has listed all of a member's posts as owed and has yet to see that paid, with its last deadline.
+    pub(crate) flushing: HashMap<(GroupId, Did), Instant>,
 }
 
 impl Link {

@@ -17,7 +17,7 @@ use crate::members::Member;
 use crate::store::groups::Membership;
 use crate::store::records;
 use crate::store::recovered::Recovered;
-use crate::views::CONFIRM_PATIENCE;
+use crate::views::{CONFIRM_PATIENCE, attachments};
 
 /// One call asks for records until they have this many bytes.
 const CALL_BYTES: u32 = 64 << 10;
@@ -107,7 +107,14 @@ impl Home {
                 .map(|&(uri, it)| BodyRef { uri, cid: it.cid }),
         );
         let reply = self
-            .call(&member.device, GetBodies { group, refs })
+            .call(
+                &member.device,
+                GetBodies {
+                    group,
+                    refs,
+                    hidden: true,
+                },
+            )
             .await
             .map_err(failure)?;
         let (mut checked, mut whole) = (Checked::default(), 0);
@@ -122,13 +129,15 @@ impl Home {
                 post: BodyRef { uri, cid },
                 parts: pinned.iter().map(|it| it.cid).collect(),
                 warm: false,
+                hidden: true,
             };
             let mut parts = Vec::new();
             let came = |new: Vec<Part>| {
                 parts.extend(new.into_iter().filter_map(|it| it.bytes));
                 Ok(())
             };
-            whole += u64::from(self.fetch_parts(member, ask, came).await.is_ok());
+            let fetched = self.fetch_parts(member, ask, came).await;
+            whole += u64::from(fetched.is_ok());
             checked.recovered.push(Recovered {
                 group,
                 edit,
@@ -139,6 +148,10 @@ impl Home {
             // So that only one post's files are in memory.
             if !pinned.is_empty() {
                 self.keep(member, std::mem::take(&mut checked)).await?;
+            }
+            // Only the host's word makes a file missing. Otherwise the fetch has broken off.
+            if fetched != Err(attachments::unavailable()) {
+                fetched?;
             }
         }
         self.keep(member, checked).await?;

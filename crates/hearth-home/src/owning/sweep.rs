@@ -23,6 +23,8 @@ use crate::views::CONFIRM_PATIENCE;
 const UNSEEN_PERIOD: Duration = Duration::from_secs(600);
 /// The groups that `flush` asks about at once.
 const GROUPS_AT_ONCE: usize = 16;
+/// A `flush` that comes this soon after an unfinished one goes on with its list. If each began anew, none might ever finish.
+const RESUMED_WITHIN: Duration = Duration::from_secs(60);
 
 impl Home {
     /// Runs the sweeps that are due, for ever.
@@ -130,13 +132,21 @@ impl Home {
                 timeout_at(deadline, self.reach_host(member, group))
                     .await
                     .ok()?;
-                if oldest.is_some() {
+                let last = self
+                    .link
+                    .lock()
+                    .sweeps
+                    .flushing
+                    .get(&(group, owner))
+                    .copied();
+                if oldest.is_some() && last.is_none_or(|it| it.elapsed() > RESUMED_WITHIN) {
                     self.owe_offers(move |db| offers::add_all(db, group, &owner))
                         .await
                         .ok()?;
                     // That starts the uploads of recovered records.
                     self.settled.notify_waiters();
                 }
+                (self.link.lock().sweeps.flushing).insert((group, owner), deadline.into());
                 return Some(());
             }
             let Some(oldest) = oldest else {
@@ -165,6 +175,12 @@ impl Home {
         }
         self.save(false).await?;
         Ok(undone)
+    }
+
+    /// A member's `flush` has seen all paid, so the next begins anew.
+    pub(crate) fn end_flush(&self, owner: Did) {
+        let flushing = &mut self.link.lock().sweeps.flushing;
+        flushing.retain(|(_, did), _| *did != owner);
     }
 
     /// Waits until the host answers for a group, if only with a refusal.

@@ -128,7 +128,16 @@ impl Home {
         };
         let post = BodyRef { uri, cid };
         let refs = vec![post];
-        let reply = self.call(&member.device, GetBodies { group, refs }).await;
+        let reply = self
+            .call(
+                &member.device,
+                GetBodies {
+                    group,
+                    refs,
+                    hidden: true,
+                },
+            )
+            .await;
         let reply = reply.map_err(|problem| Error::Unavailable(problem.message))?;
         let mut found = reply.bodies.into_iter();
         let Some(record) = found.find(|it| Cid::of(&it.bytes) == cid) else {
@@ -140,6 +149,7 @@ impl Home {
             post,
             parts: parts.map(|it| it.cid).collect(),
             warm: false,
+            hidden: true,
         };
         let uncached = record.uncached || Record::forbids_caching(&record.bytes);
         let mut pieces = vec![record.bytes];

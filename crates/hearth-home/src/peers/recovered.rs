@@ -1,10 +1,10 @@
 //! Handing another of a member's servers the records that came back from the host without their edits.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 
 use hearth_client::peer::{Failure, Session, TlsLine};
-use hearth_core::{EditId, Hash, Invalid};
+use hearth_core::{EditId, Hash, Invalid, cbor};
 
 use super::site::Resident;
 use crate::Error;
@@ -12,7 +12,7 @@ use crate::store::records;
 use crate::store::recovered::{self, Recovered};
 
 impl Resident {
-    async fn recovered_edits(&self) -> Result<Vec<EditId>, Error> {
+    async fn recovered_edits(&self) -> Result<Vec<(EditId, u32)>, Error> {
         let did = self.member.did;
         self.home
             .db
@@ -23,22 +23,27 @@ impl Resident {
     /// Two servers with the same digest have nothing to give each other.
     pub(super) async fn recovered_digest(&self) -> Result<Hash, Error> {
         let edits = self.recovered_edits().await?;
-        Ok(Hash::of(&Vec::from_iter(edits.iter().map(|it| &it.0[..]))))
+        Ok(Hash::of(&[&cbor::encode(&edits)]))
     }
 
     pub(super) async fn sync_recovered(
         &self,
         session: &mut Session<TlsLine>,
     ) -> Result<(), Failure> {
-        let ours = BTreeSet::from_iter(self.recovered_edits().await.map_err(io::Error::from)?);
+        let ours = self.recovered_edits().await.map_err(io::Error::from)?;
         let (theirs, did) = (session.swap(&ours).await?, self.member.did);
+        let [ours, theirs] = [ours, theirs].map(BTreeMap::<_, _>::from_iter);
         for taking in [session.dialled(), !session.dialled()] {
             let (giver, taker) = if taking {
                 (&theirs, &ours)
             } else {
                 (&ours, &theirs)
             };
-            for &edit in giver.difference(taker) {
+            // A fetch that broke off may have left either with only some of the parts.
+            for (&edit, _) in giver
+                .iter()
+                .filter(|(edit, held)| taker.get(edit) < Some(held))
+            {
                 if !taking {
                     let whole = self.home.db.read(move |db| {
                         let with_parts = |it: Recovered| {

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use hearth_core::EditId;
+use hearth_core::{Did, EditId, GroupId};
 use rusqlite::Connection;
 
 use super::{execute, rows};
@@ -61,4 +61,16 @@ pub(crate) fn all(db: &Connection) -> Result<HashMap<EditId, bool>, Error> {
     let read = |row: &rusqlite::Row| Ok((EditId(row.get(0)?), row.get(1)?));
     let all = rows(db, "SELECT id, missed FROM guesses", [], read)?;
     Ok(all.into_iter().collect())
+}
+
+/// A member's retractions that are among those or are pending, as one that is repeated elsewhere may be.
+pub(crate) fn open(db: &Connection, author: &Did) -> Result<HashMap<EditId, GroupId>, Error> {
+    let sql =
+        "SELECT id, grp FROM guesses CROSS JOIN edits USING (id) WHERE +author = ?1 AND missed != 1
+               UNION ALL SELECT id, grp FROM edits INDEXED BY pending_edits
+               WHERE pending AND author = ?1 AND withdraws AND post NOT NULL";
+    let read = |row: &rusqlite::Row| Ok((EditId(row.get(0)?), GroupId(row.get(1)?)));
+    Ok(rows(db, sql, [author.as_str()], read)?
+        .into_iter()
+        .collect())
 }

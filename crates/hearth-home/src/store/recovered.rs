@@ -43,11 +43,15 @@ impl Recovered {
     }
 }
 
-/// The edits that made a member's, in order.
-pub(crate) fn edits(db: &Connection, owner: &Did) -> Result<Vec<EditId>, Error> {
-    let sql = "SELECT made_by FROM records INDEXED BY recovered_records WHERE owner = ? AND made_by NOT NULL
+/// The edits that made a member's, in order, each with how many records and parts of its post are here.
+pub(crate) fn edits(db: &Connection, owner: &Did) -> Result<Vec<(EditId, u32)>, Error> {
+    let sql =
+        "SELECT made_by, (SELECT count(*) FROM records AS same WHERE same.post = records.post)
+               FROM records INDEXED BY recovered_records WHERE owner = ? AND made_by NOT NULL
                AND NOT EXISTS (SELECT 1 FROM edits WHERE id = made_by) ORDER BY made_by";
-    rows(db, sql, [owner.as_str()], |row| Ok(EditId(row.get(0)?)))
+    rows(db, sql, [owner.as_str()], |row| {
+        Ok((EditId(row.get(0)?), row.get(1)?))
+    })
 }
 
 /// Who owns the one that an edit made.

@@ -87,6 +87,7 @@ impl Home {
                     post,
                     parts: missing.copied().collect(),
                     warm: false,
+                    hidden: false,
                 };
                 let came = |new: Vec<Part>| {
                     parts.extend(new.into_iter().filter_map(|it| Some((it.cid, it.bytes?))));
@@ -245,7 +246,12 @@ impl Home {
             if parts.is_empty() {
                 misses += u8::from(asked.elapsed() < AT_ONCE);
                 if misses == MISSES || last_came.elapsed() > OWNER_SILENCE {
-                    return Err(unavailable());
+                    return Err(match reply.stale {
+                        true => Error::Unavailable(
+                            "the attachment is unavailable; the host cannot tell just now whether it has it".into(),
+                        ),
+                        false => unavailable(),
+                    });
                 }
             } else {
                 (misses, last_came) = (0, Instant::now());
@@ -307,7 +313,8 @@ fn retracted() -> Error {
     Error::NotFound("the post is retracted".into())
 }
 
-fn unavailable() -> Error {
+/// The host has confirmed that it cannot get a part.
+pub(crate) fn unavailable() -> Error {
     Error::Unavailable(
         "the attachment is unavailable; try again when its owner's server is online".into(),
     )

@@ -4,7 +4,7 @@
 //! was acknowledged before it. If no confirmation comes in time it answers from what is held, and
 //! says that this is stale.
 
-mod attachments;
+pub(crate) mod attachments;
 pub(crate) mod deeds;
 mod finding;
 mod follow;

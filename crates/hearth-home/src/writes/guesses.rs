@@ -11,8 +11,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use hearth_core::wire::ProblemCode;
-use hearth_core::{Action, EditId, GroupId, PostUri, Verdict};
-use tokio::time::{sleep, timeout};
+use hearth_core::{Action, Did, EditId, GroupId, PostUri, Verdict};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::writing;
 use crate::Error;
@@ -38,6 +38,22 @@ impl Home {
                 tracing::error!("{error}");
             }
             sleep(PAUSE).await;
+        }
+    }
+
+    /// Sees a member's guesses through. Returns the groups in which a retraction is still open at `deadline`.
+    pub(super) async fn finish_guesses(
+        &self,
+        did: Did,
+        deadline: Instant,
+    ) -> Result<Vec<GroupId>, Error> {
+        loop {
+            let open = self.db.read(move |db| guesses::open(db, &did)).await?;
+            if open.is_empty() || Instant::now() >= deadline {
+                return Ok(open.into_values().collect());
+            }
+            self.check_guesses(|id| open.contains_key(id)).await?;
+            sleep(PAUSE / 20).await;
         }
     }
 

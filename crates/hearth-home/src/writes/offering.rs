@@ -172,6 +172,9 @@ impl Home {
         if behind.is_empty() {
             behind = self.list_unseen_debts(member, deadline).await?;
         }
+        if behind.is_empty() {
+            behind = self.finish_guesses(did, deadline).await?;
+        }
         let watch = async {
             loop {
                 let owed = self.db.read(count).await?;
@@ -187,6 +190,8 @@ impl Home {
         };
         if owed > 0 {
             self.flushing.notify_one();
+        } else if behind.is_empty() {
+            self.end_flush(did);
         }
         Ok(OwedTexts { owed, behind })
     }
@@ -412,6 +417,7 @@ impl Home {
         let call = GetBodies {
             group,
             refs: refs.clone(),
+            hidden: false,
         };
         let reply = self.call_within(PATIENCE, &member.device, call).await?;
         let echoed: HashSet<_> = reply

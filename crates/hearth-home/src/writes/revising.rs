@@ -182,6 +182,7 @@ impl Home {
             post: version,
             parts: matter.missing_parts(),
             warm: false,
+            hidden: false,
         };
         let came = |new: Vec<Part>| {
             let bytes = new.into_iter().filter_map(|it| it.bytes);

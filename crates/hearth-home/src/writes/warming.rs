@@ -112,7 +112,16 @@ impl Home {
         let has_parts = self.warm_parts(&member, group, post, parts.clone()).await;
         // An owner's call for their own record has every replica cache that too.
         let refs = vec![post];
-        let reply = self.call(&member.device, GetBodies { group, refs }).await;
+        let reply = self
+            .call(
+                &member.device,
+                GetBodies {
+                    group,
+                    refs,
+                    hidden: false,
+                },
+            )
+            .await;
         let Some(reply) = reply.ok().filter(|it| !it.stale) else {
             return Ok(false);
         };
@@ -211,6 +220,7 @@ impl Home {
             post,
             parts,
             warm: true,
+            hidden: false,
         };
         self.fetch_parts(member, all, |_| Ok(())).await.is_ok()
     }

@@ -24,7 +24,11 @@ pub(crate) fn cached_among(
     for (place, bodies) in by_group {
         for refs in Vec::from_iter(bodies).chunks(CALL_BODIES) {
             let (group, refs) = (groups[place as usize], refs.to_vec());
-            let found = ask(GetBodies { group, refs })?;
+            let found = ask(GetBodies {
+                group,
+                refs,
+                hidden: false,
+            })?;
             complaints.extend(found.iter().map(|body| {
                 let (post, group) = (body.uri.post, place + 1);
                 format!("a body never came, though a cache had it: post {post} of group {group}")

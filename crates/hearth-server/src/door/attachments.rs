@@ -60,7 +60,16 @@ impl Attachments {
     ) -> Result<Cleared<Reply>, Problem> {
         let (group, post, asked) = (get.group, get.post, Instant::now());
         let refs = vec![post];
-        let record = GetBodies::output(ask(GetBodies { group, refs }.into_call()).await?.0)?;
+        let record = GetBodies::output(
+            ask(GetBodies {
+                group,
+                refs,
+                hidden: false,
+            }
+            .into_call())
+            .await?
+            .0,
+        )?;
         let may_keep = !record.stale && matches!(&record.bodies[..], [it] if !it.uncached);
         let Some(kept) = may_keep.then(|| self.renew((group, post), asked)).flatten() else {
             return ask(get.into_call()).await;

@@ -7,6 +7,7 @@ use hearth_core::wire::call::{
 use hearth_core::wire::{Call, PostStatus, Problem, Reply};
 use hearth_core::{Blob, Cid, PostAt, limits};
 
+use super::rule::Taker;
 use super::{Cleared, Door, Fetched, REQUEST_BYTES, Refusal, Shown, Version, access, within};
 use crate::node::orders::CONFIRMED_FOR_MS;
 use crate::pass::Asker;
@@ -67,6 +68,10 @@ impl Door<'_> {
         };
         let posts = posts.into_iter();
         let posts = posts.map(|(at, it)| (at, self.permits(&it).map(|()| it.shown)));
+        let taker = |wants_hidden| match wants_hidden && access::is_own(call, asker) {
+            true => access::check_author(&self.group, asker, stale).map(|_| Taker::Owner),
+            false => Ok(Taker::Reader),
+        };
         match (call, &mut reply) {
             (_, Reply::GetPosts(page)) => {
                 for (at, _, body) in search.find(posts, usize::MAX) {
@@ -86,7 +91,7 @@ impl Door<'_> {
                 search.missing.clear();
             }
             (Call::GetBodies(get), Reply::GetBodies(found)) => {
-                let named = self.named(&get.refs);
+                let named = self.named(&get.refs, taker(get.hidden)?);
                 let absent = get.refs.iter().zip(&named).filter_map(|(&body, judged)| {
                     let why = judged.err()?.told()?;
                     Some(Absence { body, why })
@@ -107,7 +112,7 @@ impl Door<'_> {
                 }
             }
             (Call::GetParts(get), Reply::GetParts(found)) => {
-                found.parts = search.parts(get, access::is_own(call, asker));
+                found.parts = search.parts(get, access::is_own(call, asker), taker(get.hidden)?);
             }
             (_, Reply::GetVerdicts(found)) if !call.needs_access() => {
                 access::withhold_head(&self.group, asker, found);
@@ -120,6 +125,10 @@ impl Door<'_> {
         // Last, since what was just read may have been posted after the asker's access ended.
         if let Some(end) = access::check_call(&self.group, call, asker, stale)? {
             match &mut reply {
+                // They must know whether to ask again. No such reason tells of a hiding.
+                Reply::GetBodies(found) if matches!(call, Call::GetBodies(get) if get.hidden) => {
+                    found.seq = end
+                }
                 Reply::GetBodies(found) => (found.seq, found.absent) = (end, Vec::new()),
                 Reply::GetParts(found) => found.seq = end,
                 _ => return Err(access::unknown_group(stale)),
@@ -170,10 +179,10 @@ impl Search<'_> {
     }
 
     /// Those of the parts that the post's current record pins. The reply to an offer has no bytes.
-    fn parts(&mut self, get: &GetParts, is_offer: bool) -> Vec<Part> {
+    fn parts(&mut self, get: &GetParts, is_offer: bool, taker: Taker) -> Vec<Part> {
         let named = match is_offer && get.warm {
             true => self.door.taken(&[get.post]),
-            false => self.door.named(&[get.post]),
+            false => self.door.named(&[get.post], taker),
         };
         let named = named.into_iter().map(|it| ((), it));
         let Some(((), version, record)) = self.find(named, REQUEST_BYTES).next() else {

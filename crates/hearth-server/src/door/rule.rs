@@ -35,6 +35,14 @@ impl Refusal {
     }
 }
 
+/// Whom a body is for.
+#[derive(Clone, Copy)]
+pub(super) enum Taker {
+    Reader,
+    /// Its owner, who is fetching their records. A hiding takes a post from readers, and not from them.
+    Owner,
+}
+
 /// One version of a post, as far as the rule needs to know it.
 #[derive(Clone, Copy)]
 pub(crate) struct Version {
@@ -75,9 +83,17 @@ impl Version {
 impl Door<'_> {
     /// The rule. It runs for every post of every frame, so it reads nothing but the door's fields.
     pub(crate) fn permits(&self, version: &Version) -> Result<(), Refusal> {
+        self.permits_to(version, Taker::Reader)
+    }
+
+    fn permits_to(&self, version: &Version, taker: Taker) -> Result<(), Refusal> {
         let core = self.core.core().ok_or(Refusal::NotAtHand)?;
         let PostUri { owner, post } = &version.shown.reference.uri;
-        if version.is_withdrawn || core.hides(owner).is_some() {
+        let is_withdrawn = match taker {
+            Taker::Reader => version.is_withdrawn || core.hides(owner).is_some(),
+            Taker::Owner => version.is_retracted,
+        };
+        if is_withdrawn {
             return Err(Refusal::Withdrawn);
         }
         if core.withholds(version.seq)
@@ -115,13 +131,13 @@ impl Door<'_> {
     }
 
     /// Each version that a reader names, if it is its post's current one and the rule permits it.
-    pub(crate) fn named(&self, refs: &[BodyRef]) -> Vec<Result<Shown, Refusal>> {
+    pub(super) fn named(&self, refs: &[BodyRef], taker: Taker) -> Vec<Result<Shown, Refusal>> {
         let posts = Vec::from_iter(refs.iter().map(|asked| asked.uri.post));
         let judge = |(asked, now): (&BodyRef, Option<Version>)| {
             // With another owner in it, a URI names no post.
             let now = now.filter(|now| now.shown.reference.uri == asked.uri);
             let now = now.ok_or(Refusal::NotAtHand)?;
-            self.permits(&now)?;
+            self.permits_to(&now, taker)?;
             (now.shown.reference == *asked)
                 .then_some(now.shown)
                 .ok_or(Refusal::Replaced)

@@ -90,7 +90,12 @@ impl Feed {
         (self.lacks.0.lock()).take_if(|(next, _)| Arc::ptr_eq(next, &wanted));
         let (group, refs) = (self.group, Vec::from_iter(wanted.lock().drain()));
         let asked = refs.len();
-        let call = GetBodies { group, refs }.into_call();
+        let call = GetBodies {
+            group,
+            refs,
+            hidden: false,
+        }
+        .into_call();
         let reply = reads
             .source
             .call(call, &Asker::Operator, Line::Bodies)

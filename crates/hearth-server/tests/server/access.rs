@@ -259,6 +259,7 @@ async fn only_members_get_an_attachment_and_only_by_the_post_that_pins_it() {
             post,
             parts: cids.clone(),
             warm: false,
+            hidden: false,
         }
     };
     let (get, borrowed) = (ask(&paths.owner).await, ask(&borrower).await);

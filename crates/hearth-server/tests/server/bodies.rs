@@ -96,6 +96,7 @@ pub(crate) async fn body(
     let input = GetBodies {
         group: group.id,
         refs: vec![reference],
+        hidden: false,
     };
     call(cluster, node, input)
         .await
@@ -112,7 +113,16 @@ pub(crate) async fn is_given(
     reference: BodyRef,
 ) -> bool {
     let (group, refs) = (group.id, vec![reference]);
-    let reply = client.call(GetBodies { group, refs }, Some(by)).await;
+    let reply = client
+        .call(
+            GetBodies {
+                group,
+                refs,
+                hidden: false,
+            },
+            Some(by),
+        )
+        .await;
     reply.is_ok_and(|it| !it.bodies.is_empty())
 }
 
@@ -519,6 +529,7 @@ async fn a_record_that_forbids_caching_is_not_cached_nor_its_parts_though_no_fla
         },
         parts: cids,
         warm: true,
+        hidden: false,
     };
     let (had, ()) = tokio::join!(call(&cluster, 2, warm), async {
         for bytes in [&record, &parts[0]] {
@@ -543,6 +554,7 @@ async fn an_author_who_has_left_can_fill_every_replica_with_their_own_body_and_l
     let get = |refs: &[BodyRef]| GetBodies {
         group: group.id,
         refs: refs.into(),
+        hidden: false,
     };
     let mut caller = cluster.connect(1).await;
     for (asker, refs) in [
@@ -628,6 +640,7 @@ async fn an_offer_reaches_every_replica_though_a_reader_has_had_one_fetch_the_bo
     let offer = GetBodies {
         group: group.id,
         refs: vec![reference],
+        hidden: false,
     };
     eventually("the offer is taken", async || {
         let reply = client.call(offer.clone(), Some(&owner)).await.ok()?;
@@ -681,6 +694,7 @@ async fn a_body_in_flight_is_not_given_to_a_caller_who_has_lost_access_meanwhile
     let get = GetBodies {
         group: group.id,
         refs: vec![reference],
+        hidden: false,
     };
     let (reply, ()) = tokio::join!(stranger.call(get, None), async {
         let want = want(&mut client).await;
@@ -761,6 +775,7 @@ pub(crate) async fn post_with_file(
         post,
         parts: cids,
         warm: true,
+        hidden: false,
     };
     tokio::join!(call(cluster, 2, warm), async {
         let want = want(client).await;
@@ -794,6 +809,7 @@ async fn a_file_whose_post_is_revised_during_its_upload_is_cached_by_the_node_th
         post: BodyRef { uri, cid },
         parts: cids,
         warm: true,
+        hidden: false,
     };
     let upload = async {
         let mut replaces = post;
@@ -832,7 +848,14 @@ pub(crate) async fn offer(
     let is_taken = async || {
         let (mut caller, group, refs) = (cluster.connect(node).await, group.id, vec![post]);
         let reply = caller
-            .call(GetBodies { group, refs }, Some(owner))
+            .call(
+                GetBodies {
+                    group,
+                    refs,
+                    hidden: false,
+                },
+                Some(owner),
+            )
             .await
             .ok()?;
         (!reply.stale && reply.bodies.len() == 1).then_some(())

@@ -52,6 +52,7 @@ async fn any_node_hides_a_post_as_soon_as_its_retraction_is_saved() {
         let get = GetBodies {
             group: group.id,
             refs: vec![BodyRef { uri, cid }],
+            hidden: false,
         };
         assert_eq!(
             client.call(get.clone(), None).await.unwrap().bodies.len(),

@@ -19,6 +19,7 @@ async fn a_call_is_passed_on_if_its_replica_leaves_the_node_meanwhile() {
     let get = GetBodies {
         group: group.id,
         refs: vec![reference],
+        hidden: false,
     };
     let (mut reader, is_drained) = (cluster.connect(leaving).await, std::cell::Cell::new(false));
     reader.call(get.clone(), None).await.unwrap();

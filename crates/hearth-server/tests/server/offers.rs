@@ -100,6 +100,7 @@ async fn pin(cluster: &Cluster, owner: &Member, group: Group, file: &[u8]) -> Ge
         post,
         parts,
         warm: true,
+        hidden: false,
     }
 }
 

@@ -212,7 +212,14 @@ async fn a_crowd_shares_its_calls_for_bodies_and_each_gets_only_its_own_with_the
     let before_bytes = wire.down_bytes.load(Relaxed);
     let calls = readers.iter_mut().enumerate().map(|(place, reader)| {
         let (group, refs) = (group.id, vec![refs[0], refs[1 + place % 2]]);
-        reader.client.call(GetBodies { group, refs }, None)
+        reader.client.call(
+            GetBodies {
+                group,
+                refs,
+                hidden: false,
+            },
+            None,
+        )
     });
     for (place, reply) in join_all(calls).await.into_iter().enumerate() {
         let Bodies { bodies, absent, .. } = reply.unwrap();
@@ -251,7 +258,14 @@ async fn calls_of_a_crowd_that_each_fit_a_reply_are_each_answered_whole() {
         .zip(refs.chunks(20))
         .map(|(reader, refs)| {
             let (group, refs) = (group.id, refs.to_vec());
-            reader.client.call(GetBodies { group, refs }, None)
+            reader.client.call(
+                GetBodies {
+                    group,
+                    refs,
+                    hidden: false,
+                },
+                None,
+            )
         });
     for reply in join_all(calls).await {
         assert_eq!(reply.unwrap().bodies.len(), 20);
@@ -278,6 +292,7 @@ async fn a_crowd_costs_the_nodes_one_copy_of_a_file_and_gets_none_after_its_retr
             .0
             .parts,
         warm: false,
+        hidden: false,
     };
     let parts = async || {
         let reply = connect(relay.address()).await.call(get.clone(), None).await;

@@ -7,7 +7,7 @@ use hearth_replica::catalog::Order;
 use serde_json::Value;
 
 use crate::access::{Paths, two_devices};
-use crate::bodies::{TEXT, hold, no_want, post, supply, want};
+use crate::bodies::{TEXT, attach, hold, no_want, post, supply, want};
 use crate::feeds::founded;
 use crate::lines::Lines;
 use crate::reader::{Reader, after, connect};
@@ -38,6 +38,7 @@ async fn a_revoked_device_is_asked_for_no_body_and_displaces_no_holder() {
         let get = GetBodies {
             group: group.id,
             refs: vec![reference],
+            hidden: false,
         };
         let (found, ()) = tokio::join!(writer.call(get, Some(&kept)), async {
             let asked = want(&mut holders[0]).await;
@@ -46,6 +47,41 @@ async fn a_revoked_device_is_asked_for_no_body_and_displaces_no_holder() {
         assert_eq!(&found.unwrap().bodies[0].bytes[..], TEXT);
         for thief in &mut holders[1..] {
             no_want(thief).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_hidden_text_goes_only_to_a_live_key_of_its_owners_that_asks_for_it() {
+    let mut paths = Paths::public().await;
+    let ([kept, lost], group) = (paths.join_with_device().await, paths.group);
+    let ((reference, run), key) = (post(&kept, group), lost.device.key.public());
+    let (writer, owner, post) = (&mut paths.writer, &paths.owner, reference.uri.post);
+    writer.save(&[attach(run, TEXT, false)]).await;
+    (writer.act(&kept, group, Action::RevokeKey { key, sig: None })).await;
+    let steps = [
+        (owner, Action::Hide { post, on: true }, true),
+        (&kept, Action::Retract { post }, false),
+    ];
+    for (actor, action, is_given) in steps {
+        writer.act(actor, group, action).await;
+        for address in paths.addresses {
+            let gets = async |asker, hidden| {
+                let (group, refs) = (group.id, vec![reference]);
+                let get = GetBodies {
+                    group,
+                    refs,
+                    hidden,
+                };
+                let found = connect(address).await.call(get, asker).await;
+                found.is_ok_and(|it| !it.bodies.is_empty())
+            };
+            let is_right = async || (gets(Some(&kept), true).await == is_given).then_some(());
+            eventually("its owner gets it unless it is retracted", is_right).await;
+            assert!(!gets(Some(&kept), false).await);
+            for asker in [None, Some(owner), Some(&lost)] {
+                assert!(!gets(asker, true).await);
+            }
         }
     }
 }

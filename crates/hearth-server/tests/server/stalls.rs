@@ -126,6 +126,7 @@ async fn replies_that_wait_for_a_stalled_reader_lose_their_retracted_bodies_and_
         let bodies = GetBodies {
             group: group.id,
             refs: posts.iter().map(reference).collect(),
+            hidden: false,
         };
         let view = GetView {
             group: group.id,

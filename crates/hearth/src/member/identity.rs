@@ -112,14 +112,18 @@ impl Command {
                     return Ok(added);
                 }
                 let home = home.clone().acting_as(Some(member.did.to_string()));
-                match recovery::fetch(&Session { home, ..*session }) {
+                let fetched = recovery::fetch(&Session { home, ..*session });
+                match &fetched {
                     Ok(_) if session.json => {}
                     Ok(fetched) => output::note(fetched.to_string()),
                     Err(error) => output::note(format!(
                         "warning: your groups and posts are not all here ({error}); to go on, run `hearth fetch-records`"
                     )),
                 }
-                Ok(added)
+                Ok(match fetched {
+                    Ok(fetched) if fetched.withheld == 0 => added,
+                    _ => super::outbox::exit_code(hearth_home::api::Status::Pending),
+                })
             }
             Self::Account(Account::List) => session.show(&home.call(&ListResidents {})?, |all| {
                 let mut members = all.members.iter();

@@ -29,7 +29,7 @@ impl fmt::Display for Fetched {
         if self.missing > 0 {
             write!(
                 out,
-                " The host did not give the text or a file of {} more, which may be hidden or no longer cached.",
+                " The host did not give the text or a file of {} more, which it no longer has.",
                 self.missing
             )?;
         }

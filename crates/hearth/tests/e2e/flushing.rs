@@ -334,3 +334,49 @@ fn fetching_records_is_pending_while_a_seal_withholds_them() {
     eventually("it is done", || new.run(&["fetch-records"]).code == 0);
     assert_eq!(new.records(group), ["withheld"]);
 }
+
+#[test]
+fn flush_waits_until_a_retraction_in_the_wrong_group_is_repeated_in_the_right_one() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let [wrong, right] = &[(); 2].map(|()| b.found_with(&[&a]));
+    let phone = recovered(&mut dev, &a, "phone");
+    eventually("it knows both", || phone.run(&["fetch-records"]).code == 0);
+    dev.go_offline("phone");
+    let retraction = phone.queue(&["retract", &a.post(right, "regretted"), "--group", wrong]);
+    dev.go_online("phone");
+    eventually("it is saved", || {
+        phone.edit(&retraction)["status"] == "saved"
+    });
+    eventually("flush is done", || phone.run(&["flush"]).code == 0);
+    dev.kill("phone");
+    assert_eq!(b.texts(right), ["(retracted)"]);
+}
+
+#[test]
+fn a_flush_that_is_repeated_ends_though_no_round_of_offers_fits_in_its_wait() {
+    let mut dev = Dev::start();
+    let (a, b) = (dev.add_home("lone"), dev.members().1);
+    let group = &b.found_with(&[&a]);
+    let folder = tempfile::tempdir().unwrap();
+    for name in ["one", "two", "three"] {
+        a.ok(&[
+            "post",
+            group,
+            "general",
+            "",
+            "--attach",
+            &file(&folder, name, 100),
+        ]);
+    }
+    a.ok(&["leave", group]);
+    a.ok(&["flush"]);
+    let node = dev
+        .process("node-1")
+        .address
+        .trim_start_matches("ws://")
+        .parse()
+        .unwrap();
+    dev.reroute("lone", slow_link(node, Duration::from_millis(50)));
+    eventually("it is done", || a.run(&["flush", "--wait", "0"]).code == 0);
+}

@@ -66,6 +66,32 @@ fn a_proof_counts_though_another_device_has_brought_its_edit_back_as_a_new_one()
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn a_device_that_lacks_the_proof_of_a_saved_post_never_lists_it_as_rejected() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let group = &owner.found_with(&[&member]);
+    let (phone, did) = (dev.add_paired(&member, "phone"), member.did());
+    phone.fresh(&["members", group]);
+    dev.back_up_host();
+    ["home-b", "phone"].iter().for_each(|it| dev.go_offline(it));
+    let post = phone.queue(&["post", group, "general", "saved once"]);
+    eventually("they have synced", || {
+        phone.run(&["peer", "sync"]).code == 0
+    });
+    dev.kill("phone");
+    dev.go_online("home-b");
+    until_proved(&dev, &member, &post);
+    dev.kill("home-b");
+    dev.lose_all_since_the_backup();
+    dev.until_noticed("home-a");
+    dev.waive_seal(group);
+    owner.verdict(&owner.queue(&["ban", group, &did]));
+    dev.restart("phone");
+    assert_ne!(phone.verdict(&post)["status"], "rejected", "known issue");
+}
+
+#[test]
 fn a_revoked_devices_ban_and_unban_both_return_though_the_hosts_key_is_replaced() {
     let mut dev = Dev::start();
     let (owner, member) = dev.members();

@@ -1,7 +1,9 @@
 //! A member who has lost every device gets back all that the host still has.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use crate::attachments::{file, save, until_cached};
-use crate::harness::{Dev, Fields, eventually};
+use crate::harness::{Dev, Fields, NODES, PENDING, Writer, eventually};
 use crate::keeping::recovered;
 
 #[test]
@@ -14,6 +16,9 @@ fn the_phrase_alone_brings_back_a_members_groups_texts_and_files() {
     b.ok(&["revise", revised, "the last version"]);
     b.ok(&["retract", &b.post(open, "taken back")]);
     a.ok(&["hide", &b.post(open, "hidden"), "--group", open]);
+    let mut writer = Writer::new(&dev, &a, open);
+    writer.post_bare(&b.root(), "on no node");
+    writer.flush();
     a.post(open, "not theirs");
     let with_file = &b
         .ok(&["post", banned, "general", "in private", "--attach", plans])
@@ -30,7 +35,7 @@ fn the_phrase_alone_brings_back_a_members_groups_texts_and_files() {
     let new = dev.add_home("new").typing(&phrase);
     let ran = new.run(&["account", "recover"]);
     assert!(
-        ran.err.contains("fetched 2 of") && ran.err.contains("of 1 more"),
+        ran.err.contains("fetched 3 of") && ran.err.contains("of 1 more"),
         "{ran:?}"
     );
     let groups = new.run(&["group", "list"]).out;
@@ -54,7 +59,7 @@ fn the_phrase_alone_brings_back_a_members_groups_texts_and_files() {
     other.ok(&["import-records", export.to_str().unwrap()]);
     for (member, name) in [(new, "new"), (other, "other")] {
         eventually("only what stands is listed", || {
-            member.ok(&["records"]).column("records", "text") == ["in private"]
+            member.ok(&["records"]).column("records", "text") == ["hidden", "in private"]
         });
         dev.go_offline(name);
         save(&member, banned, with_file, "1", plans).unwrap();
@@ -97,4 +102,65 @@ fn a_recovered_post_is_revised_offline_and_keeps_its_file() {
     assert_eq!(new.verdict(&revision)["status"], "saved");
     assert_eq!(b.texts(group), ["third"]);
     assert_eq!(save(&b, group, post, "1", plans), Ok(()));
+}
+
+#[test]
+fn a_post_that_is_hidden_when_its_owner_recovers_outlasts_a_restore() {
+    let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let (a, b) = dev.members();
+    let (group, plans) = (
+        &a.found_private_with(&[&b]),
+        &file(&folder, "plans", 70_000),
+    );
+    let post = b.ok(&["post", group, "general", "hidden", "--attach", plans]);
+    let (post, them) = (&post.text("uri"), &b.did());
+    b.post(group, "hidden by a ban");
+    b.ok(&["flush"]);
+    a.ok(&["hide", post, "--group", group]);
+    a.ok(&["ban", group, them, "--hide-posts"]);
+    let new = recovered(&mut dev, &b, "new");
+    dev.kill("home-b");
+    eventually("they are fetched", || new.run(&["fetch-records"]).code == 0);
+    assert_eq!(new.records(group), ["hidden", "hidden by a ban"]);
+
+    a.ok(&["unban", group, them]);
+    a.ok(&["unhide", post, "--group", group]);
+    dev.back_up_host();
+    dev.lose_all_since_the_backup();
+    eventually("the host has them again", || {
+        let held = |text| !dev.files_holding("restored", text).is_empty();
+        ["hidden by a ban", "plans 0"].into_iter().all(held)
+    });
+}
+
+#[test]
+fn a_fetch_that_breaks_off_in_a_file_says_so_and_no_paired_device_keeps_the_stump() {
+    let (mut dev, folder) = (Dev::start(), tempfile::tempdir().unwrap());
+    let old = dev.add_home("old");
+    let (group, plans) = (&old.found_with(&[]), &file(&folder, "plans", 1 << 20));
+    let post = old.ok(&["post", group, "general", "", "--attach", plans]);
+    old.ok(&["flush"]);
+    let phrase = old.ok(&["key", "phrase"]).text("phrase");
+    let new = recovered(&mut dev, &old, "new").typing(&phrase);
+    dev.kill("old");
+    let (address, [_, down]) = dev.thin_link();
+    dev.reroute("new", address);
+    eventually("it is connected", || {
+        new.ok(&["status"])["connected"] == true
+    });
+    down.bytes_s.store(40_000, Relaxed);
+    std::thread::scope(|scope| {
+        let fetch = scope.spawn(|| new.run(&["account", "recover"]));
+        eventually("a part has come", || down.bytes.load(Relaxed) > 100_000);
+        NODES.iter().for_each(|node| dev.kill(node));
+        assert_eq!(fetch.join().unwrap().code, PENDING);
+    });
+    let phone = dev.add_paired(&new, "phone");
+    down.bytes_s.store(0, Relaxed);
+    NODES.iter().for_each(|node| dev.restart(node));
+    eventually("it is fetched", || new.run(&["fetch-records"]).code == 0);
+    eventually("they have synced", || phone.run(&["flush"]).code == 0);
+    dev.kill("new");
+    dev.go_offline("phone");
+    save(&phone, group, &post.text("uri"), "1", plans).unwrap();
 }

@@ -61,7 +61,7 @@ impl Story {
         for post in self.posts.iter_mut().filter(|it| it.owner == member) {
             let all = records["records"].as_array().unwrap().iter();
             let versions = Vec::from_iter(all.filter(|it| it["uri"] == post.uri));
-            if post.is_retracted || post.is_forfeit || post.is_unfetched {
+            if post.is_retracted || post.is_forfeit {
                 assert!(!post.is_retracted || versions.is_empty(), "kept: {post:?}");
                 continue;
             }
@@ -115,10 +115,6 @@ impl Story {
                 self.moderator
                     .run(&["unhide", &post.uri, "--group", &post.group, "--wait", wait]);
             assert!(ran.code == 0 || ran.out.contains("no_change"), "{ran:?}");
-            if std::mem::take(&mut post.is_unfetched) {
-                let cli = &self.members[post.owner].devices[0].cli;
-                eventually("it is fetched", || cli.run(&["fetch-records"]).code == 0);
-            }
         }
         self.flush_all();
         self.check_erased();

@@ -58,9 +58,7 @@ impl Story {
 
     /// One of a member's posts that is still there to act on.
     fn post_of(&mut self, member: usize) -> Option<usize> {
-        let is_theirs = |it: &Post| {
-            it.owner == member && !it.is_retracted && !it.is_forfeit && !it.is_unfetched
-        };
+        let is_theirs = |it: &Post| it.owner == member && !it.is_retracted && !it.is_forfeit;
         let theirs = Vec::from_iter((0..self.posts.len()).filter(|it| is_theirs(&self.posts[*it])));
         let lot = usize::from(self.rng.random::<u16>());
         theirs.get(lot % theirs.len().max(1)).copied()
@@ -240,7 +238,6 @@ impl Story {
         self.destroy_servers(member);
         for post in self.posts.iter_mut().filter(|it| it.owner == member) {
             post.is_forfeit |= post.saved.is_none();
-            post.is_unfetched |= post.may_be_hidden;
         }
         // Nobody could send their edits again.
         self.back_up();
@@ -317,10 +314,6 @@ impl Story {
             self.diary.push("the host is restored".into());
             self.dev.lose_all_since_the_backup();
             self.dev.until_noticed(MODERATOR);
-            // A known issue: the host had the only copies of these.
-            self.posts
-                .iter_mut()
-                .for_each(|it| it.is_forfeit |= it.is_unfetched);
             // A lost hiding returns with its post, and may do so ahead of its lifting.
             self.posts
                 .iter_mut()

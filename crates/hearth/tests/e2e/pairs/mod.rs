@@ -61,10 +61,8 @@ struct Post {
     is_retracted: bool,
     may_be_hidden: bool,
     was_hidden: bool,
-    /// Whether its owner lost every device and the host never had it or has been restored since.
+    /// Whether its owner lost every device and the host never had it.
     is_forfeit: bool,
-    /// Whether they recovered while it may have been hidden, when the host gives it to nobody.
-    is_unfetched: bool,
 }
 
 struct Story {
