@@ -306,6 +306,16 @@ impl Appender {
     }
 }
 
+/// A block as it is stored at `start`.
+pub(crate) fn with_header(start: u64, block: &[u8]) -> Vec<u8> {
+    [
+        &(block.len() as u32).to_le_bytes(),
+        &checksum(start, block),
+        block,
+    ]
+    .concat()
+}
+
 /// Where the first block of a checked span lies in it.
 pub(crate) fn first_block(span: &[u8]) -> Option<Range<usize>> {
     let length = u32::from_le_bytes(*span.first_chunk()?) as usize;

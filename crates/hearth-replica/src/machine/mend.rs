@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hearth_store::state::{DeadEnds, Gap, Mend};
+use hearth_store::state::{DeadEnds, Gap, LostRows, Mend};
 
 use super::{Error, Machine};
 use crate::consensus::Report;
@@ -35,6 +35,13 @@ impl Machine {
         let replica = self.replicas.read().get(&id).cloned();
         let shard = replica.map(|replica| replica.lock().shard.clone());
         Ok(shard.map_or(Ok(Vec::new()), |shard| shard.patch_for(gap))?)
+    }
+
+    /// What this node has of another's lost rows. It waits for the disk.
+    pub fn rows_for(&self, id: ShardId, lost: &LostRows) -> Result<Vec<u8>, Error> {
+        let replica = self.replicas.read().get(&id).cloned();
+        let shard = replica.map(|replica| replica.lock().shard.clone());
+        shard.map_or(Ok(Vec::new()), |shard| shard.rows_for(lost))
     }
 
     /// Fills a gap with a peer's `blocks`, and says whether that mended it. It waits for the slow

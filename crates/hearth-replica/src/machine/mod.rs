@@ -22,7 +22,8 @@ pub use hearth_store::Error;
 use hearth_store::disk::Disk;
 pub use hearth_store::log::Entries;
 pub use hearth_store::state::{
-    Ahead, Flushed as Checkpointed, Gap, GroupReader, Head, Mend, Mending, Post, ProvenPages, Stamp,
+    Ahead, Flushed as Checkpointed, Gap, GroupReader, Head, LostRows, Mend, Mending, Post,
+    ProvenPages, Stamp,
 };
 use hearth_store::state::{Import, Shard, Store};
 use parking_lot::{Mutex, RwLock};

@@ -274,3 +274,85 @@ fn a_block_that_is_readable_again_by_itself_leaves_no_flaw() {
     }
     assert!(node.machine.begin_mends().is_empty());
 }
+
+/// A history, a node that has merged all its layers, one that has merged none, and one that has only the first.
+fn layered_differently(seed: u64) -> (Model, [Node; 3]) {
+    let mut model = Model::new(seed);
+    model.grow(4);
+    let [mut merged, mut apart, behind] = [(); 3].map(|()| Node::with(&model));
+    for _ in 0..20 {
+        model.grow(8);
+        merged.catch_up(&model);
+        merged.flush().unwrap();
+        apart.catch_up(&model);
+        apart.freeze();
+        apart.machine.work().unwrap();
+        if merged.files(".layer").len() == 1 {
+            return (model, [merged, apart, behind]);
+        }
+    }
+    panic!("its layers were never merged");
+}
+
+/// Lets `node` ask `peer` only for rows. Gives how many gaps are left.
+fn rebuild(node: &Node, peer: &Node) -> usize {
+    scrub(node);
+    let (mut pass, mut left) = (node.machine.begin_mends().remove(&SHARD).unwrap(), 0);
+    loop {
+        match pass.step(TIGHT.chunk_bytes).unwrap() {
+            Mending::Reading => {}
+            Mending::Needs(gap) => {
+                let is_mended = pass.lost_rows(gap).unwrap().is_some_and(|lost| {
+                    let rows = peer.machine.rows_for(SHARD, &lost).unwrap();
+                    pass.rebuild(&lost, &rows).unwrap()
+                });
+                if !is_mended {
+                    pass.pass(gap).unwrap();
+                    left += 1;
+                }
+            }
+            Mending::Done => return left,
+        }
+    }
+}
+
+#[test]
+fn bad_rows_are_made_again_from_a_copy_that_has_them_in_other_layers() {
+    for seed in 0..6 {
+        let (mut model, [merged, apart, _]) = layered_differently(seed);
+        let (node, peer) = if seed % 2 == 0 {
+            (merged, apart)
+        } else {
+            (apart, merged)
+        };
+        let layer = file(&node, &format!("-{}.layer", 2 * node.applied));
+        // Whole sectors take the blocks' own checksums with them.
+        for tenths in [seed / 2, seed / 2 + 4] {
+            let at = layer.size_bytes().unwrap() * tenths / 10;
+            layer.write_at(at, &[0; 4096]).unwrap();
+        }
+        assert_eq!(rebuild(&node, &peer), 0, "with seed {seed}");
+        model.check(&node.machine);
+    }
+}
+
+#[test]
+fn rows_that_have_changed_since_are_never_made_from_an_older_copy() {
+    let mut left = 0;
+    for tenths in 0..9 {
+        let (_, [node, _, behind]) = layered_differently(tenths);
+        let layer = file(&node, ".layer");
+        let read = || {
+            let mut bytes = vec![0; layer.size_bytes().unwrap() as usize];
+            layer.read_at(0, &mut bytes).unwrap();
+            bytes
+        };
+        let sound = read();
+        flip(&*layer, sound.len() as u64 * tenths / 10);
+        let bad = read();
+        let gaps = rebuild(&node, &behind);
+        assert!(read() == if gaps == 0 { sound } else { bad });
+        left += gaps;
+    }
+    assert!(left > 0);
+}

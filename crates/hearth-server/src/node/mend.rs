@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use hearth_core::Blob;
 use hearth_replica::catalog::Duty;
-use hearth_replica::machine::{Gap, Mend, Mending, Search};
+use hearth_replica::machine::{Gap, LostRows, Mend, Mending, Search};
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -26,7 +26,25 @@ impl Request for GetPatch {
     type Reply = Option<Blob>;
 }
 
+#[derive(Serialize, Deserialize)]
+struct GetRows {
+    shard: ShardId,
+    lost: LostRows,
+}
+
+impl Request for GetRows {
+    const NAME: &str = "lost-rows";
+    /// `None` if the node cannot tell what it has.
+    type Reply = Option<Blob>;
+}
+
 pub(super) fn listen(node: &Arc<Node>) {
+    let this = node.clone();
+    node.peers.on_request(move |_, GetRows { shard, lost }| {
+        let node = this.clone();
+        let rows = spawn_blocking(move || node.machine.rows_for(shard, &lost));
+        async move { Some(Blob(rows.await.ok()?.ok()?.into())) }
+    });
     let this = node.clone();
     node.peers.on_request(move |_, GetPatch { shard, gap }| {
         let node = this.clone();
@@ -77,7 +95,32 @@ pub(super) async fn mend(
                 break;
             }
         }
-        if !is_mended {
+        if is_mended {
+            continue;
+        }
+        let lost;
+        (mend, lost) = work(mend, move |mend| mend.lost_rows(gap)).await?;
+        // A copy that is too far behind to replay the log is about to be replaced, and may be the last with these.
+        for (lost, peer) in lost?.iter().cycle().zip(&peers) {
+            let request = GetRows {
+                shard,
+                lost: lost.clone(),
+            };
+            match node.peers.ask(*peer, &request).await {
+                Ok(Some(Blob(rows))) => {
+                    let rebuilt;
+                    (mend, rebuilt) =
+                        work(mend, move |it| it.rebuild(&request.lost, &rows)).await?;
+                    is_mended |= rebuilt?;
+                }
+                Err(_) if !node.peers.is_heard(*peer) => lacking.retain(|it| it != peer),
+                Ok(None) | Err(_) => is_lost = false,
+            }
+        }
+        if is_mended {
+            // The next pass may get more of this layer.
+            is_lost = false;
+        } else {
             is_lost &= do_all_lack_it && (gap.is_in_log() || !has_successor);
             let passed;
             (mend, passed) = work(mend, move |mend| mend.pass(gap)).await?;

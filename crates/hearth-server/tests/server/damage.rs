@@ -516,6 +516,53 @@ async fn nor_if_the_sound_node_must_first_catch_up() {
     rows_go_bad_while_a_node_is_down(&[1, 2], true).await;
 }
 
+#[tokio::test]
+async fn a_node_that_can_no_longer_replay_the_log_still_gives_the_only_sound_rows() {
+    let mut cluster = Cluster::start_with(3, |layout| {
+        layout.shards = 1;
+        (layout.config.log_mib, layout.config.lagging_log_mib) = (1, 1);
+    })
+    .await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let (quiet, busy) = (client.found(&owner).await, client.found(&owner).await);
+    let posts = owner.backlog(quiet, 4, 200);
+    let numbers = client.save(&posts).await;
+    cluster.until_checkpoint(3, quiet, 802).await;
+    let index = async |cluster: &Cluster, node, field: &str| {
+        let status = cluster.admin(node, "/status").await;
+        status["shards"][0]["replica"][field].as_u64().unwrap()
+    };
+    cluster.stop(3);
+    let missed_from = index(&cluster, 1, "lastIndex").await + 1;
+    for runs in owner.backlog(busy, 100, 200).chunks(10) {
+        client.save(runs).await;
+    }
+    let merged = |cluster: &Cluster, node| {
+        layers_on(cluster, node).into_iter().find(|path| {
+            let name = path.file_stem().unwrap().to_str().unwrap();
+            let numbers = Vec::from_iter(name.split('-').map(|it| it.parse::<u64>().unwrap()));
+            numbers[2] == 0 && numbers[3] > missed_from
+        })
+    };
+    for node in 1..=2 {
+        eventually("the log is cut and the layers are merged", async || {
+            client.save(&owner.posts(busy, 1)).await;
+            let is_cut = index(&cluster, node, "firstIndex").await > missed_from + 1;
+            merged(&cluster, node).filter(|_| is_cut)
+        })
+        .await;
+    }
+    (1..=2).for_each(|node| cluster.stop(node));
+    for node in 1..=2 {
+        let path = merged(&cluster, node).unwrap();
+        let layer = fs::OpenOptions::new().write(true).open(path).unwrap();
+        // The first group's rows come first, and most of them are verdicts.
+        layer.write_all_at(&[0; 4096], 8192).unwrap();
+    }
+    (1..=3).for_each(|node| cluster.start_node(node));
+    assert_eq!(cluster.connect(3).await.save(&posts).await, numbers);
+}
+
 /// Every node's layers, once they hold a new group.
 async fn layers_of(cluster: &Cluster, group: Group) -> Vec<PathBuf> {
     let mut layers = Vec::new();

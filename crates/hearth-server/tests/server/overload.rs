@@ -321,6 +321,21 @@ async fn one_stranger_who_floods_with_ever_new_keys_leaves_the_allowance_to_othe
     assert!(decided > 10, "most strangers were turned away");
 }
 
+/// A known issue: this is just what a crowd of honest strangers looks like.
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn one_stranger_who_floods_from_ever_new_connections_leaves_the_allowance_to_others() {
+    let cluster = Cluster::start(1).await;
+    let mut other = cluster.connect(1).await;
+    let group = other.found(&Member::new()).await;
+    for _ in 0..20 {
+        let flood = || Member::new().posts(group, 1);
+        while !is_busy(&cluster.connect(1).await.submit(&flood()).await[0]) {}
+        let outcomes = other.submit(&Member::new().backlog(group, 1, 2)).await;
+        assert!(verdicts(&outcomes).is_some(), "known issue");
+    }
+}
+
 #[tokio::test]
 async fn backlog_that_waits_is_told_when_another_sender_has_brought_what_it_waits_for() {
     let cluster = Cluster::start(1).await;

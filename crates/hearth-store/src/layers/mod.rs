@@ -13,6 +13,7 @@ mod filter;
 mod key;
 mod layer;
 mod merge;
+mod rebuild;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -27,6 +28,7 @@ use self::filter::Filter;
 pub(crate) use self::key::Key;
 pub(crate) use self::layer::{Layer, Recent, Span};
 pub(crate) use self::merge::Merge;
+pub use self::rebuild::LostRows;
 pub(crate) use self::writer::LayerWriter;
 use crate::Error;
 

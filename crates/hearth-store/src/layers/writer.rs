@@ -54,9 +54,7 @@ impl LayerWriter {
             "rows are written in order"
         );
         let shared = if self.block.is_empty() { 0 } else { shared };
-        self.block.push(shared as u8);
-        self.block.put_bytes(&key[shared..]);
-        self.block.put_bytes(value);
+        put_row(&mut self.block, shared, key, value);
         self.previous = *key;
         self.hashes.push(Filter::hash(key));
         if self.block.len() >= BLOCK_BYTES {
@@ -98,4 +96,12 @@ impl LayerWriter {
         }
         Ok(())
     }
+}
+
+/// Adds a row whose key begins with `shared` bytes of the previous row's.
+#[inline]
+pub(super) fn put_row(block: &mut Vec<u8>, shared: usize, key: &Key, value: &[u8]) {
+    block.push(shared as u8);
+    block.put_bytes(&key[shared..]);
+    block.put_bytes(value);
 }

@@ -3,7 +3,7 @@
 //! Every replica's log is the same as far as it goes, so even a laggard may have the block. A peer's
 //! log may be of another history, though. Its blocks are therefore taken only up to one that this
 //! copy shares, since a block's checksum covers its place, and histories never join again. A layer
-//! is taken only from one with the same span and checksum.
+//! is taken from one with the same span and checksum, or else its blocks are made again from the peer's rows.
 
 #![cfg_attr(
     not(test),
@@ -27,7 +27,7 @@ use super::shard::Shard;
 use super::space::Space;
 use crate::Error;
 use crate::file::{self, BlockFile, Extent, HEADER_BYTES};
-use crate::layers::Span;
+use crate::layers::{LostRows, Span};
 
 /// How much a peer gives from the start of a bad block on.
 const PATCH_BYTES: u64 = 1 << 20;
@@ -82,6 +82,11 @@ impl Shard {
         file.sound_span(gap.offset..end, PATCH_BYTES)
     }
 
+    /// What this copy has of another's lost rows, in whichever layers.
+    pub fn rows_for(&self, lost: &LostRows) -> Result<Vec<u8>, Error> {
+        self.space.rows().offer(lost)
+    }
+
     /// Names the blocks that the last search of all nodes did not find.
     pub fn unreadable(&self) -> Vec<String> {
         let holes = self.space.holes.lock();
@@ -120,6 +125,8 @@ pub struct Mend {
     /// Whether bad blocks were known to be behind the flaw. They may have become readable by themselves.
     had_bad_blocks: bool,
     holes: Vec<Gap>,
+    /// The last layer whose lost rows were named.
+    named: Option<Span>,
 }
 
 impl Mend {
@@ -132,6 +139,7 @@ impl Mend {
             has_patched: false,
             had_bad_blocks: false,
             holes: Vec::new(),
+            named: None,
         }
     }
 
@@ -203,6 +211,32 @@ impl Mend {
         }
         file.overwrite(gap.offset, &blocks[..size_bytes])?;
         Ok(!file.sound_span(gap.offset..end, 1)?.is_empty())
+    }
+
+    /// The rows to ask for if no peer has the very layer that `gap` is in. A pass names each layer's only once.
+    pub fn lost_rows(&mut self, gap: Gap) -> Result<Option<LostRows>, Error> {
+        let (span, rows) = (gap.layer.map(|it| it.0), self.shard.space.rows());
+        let is_new = std::mem::replace(&mut self.named, span) != span;
+        let layer = rows.0.iter().find(|it| is_new && Some(it.span) == span);
+        layer.map(|it| it.lost_rows()).transpose()
+    }
+
+    /// Writes the blocks that a peer's `rows` make whole, and says whether there were any.
+    pub fn rebuild(&mut self, lost: &LostRows, rows: &[u8]) -> Result<bool, Error> {
+        let own = self.shard.space.rows();
+        let Some(layer) = own.0.iter().find(|it| it.span == lost.span) else {
+            return Ok(false);
+        };
+        let blocks = own.rebuild(layer, lost, rows)?;
+        for (start, block) in &blocks {
+            layer.file.overwrite(*start, block)?;
+            let name = self.shard.space.name(layer.span, super::folder::LAYER);
+            tracing::warn!(
+                "mended the block at byte {start} of state/{name} from another node's rows"
+            );
+            self.has_patched = true;
+        }
+        Ok(!blocks.is_empty())
     }
 
     /// Goes on after a gap that could not be patched.

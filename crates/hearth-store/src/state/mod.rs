@@ -55,3 +55,4 @@ pub use self::stamp::Stamp;
 pub use self::stopped::Spending;
 pub use self::store::Store;
 pub use self::transfer::{Decay, Export, Import, LogMark, Mirror, Mirrored, Reading, Sequel};
+pub use crate::layers::LostRows;
