@@ -150,11 +150,7 @@ pub(crate) async fn spread_revoked(node: Arc<Node>, devices: Vec<Revoked>) -> bo
     let (mut answers, _) = tell_all(&node, Obey::Revoked(devices.clone())).await;
     let (all, peers) = (Vec::from_iter(node.all_known()), node.peers());
     let sides = [all.clone(), node.voters_of(ShardId::CATALOG)];
-    let holds = |answers: &BTreeMap<_, _>| {
-        let count = |nodes: &[NodeId]| nodes.iter().filter(|it| answers.contains_key(*it)).count();
-        sides.iter().all(|nodes| 2 * count(nodes) >= nodes.len())
-    };
-    if holds(&answers) {
+    if is_held_on(&sides, &answers) {
         return true;
     }
     let obey = Obey::Revoked(devices);
@@ -177,11 +173,17 @@ pub(crate) async fn spread_revoked(node: Arc<Node>, devices: Vec<Revoked>) -> bo
             .into_iter()
             .flatten(),
     );
-    let holds = holds(&answers);
+    let holds = is_held_on(&sides, &answers);
     if holds {
         sleep_until(Instant::now() + Node::LEASE + LEASE_MARGIN).await;
     }
     holds
+}
+
+/// Whether at least half of each side has confirmed.
+fn is_held_on(sides: &[Vec<NodeId>], answers: &BTreeMap<NodeId, Obeying>) -> bool {
+    let has_stored = |node: &&NodeId| answers.get(node).is_some_and(|it| it.is_stored);
+    (sides.iter()).all(|nodes| 2 * nodes.iter().filter(has_stored).count() >= nodes.len())
 }
 
 /// Returns once every node has confirmed, or must ask for a new lease before it serves again. It gives the
@@ -218,4 +220,26 @@ async fn ask_soon<R: Request>(
     let (replies, times): (_, Vec<_>) = answered.into_iter().flatten().unzip();
     let last = times.into_iter().max();
     (replies, last.unwrap_or_else(Instant::now))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_revocation_is_not_acknowledged_on_the_word_of_a_node_that_could_not_store_it() {
+        let sides = [1..=5, 1..=3].map(|it| Vec::from_iter(it.map(NodeId)));
+        for has_room in [false, true] {
+            let answers = [(1, true), (2, true), (5, has_room)].map(|(node, is_stored)| {
+                (
+                    NodeId(node),
+                    Obeying {
+                        is_stored,
+                        ..Obeying::default()
+                    },
+                )
+            });
+            assert_eq!(is_held_on(&sides, &answers.into()), has_room);
+        }
+    }
 }
