@@ -35,6 +35,9 @@ const LEADER_WAIT: Duration = Duration::from_millis(400);
 /// How long a batch waits to be proposed, and then for its answers. On a slow line, the wait for a
 /// lease and the round trip may each take most of this.
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
+/// The proposal, its commit, the agreement on its results and its texts may each take a round trip. A batch
+/// that has been proposed gets that much longer, or over a slow line every answer would come too late.
+const ANSWER_TRIPS: u32 = 4;
 /// How long it waits in all, with or without a leader, while the links between nodes are strained.
 const STRAINED_WAIT: Duration = Duration::from_secs(20);
 /// While the network is jammed, batches that have lost their leader are sent again this many edits at a time.
@@ -342,6 +345,8 @@ impl<'a> Forwarder<'a> {
         let (mut given_up, mut sent_edits) = (Vec::new(), 0);
         let (is_strained, is_jammed) =
             (self.node.is_strained(), self.node.spare.strain.is_jammed());
+        let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
+        let answer_wait = (ANSWER_WAIT + trip * ANSWER_TRIPS).min(STRAINED_WAIT);
         for (&id, batch) in self.batches.range_mut(first_id..) {
             let (shard, age) = (batch.shard, now - batch.made);
             let is_live = batch.tempo == Tempo::Live;
@@ -364,9 +369,9 @@ impl<'a> Forwarder<'a> {
             if is_lost && !is_strained {
                 self.undecided.excuse(shard);
             }
-            let waited = now - batch.proposed.unwrap_or(batch.made);
+            let is_late = (batch.proposed).map_or(age > ANSWER_WAIT, |at| now - at > answer_wait);
             let is_kept = is_jammed || is_strained && age <= STRAINED_WAIT;
-            if (is_lost || waited > ANSWER_WAIT) && !is_kept {
+            if (is_lost || is_late) && !is_kept {
                 count!("proposals_given_up", batch.edits);
                 self.by_shard.remove(&(shard, id));
                 given_up.push((id, batch.excuse(is_lost, is_stuck)));

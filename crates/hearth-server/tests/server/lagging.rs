@@ -381,3 +381,19 @@ async fn a_node_that_hears_the_others_late_feeds_no_device_whose_revocation_is_a
     assert_eq!(ending.error, ProblemCode::Forbidden);
     assert!(thief.cursor < secret);
 }
+
+#[tokio::test]
+async fn a_node_that_reaches_only_a_slow_leader_still_gives_verdicts() {
+    let (lines, owner) = (
+        Lines::start(3, |layout| layout.shards = 1).await,
+        Member::new(),
+    );
+    let mut client = lines.cluster.connect(2).await;
+    let group = client.found(&owner).await;
+    lines.cut(2, 3);
+    (lines.slow_down(&[1, 2], &[1, 2], Duration::from_secs(3))).await;
+    // These outlast the time for which a newly slow line counts as strained.
+    for seq in 3..8 {
+        assert_eq!(client.save(&owner.posts(group, 1)).await, [seq]);
+    }
+}
