@@ -13,3 +13,6 @@ On such a disk a node also refused to start if its last frame was never marked, 
 The node is silent until then, as on any full disk. The test is `a_log_whose_last_frame_was_never_marked_opens_on_a_full_disk_and_promises_nothing`.
 
 A node with the only copy of a shard still stops at a bad item that it has yet to apply. Nothing can stand in for that item.
+We tried to have that happen to a running node, by zeroing its whole log behind 40 unapplied commands. It lost nothing, since its machine had been given them from memory. The stop did show with damage just after a start, before the replay.
+Stopping only that shard takes one line, and was not chosen: the next start sets the whole log aside, so the other shards would confirm edits into a log that is known to be lost.
+A fix must first let a start give up the items of one shard alone. The expected failure is in the simulator's `log_damage`.

@@ -9,6 +9,8 @@
 - **Left.** A founding whose shard dies after it was assigned stays pending. It may have been saved there, so another shard would give the group two logs.
   No verdict is right in both pasts that the host cannot tell apart. If the shard saved the founding and told a paired device, a rejection is false, and a new shard reuses number 1 once the disk returns.
   Having the catalog confirm each founding before anyone is told would only move that moment: a group whose shard dies just after is out of reach all the same. The founder can abandon it and found another.
+  The expected failure is itself the first of those pasts: its founding is saved before the shard dies. So only `saved` could pass it. In the other past, that answer would confirm an edit that no disk has,
+  and the client's proof of it would halt the host once the disk returned. Any edit that is pending as its shard loses every copy is in the same position.
 
 A model testing the operator's tools also found that a disk which returned after `give-up` was taken for old (`disk-returns-after-give-up`). A node forgot where its other folders
 were left off once it was ready, and `give-up` made it ready. The same mistake vouched for a copy that was in doubt. Both now wait until every shard has a leader.

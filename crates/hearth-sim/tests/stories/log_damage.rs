@@ -104,3 +104,20 @@ fn files_that_are_deleted_while_a_node_runs_are_written_again() {
         restart_all_and_lose_nothing(cluster, index);
     }
 }
+
+/// A known issue: the next start would set the whole log aside, so the node confirms nothing more in it.
+#[test]
+#[should_panic = "known issue"]
+fn other_shards_go_on_beside_an_only_copy_that_cannot_read_an_item_which_it_has_yet_to_apply() {
+    let cluster = &mut cluster(1);
+    write(cluster, A);
+    cluster.machine(A).unwrap().is_hung = true;
+    cluster.propose(A, SHARD, vec![7; 8_000].into());
+    cluster.wait(100);
+    // This harms no file, but has the simulator allow for a stop.
+    cluster.damage(A, "no file", hearth_sim::Damage::FlipLastFrame);
+    cluster.start(A);
+    flip(cluster, A, 60);
+    cluster.wait(5_000);
+    assert!(cluster.view(A).is_some(), "known issue");
+}
