@@ -192,6 +192,9 @@ pub enum Event {
     /// The nodes that have a shard's voters changed, as this node's replica knows them. There are
     /// none at first, and none while it has no replica.
     Voters(ShardId, Vec<NodeId>),
+    /// Whether the node is known to remember all that it has acknowledged. At first it is not. After a start on a disk
+    /// that is empty or may be old, it is only once the catalog has taken it back.
+    Trusted(bool),
     /// Whether a peer sends a heartbeat ten times a second from now on, as each does at first.
     Near(NodeId, bool),
     /// The node must stop.

@@ -49,6 +49,8 @@ pub(super) enum Fitness {
     /// It is stopping or keeps freezing, its disk or machine is stalled, or its disk is nearly full.
     #[default]
     Unfit,
+    /// It was stalled a moment ago, so it is no better than one that is stalled now.
+    Slow,
     /// It can stand in for one that is unfit.
     Fit,
     /// It has been fit for a while and has caught up, so its own shards should return to it.

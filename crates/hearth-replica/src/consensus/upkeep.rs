@@ -28,6 +28,8 @@ const DISK_STALL_MS: u64 = 1_200;
 const MACHINE_STALL_MS: u64 = 5_000;
 /// A node gets its shards back once it has been fit for this long.
 const REST_MS: u64 = 2_000;
+/// A node counts as slow for this long after a stall.
+const SLOW_FOR_MS: u64 = 15_000;
 /// The batches that lagging followers share. Answers to proposals wait behind them on the link.
 const CATCH_UP_BATCHES: usize = 4;
 /// The most snapshots that a node fetches at once.
@@ -44,6 +46,8 @@ pub(super) struct Upkeep {
     frozen_ms: [Option<u64>; CRAWL.0],
     /// When the node was last unfit or replaying.
     weary_ms: u64,
+    /// Until when its last stall makes it [slow](Fitness::Slow).
+    slow_until_ms: u64,
     /// Whether it is about to stop.
     leaving: bool,
 }
@@ -225,7 +229,9 @@ impl Consensus {
             || replicas
                 .clone()
                 .any(|r| r.machine_stuck_ms(host.now_ms) >= MACHINE_STALL_MS);
-        let is_unfit = upkeep.leaving || is_stalled || is_crawling || host.is_disk_full();
+        let is_failing = upkeep.leaving || is_crawling || host.is_disk_full();
+        let is_unfit = is_failing || is_stalled;
+        host.is_only_slow = is_stalled && !is_failing;
         if is_unfit && host.fitness != Fitness::Unfit && !upkeep.leaving {
             let cause = match (is_stalled, is_crawling) {
                 (true, _) => "the disk is stalled",
@@ -239,8 +245,13 @@ impl Consensus {
         if is_unfit || is_alone || replicas.any(is_unready) {
             upkeep.weary_ms = host.now_ms;
         }
+        // A disk that is always slow stands idle between two writes, while the others make theirs.
+        if is_stalled {
+            upkeep.slow_until_ms = host.now_ms + SLOW_FOR_MS;
+        }
         host.fitness = match is_unfit {
             true => Fitness::Unfit,
+            false if host.now_ms < upkeep.slow_until_ms => Fitness::Slow,
             false if host.now_ms - upkeep.weary_ms < REST_MS => Fitness::Fit,
             false => Fitness::Rested,
         };

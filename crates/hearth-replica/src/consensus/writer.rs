@@ -121,6 +121,12 @@ impl Writer {
         self.running.as_ref().map_or(0, |job| now_ms - job.since_ms)
     }
 
+    /// How long an item may wait for disks as slow as this one last was: for the job before it, and for its own.
+    pub(super) fn slack_ms(&self) -> u64 {
+        const MOST_MS: u64 = 20_000;
+        (2 * self.took_ms).min(MOST_MS)
+    }
+
     pub(super) fn has_less_free_than(&self, bytes: u64) -> bool {
         self.refused || self.space.as_ref().is_some_and(|s| s.free_bytes < bytes)
     }

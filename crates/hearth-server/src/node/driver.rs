@@ -316,6 +316,7 @@ impl Driver {
                 Event::Catalog(catalog) => self.node.orders.take_catalog(catalog),
                 Event::Near(peer, is_near) => self.node.peers.nearness(peer).set(is_near),
                 Event::Voters(shard, nodes) => self.node.take_voters(shard, nodes),
+                Event::Trusted(is_trusted) => self.node.take_trust(is_trusted),
                 Event::Route(shard, route) => self.node.routes.send_modify(|routes| {
                     routes.insert(shard, route);
                 }),

@@ -196,6 +196,58 @@ async fn the_far_side_of_a_split_honours_no_key_whose_revocation_is_acknowledged
 }
 
 #[tokio::test]
+async fn a_node_that_has_lost_a_revocation_with_its_disk_vouches_for_nobody() {
+    let mut it = Apart::start().await;
+    let (group, unaware, [emptied, knowing]) =
+        (it.group, [it.near, it.late], [it.others[0], it.others[1]]);
+    let mut other_group = None;
+    for group in it.lines.found(&it.owner).await {
+        let own = replicas(&it.lines.place(1, group.id).await);
+        other_group = other_group.or((!unaware.iter().all(|it| own.contains(it))).then_some(group));
+    }
+    let (cluster, other_group) = (&mut it.lines.cluster, other_group.unwrap());
+    let ([laptop, phone], mut client) = (two_devices(), cluster.connect(knowing).await);
+    for group in [group, other_group] {
+        let join = laptop.edit(group.id, Action::Join { invitation: None }).1;
+        client.save(&[join]).await;
+    }
+    let (post, _) = client.post(&laptop, group, TEXT).await;
+    unaware.iter().for_each(|it| cluster.kill(*it));
+    let key = phone.device.key.public();
+    let (_, revocation) = laptop.edit(other_group.id, Action::RevokeKey { key, sig: None });
+    client.save(&[revocation]).await;
+
+    let aware = Vec::from_iter((1..=5).filter(|it| !unaware.contains(it)));
+    aware.iter().for_each(|it| cluster.kill(*it));
+    std::fs::remove_dir_all(&cluster.configs[&emptied].data).unwrap();
+    for node in [emptied, it.near, it.late] {
+        cluster.start_node(node);
+    }
+    eventually("the group has a leader", async || {
+        it.lines.place(it.late, group.id).await["leader"].as_u64()
+    })
+    .await;
+    let cluster = &mut it.lines.cluster;
+    let (mut thief, retraction) = (
+        cluster.connect(it.late).await,
+        [phone.edit(group.id, Action::Retract { post }).1],
+    );
+    for _ in 0..3 {
+        let read = thief.call(GetGroup { group: group.id }, None).await;
+        assert!(!read.is_ok_and(|it| !it.stale));
+        assert_eq!(verdicts(&thief.submit(&retraction).await), None);
+    }
+
+    (aware.iter().filter(|it| **it != emptied)).for_each(|it| cluster.start_node(*it));
+    let decided = eventually("it has a verdict", async || {
+        verdicts(&thief.submit(&retraction).await)
+    });
+    assert!(
+        matches!(decided.await[..], [Verdict::Rejected(it)] if it.reason == Reason::KeyRevoked)
+    );
+}
+
+#[tokio::test]
 async fn a_slow_zone_stops_no_group_that_has_a_majority_without_it() {
     let zone = |layout: &mut hearth_server::ops::cluster::Layout| {
         let nodes = layout.nodes.iter_mut().zip(["a", "b", "c", "c"]);

@@ -278,7 +278,11 @@ impl<M: Machine> Cluster<M> {
                 }
                 Event::CatalogRead(token) => self.oracle.close(token, Outcome::At(0)),
                 Event::Failed(failure) => return Err(failure.into()),
-                Event::Catalog(_) | Event::Route(..) | Event::Voters(..) | Event::Near(..) => {}
+                Event::Catalog(_)
+                | Event::Route(..)
+                | Event::Voters(..)
+                | Event::Trusted(_)
+                | Event::Near(..) => {}
             }
         }
         Ok(())

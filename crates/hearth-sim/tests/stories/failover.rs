@@ -508,3 +508,29 @@ fn a_leader_whose_majority_needs_a_hung_or_full_disk_gives_way_for_good() {
         converge(cluster);
     }
 }
+
+#[test]
+fn nodes_whose_disks_are_all_very_slow_do_not_pass_the_lead_round_and_round() {
+    const SYNCS: u64 = 60;
+    for (seed, sync_ms) in (0..12).zip([1_000, 1_500, 3_000, 6_000].into_iter().cycle()) {
+        let mut cluster = Cluster::new(Settings::small(3), seed);
+        write(&mut cluster, B);
+        (cluster.ids().into_iter()).for_each(|id| cluster.set_sync_ms(id, sync_ms));
+        for dead in [None, Some(A)] {
+            dead.into_iter().for_each(|id| cluster.kill(id));
+            let before = status(&cluster, B);
+            for _ in 0..SYNCS {
+                if let Some(id) = leader(&cluster, B, SHARD).filter(|it| Some(*it) != dead) {
+                    cluster.propose(id, SHARD, "slowly".into());
+                }
+                cluster.wait(sync_ms);
+            }
+            let after = status(&cluster, B);
+            assert!(after.term - before.term <= SYNCS / 4, "seed {seed}");
+            assert!(
+                after.commit_index - before.commit_index >= SYNCS * 3 / 4,
+                "seed {seed}"
+            );
+        }
+    }
+}

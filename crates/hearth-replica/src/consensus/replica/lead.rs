@@ -174,6 +174,7 @@ impl Replica {
         // It can give no snapshot to a voter that lags, and so cannot let in a replica that has
         // state and no vote yet. Only a survey can, and that needs a shard with no leader.
         let stuck_beats = self.lead.as_ref().map_or(0, |lead| lead.stuck_beats);
+        let stuck_beats = stuck_beats.saturating_sub(host.writer.slack_ms() / BEAT_MS);
         let needs_survey = stuck_beats >= STUCK_BEATS && self.cannot_swap_in(host);
         let gives_way = needs_survey
             || self.lacks_state() && stuck_beats >= GIVE_WAY_BEATS
@@ -545,16 +546,18 @@ impl Replica {
         if is_imposed && its_ailment >= ailment {
             return;
         }
+        // A successor whose disk is just as slow would only hand it back.
+        let fitness = host.peers.fitness(successor.node(), host.now_ms);
         let must = host.fitness == Fitness::Unfit
+            && (fitness > Fitness::Slow || !host.is_only_slow)
             || its_ailment < ailment
             || !self.members.voters.contains(&ReplicaId(self.raft.id));
         let is_preferred = its_ailment <= ailment
             && !Self::is_far(host, successor)
             && self.members.placement.nodes.first() == Some(&successor.node());
-        let is_rested = host.peers.fitness(successor.node(), host.now_ms) == Fitness::Rested;
         // The founder starts out leading everything.
         if !(must || is_preferred && lead.term == 1) {
-            if !(is_preferred && is_rested && host.spare_returns > 0) {
+            if !(is_preferred && fitness == Fitness::Rested && host.spare_returns > 0) {
                 return;
             }
             host.spare_returns -= 1;

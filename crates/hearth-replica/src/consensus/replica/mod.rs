@@ -491,6 +491,11 @@ impl Replica {
         }
     }
 
+    /// Whether its present identity is one of the shard's, with or without a vote.
+    pub(super) fn is_member(&self) -> bool {
+        self.members.all().any(|id| id == self.id())
+    }
+
     pub(super) fn voters(&self) -> impl Iterator<Item = NodeId> {
         self.members.voters.iter().map(|id| id.node())
     }

@@ -11,6 +11,9 @@
 //! Across a split, that whole majority may lack something. So a node also needs the word of the *main side*: a
 //! majority of the catalog's voters, or else of all nodes. A revocation is acknowledged only once each
 //! such set has a node that knows.
+//!
+//! That node may since have lost its disk, or gone back to an old one. So a node that may have forgotten has no word
+//! of its own, for others or for itself, until the catalog has taken it back or enough others have told it.
 
 use std::collections::BTreeSet;
 
@@ -29,6 +32,10 @@ pub(super) struct Words {
     passed_on: HashMap<ShardId, u64>,
     /// The voters of each shard that has a replica here.
     voters: HashMap<ShardId, Vec<NodeId>>,
+    /// Whether the catalog counts on this node's disk.
+    pub(super) is_trusted: bool,
+    /// Whether it has been told all that it could have forgotten.
+    pub(super) is_retold: bool,
 }
 
 /// For how much longer the sender has a word for each of its shards.
@@ -60,10 +67,20 @@ impl Words {
         voters.filter(|it| *it != me).collect()
     }
 
+    /// Whether this node's own word counts.
+    pub(super) fn remembers(&self) -> bool {
+        self.is_trusted || self.is_retold
+    }
+
     /// This node has all that `peer` had as it answered a question from `asked_ms`.
     pub(super) fn take(&mut self, peer: NodeId, asked_ms: u64, remainders: &Remainders) {
         let until_ms = self.peers.entry(peer).or_default();
         *until_ms = (asked_ms + LEASE_MS).max(*until_ms);
+        self.take_passed_on(asked_ms, remainders);
+    }
+
+    /// The same for a peer that has no word of its own.
+    pub(super) fn take_passed_on(&mut self, asked_ms: u64, remainders: &Remainders) {
         for &(shard, left_ms) in remainders {
             let until_ms = self.passed_on.entry(shard).or_default();
             *until_ms = (asked_ms + left_ms.min(LEASE_MS)).max(*until_ms);
@@ -78,7 +95,7 @@ impl Words {
 
     /// Until when `me` has the word of a majority of `voters` at first hand.
     pub(super) fn of_majority_ms(&self, me: NodeId, voters: &[NodeId]) -> u64 {
-        let word = |node: &NodeId| match *node == me {
+        let word = |node: &NodeId| match *node == me && self.remembers() {
             true => u64::MAX,
             false => self.peers.get(node).copied().unwrap_or(0),
         };
@@ -104,7 +121,10 @@ mod tests {
     const SHARD: ShardId = ShardId(0);
 
     fn replica() -> Words {
-        let mut words = Words::default();
+        let mut words = Words {
+            is_trusted: true,
+            ..Words::default()
+        };
         words.take_voters(SHARD, (1..=5).map(NodeId).collect());
         words
     }

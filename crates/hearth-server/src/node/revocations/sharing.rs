@@ -108,6 +108,9 @@ struct Part {
     halts: Option<Halts>,
     /// The sender's own leases.
     left: Remainders,
+    /// Whether the sender may lack something that it once confirmed.
+    #[serde(default)]
+    may_have_forgotten: bool,
 }
 
 impl Message for Part {
@@ -290,6 +293,10 @@ impl Node {
         (self.revocations.hearing.words.write()).take_voters(shard, voters);
     }
 
+    pub(in crate::node) fn take_trust(&self, is_trusted: bool) {
+        self.revocations.hearing.words.write().is_trusted = is_trusted;
+    }
+
     /// Waits so long at most until it has all that were acknowledged before a read of `shard` that
     /// `came_ms`, and says whether it has.
     pub(crate) async fn catch_up(&self, shard: ShardId, came_ms: u64, wait: Duration) -> bool {
@@ -310,7 +317,9 @@ impl Node {
         }
         let peers = &self.revocations.hearing.peers;
         peers.lock().entry(from).or_default().answered_ms = now_ms();
-        let left = (self.revocations.hearing.words.read()).remainders(self.id(), now_ms());
+        let words = self.revocations.hearing.words.read();
+        let (left, remembers) = (words.remainders(self.id(), now_ms()), words.remembers());
+        drop(words);
         let (devices, next) = self.revocations.after(place, digest);
         let answer = Part {
             asked,
@@ -320,20 +329,21 @@ impl Node {
             orders: self.orders.digest(),
             halts: Halts::of(&self.catalog()),
             left,
+            may_have_forgotten: !remembers,
         };
         self.peers.send(from, &answer).ok();
     }
 
-    fn hear_part(self: &Arc<Self>, from: NodeId, part: Part) {
-        let (asked, next, left) = (part.asked, part.next, part.left);
+    fn hear_part(self: &Arc<Self>, from: NodeId, mut part: Part) {
+        let (asked, next) = (part.asked, part.next);
         let is_last = part.devices.len() < PART_DEVICES;
-        self.learn_missed(part.devices);
+        self.learn_missed(std::mem::take(&mut part.devices));
         let arriving = &self.revocations.hearing.arriving;
         match is_last {
             true => arriving.write().remove(&from),
             false => arriving.write().insert(from, part.count),
         };
-        part.halts.inspect(|it| self.orders.take_halts(it));
+        (part.halts.as_ref()).inspect(|it| self.orders.take_halts(it));
         let mut peers = self.revocations.hearing.peers.lock();
         let heard = peers.entry(from).or_default();
         let is_news = std::mem::replace(&mut heard.place, next) != next;
@@ -342,28 +352,48 @@ impl Node {
             self.peers.doubt(from);
             is_news.then(|| self.ask(from, asked, next));
         } else if part.orders == self.orders.digest() {
-            self.take_word(from, heard, asked, &left);
+            self.take_word(from, heard, &part);
         } else if !std::mem::replace(&mut heard.is_recalled, true) {
-            tokio::spawn(self.clone().fetch_orders(from, asked, left));
+            tokio::spawn(self.clone().fetch_orders(from, part));
         }
     }
 
-    async fn fetch_orders(self: Arc<Self>, from: NodeId, asked: Moment, left: Remainders) {
+    async fn fetch_orders(self: Arc<Self>, from: NodeId, part: Part) {
         let is_learnt = crate::node::orders::learn_from(&self, from).await.is_ok();
         let mut peers = self.revocations.hearing.peers.lock();
         let heard = peers.entry(from).or_default();
         heard.is_recalled = false;
         if is_learnt {
-            self.take_word(from, heard, asked, &left);
+            self.take_word(from, heard, &part);
         }
     }
 
     /// A time that is yet to come is from before the machine was started again.
-    fn take_word(&self, from: NodeId, heard: &mut Heard, asked: Moment, left: &Remainders) {
-        if asked.ms <= now_ms() {
-            heard.told = asked.spell.max(heard.told);
-            (self.revocations.hearing.words.write()).take(from, asked.ms, left);
+    fn take_word(&self, from: NodeId, heard: &mut Heard, part: &Part) {
+        if part.asked.ms <= now_ms() {
+            heard.told = part.asked.spell.max(heard.told);
+            let mut words = self.revocations.hearing.words.write();
+            match part.may_have_forgotten {
+                true => words.take_passed_on(part.asked.ms, &part.left),
+                false => words.take(from, part.asked.ms, &part.left),
+            }
         }
+    }
+
+    /// A node has all that it may have forgotten once the main side has told it, or else every other node.
+    fn note_if_retold(&self) {
+        let (hearing, me) = (&self.revocations.hearing, self.id());
+        // Without the catalog it cannot know who the others are.
+        if hearing.words.read().remembers() || !self.catalog().is_founded() {
+            return;
+        }
+        let all = Vec::from_iter(self.all_known());
+        let has_told = |node| hearing.peers.lock().get(node).is_some_and(|it| it.told > 0);
+        let have_all_told = all.iter().all(|it| *it == me || has_told(it));
+        let mut words = hearing.words.write();
+        words.is_retold = have_all_told
+            || words.until_ms(me, ShardId::CATALOG, &[]) > 0
+            || words.of_majority_ms(me, &all) > 0;
     }
 }
 
@@ -388,6 +418,7 @@ async fn keep_asking(node: Arc<Node>) {
     // Each node begins its turns at another place.
     for tick in u64::from(node.id().0) * TICKS.. {
         sleep(Duration::from_millis(TICK_MS)).await;
+        node.note_if_retold();
         node.ask_around((tick % TICKS == 0).then_some(tick / TICKS));
     }
 }
