@@ -18,7 +18,7 @@ import { ask } from "./live.js";
 import { agrees, copy, reveal, toast } from "./notices.js";
 import { awaitClosings, callInOrder, holdPlace } from "./order.js";
 import { adjust, go, place } from "./place.js";
-import { beginPress } from "./presses.js";
+import { beginPress, onOwnVersion } from "./presses.js";
 import { saveAs } from "./saving.js";
 import { showStrays } from "./strays.js";
 import { confirmLeavingIf } from "./tray.js";
@@ -170,9 +170,9 @@ async function carryOut(requests, dialog, held, press) {
       const [name, release] = [does.changes, releases[at]];
       try {
         await awaitClosings({ does, input });
-        const output = /** @type {Output} */ (
-          await callInOrder(does.call ?? "", input, held?.ahead)
-        );
+        const send = () =>
+          /** @type {Promise<Output>} */ (callInOrder(does.call ?? "", input, held?.ahead));
+        const output = await onOwnVersion(press, input, send);
         made.push({ name, release, output, edits: output.edits ?? [] });
       } catch (error) {
         made.push({ name, release, edits: [], refusal: messageOf(error) });

@@ -13,6 +13,7 @@ import { valuesOf } from "./fields.js";
  * @property {Promise<unknown>} [sending] It is over once the server has answered its calls.
  * @property {() => Promise<unknown>} takeTurn Waits for the calls of earlier presses.
  * @property {() => void} endTurn
+ * @property {Map<string, string>} successors The version that these presses have put in place of each other one.
  * @property {() => void} end
  */
 
@@ -42,6 +43,7 @@ export function beginPress(parts) {
   /** @type {Press} */
   const press = {
     ...{ element, subject, values, isLast: true },
+    successors: last?.successors ?? new Map(),
     takeTurn() {
       press.sending = new Promise((resolve) => (press.endTurn = () => resolve(undefined)));
       return Promise.all(earlier.map((it) => it.sending));
@@ -60,4 +62,23 @@ export function beginPress(parts) {
 function subjectOf(part) {
   const input = JSON.parse(part.dataset.input ?? "{}");
   return JSON.stringify(input, (key, value) => (key === "replaces" ? undefined : value));
+}
+
+/**
+ * Makes a press's call. The page may not show yet that an earlier press has replaced the version that it names.
+ * @template {{ edits?: { id: string }[] }} T
+ * @param {Press} press
+ * @param {unknown} input
+ * @param {() => Promise<T>} call
+ */
+export async function onOwnVersion({ successors }, input, call) {
+  const { change = {} } = /** @type {{ change?: Record<string, { replaces?: string }> }} */ (input);
+  const [fields] = Object.values(change);
+  if (!fields?.replaces) return call();
+  let version = fields.replaces;
+  while (successors.has(version)) version = `${successors.get(version)}`;
+  fields.replaces = version;
+  const output = await call();
+  if (output.edits?.[0]) successors.set(version, output.edits[0].id);
+  return output;
 }
