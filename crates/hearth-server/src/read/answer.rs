@@ -342,13 +342,24 @@ impl Answerer<'_> {
     }
 
     fn own_posts(&self, get: &GetOwnPosts) -> Result<OwnPosts, Problem> {
-        let (author, end) = access::check_author(self.group, self.asker, self.stale)?;
-        let after = get.cursor.min(end);
+        let (author, told) = access::check_author(self.group, self.asker, self.stale)?;
+        // After a loss, a post can return behind the entry that put its author out.
+        let end = match self.epoch > 1 {
+            true => self.group.head().map_err(unreadable)?,
+            false => told,
+        };
+        let mut after = get.cursor.min(end);
         let (log, part) = (
             (self.id, self.epoch),
             (after, end.min(after + SEARCHED_ENTRIES)),
         );
-        let (last, found) = self.authors.posts_by(self.group, log, &author, part)?;
+        let (mut last, found) = self.authors.posts_by(self.group, log, &author, part)?;
+        let more = last < end;
+        // They are still not told where the log ends.
+        if told < end && !more {
+            after = get.cursor;
+            last = found.last().map_or(0, |it| it.0).max(after).max(told);
+        }
         let mut keys: Vec<_> = found.iter().map(|&(.., at)| PageKey::marks(at)).collect();
         if get.versions {
             keys.extend(found.iter().map(|&(.., at)| PageKey::timeline(at)));
@@ -393,7 +404,7 @@ impl Answerer<'_> {
             author,
             after,
             last,
-            more: last < end,
+            more,
             posts,
         };
         Ok(OwnPosts {

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use crate::attachments::{file, save, until_cached};
 use crate::harness::{Dev, Fields, NODES, PENDING, Writer, eventually};
 use crate::keeping::recovered;
+use crate::outranking::until_proved;
 
 #[test]
 fn the_phrase_alone_brings_back_a_members_groups_texts_and_files() {
@@ -163,4 +164,23 @@ fn a_fetch_that_breaks_off_in_a_file_says_so_and_no_paired_device_keeps_the_stum
     dev.kill("new");
     dev.go_offline("phone");
     save(&phone, group, &post.text("uri"), "1", plans).unwrap();
+}
+
+#[test]
+fn a_post_that_has_returned_behind_its_authors_removal_is_recovered() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_private_with(&[&b]);
+    dev.back_up_host();
+    until_proved(&dev, &b, &b.ok(&["post", group, "general", "back late"]));
+    until_proved(&dev, &a, &a.ok(&["remove", group, &b.did()]));
+    dev.kill("home-b");
+    dev.lose_all_since_the_backup();
+    dev.until_noticed("home-a");
+    eventually("the removal is back", || a.run(&["flush"]).code == 0);
+    dev.restart("home-b");
+    eventually("so is the post", || b.run(&["flush"]).code == 0);
+    let new = recovered(&mut dev, &b, "new");
+    eventually("it is fetched", || new.run(&["fetch-records"]).code == 0);
+    assert_eq!(new.records(group), ["back late"]);
 }
