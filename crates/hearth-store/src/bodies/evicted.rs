@@ -68,6 +68,7 @@ impl Evicted {
     }
 
     /// What to [`write`], if there is a change.
+    #[expect(clippy::expect_used, reason = "plain data")]
     pub(super) fn take_change(&mut self) -> Option<Vec<u8>> {
         let encode = |this: &Self| postcard::to_allocvec(this).expect("plain data");
         std::mem::take(&mut self.is_changed).then(|| encode(self))

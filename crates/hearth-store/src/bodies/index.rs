@@ -56,6 +56,10 @@ impl Index {
         self.get(key).map(|row| row.place)
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub(super) fn get(&self, key: u64) -> Option<Row> {
         let part = &self.parts[key as usize % PARTS];
         let sorted = || part.sorted[part.find(key)?].1;
@@ -63,6 +67,10 @@ impl Index {
     }
 
     /// The rows of one part. Of two with one key, the later counts.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub(super) fn rows(&self, part: usize) -> impl Iterator<Item = (u64, Row)> {
         let Part { new, sorted } = &self.parts[part];
         let sorted = sorted.iter().filter_map(|(key, it)| Some((*key, (*it)?)));
@@ -70,6 +78,10 @@ impl Index {
     }
 
     /// Sets or removes a key's row, and returns the place that it had.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub(super) fn set(&mut self, key: u64, row: Option<Row>) -> Option<Place> {
         let part = &mut self.parts[key as usize % PARTS];
         let sorted = part.find(key).and_then(|row| part.sorted[row].1.take());
@@ -84,6 +96,10 @@ impl Index {
 
     /// Sets the place of a key that is unlikely to have one, without searching the sorted rows. Any
     /// that it had is among the [replaced](Index::take_replaced) by the time the key is next set.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub(super) fn add(&mut self, key: u64, row: Row) {
         let part = &mut self.parts[key as usize % PARTS];
         let known = self.replaced.len();
@@ -115,6 +131,10 @@ impl Index {
 
 impl Part {
     /// A key's row in the sorted list. Each guess is better than the last, and costs a cache miss.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     fn find(&self, key: u64) -> Option<usize> {
         let (rows, last) = (&self.sorted, self.sorted.len().checked_sub(1)?);
         let (mut guess, mut seen) = (0_usize, 0);

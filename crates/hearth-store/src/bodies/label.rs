@@ -27,6 +27,7 @@ impl Label {
     pub(super) const BYTES: usize = 24;
 
     /// The label of the text that entry `seq` gave a post, and of that version's attachments.
+    #[expect(clippy::expect_used, reason = "a hash is longer")]
     pub fn new(group: &GroupId, owner: &Did, seq: Seq) -> Self {
         let owner = Hash::of(&[owner.as_str().as_bytes()]);
         let start = |bytes: &[u8]| *bytes.first_chunk().expect("a hash is longer");
@@ -102,6 +103,7 @@ impl Accounts {
         Stamp(u64::from(number) << SEQ_BITS | label.seq.min(LAST_SEQ))
     }
 
+    #[expect(clippy::indexing_slicing, reason = "only this list gives out numbers")]
     pub(super) fn get(&self, number: usize) -> Account {
         self.all[number]
     }

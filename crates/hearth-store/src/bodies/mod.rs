@@ -6,6 +6,18 @@
 //! different: it overwrites the bytes in place, and [`Shelf::secure`] makes it durable. Nothing is
 //! *evicted*, which is to give it up for its room, but by [`BodyCache::shrink`].
 
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::string_slice,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
+
 mod closed;
 mod debts;
 mod evicted;

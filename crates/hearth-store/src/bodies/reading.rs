@@ -27,6 +27,10 @@ pub(super) fn patiently<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Resul
 }
 
 /// A file's first `length` bytes with zeros for the pages that cannot be read, and where the first of those is.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the bound was counted on the same bytes"
+)]
 pub(super) fn readable(file: &dyn File, length: usize) -> (Vec<u8>, usize) {
     let mut bytes = vec![0; length];
     if file.read_at(0, &mut bytes).is_ok() {

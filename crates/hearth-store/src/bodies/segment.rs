@@ -27,6 +27,7 @@ impl Place {
     /// File numbers are below this.
     pub(super) const SEGMENTS: u32 = 1 << 23;
 
+    #[expect(clippy::expect_used, reason = "a record has a length")]
     pub(super) fn new(segment: u32, offset: usize, len: usize) -> Self {
         let bits = u64::from(segment) << 41 | (offset as u64) << 17 | len as u64;
         Self(NonZeroU64::new(bits).expect("a record has a length"))
@@ -57,6 +58,10 @@ pub(super) fn number_of(name: &str) -> Option<u32> {
 }
 
 /// Appends a record to `out`, and returns its length.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the bound was counted on the same bytes"
+)]
 pub(super) fn write(out: &mut Vec<u8>, label: Label, post: &EditId, body: &[u8]) -> usize {
     let (start, len) = (out.len(), BODY_START + body.len());
     out.extend((len as u32 | LABELLED).to_le_bytes());
@@ -135,6 +140,10 @@ pub(super) fn search(segment: u32, file: &[u8], mut offset: usize) -> Vec<Record
 }
 
 /// Goes through file `segment`.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the bound was counted on the same bytes"
+)]
 pub(super) fn walk(segment: u32, file: &[u8]) -> Contents {
     let (mut contents, mut offset) = (Contents::default(), 0);
     while let Some(place) = place_at(segment, file, offset) {

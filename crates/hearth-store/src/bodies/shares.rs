@@ -12,6 +12,10 @@ pub(super) struct Claim<G> {
 }
 
 /// How many bytes of each claim may stay, so that all fit in `room_bytes`.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the places come from the same list"
+)]
 pub(super) fn share_out<G: Copy + Ord>(claims: &[Claim<G>], room_bytes: u64) -> Vec<u64> {
     let size = |number: &usize| claims[*number].size_bytes;
     let mut order = Vec::from_iter(0..claims.len());

@@ -125,6 +125,10 @@ pub(super) fn shrink(mut plans: Vec<Plan>, limit_bytes: u64) -> io::Result<()> {
 }
 
 /// Spares bodies until the rest fit in `room_bytes`.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the places come from the same list"
+)]
 fn choose(plans: &mut [Plan], room_bytes: u64) {
     let (mut piles, mut claims) = (Vec::new(), Vec::new());
     for (shelf, plan) in plans.iter().enumerate() {

@@ -46,6 +46,7 @@ pub(super) fn trim(file: &dyn File, length: u64) -> io::Result<bool> {
 }
 
 /// Overwrites what it can of a part of a file. A page that fails is tried again when the file is destroyed.
+#[expect(clippy::indexing_slicing, reason = "no piece is longer than the zeros")]
 pub(super) fn blot(file: &dyn File, part: Range<u64>) {
     for page in pieces(part, PAGE_BYTES as u64).filter(|it| !it.is_empty()) {
         let zeros = &[0; PAGE_BYTES][..(page.end - page.start) as usize];
@@ -55,6 +56,7 @@ pub(super) fn blot(file: &dyn File, part: Range<u64>) {
 
 /// Overwrites the end of a file, and syncs: what is written to blocks that are then freed is dropped.
 /// A page that fails does not spare the others. Says whether there was room to sync.
+#[expect(clippy::indexing_slicing, reason = "no piece is longer than the zeros")]
 fn zero(file: &dyn File, end: Range<u64>) -> io::Result<bool> {
     if end.is_empty() {
         return Ok(true);

@@ -44,6 +44,10 @@ impl Cursor {
 
     /// Moves to the next row, and says whether there is one.
     #[inline]
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     pub(super) fn advance(&mut self) -> Result<bool, Error> {
         if self.rest.is_empty() && !self.next_block()? {
             return Ok(false);
@@ -60,10 +64,18 @@ impl Cursor {
         &self.key
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     pub(super) fn value(&self) -> &[u8] {
         &self.blocks[self.value.clone()]
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     fn next_block(&mut self) -> Result<bool, Error> {
         let mut at = self.rest.end;
         if at == self.blocks.len() {

@@ -21,6 +21,7 @@ impl Key {
 
     /// `parts`, one after another. They must fit.
     #[inline]
+    #[expect(clippy::indexing_slicing, reason = "a key fits its array")]
     pub(crate) fn of(parts: &[&[u8]]) -> Self {
         let mut key = Self::EMPTY;
         for part in parts {
@@ -32,6 +33,7 @@ impl Key {
 
     /// Puts `rest` in the place of all but its first `kept` bytes, if that fits.
     #[inline]
+    #[expect(clippy::indexing_slicing, reason = "a key fits its array")]
     pub(super) fn replace_end(&mut self, kept: usize, rest: &[u8]) -> Option<()> {
         let length = kept + rest.len();
         self.bytes.get_mut(kept..length)?.copy_from_slice(rest);
@@ -60,6 +62,7 @@ impl Key {
     }
 
     #[inline]
+    #[expect(clippy::indexing_slicing, reason = "a key fits its array")]
     fn word(&self, place: usize) -> u128 {
         u128::from_be_bytes(self.bytes.as_chunks().0[place])
     }
@@ -69,6 +72,7 @@ impl Deref for Key {
     type Target = [u8];
 
     #[inline]
+    #[expect(clippy::indexing_slicing, reason = "a key fits its array")]
     fn deref(&self) -> &[u8] {
         &self.bytes[..self.length]
     }

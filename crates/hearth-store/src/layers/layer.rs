@@ -51,6 +51,10 @@ type Summary = (Span, Vec<u8>, u64, Vec<u128>, Vec<u64>, Vec<u64>);
 pub(crate) struct Recent(ArrayVec<(Span, usize, Bytes), 8>);
 
 impl Layer {
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "only whole, checked blocks are read"
+    )]
     pub(crate) fn open(file: BlockFile, expected: Span) -> Result<Self, Error> {
         let size_bytes = file.size_bytes()?;
         let end = size_bytes.checked_sub(FOOTER_BYTES).ok_or(MALFORMED)?;
@@ -102,11 +106,19 @@ impl Layer {
     }
 
     /// Where a block starts, or where the rows end.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "opening checks that each block has an end"
+    )]
     pub(super) fn start_of(&self, block: usize) -> u64 {
         block.checked_sub(1).map_or(0, |before| self.ends[before])
     }
 
     /// Reads every block of rows, and gives the bounds of the [`Key::lead`]s in each bad one.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "opening checks that each block has an end"
+    )]
     pub(crate) fn bad_leads(&self) -> Result<Vec<[u128; 2]>, Error> {
         let (mut bad, mut first) = (Vec::new(), 0);
         for (number, &last) in self.leads.iter().enumerate() {
@@ -120,6 +132,11 @@ impl Layer {
         Ok(bad)
     }
 
+    #[expect(clippy::expect_used, reason = "it was read")]
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub(super) fn get(
         &self,
         key: &Key,
@@ -142,6 +159,10 @@ impl Layer {
 }
 
 /// The value at `key`, if the block has a key that high.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the bound was counted on the same bytes"
+)]
 fn search<'a>(block: &'a [u8], key: &[u8]) -> Result<Option<Option<&'a [u8]>>, Error> {
     // How much the previous row's key, which was too low, has in common with `key`.
     let (mut block, mut matched) = (Take(block), 0);

@@ -28,6 +28,10 @@ pub(crate) struct Merge {
 
 impl Merge {
     /// The newest of `layers`, if they are due to be merged and together fit `room_bytes`.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
     pub(crate) fn choose(layers: &[Arc<Layer>], room_bytes: u64) -> Option<&[Arc<Layer>]> {
         let (mut chosen, mut above_bytes, mut all_bytes) = (None, 0, 0);
         for (place, layer) in layers.iter().enumerate().rev() {
@@ -46,6 +50,7 @@ impl Merge {
     }
 
     /// What neighbouring `layers` cover together.
+    #[expect(clippy::indexing_slicing, reason = "a merge has layers")]
     pub(crate) fn span_of(layers: &[Arc<Layer>]) -> Span {
         Span {
             after: layers[0].span.after,
@@ -54,6 +59,7 @@ impl Merge {
     }
 
     /// Starts to merge neighbouring `layers` into an empty file.
+    #[expect(clippy::indexing_slicing, reason = "a merge has layers")]
     pub(crate) fn new(layers: &[Arc<Layer>], file: BlockFile) -> Result<Self, Error> {
         let span = Self::span_of(layers);
         let mut inputs = Vec::new();

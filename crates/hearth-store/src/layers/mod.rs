@@ -8,6 +8,18 @@
 //! A layer's index and filter stay in memory, so a look-up reads about one block. The operating
 //! system caches those.
 
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::string_slice,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
+
 mod cursor;
 mod filter;
 mod key;

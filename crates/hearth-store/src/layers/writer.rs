@@ -100,6 +100,10 @@ impl LayerWriter {
 
 /// Adds a row whose key begins with `shared` bytes of the previous row's.
 #[inline]
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the bound was counted on the same bytes"
+)]
 pub(super) fn put_row(block: &mut Vec<u8>, shared: usize, key: &Key, value: &[u8]) {
     block.push(shared as u8);
     block.put_bytes(&key[shared..]);

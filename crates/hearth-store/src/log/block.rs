@@ -88,6 +88,7 @@ impl OpenBlock {
         }
     }
 
+    #[expect(clippy::indexing_slicing, reason = "only a run with entries is logged")]
     fn begin_run(&mut self, device: DeviceNo, sig: &[u8; 64], entries: &[Entry]) {
         let out = &mut self.bytes;
         if out.is_empty() {

@@ -25,6 +25,10 @@ impl<'a> Extend<(&'a Entry, &'a [u8])> for Entries {
 
 impl Entries {
     /// Adds the next entry, and returns its encoding.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     pub(crate) fn push(&mut self, entry: Entry) -> &[u8] {
         let start = self.bytes.len();
         entry.encode_into(&mut self.bytes);
@@ -61,6 +65,10 @@ impl Entries {
     }
 
     /// Each entry with its encoding.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&Entry, &[u8])> {
         let mut start = 0;
         let encoded = move |&end| &self.bytes[std::mem::replace(&mut start, end)..end];

@@ -86,6 +86,10 @@ impl Context {
     }
 
     /// Writes an edit, which `bytes` encode, and its entry's effect.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     pub(super) fn put(
         &mut self,
         out: &mut Vec<u8>,

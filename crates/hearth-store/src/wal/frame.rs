@@ -37,6 +37,7 @@ pub(super) struct Frame<'a> {
 
 impl<'a> Frame<'a> {
     /// Writes a frame over the contents of `buffer`.
+    #[expect(clippy::indexing_slicing, reason = "the whole header is there")]
     pub(super) fn encode(
         buffer: &'a mut Vec<u8>,
         salt: u32,
@@ -52,6 +53,7 @@ impl<'a> Frame<'a> {
     }
 
     /// The frame at the start of `bytes`, if a whole one is there.
+    #[expect(clippy::indexing_slicing, reason = "the whole header is there")]
     pub(super) fn decode(bytes: &'a [u8], salt: u32) -> Option<Self> {
         let (number, body_size, body_crc) = header(bytes, salt)?;
         let body = bytes[HEADER_BYTES..].get(..body_size)?;
@@ -121,6 +123,7 @@ impl<'a> Frame<'a> {
 }
 
 /// Fills in the header at the start of `frame`.
+#[expect(clippy::indexing_slicing, reason = "the whole header is there")]
 pub(super) fn seal(frame: &mut [u8], salt: u32, number: u64) {
     let (header, body) = frame.split_at_mut(HEADER_BYTES);
     header[..8].copy_from_slice(&number.to_le_bytes());
@@ -131,6 +134,7 @@ pub(super) fn seal(frame: &mut [u8], salt: u32, number: u64) {
 }
 
 /// A checked header's number, body size and body checksum.
+#[expect(clippy::indexing_slicing, reason = "the whole header is there")]
 fn header(bytes: &[u8], salt: u32) -> Option<(u64, usize, u32)> {
     let mut rest = bytes.get(..HEADER_BYTES)?;
     let fields = (

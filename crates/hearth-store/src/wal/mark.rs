@@ -64,6 +64,7 @@ impl Mark {
     }
 
     /// Writes and syncs one slot.
+    #[expect(clippy::indexing_slicing, reason = "the array has a fixed length")]
     pub(super) fn write(&self, file: &dyn File) -> io::Result<()> {
         file.write_at(SLOT_OFFSETS[self.frame as usize % 2], &self.slot())?;
         file.sync()

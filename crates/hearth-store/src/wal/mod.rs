@@ -12,6 +12,18 @@
 //!
 //! Only the places of items are in memory. Their content is read, and checked, on request.
 
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::string_slice,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
+
 mod contents;
 mod frame;
 mod job;
@@ -265,6 +277,10 @@ impl Wal {
         })
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the log holds each item that it lists"
+    )]
     fn read(&self, place: &Place) -> Result<Item, Error> {
         let segment =
             &self.files.segments[(place.segment - self.files.mark.first_segment) as usize];
@@ -356,6 +372,7 @@ impl Wal {
     }
 
     /// Writes and syncs one frame in the last segment, or gives `false` if the disk is full.
+    #[expect(clippy::expect_used, reason = "a segment was started")]
     fn append(&mut self, changes: &[Change]) -> Result<bool, Error> {
         let Files {
             mark,
@@ -390,6 +407,10 @@ impl Wal {
 
     /// Gives up the oldest segment, unless that takes rewriting much. A shard that cannot be
     /// compacted is rewritten at last, once it is a small part of the whole.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the log holds each item that it lists"
+    )]
     fn reclaim(&mut self, unreadable: &mut Vec<Unreadable>) -> Result<(), Error> {
         if self.files.segments.len() < 2 {
             return Ok(());

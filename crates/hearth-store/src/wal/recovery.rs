@@ -108,6 +108,7 @@ impl Files {
     }
 
     /// The mark and its file, in a log that has segments.
+    #[expect(clippy::expect_used, reason = "it is made before any segment")]
     pub(super) fn mark(&mut self) -> (&mut Mark, &dyn File) {
         let file = self.mark_file.as_deref();
         (&mut self.mark, file.expect("it is made before any segment"))
@@ -208,6 +209,10 @@ enum Tail {
 }
 
 /// Adds one segment to `files`.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the bound was counted on the same bytes"
+)]
 fn replay(
     disk: &dyn Disk,
     files: &mut Files,

@@ -95,6 +95,10 @@ impl Wal {
 
 impl Segment {
     /// Checks at least one frame from `offset` on. Gives where the sound ones end, unless the first is bad.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     fn check(&self, offset: u64, max_bytes: usize, salt: u32) -> Result<Option<u64>, Error> {
         let left_bytes = (self.size_bytes - offset) as usize;
         let mut bytes = vec![0; left_bytes.min(max_bytes.max(super::frame::HEADER_BYTES))];

@@ -34,6 +34,7 @@ pub struct Trace {
 }
 
 impl Trace {
+    #[expect(clippy::indexing_slicing, reason = "the array has a fixed length")]
     fn encode(&self) -> Vec<u8> {
         let mut slot = vec![0; 4];
         slot.put_u32_le(self.bytes.len() as u32);

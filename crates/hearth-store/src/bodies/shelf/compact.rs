@@ -14,6 +14,10 @@ use crate::bodies::shrink::Plan;
 
 impl Shelf {
     /// Frees file `number`, and evicts those of its bodies that `plan` spares. Says whether it could.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     pub(in crate::bodies) fn compact(&self, number: u32, plan: Option<&Plan>) -> io::Result<bool> {
         let _turn = self.compacting.lock();
         let mut state = self.state.lock();
@@ -54,6 +58,10 @@ impl Shelf {
     }
 
     /// Queues a copy of each of a file's records that must stay. Says whether there was any.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     fn copy(&self, records: &[Record], file: &[u8], plan: Option<&Plan>, losses: u64) -> bool {
         let mut has_any = false;
         for record in records {

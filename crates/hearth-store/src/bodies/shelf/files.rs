@@ -229,6 +229,10 @@ impl Shelf {
 
     /// Writes all of a file again if its sync has failed, since the next would not retry what that
     /// left out. Says whether a sync can now be believed.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     pub(super) fn rewrite_if_in_doubt(
         &self,
         number: u32,
@@ -257,6 +261,10 @@ impl Shelf {
         Ok(is_written)
     }
 
+    #[expect(
+        clippy::expect_used,
+        reason = "only a holder of the files lock removes"
+    )]
     pub(super) fn with_segment<T>(&self, number: u32, work: impl FnOnce(&mut Segment) -> T) -> T {
         let segments = &mut self.state.lock().segments;
         let segment = segments.get_mut(&number);
@@ -265,6 +273,10 @@ impl Shelf {
 
     /// Removes a file in which an erasure has failed. That cannot wait for a compaction, so the bodies
     /// that can still be read are synced in another at once, if the disk takes them.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     fn evacuate(&self, number: u32) -> io::Result<()> {
         let mut copies = BTreeSet::new();
         if let Some((file, written)) = self.written(number) {

@@ -27,6 +27,10 @@ impl Shelf {
     }
 
     /// Indexes a file, and says whether all of it could be read.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     pub(super) fn read_old(&self, number: u32) -> io::Result<bool> {
         let opened = self.state.lock().opened.remove(&number);
         let file: Arc<dyn File> = match opened {

@@ -76,6 +76,7 @@ pub struct Extent(pub(super) Vec<(u32, u64)>);
 pub struct Ticket(u64);
 
 /// Part of the hash in a post's id, which also fixes its group and owner.
+#[expect(clippy::expect_used, reason = "8 of 28 bytes")]
 pub(super) fn key(post: &EditId) -> u64 {
     u64::from_le_bytes(*post.0.last_chunk().expect("8 of 28 bytes"))
 }
@@ -333,8 +334,8 @@ impl Shelf {
         let record = match place.offset().checked_sub(segment.written) {
             Some(offset) => {
                 Bytes::copy_from_slice(match offset.checked_sub(segment.writing.len()) {
-                    Some(offset) => &segment.unwritten[offset..][..place.len()],
-                    None => &segment.writing[offset..][..place.len()],
+                    Some(offset) => segment.unwritten.get(offset..offset + place.len())?,
+                    None => segment.writing.get(offset..offset + place.len())?,
                 })
             }
             None => {

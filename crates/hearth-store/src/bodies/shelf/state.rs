@@ -178,6 +178,10 @@ impl State {
     }
 
     /// Gives up to `count` of the files that could not be overwritten another turn.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the bound was counted on the same bytes"
+    )]
     pub(super) fn retry_stuck(&mut self, count: usize) {
         let due = &self.stuck[..count.min(self.stuck.len())];
         self.spent.retain(|number| !due.contains(number));
@@ -193,6 +197,10 @@ impl State {
     }
 
     /// Zeroes a record in memory, or queues that if it is in its file or on its way there.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a record that is not yet written lies in memory"
+    )]
     pub(super) fn zero(&mut self, place: Place) {
         if let Some(copy) = self.moving.remove(&place) {
             self.zero(copy);
