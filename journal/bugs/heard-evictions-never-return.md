@@ -5,4 +5,4 @@
 - **Cause:** A shelf forgot its notes of evictions only if its own count of them had risen, and notes taken from others are not counted. Also, only memory said that the owners were to be asked, so a restart ended that.
 - **Fix:** Any shelf with room forgets its notes, wherever they came from. One that has ever had a note asks the owners about its holes, also after a restart.
 - **Test:** `so_it_is_by_a_replica_that_only_heard_of_the_eviction_and_has_restarted_since`.
-- **Cost:** Such a replica counts evicted texts among its holes. So `a_move_after_evictions_takes_all_that_is_left_and_counts_only_true_holes` now moves to a node that is just as small.
+- **Cost:** Such a replica counts evicted texts among its holes. The test of a move after evictions expected otherwise. It now runs for a small node as well, and demands the exact number for each.

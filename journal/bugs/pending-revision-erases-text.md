@@ -6,14 +6,14 @@
 - **Fix:** A majority syncs a revision's text in `bodies/staged` before its run is proposed, and a start puts such texts into transit again. If too few can, the run is put off and the post stays as it was.
   Only that connection's later runs in the same group wait behind it.
 - **Tests:** `a_revision_gets_no_number_while_its_text_cannot_be_synced` and `the_text_of_a_revision_that_has_its_number_outlasts_a_crash_before_it_is_cached`.
-- **Cost:** A revision waits for one more round trip and one more sync. The text of a rejected one is on the disks for a few seconds, and for 20 at most.
+- **Cost:** A revision waits for one more round trip and one more sync, which has not been timed. The text of a rejected one is on the disks for a few seconds, and for 20 at most.
 - **Not chosen:** Holding the whole batch back. One long revision would then delay everyone's edits in its shard.
 
 ## What is left
 
-A revision that is sent without its text still leaves the post blank: `a_post_keeps_some_text_while_that_of_its_revision_is_pending` is expected to fail. No fix keeps the other promises.
+A revision that is sent without its text still leaves the post blank: `a_post_keeps_some_text_while_that_of_its_revision_is_pending` is expected to fail.
 
-- **It cannot be put off.** The protocol has always let a carrier send an edit alone, and promises it a verdict.
+- **Putting it off would change the protocol, and was not built.** A carrier may send an edit alone and expect a verdict. An edit would also have to say whether its text may be cached, and whether its author still has it.
 - **The old version cannot be shown or kept.** The author may have revised the post to take words back, and was promised their erasure. If the new version forbids caching, its text never comes.
 
 For the same reason a run that also holds a retraction or moderation waits only a second for its texts, and is then proposed without them.

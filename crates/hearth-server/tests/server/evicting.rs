@@ -75,6 +75,15 @@ async fn metric(cluster: &Cluster, node: usize, name: &str) -> u64 {
 
 #[tokio::test]
 async fn a_move_after_evictions_takes_all_that_is_left_and_counts_only_true_holes() {
+    move_after_evictions(Some(1)).await;
+}
+
+#[tokio::test]
+async fn the_evicted_texts_are_holes_too_if_the_new_node_has_room_for_them() {
+    move_after_evictions(None).await;
+}
+
+async fn move_after_evictions(new_mib: Option<u32>) {
     let mut cluster = Cluster::write(1, |layout| layout.shards = 1);
     cluster.configs.get_mut(&1).unwrap().body_cache_mib = Some(1);
     cluster.start_node(1);
@@ -96,14 +105,16 @@ async fn a_move_after_evictions_takes_all_that_is_left_and_counts_only_true_hole
     let left = left.await;
 
     let new = cluster.join(&cluster.token()).await.unwrap();
-    cluster.configs.get_mut(&new).unwrap().body_cache_mib = Some(1);
+    cluster.configs.get_mut(&new).unwrap().body_cache_mib = new_mib;
     cluster.start_node(new);
     cluster.drain(1);
     cluster.until_drained(1).await;
     assert_eq!(cluster.copies_on(new, TEXT), 1);
     assert_eq!(metric(&cluster, new, "texts_cached").await, left);
-    let has_one = async || (metric(&cluster, new, "body_holes").await == 1).then_some(());
-    eventually("only the text that never came is a hole", has_one).await;
+    // One text never came.
+    let holes = 1 + new_mib.map_or(22 - left, |_| 0);
+    let has_those = async || (metric(&cluster, new, "body_holes").await == holes).then_some(());
+    eventually("it counts just those holes", has_those).await;
 }
 
 #[tokio::test]

@@ -343,8 +343,7 @@ async fn the_text_of_a_revision_that_has_its_number_outlasts_a_crash_before_it_i
 #[tokio::test]
 async fn runs_keep_their_order_behind_a_revision_and_a_rejected_one_leaves_no_text() {
     let (cluster, mut client, owner, group) = setting().await;
-    let (post, seq) = client.post(&owner, group, b"as it was").await;
-    let revise = |member: &Member, text| {
+    let revise = |member: &Member, post, text| {
         let (replaces, content) = (post, Content::of(text));
         let (_, run) = member.edit(
             group.id,
@@ -356,21 +355,27 @@ async fn runs_keep_their_order_behind_a_revision_and_a_rejected_one_leaves_no_te
         );
         attach(run, text, false)
     };
-    let runs = [
-        revise(&Member::new(), b"a stranger's"),
-        revise(&owner, TEXT),
-        owner.edit(group.id, group.post(b"next")).1,
-    ];
-    // Runs that are put off lose their turn, and then show nothing.
-    if let Some(verdicts) = crate::support::verdicts(&client.submit(&runs).await) {
-        assert_eq!(
-            crate::support::numbers(verdicts[1..].into()),
-            [seq + 1, seq + 2]
-        );
-    }
-    client.decide(&runs).await;
+    let mut rounds = 0;
+    // Runs that are put off lose their turn.
+    let (seq, verdicts) = eventually("no run of a round is put off", async || {
+        let (post, seq) = client.post(&owner, group, b"as it was").await;
+        let runs = [
+            revise(&Member::new(), post, b"a stranger's"),
+            revise(&owner, post, TEXT),
+            owner.edit(group.id, group.post(b"next")).1,
+        ];
+        let outcomes = client.submit(&runs).await;
+        client.decide(&runs).await;
+        rounds += 1;
+        Some((seq, crate::support::verdicts(&outcomes)?))
+    })
+    .await;
+    assert_eq!(
+        crate::support::numbers(verdicts[1..].into()),
+        [seq + 1, seq + 2]
+    );
     until_copies(&cluster, b"a stranger's", 0).await;
-    until_copies(&cluster, TEXT, 3).await;
+    until_copies(&cluster, TEXT, 3 * rounds).await;
 }
 
 #[tokio::test]
