@@ -7,6 +7,7 @@
   Only that connection's later runs in the same group wait behind it.
 - **Tests:** `a_revision_gets_no_number_while_its_text_cannot_be_synced` and `the_text_of_a_revision_that_has_its_number_outlasts_a_crash_before_it_is_cached`.
 - **Cost:** A revision waits for one more round trip and one more sync, which has not been timed. The text of a rejected one is on the disks for a few seconds, and for 20 at most.
+- **A bug of that fix:** A purged post's revision was written to disk too, which `a_purged_body_leaves_every_node_and_is_never_fetched_again` caught. It is now left out, and a purge erases the copies that are there.
 - **Not chosen:** Holding the whole batch back. One long revision would then delay everyone's edits in its shard.
 
 ## What is left

@@ -82,6 +82,9 @@ impl Bodies {
             purged.keys().for_each(|post| erase(&shelf, post));
         }
         cache.settle()?;
+        if !has_parts {
+            self.staging.erase(|post| purged.contains_key(post))?;
+        }
         (self.purges_done).send_modify(|done| done[number] = purged.len());
         Ok(())
     }

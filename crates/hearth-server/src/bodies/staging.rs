@@ -80,20 +80,27 @@ impl Staging {
         };
         while this.cache.tend()? {}
         for parcel in this.shelf.read_all() {
-            revisions(&parcel).for_each(|it| this.put(&it, 0));
+            revisions(&parcel).for_each(|it| this.put(&mut this.copies.lock(), &it, 0));
             transit.receive(Blob(parcel));
         }
         Ok(this)
     }
 
-    fn put(&self, revision: &Revision, losses: u64) {
+    /// Takes the copies of some posts off the disk.
+    pub(super) fn erase(&self, goes: impl Fn(&EditId) -> bool) -> io::Result<()> {
+        for (edit, _) in self.copies.lock().extract_if(|_, it| goes(&it.post)) {
+            self.shelf.erase(&edit);
+        }
+        self.shelf.settle().map(drop)
+    }
+
+    fn put(&self, copies: &mut HashMap<EditId, Staged>, revision: &Revision, losses: u64) {
         let staged = Staged {
             shard: revision.shard,
             post: revision.post,
             came: Instant::now(),
             losses,
         };
-        let mut copies = self.copies.lock();
         copies.insert(revision.edit, staged);
         if !self.shelf.has(&revision.edit) {
             (self.shelf).store(Label::default(), &revision.edit, revision.parcel);
@@ -158,8 +165,10 @@ impl Bodies {
             // The files may have been given up meanwhile.
             self.put_staged(&parcels);
             let shelf = &self.staging.shelf;
-            let are_synced =
-                || revisions(&parcels).all(|it| shelf.holding(&it.edit) == Holding::Synced);
+            let are_synced = || {
+                revisions(&parcels)
+                    .all(|it| self.is_barred(&it) || shelf.holding(&it.edit) == Holding::Synced)
+            };
             are_synced() || shelf.sync().map_err(|error| self.fail(error)).is_ok() && are_synced()
         };
         (spawn_blocking(move || (sync(), turn).0).await).unwrap_or(false)
@@ -168,8 +177,17 @@ impl Bodies {
     fn put_staged(&self, parcels: &Bytes) {
         for revision in revisions(parcels).filter(|_| !self.has_left()) {
             let losses = self.records_of(revision.shard).map_or(0, |it| it.losses());
-            self.staging.put(&revision, losses);
+            // A purge that comes after this look finds the copy.
+            let mut copies = self.staging.copies.lock();
+            if !self.is_barred(&revision) {
+                self.staging.put(&mut copies, &revision, losses);
+            }
         }
+    }
+
+    /// Whether its post is purged, so that it needs no copy and may have none.
+    fn is_barred(&self, revision: &Revision) -> bool {
+        (self.node.catalog().orders().purged).contains_key(&revision.post)
     }
 
     fn records_of(&self, shard: ShardId) -> Option<Arc<Shelf>> {
