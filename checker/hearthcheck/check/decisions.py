@@ -90,13 +90,33 @@ class Decisions:
         return [it.id for it in closings if it.created < text.created < self.heard(it, text)]
 
     def heard(self, failure: Edit, text: Edit) -> float:
-        """The host's time, in microseconds, of the first later text saved by this one's key."""
-        for entry in self.facts.log:
-            it = self.facts.edits.get(entry.id)
-            is_later = it and it.key == text.key and it.created > failure.created
-            if it and is_later and choice(it.action)[0] in ("post", "revise"):
-                return entry.time * 1000
-        return inf
+        """A time, in microseconds, by which the host surely took a text's device to know."""
+        facts, failed = self.facts, self.rejected_by(failure)
+        times = [failed if text.after == failure.id else inf]
+        later = {
+            id: it
+            for id, it in facts.edits.items()
+            if it.key in (text.key, failure.key)
+            and it.created > (failure.created if it.key == text.key else failed)
+            and choice(it.action)[0] in ("post", "revise")
+        }
+        entries = facts.log[facts.at_most(facts.decided[failure.id]) :]
+        times += [entry.time * 1000 for entry in entries if entry.id in later]
+        times += [
+            self.rejected_by(it)
+            for id, it in later.items()
+            if it.key == text.key
+            and self.rejections.get(id, {}).get("reason") == "dependency_rejected"
+            and facts.first_sent[id] > facts.decided[failure.id]
+        ]
+        return min(times)
+
+    def has_rival(self, needless: Edit) -> bool:
+        """Whether someone else may have imposed the same before this edit was rejected."""
+        log = self.facts.log[: self.facts.at_most(self.facts.decided[needless.id])]
+        saved = (it for entry in log if (it := self.facts.edits.get(entry.id)))
+        others = (it for it in saved if it.author != needless.author)
+        return lifting_of(needless) in map(lifting_of, others)
 
     def lifts_anothers(self, edit: Edit) -> list[Map]:
         """The conflicts of a lifting that is dated between a needless edit and its rejection."""
@@ -106,6 +126,7 @@ class Decisions:
             present(reason="conflict", cause=self.rejections[it.id].get("cause"))
             for it in own
             if lifting_of(it) == edit.action and it.created <= edit.created < self.rejected_by(it)
+            if self.has_rival(it)
         ]
 
     def rejected_by(self, edit: Edit) -> float:

@@ -50,6 +50,7 @@ impl Rejections {
             model.note_rejected(
                 &request,
                 rejection.reason,
+                fate,
                 timeline.at_most(fate.answered_us).saturating_add(1),
             );
             // The edit that it depended on may have a rejection that had not arrived by the end.

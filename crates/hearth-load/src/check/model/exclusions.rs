@@ -1,9 +1,10 @@
 //! Texts whose authors named a ban, a removal or a change to private as their guard.
 
 use foldhash::HashMap;
-use hearth_core::{Action, EditId, Reason, Standing};
+use hearth_core::{Action, EditId, Reason, Seq, Standing};
 
 use super::{Judgment, Model, Print, Request};
+use crate::check::fates::Fate;
 
 #[derive(Default)]
 pub(in crate::check) struct Exclusions {
@@ -11,6 +12,10 @@ pub(in crate::check) struct Exclusions {
     guards: HashMap<Print, Vec<EditId>>,
     /// Each author's edits that have failed to shut someone out.
     failed: HashMap<Print, Vec<Failure>>,
+    /// Each key's texts that were rejected as for a guard: when each was first sent, and an entry that surely came after it.
+    stopped: HashMap<Print, Vec<(EditId, i64, Seq)>>,
+    /// The time of each such entry and of each failure's `next`, once the replay has met that.
+    times_ms: HashMap<Seq, u64>,
 }
 
 struct Failure {
@@ -18,6 +23,9 @@ struct Failure {
     key: Print,
     whom: Whom,
     is_revoked: bool,
+    answered_us: i64,
+    /// An entry that surely came after the rejection.
+    next: Seq,
     /// When each device first had a later text saved. It bears on none that is written there afterwards.
     heard_ms: HashMap<Print, u64>,
 }
@@ -39,15 +47,43 @@ impl Exclusions {
         all.shrink_to_fit();
     }
 
-    pub(super) fn note_entry(&mut self, request: &Request, time_ms: u64) {
-        for it in self.failed.get_mut(&request.author).into_iter().flatten() {
-            if it.id < request.id && request.edit.action.content().is_some() {
+    pub(super) fn note_entry(&mut self, request: &Request, seq: Seq, time_ms: u64) {
+        self.times_ms.entry(seq).and_modify(|it| *it = time_ms);
+        let failed = self.failed.get_mut(&request.author).into_iter().flatten();
+        for it in failed.filter(|it| it.next <= seq && request.edit.action.content().is_some()) {
+            let is_later =
+                it.key != request.key || request.edit.created_us / 1000 > self.times_ms[&it.next];
+            if is_later && it.id.created_us() < request.edit.created_us {
                 it.heard_ms.entry(request.key).or_insert(time_ms);
             }
         }
     }
 
-    pub(super) fn note_rejected(&mut self, request: &Request, reason: Reason) {
+    /// A time by which the host surely took a text's device to know of a failure.
+    fn known_ms(&self, failure: &Failure, text: &Request) -> u64 {
+        let saved = [text.key, failure.key].map(|key| failure.heard_ms.get(&key).copied());
+        let stopped = self.stopped.get(&text.key).into_iter().flatten();
+        let told = stopped
+            .filter(|it| it.0.created_us() > failure.id.created_us() && it.1 > failure.answered_us);
+        let named = (text.edit.after == Some(failure.id)).then_some(failure.next);
+        let entries = told.map(|it| it.2).chain(named);
+        let times_ms = entries
+            .map(|seq| self.times_ms[&seq])
+            .chain(saved.into_iter().flatten());
+        times_ms.min().unwrap_or(u64::MAX)
+    }
+
+    pub(super) fn note_rejected(
+        &mut self,
+        request: &Request,
+        reason: Reason,
+        fate: &Fate,
+        next: Seq,
+    ) {
+        if reason == Reason::DependencyRejected && request.edit.action.content().is_some() {
+            (self.stopped.entry(request.key).or_default()).push((request.id, fate.sent_us, next));
+            self.times_ms.insert(next, u64::MAX);
+        }
         let whom = match &request.edit.action {
             Action::SetProfile { profile, .. } if !profile.public && !profile.open => {
                 Whom::Uninvited
@@ -75,8 +111,11 @@ impl Exclusions {
                 key,
                 whom,
                 is_revoked: reason == Reason::KeyRevoked,
+                answered_us: fate.answered_us,
+                next,
                 heard_ms: HashMap::default(),
             });
+            self.times_ms.insert(next, u64::MAX);
         }
     }
 }
@@ -107,8 +146,7 @@ impl Model {
             .flatten();
         let guards_it = |it: &Failure| {
             let is_between = it.id < request.id
-                && (it.heard_ms.get(&request.key))
-                    .is_none_or(|&ms| request.edit.created_us / 1000 < ms);
+                && request.edit.created_us / 1000 < self.exclusions.known_ms(it, request);
             it.key != request.key && !it.is_revoked && is_between
                 || self.guards_of(&request.id).any(|id| id == it.id)
         };

@@ -25,7 +25,7 @@ use self::judgment::Judgment;
 use self::people::People;
 use self::posts::{Post, Posts};
 use self::settings::Settings;
-use super::fates::Fates;
+use super::fates::{Fate, Fates};
 use super::record::{Print, Sent};
 
 /// An edit, and who signed it.
@@ -158,13 +158,19 @@ impl Model {
     }
 
     /// Learns of a rejection. This comes before the replay, since a rejection has no place in it.
-    pub(super) fn note_rejected(&mut self, request: &Request, reason: Reason, next: Seq) {
+    pub(super) fn note_rejected(
+        &mut self,
+        request: &Request,
+        reason: Reason,
+        fate: &Fate,
+        next: Seq,
+    ) {
         if let Some(own) = Own::taken_back_by(&request.edit.action)
             && matches!(reason, Reason::NothingToRetract | Reason::NotMember)
         {
             self.withdrawn_by_outsiders.insert((request.author, own));
         }
-        self.exclusions.note_rejected(request, reason);
+        self.exclusions.note_rejected(request, reason, fate, next);
         self.liftings.note_rejected(request, reason, next);
     }
 
@@ -287,8 +293,9 @@ impl Model {
             self.withdrawn.insert((request.author, own), entry.seq);
         }
         self.note_changes(request, entry);
-        self.exclusions.note_entry(request, entry.time_ms);
-        self.liftings.note_entry(entry.seq, entry.time_ms);
+        self.exclusions
+            .note_entry(request, entry.seq, entry.time_ms);
+        self.liftings.note_entry(request, entry.seq, entry.time_ms);
         match request.edit.action {
             Action::Abandon { edit } => Some(Effect::Abandon { edit, seal: None }),
             Action::RevokeKey { key, .. } => Some(Effect::RevokeKey { key }),

@@ -632,3 +632,81 @@ fn a_text_may_be_rejected_only_for_a_guard_of_its_own_that_leaves_a_reader_in() 
         }
     }
 }
+
+/// Checks that the history holds, and that it fails if an edit that is written a second later is rejected so.
+fn assert_true_until(mut world: World, by: &Device, action: Action, reason: Reason) {
+    let report = world.check(&world.logs(), &Conditions::default());
+    assert!(report.holds(), "{report}");
+    let (group, at_us) = (world.group, world.now_us + SECOND);
+    let edit = world.draft(by, action, None, at_us as u64);
+    let verdict = Verdict::Rejected(Rejection {
+        reason,
+        cause: None,
+    });
+    world.records.extend([
+        Record::sent(group, &by.author, &by.key.public(), &edit, at_us),
+        Record::answered(group, edit.id, verdict, at_us + 1),
+    ]);
+    let report = world.check(&world.logs(), &Conditions::default());
+    assert_only(&report, Property::TrueReasons);
+}
+
+#[test]
+fn a_device_that_has_been_told_of_a_failure_may_have_no_later_text_rejected_for_it() {
+    let (alice, bob, phone) = (member(1), member(2), Device::granted(&key(2), key(9)));
+    let (mut world, name) = (World::new(&alice), "general".into());
+    let channel = world.write(&alice, Action::CreateChannel { name });
+    world.write(&bob, Action::Join { invitation: None });
+    let (replaces, profile) = (
+        world.founding,
+        Profile {
+            public: false,
+            ..profile(true)
+        },
+    );
+    world.write(
+        &bob,
+        Action::SetProfile {
+            replaces,
+            profile,
+            saw: None,
+        },
+    );
+    world.write(&phone, post(channel, b"unaware"));
+    world.write(&alice, post(channel, b"meanwhile"));
+    assert_eq!(world.ledger.head(), 4);
+    assert_true_until(
+        world,
+        &phone,
+        post(channel, b"aware"),
+        Reason::DependencyRejected,
+    );
+}
+
+#[test]
+fn an_unban_may_meet_a_conflict_only_if_it_was_queued_and_lifts_anothers_ban() {
+    let (alice, bob) = (member(1), member(2));
+    let ban = |on| Action::Ban {
+        member: member(3).author,
+        on,
+    };
+    let mut world = World::new(&alice);
+    world.write(&alice, ban(true));
+    world.write(&alice, ban(true));
+    assert_true_until(world, &alice, ban(false), Reason::Conflict);
+
+    let mut world = World::new(&alice);
+    world.write(&bob, Action::Join { invitation: None });
+    world.write(&alice, ban(true));
+    world.write(&alice, Action::HandOver { member: bob.author });
+    let queued = [true, false].map(|on| world.draft(&bob, ban(on), None, world.now_us as u64));
+    world.submit(&bob, &queued.each_ref());
+    world.write(
+        &bob,
+        Action::CreateChannel {
+            name: "meanwhile".into(),
+        },
+    );
+    assert_eq!(world.ledger.head(), 5);
+    assert_true_until(world, &bob, ban(false), Reason::Conflict);
+}
