@@ -3,12 +3,12 @@
 //! All is written into a draft, which gets the command's own name once it is whole, and is then moved out. So a
 //! second run removes a draft that is not whole, and finishes one that is.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use hearth_core::Hash;
 
 use crate::files::{self, DRAFT};
@@ -31,9 +31,12 @@ pub(super) fn fill(
     };
     make(folder)?;
     let turn = File::open(folder)?;
-    // Where folders cannot be locked, a draft is left alone.
-    if turn.try_lock().is_ok() && draft.exists() {
-        fs::remove_dir_all(&draft)?;
+    match turn.try_lock() {
+        Ok(()) if draft.exists() => fs::remove_dir_all(&draft)?,
+        Ok(()) => {}
+        // Where folders cannot be locked, a draft may be another command's.
+        Err(TryLockError::Error(_)) if !draft.exists() => {}
+        Err(_) => bail!("another command is using {}", folder.display()),
     }
     if !whole.exists() {
         check(folder)?;

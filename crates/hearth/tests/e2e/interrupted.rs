@@ -491,3 +491,18 @@ fn unseal() {
         has_more
     });
 }
+
+#[test]
+fn init_leaves_a_folder_alone_that_another_command_is_filling() {
+    let dev = Dev::empty();
+    fs::create_dir_all(dev.dir().join("new/unfinished-draft")).unwrap();
+    let others_turn = fs::File::open(dev.dir().join("new")).unwrap();
+    others_turn.lock().unwrap();
+    let init = "cluster init --dir=new --node=127.0.0.1:1,127.0.0.1:2,127.0.0.1:3";
+    let ran = hearth(&dev, init).output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&ran.stderr).contains("another command"),
+        "{ran:?}"
+    );
+    assert!(names(&dev, "new/unfinished-draft").is_empty());
+}
