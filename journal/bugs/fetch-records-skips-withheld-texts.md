@@ -7,4 +7,4 @@
   it later.
 - **Fix:** The command says so, and exits with 4.
 - **Test:** `fetching_records_is_pending_while_a_seal_withholds_them`.
-- **Cost:** It also exits with 4 for a text that the operator withholds for good.
+- **Cost:** It also exits with 4 while the operator has suspended the group.

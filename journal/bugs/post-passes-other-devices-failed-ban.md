@@ -22,8 +22,10 @@
   One that has not is told by the rejection of its next text, so earlier releases are not rejected for good, as we had feared.
 - **Test:** `nor_is_a_post_saved_that_is_written_after_the_failure_on_a_device_that_has_not_heard` was the expected failure.
   New are `but_one_is_saved_that_is_written_on_a_device_that_has` and `so_is_a_later_one_until_its_device_or_its_author_is_known_to_have_heard`.
-- **Cost:** One needless rejection on a device that has not synced, though its member knows. The same on one whose first text after hearing
-  must name a pending edit in place of the failure. Each later text of such an author costs the host a look-up.
+- **Cost:** One needless rejection on a device that has not synced, though its member knows.
+  Each later text of such an author costs the host a look-up.
+- **What was guessed wrong:** At first a pending edit kept its place as the text's `after`, and a model testing the fix had three posts rejected behind a queued reaction.
+  The failure now has that place, and the client keeps the order by itself: `a_device_that_has_heard_of_a_failure_can_queue_a_post_behind_another_edit`.
 
 ## Why a post that arrives first cannot be stopped
 

@@ -8,3 +8,4 @@
   shared server reads for several members under one pass.
 - **Test:** `a_post_that_is_hidden_when_its_owner_recovers_outlasts_a_restore`. The test of pairs no longer excuses the case.
 - **Cost:** None was found.
+- **What was missed:** A purged post counted as withheld, so the recovery stayed pending for ever. A model testing the fix found that: `a_purged_post_keeps_no_recovery_pending`.

@@ -19,7 +19,7 @@ pub struct Writing {
     /// Whether it names an earlier edit of the author's as its `after`. This client keeps its
     /// [order](crate::Client::expect) either way.
     pub chained: bool,
-    /// An edit with a verdict, which it names as its `after` if it follows no pending one.
+    /// An edit with a verdict, which it names as its `after` in place of any pending one.
     pub after: Option<EditId>,
     /// Whether it is bulk work, which may wait behind live edits.
     pub backlog: bool,

@@ -157,7 +157,7 @@ impl Outbox {
         if let Some(group) = group.filter(|_| writing.chained) {
             (edit.after, backlog) =
                 self.place(now_ms, own_lane(device, group), &edit, backlog, core);
-            edit.after = edit.after.or(writing.after);
+            edit.after = writing.after.or(edit.after);
         }
         if let Some(first) = writing.resends {
             edit.nonce = Nonce::of_copies(first);

@@ -91,7 +91,8 @@ impl Door<'_> {
         let PostUri { owner, post } = &version.shown.reference.uri;
         let is_withdrawn = match taker {
             Taker::Reader => version.is_withdrawn || core.hides(owner).is_some(),
-            Taker::Owner => version.is_retracted,
+            // A purge is as final as a retraction, so they must not be told to ask again.
+            Taker::Owner => !self.may_keep(version),
         };
         if is_withdrawn {
             return Err(Refusal::Withdrawn);

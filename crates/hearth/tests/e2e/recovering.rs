@@ -184,3 +184,14 @@ fn a_post_that_has_returned_behind_its_authors_removal_is_recovered() {
     eventually("it is fetched", || new.run(&["fetch-records"]).code == 0);
     assert_eq!(new.records(group), ["back late"]);
 }
+
+#[test]
+fn a_purged_post_keeps_no_recovery_pending() {
+    let mut dev = Dev::start();
+    let old = dev.add_home("old");
+    let group = &old.found_with(&[]);
+    dev.order("node-1", &["purge", group, &old.post(group, "contraband")]);
+    let new = recovered(&mut dev, &old, "new");
+    eventually("it is done", || new.run(&["fetch-records"]).code == 0);
+    assert!(new.records(group).is_empty());
+}

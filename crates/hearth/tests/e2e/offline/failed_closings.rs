@@ -566,6 +566,23 @@ fn nor_is_a_post_saved_that_is_written_after_the_failure_on_a_device_that_has_no
 }
 
 #[test]
+fn a_device_that_has_heard_of_a_failure_can_queue_a_post_behind_another_edit() {
+    let mut scene = Scene::new(Cli::found_private_with);
+    let (phone, group) = (scene.add_phone(), &scene.group.clone());
+    scene.dev.restart("home-a");
+    let ban = scene.mo.expect(REJECTED, &["ban", group, &scene.him]);
+    scene.dev.restart_offline("phone");
+    eventually("the phone has heard", || {
+        phone.run(&["peer", "sync"]).code == 0 && phone.edit(&ban)["status"] == "rejected"
+    });
+    let first = phone.queue(&["name", group, "Mo"]);
+    let post = phone.queue(&["post", group, "general", "Bob stays"]);
+    scene.dev.go_online("phone");
+    let [first, post] = [first, post].map(|it| phone.verdict(&it)["seq"].as_u64().unwrap());
+    assert!(first < post);
+}
+
+#[test]
 fn but_one_is_saved_that_is_written_on_a_device_that_has() {
     for restarts in [false, true] {
         let mut scene = Scene::new(Cli::found_private_with);
