@@ -50,7 +50,7 @@ But the nodes gave only about 13,000 to 22,000 verdicts a second, 2,622 readers 
 In calm, one node served next to no reads while the other two each spent 1.5 cores or more on clients.
 
 **The quarter was worse than before,** with 2 of 18 limits. One node lost 47% of its time to its host, so the run cannot say whether the code is worse too. It does show that nothing moves work off a slow node.
-Texts took up to 40 s to be erased, which is past the limit of 30.
+Texts took up to 40 s to leave personal servers' views (`erase_ms`), which is past the limit of 30.
 
 **The worst day was worse than before too,** at 1.7 to 1.8 s against 0.6 to 1.0. Machines and code both differed, and we ran no plain sockets this time. Only one reader jumped, and the storm did drain. Relays shed 4,501 readers.
 Up to 220 connections a second seemed silent even in calm, with the relays' threads about a quarter busy, which points at the tunnels or the load machines. Nodes refused 71,515 views as outdated, and 2,490 returning servers never had all of theirs.

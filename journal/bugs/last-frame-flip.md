@@ -15,3 +15,5 @@
 - **Not chosen.** Abstaining after any cut tail needs no second sync, but a bare majority could then not go on after a clean power cut. One sync of both the
   frame and the mark cannot do either: the disk may store the mark first, and a torn frame would then pass for damage on all nodes at once.
 - **Left.** A power cut just before an upgrade leaves an earlier release's mark, which may lag.
+- **The story** needed the post's frame to be the last. Since a vote on each result is logged after it, that never happens, and the story cannot set itself up. `known-issues/stories/kept/flipped-frame-keeps-its-number.py`
+  takes its place, and flips a bit in each of the two frames. It fails on 56c5a26.

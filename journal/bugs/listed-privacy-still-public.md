@@ -14,4 +14,6 @@
 
 **Wrong guess.** We had thought that the profile would have to flip, and flip back at a waiver.
 
-**Left.** A relay of an earlier release goes on feeding such a group to anyone, and a shared personal server of an earlier release shows it to all who live there. A claimed change closes nothing, since any moderator could claim one.
+**Relays that lack this fix** are those of 0.1.0 and 56c5a26. No node feeds them any more, since they do not send `#watchRevoked`: `a_relay_that_does_not_ask_for_the_revoked_devices_is_not_fed`.
+
+**Left.** A shared personal server of those releases shows such a group to all who live there. It has the entries by a member's right, so the host cannot prevent that. A claimed change closes nothing, since any moderator could claim one.
