@@ -7,4 +7,4 @@
 - **Fix:** A leader that is only slow does not hand over to a peer that has just been stalled too. It also allows twice the time of its last write before it counts as stuck.
   A first attempt asked for a rested peer, which delayed a true failover and failed its test. We did not make a slow node unfit for longer, since surveys and the balancer would then pass it over.
 - **Test:** `nodes_whose_disks_are_all_very_slow_do_not_pass_the_lead_round_and_round` allows 15 terms.
-- **Cost:** A leader whose disk stalls keeps its shards for 15 s after its successor's own stall. Shards return to a node 15 s after its stall, where they did after 2 s.
+- **Cost:** A leader whose disk stalls keeps its shards for up to 8 s, if every successor has stalled within the last 15 s. Shards return to a node 15 s after its stall, where they did after 2 s.

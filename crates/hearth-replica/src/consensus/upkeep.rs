@@ -28,6 +28,8 @@ const DISK_STALL_MS: u64 = 1_200;
 const MACHINE_STALL_MS: u64 = 5_000;
 /// A node gets its shards back once it has been fit for this long.
 const REST_MS: u64 = 2_000;
+/// A write that takes this long is taken for hung, so any peer is better.
+const SLOWEST_MS: u64 = 8_000;
 /// A node counts as slow for this long after a stall.
 const SLOW_FOR_MS: u64 = 15_000;
 /// The batches that lagging followers share. Answers to proposals wait behind them on the link.
@@ -231,7 +233,8 @@ impl Consensus {
                 .any(|r| r.machine_stuck_ms(host.now_ms) >= MACHINE_STALL_MS);
         let is_failing = upkeep.leaving || is_crawling || host.is_disk_full();
         let is_unfit = is_failing || is_stalled;
-        host.is_only_slow = is_stalled && !is_failing;
+        host.is_only_slow =
+            !is_failing && (DISK_STALL_MS..SLOWEST_MS).contains(&host.writer.busy_ms(host.now_ms));
         if is_unfit && host.fitness != Fitness::Unfit && !upkeep.leaving {
             let cause = match (is_stalled, is_crawling) {
                 (true, _) => "the disk is stalled",

@@ -534,3 +534,24 @@ fn nodes_whose_disks_are_all_very_slow_do_not_pass_the_lead_round_and_round() {
         }
     }
 }
+
+#[test]
+fn a_leader_whose_disk_hangs_gives_up_though_the_others_stall_now_and_then() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(Settings::small(3), seed);
+        write(&mut cluster, B);
+        for round in 0..4 {
+            if round == 1 {
+                assert_eq!(leader(&cluster, B, SHARD), Some(A));
+                cluster.stall_disk(A, 600_000);
+            }
+            [B, C]
+                .into_iter()
+                .for_each(|id| cluster.stall_disk(id, 1_500));
+            cluster.propose(A, SHARD, "meanwhile".into());
+            cluster.wait(4_000);
+        }
+        assert_ne!(leader(&cluster, B, SHARD), Some(A), "seed {seed}");
+        write(&mut cluster, B);
+    }
+}

@@ -513,6 +513,7 @@ impl Replica {
             .min_by_key(|id| {
                 (
                     host.ailment(id.node(), self.shard),
+                    host.peers.fitness(id.node(), host.now_ms) == Fitness::Slow,
                     Self::is_far(host, *id),
                     turn(id),
                 )
