@@ -319,6 +319,14 @@ impl Link {
         if !matches!(answer, Answer::Retry(retry) if !is_its_own(retry.why)) {
             self.errands.unanswered.remove(&id);
         }
+        if self.retries.get(&id).is_some_and(|it| it.is_doubted()) {
+            // This device keeps back its report for as long as the seal doubts the edit.
+            match answer {
+                Answer::Retry(retry) if retry.is_doubted() => {}
+                Answer::Retry(retry) if !is_its_own(retry.why) => return,
+                _ => self.returns.hurry((group, author)),
+            }
+        }
         let verdict = match answer {
             Answer::Saved(seq) => Verdict::Saved(seq),
             Answer::Rejected(rejection) => Verdict::Rejected(rejection),

@@ -11,22 +11,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_client::Applied;
-use hearth_core::wire::call::{EditVerdict, GetAttestations, Proof};
+use hearth_core::wire::call::{EditVerdict, GetAttestations, GetVerdicts, Proof};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{Did, EditId, GroupId, Receipt, Seq, Verdict, limits};
+use hearth_core::{Device, Did, EditId, GroupId, Receipt, Seq, Verdict, limits};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::connection::{Link, Note};
 use crate::home::{Home, now_us};
 use crate::store::edits::Fate;
-use crate::store::{attestations, closings, false_epochs};
+use crate::store::{attestations, closings, edits, false_epochs};
 
 /// How long to leave a group whose call failed, and how often to look for one.
 pub(crate) const PAUSE: Duration = Duration::from_secs(2);
 
 /// The longest pause between two looks for revoked devices' edits. A new connection begins with [`PAUSE`].
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+
+/// How many runs of one edit each are sure to fit in a call.
+const SHOWN_RUNS: usize = limits::CLIENT_MESSAGE_BYTES / (2 * limits::EDIT_BYTES);
 
 /// Each member waits a random time of up to this much for each member of the group, before asking for
 /// the host's word on a closing that they saw. So some soon have it, and a large group does not swamp the host.
@@ -175,8 +178,11 @@ impl Home {
                     ids: ids.to_vec(),
                     closings_after: 0,
                 };
-                let found = self.call(&device, question).await.into_iter();
-                let found = found.flat_map(|it| it.verdicts);
+                let found = self.call(&device, question).await;
+                if (found.as_ref()).is_err_and(|it| it.error == ProblemCode::NotFound) {
+                    self.ask_by_runs(&device, group, ids).await?;
+                }
+                let found = found.into_iter().flat_map(|it| it.verdicts);
                 let saved = found.filter(|it| matches!(it.verdict, Verdict::Saved(_)));
                 let saved = Vec::from_iter(saved.map(|it| it.id));
                 if !saved.is_empty() {
@@ -186,6 +192,36 @@ impl Home {
             }
             if self.link.lock().host.epoch > Some(1) {
                 self.sign_again(author, ids).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The host attests nothing to a revoked device, but gives anyone the receipt for a run that they show.
+    async fn ask_by_runs(
+        &self,
+        device: &Device,
+        group: GroupId,
+        ids: &[EditId],
+    ) -> Result<(), Error> {
+        for ids in ids.chunks(SHOWN_RUNS).map(<[_]>::to_vec) {
+            let runs = self.db.read(move |db| {
+                let stored = ids.iter().filter_map(|id| edits::get(db, *id).transpose());
+                stored.map(|it| Ok(it?.run)).collect()
+            });
+            let question = GetVerdicts {
+                group,
+                ids: Vec::new(),
+                runs: runs.await?,
+                signed: true,
+            };
+            let found = self.call(device, question).await.into_iter();
+            let receipts = found
+                .flat_map(|it| it.receipts)
+                .flat_map(|it| it.unverified());
+            for receipt in receipts.filter(|it| matches!(it.verdict, Verdict::Saved(_))) {
+                self.link.lock().receive(device.author, &receipt);
+                self.unsaved.notify_one();
             }
         }
         Ok(())

@@ -564,9 +564,36 @@ impl Home {
 
 #[cfg(test)]
 mod tests {
-    use hearth_core::{Entry, PublicKey, Standing};
+    use hearth_core::{Answer, Entry, PublicKey, Retry, Standing};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_report_that_was_kept_back_is_due_once_the_seal_no_longer_doubts_the_edit() {
+        let folder = tempfile::tempdir().unwrap();
+        let home = Home::unconnected(folder.path()).await;
+        let (pair, id) = (
+            (GroupId([1; 20]), Did::of(&PublicKey([1; 32]))),
+            EditId([1; 28]),
+        );
+        let is_due_after = |(why, edit)| {
+            let retry = Retry {
+                why,
+                delay_ms: 0,
+                edit,
+            };
+            let mut link = home.link.lock();
+            link.answered(pair.0, pair.1, id, Answer::Retry(retry));
+            link.returns.next_due().is_some()
+        };
+        let [doubted, busy, sealed] = [
+            (Wait::Sealed, Some(id)),
+            (Wait::Busy, None),
+            (Wait::Sealed, None),
+        ];
+        let due = [doubted, doubted, busy, sealed].map(is_due_after);
+        assert_eq!(due, [false, false, false, true]);
+    }
 
     #[test]
     fn a_join_hurries_only_those_who_may_wait_for_one() {

@@ -144,14 +144,15 @@ pub(crate) fn unchecked(
 }
 
 /// The edits that failed for who signed them, and that their member has not dismissed. If the host `has_lost` data,
-/// also the other rejected edits of members who have a revoked device, which sees no proof overrule a rejection.
+/// also the other rejected edits of members who have had another device. That one's proof may overrule a rejection,
+/// and this one may be revoked without knowing it.
 pub(crate) fn disowned(
     db: &Connection,
     has_lost: bool,
 ) -> Result<Vec<(GroupId, Did, EditId)>, Error> {
     let sql = "SELECT grp, author, id FROM edits INDEXED BY unsaved_edits
                WHERE seq IS NULL AND NOT dismissed AND (reason = ? OR refusal = ? OR ? AND reason NOT NULL)
-               AND author IN (SELECT member FROM devices WHERE revoked)";
+               AND author IN (SELECT member FROM devices GROUP BY member HAVING max(revoked) OR ?3 AND count(*) > 1)";
     rows(
         db,
         sql,

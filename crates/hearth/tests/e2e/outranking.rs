@@ -141,3 +141,38 @@ fn a_new_moderator_returns_through_a_door_that_was_shut_since_though_the_hosts_k
     });
     assert_eq!(owner.fresh(&["audit", group])["sound"], true);
 }
+
+#[test]
+fn a_revoked_device_learns_that_a_proof_has_overruled_the_rejection_of_its_copy() {
+    let mut dev = Dev::start();
+    let (old, owner) = dev.members();
+    let group = &owner.found_private_with(&[&old]);
+    let key = &old.ok(&["whoami"]).text("device");
+    let phrase = &old.ok(&["key", "phrase"]).text("phrase");
+    let third = crate::keeping::recovered(&mut dev, &old, "third");
+    let new = dev.add_paired(&old, "new");
+    new.texts(group);
+    dev.go_offline("home-a");
+    dev.go_offline("new");
+    let post = new.queue(&["post", group, "general", "copied"]);
+    eventually("they have synced", || new.run(&["peer", "sync"]).code == 0);
+    dev.kill("home-a");
+    dev.back_up_host();
+    dev.go_online("new");
+    until_proved(&dev, &new, &post);
+    dev.kill("new");
+    dev.lose_all_since_the_backup();
+
+    dev.until_noticed("third");
+    third.typing(phrase).ok(&["device", "revoke", key]);
+    dev.until_noticed("home-b");
+    owner.verdict(&owner.queue(&["remove", group, &third.did()]));
+    dev.waive_seal(group);
+    dev.restart_offline("home-a");
+    dev.go_online("home-a");
+    assert_eq!(old.verdict(&post)["reason"], "not_member");
+    dev.restart("new");
+    eventually("the old device hears of it", || {
+        old.edit(&post)["status"] == "saved"
+    });
+}
