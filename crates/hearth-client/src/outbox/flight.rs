@@ -495,7 +495,7 @@ impl Outbox {
             Answer::Retry(Retry {
                 edit: Some(awaited),
                 ..
-            }) if flight.awaited.binary_search(&awaited).is_ok() => {
+            }) if awaited != id && flight.awaited.binary_search(&awaited).is_ok() => {
                 if is_current {
                     self.guards.hear(id, awaited);
                 }

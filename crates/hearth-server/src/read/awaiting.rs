@@ -3,7 +3,7 @@
 //! After a loss many devices ask, so they share one survey of the host's groups. Each call takes the survey a
 //! step further if it is due, and is answered from the last whole one. Nothing is read while nobody asks.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,7 +40,7 @@ struct Survey {
     found: HashMap<Awaited, Vec<GroupId>>,
 }
 
-/// Up to `limit` groups that awaited the asker's key. It is always stale, as a seal may have changed since.
+/// Up to `limit` groups that awaited the asker's key, or any of their member's. It is always stale, as a seal may have changed since.
 pub(super) async fn groups(
     replicas: &Arc<Replicas>,
     limit: usize,
@@ -62,12 +62,11 @@ pub(super) async fn groups(
         survey.begins = Some(Instant::now() + PAUSE + PAUSE_PER_GROUP * whole.count);
         *replicas.seals.awaiting.lock() = whole.found;
     }
-    let device = Awaited {
-        did: pass.author,
-        key: Some(pass.key),
-    };
+    let did = pass.author;
+    let names = [Some(pass.key), None].map(|key| Awaited { did, key });
     let awaiting = replicas.seals.awaiting.lock();
-    let ids = awaiting.get(&device).into_iter().flatten().take(limit);
+    let ids = BTreeSet::from_iter(names.iter().filter_map(|it| awaiting.get(it)).flatten());
+    let ids = ids.into_iter().take(limit);
     found.groups.extend(ids.map(|&group| ListedGroup {
         group,
         name: String::new(),

@@ -63,6 +63,7 @@ mod rejections;
 mod removing;
 #[cfg(target_os = "linux")]
 mod replacing;
+mod reporting;
 mod resending;
 mod residents;
 mod restored;
