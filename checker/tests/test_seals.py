@@ -3,6 +3,7 @@
 from hearthcheck.check import Promise, check
 from hearthcheck.check.facts import Facts
 from hearthcheck.check.report import Report
+from hearthcheck.check.seals import is_operators
 from hearthcheck.history import History
 from hearthcheck.model.formats import encode
 
@@ -46,3 +47,12 @@ def test_posts_pass_a_seal_that_still_waits(new_epoch: History) -> None:
     broken = check(new_epoch).broken
     assert any("the rules give {'waiting': True}" in what for what in broken[Promise.RULES])
     assert any("gave a body" in what for what in broken[Promise.RETRACTION])
+
+
+def test_someone_ends_a_seal_whose_key_signs_no_frame(new_epoch: History) -> None:
+    groups = dict.fromkeys(edit.group for edit in new_epoch.edits)
+    each = [Facts(new_epoch, group, Report()) for group in groups]
+    ending = next(entry for facts in each for entry in facts.log if is_operators(facts, entry))
+    forged = ending._replace(author=ending.author[::-1])
+    rewrite(new_epoch, encode(list(ending)), encode(list(forged)))
+    assert f"is no edit that {forged.author} sent" in complaints(new_epoch, Promise.RULES)

@@ -67,8 +67,8 @@ pub const MISSING: usize = 1000;
 pub const REPORTED_DEVICES: usize = 64;
 /// Members and closings that one edit waives.
 pub const WAIVERS: usize = 50;
-/// The later reactions that a returning clearing can list as spared.
-pub const SPARED_REACTIONS: usize = 1000;
+/// The later reactions that a returning clearing can list as spared. Its entry is then under 4 MiB.
+pub const SPARED_REACTIONS: usize = 1 << 16;
 /// How far returning edits may go past a limit, which they also no more than double.
 pub const RETURNING_EXCESS: usize = 1000;
 /// Display names in one of a group's 1,024 pages of them.

@@ -33,7 +33,7 @@ pub enum Grounds {
     Attested(Vec<Signed<Attestation>>),
     /// The key that signed it says that it need not wait for its `after`.
     Unchained(Signature),
-    /// It holds only retractions, and comes from someone who saw them saved but cannot sign them apart.
+    /// It holds a hand-over or only retractions, and comes from someone who saw them saved but cannot sign them apart.
     Witnessed {
         /// The places in the run of those that are to be decided now, in order.
         places: Vec<u8>,
@@ -217,7 +217,7 @@ impl Grounds {
     }
 
     /// Retractions are not ranked, so the first one's precedent serves for all. Unless each is shown to
-    /// have been saved, they are decided as new ones.
+    /// have been saved, they are decided as new ones. A hand-over comes alone, and only with its proof.
     #[expect(clippy::indexing_slicing, reason = "the place is one of the run's")]
     fn witnessed(
         encoded: &Blob,
@@ -228,12 +228,14 @@ impl Grounds {
     ) -> Result<Option<Blob>, Invalid> {
         let retracts = |(_, edit): &(_, Edit)| matches!(edit.action, Action::Retract { .. });
         let is_within = |last: &u8| usize::from(*last) < open.edits.len();
-        if !open.edits.iter().all(retracts)
+        let hands_over = matches!(places, &[only] if (open.edits.get(usize::from(only)))
+            .is_some_and(|it| matches!(it.1.action, Action::HandOver { .. })));
+        if !(hands_over || open.edits.iter().all(retracts))
             || !places.is_sorted_by(|a, b| a < b)
             || !places.last().is_some_and(is_within)
         {
             return Err(Invalid::Shape(
-                "a witness names, in order, some edits of a run that holds only retractions",
+                "a witness names one hand-over, or in order some edits of a run of retractions",
             ));
         }
         let most = places.len().min(Self::WITNESSED_ATTESTATIONS);
@@ -246,6 +248,9 @@ impl Grounds {
                 .filter(|it| matches!(it.verdict, Verdict::Saved(_)))
         };
         let precedents: Option<Vec<_>> = places.iter().map(saved).collect();
+        if hands_over && precedents.is_none() {
+            return Err(Invalid::Mismatch("the proof of a witnessed hand-over"));
+        }
         Ok(Some(pick(
             encoded,
             precedents.map(|mut it| it.swap_remove(0)),

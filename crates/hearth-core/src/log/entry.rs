@@ -231,6 +231,11 @@ pub struct Cleared {
 }
 
 impl Effect {
+    /// Whether other members may bring its edit back after a loss, so that the host attests it to anyone.
+    pub fn is_witnessed(&self) -> bool {
+        matches!(self, Self::Retract { .. } | Self::Owner { .. })
+    }
+
     /// The invites that end with their makers' right to invite.
     pub fn ends(&self) -> &[EditId] {
         match self {

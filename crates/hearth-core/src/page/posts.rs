@@ -1,5 +1,7 @@
 //! A channel's pages: the wrappers that point at members' records, and what has happened to them.
 
+use std::collections::BTreeSet;
+
 use arrayvec::ArrayString;
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use smallvec::SmallVec;
@@ -342,10 +344,13 @@ pub(super) fn apply_to_reactors(reactors: &mut Vec<Reactor>, effect: &Effect) {
         Effect::Hide {
             clears: Some(cleared),
             ..
-        } => reactors.retain(|held| {
-            let is_this = |it: &Reacted| (it.member, &it.emoji) == (held.member, &held.emoji);
-            !cleared.emojis.contains(&held.emoji) || cleared.spares.iter().any(is_this)
-        }),
+        } => {
+            let spared =
+                BTreeSet::from_iter(cleared.spares.iter().map(|it| (it.member, &it.emoji)));
+            reactors.retain(|it| {
+                !cleared.emojis.contains(&it.emoji) || spared.contains(&(it.member, &it.emoji))
+            });
+        }
         _ => {}
     }
 }

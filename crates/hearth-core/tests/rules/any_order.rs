@@ -617,9 +617,8 @@ fn random_histories_with_two_restores_and_every_proof() {
     );
 }
 
-/// The end of approval returns while an earlier profile's copy counts as new, and that one's proof comes later.
+/// The end of approval returns with no known place after the profile, and its proof comes later.
 #[test]
-#[should_panic = "known issue"]
 fn approval_ends_though_an_earlier_profile_is_proved_late() {
     let scene = Scene {
         restores: 2,
@@ -627,5 +626,32 @@ fn approval_ends_though_an_earlier_profile_is_proved_late() {
         ..HARSH
     };
     let end = Disaster::live(RULES_VERSION, scene, 939).judge(Approval);
-    assert_eq!(end, "right", "known issue");
+    assert_eq!(end, "right");
+}
+
+#[test]
+fn approval_ends_once_the_copy_of_a_profile_is_proved_to_be_older() {
+    let mut host = Host::new();
+    let door = |on| Action::SetDoor {
+        approval: Some(on),
+        joins_per_minute: None,
+        saw: None,
+    };
+    host.keep("owner", door(true));
+    host.back_up();
+    let private = Action::SetProfile {
+        replaces: host.core().profile_version.unwrap().id,
+        profile: Profile {
+            public: false,
+            ..profile(true)
+        },
+        saw: None,
+    };
+    let (private, mut opening) = (host.keep("owner", private), host.keep("owner", door(false)));
+    host.restore();
+    host.replay(&private);
+    host.take_back(&mut opening);
+    assert!(host.core().door.approval);
+    host.prove("owner", &private);
+    assert!(!host.core().door.approval);
 }

@@ -4,7 +4,7 @@ use hearth_core::*;
 
 use crate::losses::Host;
 use crate::sealing::{ban, revoke};
-use crate::stage::{JOIN, device, did};
+use crate::stage::{device, did};
 
 #[test]
 #[should_panic = "known issue"]
@@ -44,31 +44,4 @@ fn a_revoked_devices_retraction_returns_though_its_proofs_key_was_stolen() {
     host.replay(&revocation);
     let answer = host.submit(&mut retraction);
     assert!(matches!(answer, Answer::Saved(_)), "known issue");
-}
-
-#[test]
-#[should_panic = "known issue"]
-fn a_clearing_returns_after_any_number_of_later_reactions() {
-    let mut host = Host::new();
-    let names = Vec::from_iter((0..=limits::SPARED_REACTIONS).map(|it| format!("fan {it}")));
-    names.iter().for_each(|it| _ = host.save(it, JOIN));
-    let (post, emoji) = (host.keep("ann", host.post()).written.id, String::from("🔥"));
-    let react = Action::React {
-        post,
-        emoji: emoji.as_str().into(),
-        on: true,
-    };
-    host.keep("bob", react.clone());
-    host.back_up();
-    let mut clearing = host.keep(
-        "mod",
-        Action::ClearReaction {
-            post,
-            emoji: emoji.as_str().into(),
-        },
-    );
-    let mut later = Vec::from_iter(names.iter().map(|it| host.keep(it, react.clone())));
-    host.restore();
-    later.iter_mut().for_each(|it| _ = host.take_back(it));
-    assert!(host.take_back(&mut clearing), "known issue");
 }

@@ -450,3 +450,29 @@ fn a_witness_brings_back_only_the_retractions_that_it_names_and_can_prove() {
     }
     assert_eq!(carry(&mixed, &[0], &first), None);
 }
+
+#[test]
+fn a_witness_brings_back_a_hand_over_though_its_author_has_abandoned_it() {
+    let mut host = Host::new();
+    let kept = host.keep("owner", Action::HandOver { member: did("ann") });
+    host.restore();
+    let (edit, run) = (kept.written.id, &kept.written.run);
+    host.keep("owner", Action::Abandon { edit });
+    let propose = |attestations| {
+        let places = vec![0];
+        Grounds::Witnessed {
+            places,
+            attestations,
+        }
+        .apply(run, &Run::open(run).unwrap(), host.trust())
+    };
+    assert!(propose(Vec::new()).is_err());
+    let run = propose(kept.attestations.clone()).unwrap().unwrap();
+    host.admit_with(&crate::stage::Written { id: edit, run }, None);
+    host.keep(
+        "ann",
+        Action::Remove {
+            member: did("owner"),
+        },
+    );
+}

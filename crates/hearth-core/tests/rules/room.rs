@@ -82,3 +82,29 @@ fn a_reaction_waits_where_its_page_would_grow_too_large() {
     assert_eq!(host.submit(last).verdict(), None);
     assert!(host.take_back(&mut earlier[0][1]) && host.take_back(last));
 }
+
+#[test]
+fn a_clearing_returns_after_thousands_of_later_reactions_and_spares_them() {
+    for (rules, left) in [(5, 2501), (6, 2500)] {
+        let mut host = Host::under(rules);
+        let names = Vec::from_iter((0..2500).map(|it| format!("fan {it}")));
+        names
+            .iter()
+            .for_each(|it| _ = host.save(it, crate::stage::JOIN));
+        let post = host.keep("ann", host.post()).written.id;
+        let react = Action::React {
+            post,
+            emoji: "🔥".into(),
+            on: true,
+        };
+        host.keep("bob", react.clone());
+        host.back_up();
+        let emoji = "🔥".into();
+        let mut clearing = host.keep("mod", Action::ClearReaction { post, emoji });
+        let mut later = Vec::from_iter(names.iter().map(|it| host.keep(it, react.clone())));
+        host.restore();
+        later.iter_mut().for_each(|it| _ = host.take_back(it));
+        host.take_back(&mut clearing);
+        assert_eq!(host.mark(post).reactions[0].count, left);
+    }
+}

@@ -169,6 +169,7 @@ impl Link {
     }
 
     fn handle(&mut self, event: Event, source: Source) -> Option<Chore> {
+        self.returns.carried.hear(&event);
         match event {
             Event::Want(_) if self.supplies == SUPPLIES => {}
             Event::Want(want) => {

@@ -13,6 +13,7 @@ mod proving;
 mod reporting;
 mod stranded;
 mod summons;
+mod testifying;
 mod waits;
 mod witnessing;
 
@@ -54,6 +55,7 @@ pub(crate) struct Returns {
     /// Whether a new epoch is known that the disk has yet to hear of. Nothing is sent or supplied.
     pub(crate) reopening: bool,
     pairs: HashMap<Pair, Return>,
+    pub(crate) carried: testifying::Carried,
 }
 
 #[derive(Default)]

@@ -163,7 +163,7 @@ impl Link {
         Ok(draft.id)
     }
 
-    /// Whether the host has told an edit to wait, or one that it is held back for. A held edit is
+    /// Whether the host has told an edit to wait, or one that it must follow. A held edit is
     /// never sent, so its own answer would come only once the seal had gone.
     fn is_put_off(&mut self, (group, author): Pair, mut id: EditId) -> bool {
         loop {
@@ -173,7 +173,7 @@ impl Link {
             if is_unsent || matches!(why, Some(Wait::Sealed | Wait::Waiting)) {
                 return true;
             }
-            match self.client().held_for(group, author, id) {
+            match self.client().ahead_of(group, author, id) {
                 Some(earlier) => id = earlier,
                 None => return false,
             }
@@ -269,6 +269,9 @@ impl Home {
             && epoch > Some(1)
             && self.link_in(epoch)?.is_out(group, author);
         if let Some(of) = epoch.filter(|_| is_wanted == Some(true) || is_ahead) {
+            if !self.testify(group, of).await? {
+                return Ok(Some(Vec::new()));
+            }
             let mut proofs = self
                 .db
                 .read(move |db| proving::of_promotions(db, pair, epoch))

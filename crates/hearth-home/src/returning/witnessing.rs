@@ -1,10 +1,12 @@
-//! Bringing back other members' retractions, after the host has lost them.
+//! Bringing back other members' retractions and hand-overs, after the host has lost them.
 //!
 //! The device that retracted a post may be away, while another of its owner's missed the retraction and
 //! gives the host the text again. So some of a group's members are *witnesses*: they keep the signed run of
 //! each retraction that they see, with the host's attestation, and carry it back. The host takes it as it
 //! would from its author, so also if the device has been revoked since. An attestation counts only until its
 //! key is replaced, so a witness has its runs attested again under each new key.
+//!
+//! A hand-over is witnessed in the same way, since its author gains by keeping it back.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -16,8 +18,8 @@ use hearth_core::backoff::Backoff;
 use hearth_core::wire::call::{GetAttestations, GetLog, GetVerdicts, Log};
 use hearth_core::wire::{ProblemCode, Submission};
 use hearth_core::{
-    Action, Attestation, Blob, Device, EditId, Effect, Grounds, GroupId, Reason, Run, Seq, Signed,
-    Verdict, limits,
+    Action, Attestation, Blob, Device, EditId, Grounds, GroupId, Reason, Run, Seq, Signed, Verdict,
+    limits,
 };
 use tokio::time::{Instant, sleep};
 
@@ -40,13 +42,11 @@ const PAUSE: Backoff = Backoff::new(500, 30_000);
 pub(crate) type Unfetched = BTreeMap<GroupId, BTreeSet<Seq>>;
 
 impl Link {
-    /// Notes the retractions among `entries`, if this server is to witness them.
+    /// Notes the retractions and hand-overs among `entries`, if this server is to witness them.
     pub(crate) fn witness(&mut self, group: GroupId, entries: &[Applied]) -> Option<()> {
         // A resident's own counts too, since another device may have made it, or they may be removed.
-        let retractions = entries
-            .iter()
-            .filter(|it| matches!(it.entry.effect, Effect::Retract { .. }));
-        let seqs = Vec::from_iter(retractions.map(|it| it.entry.seq));
+        let wanted = entries.iter().filter(|it| it.entry.effect.is_witnessed());
+        let seqs = Vec::from_iter(wanted.map(|it| it.entry.seq));
         seqs.first()?;
         let active = self.connection.peek().view(group)?.core()?.active;
         if self.is_home_of_owner(group) != Some(false)
@@ -68,15 +68,41 @@ impl Link {
     }
 }
 
-/// Each retraction in a run with its post, unless it has any other edit. That may have been rejected,
-/// and a carrier's copy could be saved.
-fn retractions_in(run: &Blob) -> Option<Vec<[EditId; 2]>> {
-    let edits = Run::open(run).ok()?.edits.into_iter();
-    let each = edits.map(|(id, edit)| match edit.action {
-        Action::Retract { post } => Some([id, post]),
-        _ => None,
-    });
-    each.collect()
+/// An edit that a witness may bring back.
+#[derive(Clone, Copy)]
+struct Seen {
+    /// Where it is in its run.
+    place: u8,
+    id: EditId,
+    /// What it retracts. A hand-over has none.
+    post: Option<EditId>,
+}
+
+impl Seen {
+    fn ids(&self) -> impl Iterator<Item = EditId> + use<> {
+        self.post.into_iter().chain([self.id])
+    }
+}
+
+/// A run's edits if all are retractions, and otherwise its hand-overs, if it has any. Any other edit may
+/// have been rejected, and a carrier's copy could be saved.
+fn seen_in(run: &Blob) -> Option<Vec<Seen>> {
+    let edits = Run::open(run).ok()?.edits;
+    let each = (0..=u8::MAX)
+        .zip(&edits)
+        .filter_map(|(place, &(id, ref edit))| {
+            let post = match edit.action {
+                Action::Retract { post } => Some(post),
+                Action::HandOver { .. } => None,
+                _ => return None,
+            };
+            Some(Seen { place, id, post })
+        });
+    let mut seen = Vec::from_iter(each);
+    if seen.iter().filter(|it| it.post.is_some()).count() < edits.len() {
+        seen.retain(|it| it.post.is_none());
+    }
+    (!seen.is_empty()).then_some(seen)
 }
 
 type Verdicts = HashMap<EditId, Verdict>;
@@ -96,8 +122,8 @@ fn saved_by(attestation: &Signed<Attestation>) -> BTreeSet<EditId> {
 type Proofs = Vec<(BTreeSet<EditId>, Signed<Attestation>)>;
 
 /// Those of `proofs` that show any of a run's `edits` as saved.
-fn covering(proofs: &Proofs, edits: &[[EditId; 2]]) -> Vec<Signed<Attestation>> {
-    let covers = |saved: &BTreeSet<_>| edits.iter().any(|[id, _]| saved.contains(id));
+fn covering(proofs: &Proofs, edits: &[Seen]) -> Vec<Signed<Attestation>> {
+    let covers = |saved: &BTreeSet<_>| edits.iter().any(|Seen { id, .. }| saved.contains(id));
     let found = proofs.iter().filter(|it| covers(&it.0));
     found.map(|it| it.1.clone()).collect()
 }
@@ -107,23 +133,22 @@ fn covering(proofs: &Proofs, edits: &[[EditId; 2]]) -> Vec<Signed<Attestation>> 
 /// One whose post is lost too waits for that, or the post's replies would lose their parent. A copy
 /// that came with no proof may have been rejected for its key, which the proof overrules.
 fn next_grounds(
-    edits: &[[EditId; 2]],
+    edits: &[Seen],
     testimony: Testimony,
     verdicts: &Verdicts,
 ) -> (Option<Grounds>, bool) {
-    let is_lost = |id: &EditId| match verdicts.get(id) {
-        Some(Verdict::Rejected(it)) => it.reason == Reason::KeyRevoked,
+    let is_lost = |edit: &Seen| match verdicts.get(&edit.id) {
+        Some(Verdict::Rejected(it)) => it.reason == Reason::KeyRevoked || edit.post.is_none(),
         other => other.is_none(),
     };
     let (mut places, mut attestations, mut any_lost) = (BTreeSet::new(), Vec::new(), false);
     for attestation in testimony.attestations {
         let (saved, before) = (saved_by(&attestation), places.len());
-        for (place, [id, post]) in (0..=u8::MAX).zip(edits) {
-            if saved.contains(id) && is_lost(id) {
+        for edit in edits {
+            if saved.contains(&edit.id) && is_lost(edit) {
                 any_lost = true;
-                if is_saved(verdicts, post) || testimony.overtaken.contains(post) {
-                    places.insert(place);
-                }
+                let is_ready = |it| is_saved(verdicts, &it) || testimony.overtaken.contains(&it);
+                places.extend(edit.post.is_none_or(is_ready).then_some(edit.place));
             }
         }
         attestations.extend((places.len() > before).then_some(attestation));
@@ -144,7 +169,7 @@ impl Link {
     fn carry_witnessed(
         &mut self,
         run: Blob,
-        edits: &[[EditId; 2]],
+        edits: &[Seen],
         testimony: Testimony,
         verdicts: &Verdicts,
     ) -> Result<bool, Error> {
@@ -159,23 +184,29 @@ impl Link {
         };
         // A host that gave no proof may be too old to decide only a part of a run.
         if testimony.attestations.is_empty() {
-            let mut lost = edits.iter().filter(|[id, _]| !verdicts.contains_key(id));
+            let lost = edits.iter().filter(|it| !verdicts.contains_key(&it.id));
+            let mut lost = lost.filter_map(|it| it.post.as_ref());
             let is_back = lost.clone().next().is_none();
             if !is_back
-                && lost
-                    .all(|[_, post]| is_saved(verdicts, post) || testimony.overtaken.contains(post))
+                && lost.all(|post| is_saved(verdicts, post) || testimony.overtaken.contains(post))
             {
                 self.client().carry(submission)?;
             }
             return Ok(is_back);
         }
         let (grounds, any_lost) = next_grounds(edits, testimony, verdicts);
-        if let Some(Grounds::Witnessed { places, .. }) = &grounds {
-            let rest = (0..=u8::MAX)
-                .zip(edits)
-                .filter(|it| !places.contains(&it.0));
-            let rest = rest.map(|(_, [id, _])| *id).collect();
-            let open = Run::open(&submission.run)?;
+        let open = Run::open(&submission.run)?;
+        let mut rest = BTreeSet::new();
+        for (place, &(id, _)) in (0..=u8::MAX).zip(&open.edits) {
+            if matches!(&grounds, Some(Grounds::Witnessed { places, .. }) if places.contains(&place))
+            {
+                self.returns.carried.expect(open.group, id);
+            } else {
+                self.returns.carried.expect_nothing(open.group, id);
+                rest.insert(id);
+            }
+        }
+        if grounds.is_some() {
             submission.grounds = grounds.map(Box::new);
             self.client().carry(submission)?;
             self.client().set_aside(open.group, &open.run.author, &rest);
@@ -262,9 +293,9 @@ impl Home {
         let device = self.link.lock().member_in(group);
         let device = device.ok_or_else(|| Error::NotFound("nobody here is in it".into()))?;
         let runs = self.db.read(move |db| witnessed::outdated(db, group, key));
-        let opened = |(run, testimony)| Some((retractions_in(&run)?, testimony));
+        let opened = |(run, testimony)| Some((seen_in(&run)?, testimony));
         let runs = Vec::from_iter(runs.await?.into_iter().filter_map(opened));
-        let ids = Vec::from_iter(runs.iter().flat_map(|it| &it.0).map(|[id, _]| *id));
+        let ids = Vec::from_iter(runs.iter().flat_map(|it| &it.0).map(|it| it.id));
         let (_, proofs) = self
             .ask_for_proofs(&device, (group, key.0), 0, &ids)
             .await?;
@@ -275,12 +306,12 @@ impl Home {
             let proven = BTreeSet::from_iter(new.iter().flat_map(saved_by));
             let is_needed = |old: &Signed<Attestation>| {
                 let saved = saved_by(old);
-                (edits.iter()).any(|[id, _]| saved.contains(id) && !proven.contains(id))
+                (edits.iter()).any(|Seen { id, .. }| saved.contains(id) && !proven.contains(id))
             };
             if !new.is_empty() {
                 testimony.attestations.retain(is_needed);
                 testimony.attestations.splice(..0, new);
-                renewed.push((edits[0][0], testimony));
+                renewed.push((edits[0].id, testimony));
             }
         }
         if renewed.is_empty() {
@@ -328,7 +359,7 @@ impl Home {
         }
     }
 
-    /// The runs in a reply that hold only retractions, each with its first edit's id and with what
+    /// The runs in a reply that can be witnessed, each with its first edit's id and with what
     /// the host says of it.
     #[expect(clippy::indexing_slicing, reason = "an opened run has an edit")]
     async fn testified(
@@ -338,16 +369,16 @@ impl Home {
         Log { seq, evidence, .. }: Log,
     ) -> Result<Vec<(EditId, Blob, Testimony)>, Error> {
         let runs = evidence.into_iter();
-        let runs = Vec::from_iter(runs.filter_map(|run| Some((retractions_in(&run)?, run))));
-        let ids = Vec::from_iter(runs.iter().flat_map(|it| it.0.as_flattened()).copied());
+        let runs = Vec::from_iter(runs.filter_map(|run| Some((seen_in(&run)?, run))));
+        let ids = Vec::from_iter(runs.iter().flat_map(|it| &it.0).flat_map(Seen::ids));
         let (verdicts, proofs) = (self.ask_for_proofs(device, (group, epoch), seq, &ids)).await?;
-        let testified = |(edits, run): (Vec<[EditId; 2]>, Blob)| {
-            let posts = edits.iter().map(|[_, post]| *post);
+        let testified = |(edits, run): (Vec<Seen>, Blob)| {
+            let posts = edits.iter().filter_map(|it| it.post);
             let testimony = Testimony {
                 attestations: covering(&proofs, &edits),
                 overtaken: posts.filter(|it| !is_saved(&verdicts, it)).collect(),
             };
-            (edits[0][0], run, testimony)
+            (edits[0].id, run, testimony)
         };
         Ok(runs.into_iter().map(testified).collect())
     }
@@ -373,7 +404,7 @@ impl Home {
             let serial = self.link.lock().host.serial;
             let is_outdated = found.attestations.iter().any(|it| it.serial() < serial);
             if found.stale || found.epoch != epoch || is_outdated {
-                return Err(Error::Unavailable("the answer is not confirmed".into()));
+                return Err(unconfirmed());
             }
             verdicts.extend(found.verdicts.iter().map(|it| (it.id, it.verdict)));
             attestations.extend(found.attestations.into_iter().map(|it| (saved_by(&it), it)));
@@ -382,20 +413,36 @@ impl Home {
     }
 
     /// Carries the runs from earlier epochs that the host lacks. Says whether none is left.
-    #[expect(clippy::indexing_slicing, reason = "an opened run has an edit")]
     async fn carry_back(
         &self,
         group: GroupId,
         epoch: u32,
         renewal: &mut Renewal,
     ) -> Result<bool, Error> {
+        let (settled, is_over) = self.carry_lost(group, epoch).await?;
+        if !settled.is_empty() {
+            renewal.add(group);
+            let renew = move |db: &_| witnessed::renew(db, &settled, epoch);
+            self.db.write(renew).await?;
+        }
+        Ok(is_over)
+    }
+
+    /// The same, and gives the first edit of each run that needs no more carrying.
+    #[expect(clippy::indexing_slicing, reason = "an opened run has an edit")]
+    pub(super) async fn carry_lost(
+        &self,
+        group: GroupId,
+        epoch: u32,
+    ) -> Result<(Vec<EditId>, bool), Error> {
         let runs = self.db.read(move |db| witnessed::before(db, group, epoch));
-        let opened = |(run, testimony)| Some((retractions_in(&run)?, run, testimony));
+        let opened = |(run, testimony)| Some((seen_in(&run)?, run, testimony));
         let runs = Vec::from_iter(runs.await?.into_iter().filter_map(opened));
-        let Some(device) = self.link.lock().member_in(group) else {
-            return Ok(runs.is_empty());
+        let device = self.link.lock().member_in(group);
+        let Some(device) = device.filter(|_| !runs.is_empty()) else {
+            return Ok((Vec::new(), runs.is_empty()));
         };
-        let ids = Vec::from_iter(runs.iter().flat_map(|it| it.0.as_flattened()).copied());
+        let ids = Vec::from_iter(runs.iter().flat_map(|it| &it.0).flat_map(Seen::ids));
         // Only its answer to this shows a host that is too old to read a witness's grounds.
         let question = GetAttestations {
             group,
@@ -404,7 +451,7 @@ impl Home {
         };
         let answer = self.call(&device, question).await;
         if answer.is_err_and(|it| it.error == ProblemCode::Unavailable) {
-            return Ok(false);
+            return Err(unconfirmed());
         }
         let mut verdicts = HashMap::new();
         for ids in ids.chunks(limits::CALL_ITEMS) {
@@ -418,12 +465,15 @@ impl Home {
                 Ok(found) if !found.stale => {
                     verdicts.extend(found.verdicts.iter().map(|it| (it.id, it.verdict)));
                 }
-                _ => return Ok(false),
+                Err(it) if matches!(it.error, ProblemCode::Forbidden | ProblemCode::NotFound) => {
+                    return Ok((Vec::new(), false));
+                }
+                _ => return Err(unconfirmed()),
             }
         }
         let (count, mut settled) = (runs.len(), Vec::new());
         for (edits, run, testimony) in runs {
-            let ids = Vec::from_iter(edits.iter().map(|[id, _]| *id));
+            let ids = Vec::from_iter(edits.iter().map(|it| it.id));
             let returns = move |db: &_| {
                 ids.into_iter()
                     .try_fold(false, |any, id| Ok(any || returning::holds(db, id)?))
@@ -432,19 +482,24 @@ impl Home {
             if self.link.lock().returns.reopening || self.db.read(returns).await? {
                 continue;
             }
+            let mut open = Vec::new();
+            for edit in &edits {
+                let post = edit.post.filter(|_| !is_saved(&verdicts, &edit.id));
+                match post {
+                    Some(post) if self.hide_in_place_of(group, edit.id, post).await? => {}
+                    _ => open.push(*edit),
+                }
+            }
             let mut link = self.link_in(Some(epoch))?;
-            if link.carry_witnessed(run, &edits, testimony, &verdicts)? {
-                settled.push(edits[0][0]);
+            if link.carry_witnessed(run, &open, testimony, &verdicts)? {
+                settled.push(edits[0].id);
             }
         }
         let is_over = settled.len() == count;
-        if !settled.is_empty() {
-            renewal.add(group);
-            (self
-                .db
-                .write(move |db| witnessed::renew(db, &settled, epoch)))
-            .await?;
-        }
-        Ok(is_over)
+        Ok((settled, is_over))
     }
+}
+
+fn unconfirmed() -> Error {
+    Error::Unavailable("the answer is not confirmed".into())
 }

@@ -8,8 +8,8 @@ use hearth_core::rules::{ClosingAt, Needless};
 use hearth_core::wire::call::{Attestations, EditPrecedent, EditVerdict, GetAttestations, Readers};
 use hearth_core::wire::{Pass, Problem};
 use hearth_core::{
-    Attested, Blob, Did, Effect, FORMAT_VERSION, Invalid, Origin, PageKey, Place, Receipt, Run,
-    Seq, Signed, Verdict,
+    Attested, Blob, Did, FORMAT_VERSION, Invalid, Origin, PageKey, Place, Receipt, Run, Seq,
+    Signed, Verdict,
 };
 use hearth_store::Error;
 
@@ -134,7 +134,7 @@ impl Answerer<'_> {
     }
 
     /// What can be attested of some verdicts: of the saved ones only `author`'s, if one is given, and
-    /// retractions, which witnesses bring back.
+    /// those that witnesses bring back.
     fn attested(
         &self,
         verdicts: &[EditVerdict],
@@ -158,8 +158,7 @@ impl Answerer<'_> {
         seqs.dedup();
         let entries = self.group.entries(&seqs).map_err(unreadable)?.into_iter();
         for entry in entries.filter(|it| {
-            author.is_none_or(|author| author == it.author)
-                || matches!(it.effect, Effect::Retract { .. })
+            author.is_none_or(|author| author == it.author) || it.effect.is_witnessed()
         }) {
             let origin = origin(self.group, &entry).map_err(unreadable)?;
             // The number of an edit that returned void says nothing of where it belongs among the others.

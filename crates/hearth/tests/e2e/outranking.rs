@@ -176,3 +176,35 @@ fn a_revoked_device_learns_that_a_proof_has_overruled_the_rejection_of_its_copy(
         old.edit(&post)["status"] == "saved"
     });
 }
+
+#[test]
+fn the_new_owner_brings_back_a_hand_over_that_its_author_keeps_back() {
+    let mut dev = Dev::start();
+    let (earlier, heir) = dev.members();
+    let group = &earlier.found_with(&[&heir]);
+    heir.fresh(&["members", group]);
+    dev.back_up_host();
+    let (folder, before) = (dev.process("home-a").dir.clone(), dev.dir().join("before"));
+    dev.kill("home-a");
+    crate::formats::copy(&folder, &before);
+    dev.restart("home-a");
+    earlier.verdict(&earlier.queue(&["group", "hand-over", group, &heir.did()]));
+    eventually("the heir has its proof", || {
+        !crate::retracted::witnessed_serials(&dev, &heir).is_empty()
+    });
+    // A server that has forgotten it is as good as one that keeps it back.
+    dev.kill("home-a");
+    std::fs::remove_dir_all(&folder).unwrap();
+    std::fs::rename(before, folder).unwrap();
+    dev.lose_all_since_the_backup();
+    dev.until_noticed("home-b");
+    dev.restart("home-a");
+
+    eventually("the heir owns it", || {
+        heir.fresh(&["members", group]).column("members", "owner") == [false, true]
+    });
+    eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
+    let ban = earlier.queue(&["ban", group, &heir.did()]);
+    assert_eq!(earlier.verdict(&ban)["reason"], "not_permitted");
+    assert_eq!(heir.fresh(&["audit", group])["sound"], true);
+}

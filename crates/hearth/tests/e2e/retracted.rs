@@ -290,6 +290,13 @@ fn a_newcomer_is_shown_no_text_while_all_who_could_bring_its_retraction_back_are
 }
 
 #[test]
+fn an_owner_hides_a_post_whose_witnessed_retraction_could_be_a_thiefs() {
+    let (mut dev, ref group) = lose_a_revoked_devices_retraction("stolen", miss_a_replacement);
+    let newcomer = dev.add_home("newcomer");
+    eventually("it is hidden", || newcomer.texts(group) == ["(hidden)"]);
+}
+
+#[test]
 fn a_reader_who_saw_a_retraction_shows_no_text_after_a_loss_and_brings_it_back() {
     let (mut dev, ref group, b) = after_a_lost_retraction();
     let newcomer = dev.add_home("newcomer");
@@ -327,13 +334,15 @@ fn a_witness_brings_back_the_retraction_of_a_device_that_was_revoked_since() {
 
 #[test]
 fn a_witness_that_missed_a_replacement_brings_back_a_retraction_by_the_old_key() {
-    bring_back_a_revoked_devices_retraction("safe", |dev, witness| {
-        eventually("it has a proof", || {
-            !witnessed_serials(dev, witness).is_empty()
-        });
-        dev.signal("home-b", rustix::process::Signal::STOP);
-        replace_key(dev);
+    bring_back_a_revoked_devices_retraction("safe", miss_a_replacement);
+}
+
+fn miss_a_replacement(dev: &Dev, witness: &Cli) {
+    eventually("it has a proof", || {
+        !witnessed_serials(dev, witness).is_empty()
     });
+    dev.signal("home-b", rustix::process::Signal::STOP);
+    replace_key(dev);
 }
 
 #[test]
@@ -352,7 +361,7 @@ fn a_witness_has_its_retractions_attested_again_under_a_new_signing_key() {
 }
 
 /// The serials of the keys that have attested what `home-b` has witnessed. Its database is locked, so a copy is read.
-fn witnessed_serials(dev: &Dev, witness: &Cli) -> Vec<u32> {
+pub(crate) fn witnessed_serials(dev: &Dev, witness: &Cli) -> Vec<u32> {
     #[derive(serde::Deserialize)]
     struct Testimony {
         attestations: Vec<Signed<Attestation>>,
@@ -369,8 +378,15 @@ fn witnessed_serials(dev: &Dev, witness: &Cli) -> Vec<u32> {
     all.map(|it| it.serial()).collect()
 }
 
-/// `meanwhile` comes between the witnessing and the loss. `fate` is the operator's word on replaced keys.
 fn bring_back_a_revoked_devices_retraction(fate: &str, meanwhile: fn(&Dev, &Cli)) {
+    let (mut dev, ref group) = lose_a_revoked_devices_retraction(fate, meanwhile);
+    let newcomer = dev.add_home("newcomer");
+    eventually("it is back", || newcomer.texts(group) == ["(retracted)"]);
+    assert_eq!(dev.members().1.fresh(&["audit", group])["sound"], true);
+}
+
+/// `meanwhile` comes between the witnessing and the loss. `fate` is the operator's word on replaced keys.
+fn lose_a_revoked_devices_retraction(fate: &str, meanwhile: fn(&Dev, &Cli)) -> (Dev, String) {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
     let group = &b.found_with(&[&a]);
@@ -392,9 +408,7 @@ fn bring_back_a_revoked_devices_retraction(fate: &str, meanwhile: fn(&Dev, &Cli)
     a.ok(&["device", "revoke", key]);
 
     dev.restart("home-b");
-    let newcomer = dev.add_home("newcomer");
-    eventually("it is back", || newcomer.texts(group) == ["(retracted)"]);
-    assert_eq!(b.fresh(&["audit", group])["sound"], true);
+    (dev, group.clone())
 }
 
 #[test]

@@ -104,8 +104,9 @@ impl<L: Ledger> Case<'_, L> {
             // Its cause was a number in another log.
             Verdict::Rejected(rejection) => return Err(rejection.reason.into()),
         };
-        // Only its author can stop it.
-        if let Some(bar) = self.tombstone(Barred::Edit(self.id))? {
+        // Only its author can stop it, and not even they can take back a group.
+        let is_final = self.rules >= 6 && matches!(edit.action, Action::HandOver { .. });
+        if !is_final && let Some(bar) = self.tombstone(Barred::Edit(self.id))? {
             return Err(Reason::Abandoned.by(bar.cause).into());
         }
         if let Some(effect) = self.beside_other_sendings(&edit.action, first_sending, precedent)? {

@@ -49,8 +49,12 @@ impl<L: Ledger> Case<'_, L> {
             let is_later = self.trail(&subject)?.order_of(rank) == Order::Before;
             cleared.spares.extend(is_later.then_some(reaction));
         }
-        let fits = cleared.spares.len() <= limits::SPARED_REACTIONS;
-        ensure(fits, Reason::LimitReached)?;
+        let most = if self.rules >= 6 {
+            limits::SPARED_REACTIONS
+        } else {
+            1000
+        };
+        ensure(cleared.spares.len() <= most, Reason::LimitReached)?;
         Ok(effect)
     }
 }

@@ -113,8 +113,15 @@ impl<L: Ledger> Case<'_, L> {
         match contest.subject {
             Subject::Standing(did) => self.settle_standing(ranking, did, contest, edit),
             Subject::Approval | Subject::JoinLimit => {
+                // It may have been denied its effect before its proof came.
+                if let Some((_, Value::Forbids(false))) = contest.winner()
+                    && self.rules >= SIGHT_SINCE_RULES
+                {
+                    forbids = Some(false);
+                }
                 if let (Some(false), Some((opening, _))) = (forbids, contest.winner())
-                    && self.opens_unseen(ranking, opening)?
+                    && let profiles = self.contest(ranking, Subject::Profile)?
+                    && self.opens_unseen(&profiles, opening)?
                 {
                     forbids = None;
                 }
@@ -128,7 +135,9 @@ impl<L: Ledger> Case<'_, L> {
                 let is_own = contest.winner().is_some_and(|it| it.0.id == self.id);
                 let present = &self.core()?.profile;
                 let profile = contest.profile(present);
-                ensure(is_own || profile != *present, Reason::NoChange)?;
+                if !is_own && profile == *present {
+                    return self.end_approval_at_last(ranking, contest);
+                }
                 Ok(Effect::Profile { profile })
             }
             _ => {
@@ -144,12 +153,23 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// Whether an end of approval would let anyone into a private group, by a profile that no log held together with it.
-    fn opens_unseen(&mut self, ranking: &Ranking, opening: &Stamp) -> Ruling<bool, L> {
+    fn opens_unseen(&mut self, profiles: &Contest, opening: &Stamp) -> Ruling<bool, L> {
         let now = self.core()?.entrance();
         Ok(self.rules >= SIGHT_SINCE_RULES
             && !now.public
             && now.open
-            && self.contest(ranking, Subject::Profile)?.order_of(opening) == Order::Beside)
+            && profiles.order_of(opening) == Order::Beside)
+    }
+
+    /// Gives an end of approval the effect that it was denied, once it is known to have followed the `profiles`.
+    fn end_approval_at_last(&mut self, ranking: &Ranking, profiles: &Contest) -> Ruling<Effect, L> {
+        ensure(self.rules >= SIGHT_SINCE_RULES, Reason::NoChange)?;
+        match self.contest(ranking, Subject::Approval)?.winner() {
+            Some((opening, Value::Forbids(false))) if !self.opens_unseen(profiles, opening)? => {
+                self.set_door(self.own_number()?, Some(false), None)
+            }
+            _ => Err(Reason::NoChange.into()),
+        }
     }
 
     #[expect(clippy::indexing_slicing, reason = "every number given has its row")]
