@@ -33,7 +33,7 @@ pub enum Grounds {
     Attested(Vec<Signed<Attestation>>),
     /// The key that signed it says that it need not wait for its `after`.
     Unchained(Signature),
-    /// It holds a hand-over or only retractions, and comes from someone who saw them saved but cannot sign them apart.
+    /// It holds a hand-over, a join by invite or only retractions, and comes from someone who saw them saved but cannot sign them apart.
     Witnessed {
         /// The places in the run of those that are to be decided now, in order.
         places: Vec<u8>,
@@ -89,6 +89,19 @@ impl Voucher {
             false => grant_claim(&run.author, key, grant)?,
         };
         Ok((grant, Claim { key, message, sig }))
+    }
+}
+
+impl Action {
+    /// Whether its author gains by keeping it back after a loss, so that a witness may pick it from any run.
+    pub fn is_witnessed_alone(&self) -> bool {
+        matches!(
+            self,
+            Self::HandOver { .. }
+                | Self::Join {
+                    invitation: Some(_)
+                }
+        )
     }
 }
 
@@ -217,7 +230,7 @@ impl Grounds {
     }
 
     /// Retractions are not ranked, so the first one's precedent serves for all. Unless each is shown to
-    /// have been saved, they are decided as new ones. A hand-over comes alone, and only with its proof.
+    /// have been saved, they are decided as new ones. Any other edit comes alone, and only with its proof.
     #[expect(clippy::indexing_slicing, reason = "the place is one of the run's")]
     fn witnessed(
         encoded: &Blob,
@@ -228,14 +241,14 @@ impl Grounds {
     ) -> Result<Option<Blob>, Invalid> {
         let retracts = |(_, edit): &(_, Edit)| matches!(edit.action, Action::Retract { .. });
         let is_within = |last: &u8| usize::from(*last) < open.edits.len();
-        let hands_over = matches!(places, &[only] if (open.edits.get(usize::from(only)))
-            .is_some_and(|it| matches!(it.1.action, Action::HandOver { .. })));
-        if !(hands_over || open.edits.iter().all(retracts))
+        let is_alone = matches!(places, &[only] if (open.edits.get(usize::from(only)))
+            .is_some_and(|it| it.1.action.is_witnessed_alone()));
+        if !(is_alone || open.edits.iter().all(retracts))
             || !places.is_sorted_by(|a, b| a < b)
             || !places.last().is_some_and(is_within)
         {
             return Err(Invalid::Shape(
-                "a witness names one hand-over, or in order some edits of a run of retractions",
+                "a witness names one hand-over or join, or in order some edits of a run of retractions",
             ));
         }
         let most = places.len().min(Self::WITNESSED_ATTESTATIONS);
@@ -248,8 +261,8 @@ impl Grounds {
                 .filter(|it| matches!(it.verdict, Verdict::Saved(_)))
         };
         let precedents: Option<Vec<_>> = places.iter().map(saved).collect();
-        if hands_over && precedents.is_none() {
-            return Err(Invalid::Mismatch("the proof of a witnessed hand-over"));
+        if is_alone && precedents.is_none() {
+            return Err(Invalid::Mismatch("the proof of a witnessed edit"));
         }
         Ok(Some(pick(
             encoded,

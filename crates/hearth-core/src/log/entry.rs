@@ -233,7 +233,15 @@ pub struct Cleared {
 impl Effect {
     /// Whether other members may bring its edit back after a loss, so that the host attests it to anyone.
     pub fn is_witnessed(&self) -> bool {
-        matches!(self, Self::Retract { .. } | Self::Owner { .. })
+        matches!(
+            self,
+            Self::Retract { .. }
+                | Self::Owner { .. }
+                | Self::Standing {
+                    invite: Some(_),
+                    ..
+                }
+        )
     }
 
     /// The invites that end with their makers' right to invite.

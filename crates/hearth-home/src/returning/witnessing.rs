@@ -6,7 +6,8 @@
 //! would from its author, so also if the device has been revoked since. An attestation counts only until its
 //! key is replaced, so a witness has its runs attested again under each new key.
 //!
-//! A hand-over is witnessed in the same way, since its author gains by keeping it back.
+//! A hand-over is witnessed in the same way, since its author gains by keeping it back. So is a join that has
+//! spent a use of an invite, but only by the owner's server.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -46,14 +47,14 @@ impl Link {
     pub(crate) fn witness(&mut self, group: GroupId, entries: &[Applied]) -> Option<()> {
         // A resident's own counts too, since another device may have made it, or they may be removed.
         let wanted = entries.iter().filter(|it| it.entry.effect.is_witnessed());
-        let seqs = Vec::from_iter(wanted.map(|it| it.entry.seq));
-        seqs.first()?;
+        let mut wanted = Vec::from_iter(wanted.map(|it| &it.entry));
+        wanted.first()?;
         let active = self.connection.peek().view(group)?.core()?.active;
-        if self.is_home_of_owner(group) != Some(false)
-            || rand::random_range(0..active.max(1)) < WITNESSES
-        {
-            self.take_to_witness(group, seqs);
+        if self.is_home_of_owner(group) == Some(false) {
+            let is_drawn = rand::random_range(0..active.max(1)) < WITNESSES;
+            wanted.retain(|it| is_drawn && !matches!(it.effect, Effect::Standing { .. }));
         }
+        self.take_to_witness(group, wanted.iter().map(|it| it.seq).collect());
         Some(())
     }
 
@@ -74,7 +75,7 @@ struct Seen {
     /// Where it is in its run.
     place: u8,
     id: EditId,
-    /// What it retracts. A hand-over has none.
+    /// What it retracts. A hand-over or a join has none.
     post: Option<EditId>,
 }
 
@@ -84,7 +85,7 @@ impl Seen {
     }
 }
 
-/// A run's edits if all are retractions, and otherwise its hand-overs, if it has any. Any other edit may
+/// A run's edits if all are retractions, and otherwise its hand-overs and joins by invite, if it has any. Any other edit may
 /// have been rejected, and a carrier's copy could be saved.
 fn seen_in(run: &Blob) -> Option<Vec<Seen>> {
     let edits = Run::open(run).ok()?.edits;
@@ -93,7 +94,7 @@ fn seen_in(run: &Blob) -> Option<Vec<Seen>> {
         .filter_map(|(place, &(id, ref edit))| {
             let post = match edit.action {
                 Action::Retract { post } => Some(post),
-                Action::HandOver { .. } => None,
+                ref other if other.is_witnessed_alone() => None,
                 _ => return None,
             };
             Some(Seen { place, id, post })

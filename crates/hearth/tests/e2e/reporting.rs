@@ -1,6 +1,6 @@
 //! Every device that a seal waits for reports by itself, once it is online.
 
-use crate::harness::{Dev, eventually};
+use crate::harness::{Dev, Fields, eventually};
 use crate::keys::add_device;
 
 #[test]
@@ -46,4 +46,25 @@ fn a_device_reports_to_an_unknown_group_whose_seal_waits_for_any_of_its_members(
         let seals = dev.seals(group);
         seals.contains("the root key") && !seals.contains(&any)
     });
+}
+
+#[test]
+fn an_owner_brings_back_the_use_of_an_invite_before_reporting() {
+    let mut dev = Dev::start();
+    let (owner, joiner) = dev.members();
+    let group = &owner.found_private_with(&[]);
+    let code = &owner.ok(&["invite", "create", group]).text("code");
+    owner.fresh(&["members", group]);
+    dev.back_up_host();
+    joiner.ok(&["join", code]);
+    eventually("the owner has its proof", || {
+        !crate::retracted::witnessed_serials(&dev, &owner).is_empty()
+    });
+    dev.kill("home-b");
+    dev.lose_all_since_the_backup();
+
+    let finder = dev.add_home("finder");
+    let join = finder.queue(&["join", code]);
+    assert_eq!(finder.verdict(&join)["reason"], "invite_invalid");
+    assert_eq!(owner.fresh(&["audit", group])["sound"], true);
 }
