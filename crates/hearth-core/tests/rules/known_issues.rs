@@ -8,6 +8,20 @@ use crate::stage::{device, did};
 
 #[test]
 #[should_panic = "known issue"]
+fn a_member_whose_ban_is_lost_reads_nothing() {
+    let mut host = Host::new();
+    host.keep("owner", ban("bob", true));
+    host.restore_sealed();
+    host.report("ann");
+    let key = device("bob").key.public();
+    let Ok(is_member) = rules::is_member(&mut host.ledger, &did("bob"), key);
+    let is_refused = host.seal().unwrap().shuts_out(did("bob"), key);
+    assert!(!is_member || is_refused, "known issue");
+}
+
+/// Nobody who has witnessed it is back.
+#[test]
+#[should_panic = "known issue"]
 fn an_earlier_owner_who_keeps_back_the_hand_over_does_not_rule() {
     let mut host = Host::new();
     host.keep("owner", Action::HandOver { member: did("ann") });

@@ -321,6 +321,31 @@ fn a_lifting_that_nobody_has_a_proof_of_prevails_if_it_is_back_first() {
     assert_eq!(host.slowness(), 5, "known issue");
 }
 
+/// In one past the last edit must prevail. In the other it is new, and the stricter must.
+#[test]
+fn a_saving_that_nobody_heard_of_or_named_leaves_what_an_undelivered_edit_does() {
+    let [saved, undelivered] = [true, false].map(|is_delivered| {
+        let mut host = Host::new();
+        let [high] = host.slows([600]);
+        let action = host.slow(5);
+        let low = host.draft("mod", action);
+        if is_delivered {
+            host.replay(&low);
+        }
+        let slowness = host.slowness();
+        host.restore();
+        let left = (
+            host.ledger.entries.clone(),
+            high.written.run,
+            high.attestations,
+            low.written.run,
+        );
+        (slowness, left)
+    });
+    assert_eq!([saved.0, undelivered.0], [5, 600]);
+    assert_eq!(saved.1, undelivered.1);
+}
+
 #[test]
 fn pins_keep_their_order_whichever_is_back_first() {
     for order in [

@@ -163,7 +163,7 @@ impl Link {
         Ok(draft.id)
     }
 
-    /// Whether the host has told an edit to wait, or one that it must follow. A held edit is
+    /// Whether the host has told an edit to wait, or one that it is held back for. A held edit is
     /// never sent, so its own answer would come only once the seal had gone.
     fn is_put_off(&mut self, (group, author): Pair, mut id: EditId) -> bool {
         loop {
@@ -173,11 +173,22 @@ impl Link {
             if is_unsent || matches!(why, Some(Wait::Sealed | Wait::Waiting)) {
                 return true;
             }
-            match self.client().ahead_of(group, author, id) {
+            match self.client().held_for(group, author, id) {
                 Some(earlier) => id = earlier,
-                None => return false,
+                None => return self.follows_doubted((group, author), id),
             }
         }
+    }
+
+    /// An edit never passes a doubted one, and the client need not say that it waits for that.
+    fn follows_doubted(&mut self, (group, author): Pair, mut id: EditId) -> bool {
+        while let Some(earlier) = self.client().ahead_of(group, author, id) {
+            if self.retry(&earlier).is_some_and(|it| it.is_doubted()) {
+                return true;
+            }
+            id = earlier;
+        }
+        false
     }
 
     /// An edit that is queued with posts would wait behind them for the seal, which waits for it.

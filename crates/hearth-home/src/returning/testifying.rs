@@ -1,7 +1,6 @@
 //! What the host makes of the edits that a [witness](super::witnessing) carries back.
 //!
-//! The host takes no text back while a seal waits for a report. So a witness reports only once the host has
-//! answered those edits, and no text shows whose retraction the owner or a moderator has witnessed.
+//! A witness reports to a seal only once the host has answered those edits, so they are in force when it goes.
 
 use std::collections::HashMap;
 

@@ -19,8 +19,8 @@ use hearth_core::backoff::Backoff;
 use hearth_core::wire::call::{GetAttestations, GetLog, GetVerdicts, Log};
 use hearth_core::wire::{ProblemCode, Submission};
 use hearth_core::{
-    Action, Attestation, Blob, Device, EditId, Grounds, GroupId, Reason, Run, Seq, Signed, Verdict,
-    limits,
+    Action, Attestation, Blob, Device, EditId, Effect, Grounds, GroupId, Reason, Run, Seq, Signed,
+    Verdict, limits,
 };
 use tokio::time::{Instant, sleep};
 

@@ -52,7 +52,7 @@ fn a_device_reports_to_an_unknown_group_whose_seal_waits_for_any_of_its_members(
 fn an_owner_brings_back_the_use_of_an_invite_before_reporting() {
     let mut dev = Dev::start();
     let (owner, joiner) = dev.members();
-    let group = &owner.found_private_with(&[]);
+    let group = &owner.ok(&["group", "create", "Back room"]).text("group");
     let code = &owner.ok(&["invite", "create", group]).text("code");
     owner.fresh(&["members", group]);
     dev.back_up_host();

@@ -1,0 +1,13 @@
+# An absent member's revoked device reads after a disaster
+
+**Found by** a model reading the project's own list of limits after a disaster. This is still open.
+
+**How it shows.** A restore loses a revocation. Its member stays away, and nobody who is back had seen it. The seal ends, and the stolen device reads the private group.
+
+**Cause.** A seal waits only for the owner and the moderators.
+
+**What was tried.** [A patch](../experiments/losses/await-every-member.patch) has a private group's seal wait for the root key of every member. It was compiled, and not run.
+Any one absent member would then keep the seal, and so would each member who has only a browser. The operator could only waive them, which lets the same device in.
+Refusing just the devices whose root key has not been seen would avoid that. It needs a new report that outlasts the seal, and was not built.
+
+**Test.** `an_absent_members_stolen_device_reads_nothing` is expected to fail.
