@@ -5,14 +5,13 @@
 use std::collections::HashMap;
 
 use hearth_client::Event;
-use hearth_core::{Action, Answer, EditId, GroupId, Reason, Wait};
+use hearth_core::{Answer, EditId, GroupId, Reason, Wait};
 use tokio::time::Instant;
 
 use super::PATIENCE;
 use crate::Error;
 use crate::connection::Link;
 use crate::home::Home;
-use crate::writes::writing;
 
 /// The edits that were carried in this epoch, by group.
 #[derive(Default)]
@@ -112,9 +111,7 @@ impl Home {
         let owner = self.member(Some(owner.as_str())).await?;
         let _turn = self.turn(&owner).await;
         if heard() == Some(Heard::Disowned) {
-            let hiding = writing(Action::Hide { post, on: true });
-            let hiding = self.prepare(&owner.device, Some(group), hiding)?;
-            self.accept(vec![hiding]).await?;
+            self.hide_instead(&owner, group, post).await?;
             let carried = &mut self.link.lock().returns.carried;
             carried.raise(group, retraction, Heard::Replaced);
         }
