@@ -18,6 +18,7 @@
 //! relays, is only in the authority's folder.
 
 mod authority;
+pub(crate) mod lone;
 pub(crate) mod shares;
 pub(crate) mod signing;
 pub(crate) mod succession;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::{fs, thread};
 
-use crate::harness::{Cli, Dev, eventually};
+use crate::harness::{Cli, Dev, HEARTH, agent, eventually};
 use crate::host_keys::key_of;
 use crate::removing::start_empty_fourth;
 
@@ -198,4 +198,50 @@ fn a_key_can_be_replaced_and_a_host_recovered_after_any_number_of_replacements()
         "node-1",
         &["recover", "--accept-loss", "--replaced-keys=safe"],
     );
+}
+
+#[test]
+fn a_key_that_signed_a_lone_nodes_proofs_is_spared_though_the_host_has_grown() {
+    let mut dev = Dev::empty();
+    let cli = Cli::new(dev.dir());
+    let run = |args: &[&str]| {
+        let ran = cli.run(&[&["cluster"], args].concat());
+        assert_eq!(ran.code, 0, "{ran:?}");
+        ran.out
+    };
+    let host = dev.dir().join("host").display().to_string();
+    let authority = format!("--authority={host}/authority");
+    let config = |node| format!("--config={host}/node-{node}/config.toml");
+    for node in [1, 2] {
+        let ports = [(); 3].map(|()| dev.reserve_port().to_string());
+        let addresses = format!("--node={}", ports.join(","));
+        if node == 1 {
+            run(&["init", "--dir", &host, &addresses]);
+        } else {
+            let token = run(&["token", &authority, &config(1)]);
+            let dir = format!("--dir={host}/node-{node}");
+            run(&["join", "--token", token.trim(), &dir, &addresses]);
+        }
+        let mut start = Command::new(HEARTH);
+        dev.keep_running(
+            &format!("node-{node}"),
+            start.args(["server", &config(node)]),
+        );
+        let ready = format!("http://{}/ready", ports[2]);
+        eventually("it is ready", || {
+            agent()
+                .get(&ready)
+                .call()
+                .is_ok_and(|it| it.status() == 200)
+        });
+    }
+    let key = || -> toml::Table {
+        let text = fs::read_to_string(format!("{host}/node-1/credentials/signing.key"));
+        text.unwrap().parse().unwrap()
+    };
+    let old = key()["warrant"]["serial"].clone();
+    run(&["replace-key", &authority, &config(1)]);
+    let new = key();
+    let spared = new["spared"].get("serials").and_then(|it| it.get(0));
+    assert_eq!(spared.map(|it| &it["start"]), Some(&old));
 }

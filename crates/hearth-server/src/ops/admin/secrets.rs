@@ -14,7 +14,7 @@ use serde_json::Value;
 use super::{AdminClient, new_tokens};
 use crate::credentials::signing::KeyFile;
 use crate::credentials::succession::{Exposed, Succession};
-use crate::credentials::{HOST_KEY, HostKey};
+use crate::credentials::{HOST_KEY, HostKey, lone};
 use crate::node::signing::Spread;
 use crate::node::trust;
 use crate::ops::cluster::numbers;
@@ -67,8 +67,10 @@ impl Replacement {
     }
 
     /// What is taken to be exposed. Nothing is assumed where lost edits depend on it.
-    fn exposed(&self, succession: &Succession) -> Result<Exposed> {
-        let signs_proofs = succession.is_lone() || succession.is_released();
+    fn exposed(&self, succession: &Succession, authority: &Path) -> Result<Exposed> {
+        let signs_proofs = succession.is_lone()
+            || lone::is_noted(authority, succession.serial)
+            || succession.is_released();
         let (usual, safe, stolen) = match self.is_erased.is_some() {
             true => (
                 Exposed::AbsentDisks,
@@ -254,7 +256,8 @@ fn replace(
     let is_own = orders::is_authority_of(&client, authority)?;
     let old = KeyFile::load(authority).ok().filter(|_| is_own);
     old.iter().for_each(|it| succession.catch_up(it));
-    let exposed = terms.exposed(&succession)?;
+    let exposed = terms.exposed(&succession, authority)?;
+    let is_alone = succession.present.len() == 1;
     if let Some(keys) = succession.needed_since_upgrade() {
         client.post::<Value>("/orders", &Given::on_lost_proofs(keys, true).order)?;
     }
@@ -278,6 +281,13 @@ fn replace(
     };
     if is_own && let Err(error) = file.save(authority) {
         eprintln!("warning: {error:#}; copy signing.key there from a node's credentials");
+    }
+    // The second node may have its token already.
+    if is_own
+        && is_alone
+        && let Err(error) = lone::note(authority, serial)
+    {
+        eprintln!("warning: {error:#}");
     }
     let done = format!("The signing key is now {key}, serial {serial}.");
     record.give(&client, Order::ReplaceKey(serial), &done)?;
@@ -319,7 +329,7 @@ fn report(Spread { away, failed }: Spread, authority: &Path) -> Result<()> {
 fn a_plain_replacement_on_one_node_leaves_its_proofs_to_the_operators_word() {
     use crate::credentials::shares::{ProofKeys, nodes_from};
 
-    let host = HostKey::generate();
+    let (host, authority) = (HostKey::generate(), tempfile::tempdir().unwrap());
     let dealt = &ProofKeys::issue(&host, 7, nodes_from(NodeId(1)));
     let safe = Some(Exposed::AbsentDisks);
     for (nodes, proof_keys, exposed, is_erased, is_spared) in [
@@ -352,7 +362,7 @@ fn a_plain_replacement_on_one_node_leaves_its_proofs_to_the_operators_word() {
             is_erased,
             backups: Vec::new(),
         };
-        let exposed = terms.exposed(&succession).unwrap();
+        let exposed = terms.exposed(&succession, authority.path()).unwrap();
         let file = succession.issue(&host, exposed, &[]);
         assert_eq!(file.spared.serials.contains(&(7..8)), is_spared);
     }

@@ -30,6 +30,8 @@ use super::admin::Overview;
 use super::door::Deposit;
 use super::layout::{CONFIG, ensure_empty};
 use super::{Addresses, numbers};
+use crate::credentials::lone;
+use crate::credentials::succession::Succession;
 use crate::ops::admin::AdminClient;
 use crate::{Config, credentials, files, node};
 
@@ -73,7 +75,8 @@ impl FromStr for Token {
 /// the folder with the key that issues certificates, which no node ever holds.
 pub fn make_token(admin: &AdminClient, authority: &Path, valid_s: u32) -> Result<Token> {
     let unused = NodeId(numbers::last(authority)?.0.saturating_add(1));
-    let node = admin.get::<Overview>("/cluster")?.next_node.max(unused);
+    let overview: Overview = admin.get("/cluster")?;
+    let node = overview.next_node.max(unused);
     let deposit = Deposit {
         node,
         files: credentials::certify(authority, node)?,
@@ -81,6 +84,9 @@ pub fn make_token(admin: &AdminClient, authority: &Path, valid_s: u32) -> Result
     };
     numbers::note(authority, node)
         .context("no token was made, since a recovery could give its number to a second node")?;
+    if overview.nodes.len() == 1 {
+        lone::note(authority, admin.get::<Succession>("/signing-key")?.serial)?;
+    }
     admin.post::<String>("/cluster/token", &deposit)?.parse()
 }
 
