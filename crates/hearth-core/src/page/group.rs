@@ -303,7 +303,7 @@ impl Core {
                     id: old.map_or(entry.id, |old| old.id),
                     name: name.clone(),
                     version,
-                    closed: None,
+                    closed: old.and_then(|old| old.closed),
                     read_only: old.and_then(|old| old.read_only),
                     slow: old.map_or(0, |old| old.slow),
                     digest: KeyDigest::default(),

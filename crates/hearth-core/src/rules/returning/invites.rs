@@ -6,7 +6,7 @@ use super::trail::{Order, Subject};
 use super::{ranking, wait};
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Ledger, Memo, seal};
-use crate::{Did, EditId, Effect, MemberNo, Permission, Reason, Standing};
+use crate::{Action, Did, EditId, Effect, MemberNo, Permission, PublicKey, Reason, Standing};
 
 /// Names the uses of an invite that returning edits have shown, and that the core does not count.
 #[derive(Serialize)]
@@ -17,7 +17,55 @@ impl Memo for Spent {
     type Value = u32;
 }
 
+/// The first version of the rules under which an invite returns with exactly the uses that it had.
+const EXACT_SINCE_RULES: u16 = 6;
+
 impl<L: Ledger> Case<'_, L> {
+    /// The invite that a new join has shown and not needed. Its origin names that, as proof that it was free.
+    pub(super) fn unused_invite(
+        &mut self,
+        action: &Action,
+        effect: &Effect,
+    ) -> Ruling<Option<EditId>, L> {
+        match (action, effect) {
+            (
+                Action::Join {
+                    invitation: Some(given),
+                },
+                Effect::Standing { invite: None, .. },
+            ) if self.rules >= EXACT_SINCE_RULES => {
+                let mut held = self.core()?.invites.iter().map(|it| it.id);
+                Ok(held.find(|it| *it == given.invite))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Whether a returning `join` is proved to have taken no use of its `invite`.
+    pub(super) fn was_free(&self, join: &ranking::Stamp, invite: EditId) -> bool {
+        self.rules >= EXACT_SINCE_RULES && join.names(invite)
+    }
+
+    /// An invite returns without the uses that came back before it. From then on the core counts those.
+    pub(super) fn invite_again(
+        &mut self,
+        maker: MemberNo,
+        key: PublicKey,
+        uses: u32,
+        expires: u64,
+    ) -> Ruling<Effect, L> {
+        let spent = if self.rules >= EXACT_SINCE_RULES {
+            self.spent(self.id)?
+        } else {
+            0
+        };
+        let effect = self.create_invite(maker, key, uses.saturating_sub(spent), expires)?;
+        if spent > 0 {
+            Spent(self.id).put(self.ledger, &0);
+        }
+        Ok(effect)
+    }
+
     /// A join is complete without its invite, whose maker may never return.
     pub(super) fn use_again(
         &mut self,

@@ -156,7 +156,8 @@ impl<L: Ledger> Case<'_, L> {
         self.check_invite(effect)?;
         let is_void = *effect == void(self.id);
         if self.ranks(&edit.action) {
-            return self.rank_anew(edit, is_void);
+            let unused = self.unused_invite(&edit.action, effect)?;
+            return self.rank_anew(edit, is_void, unused);
         }
         self.mark_anew(edit, is_void)?;
         if is_void {

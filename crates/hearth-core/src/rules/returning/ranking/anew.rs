@@ -7,7 +7,7 @@ use super::{Contest, Past, SINCE_RULES, Value, pins};
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::returning::trail::{Subject, may_lift};
 use crate::rules::{Ledger, Memo};
-use crate::{Action, Edit, Entry, Origin, Reason};
+use crate::{Action, Earlier, Edit, EditId, Entry, Origin, Reason};
 
 /// Names the time at which a member last took a step in a seal. Any lost edit was written before that.
 #[derive(Serialize)]
@@ -31,6 +31,7 @@ impl<L: Ledger> Case<'_, L> {
         &mut self,
         edit: &Edit,
         is_void: bool,
+        unused_invite: Option<EditId>,
     ) -> Ruling<(), L> {
         let mut ranking = self.ranking()?;
         let mut contests = Vec::new();
@@ -50,6 +51,11 @@ impl<L: Ledger> Case<'_, L> {
             named.extend(self.contest(&ranking, subject)?.names());
         }
         named.extend(self.deeds_ended_by(&ranking, &edit.action)?);
+        if let Some(id) = unused_invite {
+            let seq = self.needs(id)?.seq;
+            let invite = ranking.invite(self.ledger, id, seq, self.rules);
+            named.push(Earlier::at(id, invite.map_err(Halt::Storage)?.place));
+        }
         let mut after = Vec::new();
         for name in named {
             after.extend((after.len() < Origin::NAMES && !after.contains(&name)).then_some(name));

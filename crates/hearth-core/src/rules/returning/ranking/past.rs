@@ -103,15 +103,19 @@ impl Stamp {
             && !(1..=self.shared).contains(&other.past.seq)
     }
 
+    /// Whether its origin names the edit `id`.
+    pub(in crate::rules::returning) fn names(&self, id: EditId) -> bool {
+        self.past.after.iter().flatten().any(|it| it.id == id)
+    }
+
     /// Whether the log in which it was first saved is known to have held `other` by then.
     pub(in crate::rules::returning) fn follows(&self, other: &Self) -> bool {
-        let is_named = self.past.after.iter().flatten().any(|it| it.id == other.id);
         let is_passed = |theirs: &Place| {
             let mut ours = self.past.passed.iter().chain([&self.place]);
             ours.any(|it| it.epoch == theirs.epoch && it.seq >= theirs.seq)
         };
         self.id != other.id
-            && (is_named
+            && (self.names(other.id)
                 || (1..=self.shared).contains(&other.past.seq)
                 || other
                     .past

@@ -31,7 +31,7 @@ impl<L: Ledger> Case<'_, L> {
         match action {
             Action::Join {
                 invitation: Some(given),
-            } => self.use_again(given.invite, effect),
+            } if !self.was_free(&stamp, given.invite) => self.use_again(given.invite, effect),
             _ => effect,
         }
     }
@@ -58,7 +58,7 @@ impl<L: Ledger> Case<'_, L> {
                 self.still_invites(actor, |case, it| {
                     Ok(case.contest(ranking, it)?.order_of(stamp))
                 })?;
-                return self.create_invite(actor, key, uses, self.end(expires, lasts));
+                return self.invite_again(actor, key, uses, self.end(expires, lasts));
             }
             // One that cannot take effect must not replace an earlier one that can.
             Action::HandOver { member }
@@ -215,7 +215,7 @@ impl<L: Ledger> Case<'_, L> {
             (&Subject::Version(id), Value::Name(name)) => {
                 let (channel, name) = (self.needs_channel(id)?, name.clone());
                 let closed = self.core()?.channels[usize::from(channel)].closed;
-                unless(closed, Reason::ChannelClosed)?;
+                unless(closed.filter(|_| self.rules < 6), Reason::ChannelClosed)?;
                 Ok(Effect::Channel { channel, name })
             }
             (&Subject::Version(id), Value::Role(spec)) => Ok(Effect::Role {

@@ -1,0 +1,47 @@
+//! Lost edits that come back after what had followed them.
+
+use hearth_core::*;
+
+use crate::losses::Host;
+
+#[test]
+fn a_renaming_returns_after_its_channels_closing() {
+    let mut host = Host::new();
+    let create = Action::CreateChannel {
+        name: "rude".into(),
+    };
+    let channel = host.keep("owner", create).written.id;
+    host.back_up();
+    let rename = Action::RenameChannel {
+        channel,
+        replaces: channel,
+        name: "polite".into(),
+    };
+    let mut renaming = host.keep("mod", rename);
+    let mut closing = host.keep("owner", Action::CloseChannel { channel });
+    host.restore();
+    host.take_back(&mut closing);
+    host.take_back(&mut renaming);
+    let (_, found) = host.core().channel(&channel).unwrap();
+    assert!(found.closed.is_some());
+    assert_eq!(&*found.name, "polite");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_reply_stays_in_its_thread_though_its_parents_retraction_returns_first() {
+    let mut host = Host::new();
+    let mut top = host.keep("owner", host.post());
+    let mut middle = host.keep("ann", host.reply(Some(top.written.id)));
+    let post = middle.written.id;
+    let mut last = host.keep("bob", host.reply(Some(post)));
+    let mut retraction = host.keep("ann", Action::Retract { post });
+    host.restore();
+    for kept in [&mut retraction, &mut top, &mut middle, &mut last] {
+        host.take_back(kept);
+    }
+    let Effect::Post(posted) = &host.entry(host.head()).effect else {
+        panic!("the reply is void");
+    };
+    assert!(posted.parent.is_some(), "known issue");
+}

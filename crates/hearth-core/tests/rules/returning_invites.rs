@@ -1,0 +1,101 @@
+//! After a loss, an invite has the uses that it had before.
+
+use hearth_core::*;
+
+use crate::losses::{Host, Kept};
+use crate::sealing::ban;
+use crate::stage::{did, key, profile};
+
+fn shut_door(host: &mut Host) -> Kept {
+    let (replaces, profile) = (host.core().profile_version.unwrap().id, profile(false));
+    host.keep(
+        "owner",
+        Action::SetProfile {
+            replaces,
+            profile,
+            saw: None,
+        },
+    )
+}
+
+fn invite(host: &mut Host, uses: u32) -> Kept {
+    let (key, expires, lasts) = (key("secret").public(), 90_000, None);
+    host.keep(
+        "owner",
+        Action::CreateInvite {
+            key,
+            uses,
+            expires,
+            lasts,
+        },
+    )
+}
+
+fn join(host: &Host, invite: EditId, name: &str) -> Action {
+    let invitation = Invitation::new(invite, &key("secret"), host.group.unwrap(), &did(name));
+    Action::Join {
+        invitation: Some(Box::new(invitation)),
+    }
+}
+
+fn uses(host: &Host) -> Vec<u32> {
+    host.core().invites.iter().map(|it| it.uses).collect()
+}
+
+#[test]
+fn a_join_by_an_open_door_takes_no_use_when_it_returns() {
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [2, 1, 0]] {
+        let mut host = Host::new();
+        let made = invite(&mut host, 1);
+        let id = made.written.id;
+        let joined = host.keep("dan", join(&host, id, "dan"));
+        let mut lost = [made, joined, shut_door(&mut host)];
+        for _ in 0..2 {
+            host.restore();
+            order
+                .iter()
+                .for_each(|it| assert!(host.take_back(&mut lost[*it])));
+            assert_eq!(uses(&host), [1], "{order:?}");
+        }
+        host.keep("eve", join(&host, id, "eve"));
+        assert_eq!(uses(&host), [0; 0]);
+    }
+}
+
+#[test]
+fn an_invite_lists_and_has_the_uses_that_are_left_whoever_returns_first() {
+    for order in [[0, 1, 2], [1, 0, 2], [1, 2, 0]] {
+        let mut host = Host::new();
+        shut_door(&mut host);
+        host.back_up();
+        let made = invite(&mut host, 3);
+        let id = made.written.id;
+        let [dan, eve] = ["dan", "eve"].map(|it| host.keep(it, join(&host, id, it)));
+        let mut lost = [made, dan, eve];
+        for _ in 0..2 {
+            host.restore();
+            order
+                .iter()
+                .for_each(|it| assert!(host.take_back(&mut lost[*it])));
+            assert_eq!(uses(&host), [1], "{order:?}");
+        }
+        host.keep("fay", join(&host, id, "fay"));
+        assert_eq!(uses(&host), [0; 0]);
+    }
+}
+
+/// The use is counted, but a void entry cannot change the core.
+#[test]
+#[should_panic = "known issue"]
+fn an_invite_lists_the_use_of_a_join_that_returns_after_its_members_ban() {
+    let mut host = Host::new();
+    shut_door(&mut host);
+    let id = invite(&mut host, 2).written.id;
+    host.back_up();
+    let mut joined = host.keep("dan", join(&host, id, "dan"));
+    let mut banned = host.keep("owner", ban("dan", true));
+    host.restore();
+    host.take_back(&mut banned);
+    host.take_back(&mut joined);
+    assert_eq!(uses(&host), [1], "known issue");
+}
