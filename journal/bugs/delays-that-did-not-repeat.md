@@ -12,4 +12,10 @@ Models testing the nodes saw each of these once or twice. They were tried again 
 | A join waited 86 s after a disaster. | Its seed, 71164, of the checker's `aftermath` | It held. |
 | A paired device with 400 groups took over 40 s. | Its story | Its posts waited at most 2.9 s. |
 
-An edit that took 29 s after a zone was lost was not tried again, since that workload needs twelve cores. Nor was a slow snapshot at 2 Mbit/s.
+An edit that took 29 s after a zone was lost was not tried again, since that workload needs twelve cores.
+
+Two thin lines were tried with a release build and the kernel's shaping.
+
+- **A leader at 30 kB/s,** with eight writers at another node. With runs of 1 or 5 posts it kept its shard for all 45 s, and the slowest run took 1.8 s. With runs of 50 it gave way within 9 s.
+- **An emptied node at 2 Mbit/s.** It began its shard's snapshot of 4.1 MB only once, but was ready only after 99 s, with 40,000 short texts to copy. Its line carried 14 MB in and 13 MB out.
+  With 10.3 MB and 100,000 posts whose texts no node had, it was not ready after 120 s, and had sent 19 MB. What it sends is probably requests for texts, which was not traced.

@@ -11,6 +11,7 @@
   Having the catalog confirm each founding before anyone is told would only move that moment: a group whose shard dies just after is out of reach all the same. The founder can abandon it and found another.
   The expected failure is itself the first of those pasts: its founding is saved before the shard dies. So only `saved` could pass it. In the other past, that answer would confirm an edit that no disk has,
   and the client's proof of it would halt the host once the disk returned. Any edit that is pending as its shard loses every copy is in the same position.
+  That rules out a verdict only while `give-up` can be undone. Two ways out were not built: a final answer that says "given up" and claims no verdict, and a `give-up` that shuts the disk out for good. Either would need another test.
 
 A model testing the operator's tools also found that a disk which returned after `give-up` was taken for old (`disk-returns-after-give-up`). A node forgot where its other folders
 were left off once it was ready, and `give-up` made it ready. The same mistake vouched for a copy that was in doubt. Both now wait until every shard has a leader.

@@ -8,5 +8,6 @@
 - **Not chosen:** having the third node refuse the snapshot. It cannot replay the log, so it would keep the rows and never be able to use them.
 - **What failed:** the first request held keys as 128-bit numbers, which CBOR does not have. Only the test on whole nodes showed that.
 - **Tests:** `a_node_that_can_no_longer_replay_the_log_still_gives_the_only_sound_rows`, `bad_rows_are_made_again_from_a_copy_that_has_them_in_other_layers` and `rows_that_have_changed_since_are_never_made_from_an_older_copy`.
+  `so_it_does_after_the_others_have_gone_on_without_that_group` follows the order of the first story, which was also run again and passed.
 - **Cost:** each pass of mending reads a bad layer up to once more for itself and once for each peer.
 - **Left:** a block that also held a row from after the third node left is whole on no node, and still takes a backup.

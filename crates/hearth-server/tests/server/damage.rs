@@ -440,8 +440,17 @@ async fn nor_do_such_rows_stop_the_shard_of_a_node_that_has_the_only_copy() {
     edits_are_committed_before_their_rows_are_found_lost(1).await;
 }
 
+/// What becomes of the node that is down.
+#[derive(PartialEq)]
+enum Third {
+    Returns,
+    ReturnsFromBehind,
+    ReturnsAndDies,
+}
+
 /// Node 3 is down. Node 2 has restarted, and so needs the bad rows. Node 1 has them in memory unless it has too.
-async fn rows_go_bad_while_a_node_is_down(restarted: &[usize], is_behind: bool) {
+async fn rows_go_bad_while_a_node_is_down(restarted: &[usize], third: Third) {
+    let is_behind = third == Third::ReturnsFromBehind;
     let mut cluster = Cluster::start_with(3, |layout| layout.shards = 1).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
     let damaged = client.found(&owner).await;
@@ -496,6 +505,24 @@ async fn rows_go_bad_while_a_node_is_down(restarted: &[usize], is_behind: bool) 
     let has_met_it = async || state(&cluster, 2).join("0.holes").exists().then_some(());
     eventually("node 2 knows of the block", has_met_it).await;
 
+    if third == Third::ReturnsAndDies {
+        cluster.start_node(3);
+        let mut writer = cluster.connect(2).await;
+        eventually("the two give way, unless one is mended first", async || {
+            writer.send_runs(&owner.posts(sound, 1)).await;
+            let mut have_given_way = true;
+            for node in 1..=2 {
+                have_given_way &=
+                    cluster.admin(node, "/status").await["shards"][0]["answers"] == false;
+            }
+            let is_mended = (1..=2).any(|node| !state(&cluster, node).join("0.holes").exists());
+            (have_given_way || is_mended).then_some(())
+        })
+        .await;
+        cluster.kill(3);
+        client.save(&owner.posts(sound, 1)).await;
+    }
+
     // The node that was away still has the rows, and nothing was given up meanwhile.
     cluster.start_node(3);
     assert_eq!(client.save(&runs).await, Vec::from_iter(3003..3503));
@@ -503,21 +530,25 @@ async fn rows_go_bad_while_a_node_is_down(restarted: &[usize], is_behind: bool) 
 
 #[tokio::test]
 async fn rows_that_only_the_leaders_memory_has_stop_no_other_group_while_a_node_is_down() {
-    rows_go_bad_while_a_node_is_down(&[2], false).await;
+    rows_go_bad_while_a_node_is_down(&[2], Third::Returns).await;
 }
 
 #[tokio::test]
 async fn nor_do_rows_that_no_running_node_has() {
-    rows_go_bad_while_a_node_is_down(&[1, 2], false).await;
+    rows_go_bad_while_a_node_is_down(&[1, 2], Third::Returns).await;
 }
 
 #[tokio::test]
 async fn nor_if_the_sound_node_must_first_catch_up() {
-    rows_go_bad_while_a_node_is_down(&[1, 2], true).await;
+    rows_go_bad_while_a_node_is_down(&[1, 2], Third::ReturnsFromBehind).await;
 }
 
 #[tokio::test]
-async fn a_node_that_can_no_longer_replay_the_log_still_gives_the_only_sound_rows() {
+async fn nor_if_the_sound_node_dies_once_the_others_have_given_way_to_it() {
+    rows_go_bad_while_a_node_is_down(&[1, 2], Third::ReturnsAndDies).await;
+}
+
+async fn a_laggard_returns_with_the_only_sound_rows(is_late: bool) {
     let mut cluster = Cluster::start_with(3, |layout| {
         layout.shards = 1;
         (layout.config.log_mib, layout.config.lagging_log_mib) = (1, 1);
@@ -525,7 +556,11 @@ async fn a_node_that_can_no_longer_replay_the_log_still_gives_the_only_sound_row
     .await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
     let (quiet, busy) = (client.found(&owner).await, client.found(&owner).await);
-    let posts = owner.backlog(quiet, 4, 200);
+    let posts = [(); 4].map(|()| {
+        owner
+            .run(Some(quiet.id), vec![quiet.post(b"a post"); 200])
+            .1
+    });
     let numbers = client.save(&posts).await;
     cluster.until_checkpoint(3, quiet, 802).await;
     let index = async |cluster: &Cluster, node, field: &str| {
@@ -553,14 +588,42 @@ async fn a_node_that_can_no_longer_replay_the_log_still_gives_the_only_sound_row
         .await;
     }
     (1..=2).for_each(|node| cluster.stop(node));
+    if is_late {
+        (1..=2).for_each(|node| cluster.start_node(node));
+        client = cluster.connect(1).await;
+        client.save(&owner.posts(busy, 1)).await;
+    }
     for node in 1..=2 {
         let path = merged(&cluster, node).unwrap();
         let layer = fs::OpenOptions::new().write(true).open(path).unwrap();
         // The first group's rows come first, and most of them are verdicts.
         layer.write_all_at(&[0; 4096], 8192).unwrap();
     }
-    (1..=3).for_each(|node| cluster.start_node(node));
-    assert_eq!(cluster.connect(3).await.save(&posts).await, numbers);
+    if is_late {
+        assert_eq!(verdicts(&client.submit(&posts).await), None);
+        client.save(&owner.posts(busy, 1)).await;
+    } else {
+        (1..=2).for_each(|node| cluster.start_node(node));
+    }
+    cluster.start_node(3);
+    let mut client = cluster.connect(3).await;
+    assert_eq!(client.save(&posts).await, numbers);
+    assert_eq!(client.save(&owner.posts(quiet, 1)).await, [803]);
+    eventually("the group is read", async || {
+        let read = client.call(GetGroup { group: quiet.id }, None).await;
+        read.ok().filter(|it| !it.stale)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_that_can_no_longer_replay_the_log_still_gives_the_only_sound_rows() {
+    a_laggard_returns_with_the_only_sound_rows(false).await;
+}
+
+#[tokio::test]
+async fn so_it_does_after_the_others_have_gone_on_without_that_group() {
+    a_laggard_returns_with_the_only_sound_rows(true).await;
 }
 
 /// Every node's layers, once they hold a new group.
