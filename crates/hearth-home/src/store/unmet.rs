@@ -5,7 +5,8 @@
 //! revoked or removed is not waited for.
 //!
 //! That goes by the post, for all its versions and files, however its record came here. Only a post that was
-//! pending when this server heard of the loss, or is dated later, is known not to have been saved before.
+//! stored and is dated after this server heard of the loss is known not to have been saved before. One that was
+//! pending then may have been delivered by a paired device or a carrier, or its verdict may have gone astray.
 
 use std::time::UNIX_EPOCH;
 
@@ -22,7 +23,7 @@ macro_rules! waits {
         concat!(
             "EXISTS (SELECT 1 FROM devices WHERE devices.member = ", $owner,
             " AND NOT revoked AND unmet AND NOT EXISTS (SELECT 1 FROM edits AS first WHERE first.id = ", $post,
-            " AND first.place >= unmet AND (first.place <= loss_place OR first.id > loss_time)))"
+            " AND first.place >= unmet AND first.place > loss_place AND first.id > loss_time))"
         )
     };
 }
@@ -50,7 +51,7 @@ pub(crate) fn meet(db: &Connection, Peer { did, key }: Peer) -> Result<(), Error
 }
 
 /// Whether a post's text waits for some device.
-pub(super) fn withholds(db: &Connection, uri: &PostUri) -> Result<bool, Error> {
+pub(crate) fn withholds(db: &Connection, uri: &PostUri) -> Result<bool, Error> {
     let sql = concat!("SELECT 1 WHERE ", waits!("?1", "?2"));
     Ok(db
         .prepare_cached(sql)?

@@ -243,6 +243,36 @@ fn nor_one_that_it_has_recovered_imported_since_or_begun_to_revise() {
 }
 
 #[test]
+fn nor_one_that_it_holds_as_pending_and_that_its_pair_has_delivered() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let laptop = dev.add_paired(&a, "laptop");
+    assert!(laptop.texts(group).is_empty());
+    dev.go_offline("home-a");
+    dev.go_offline("laptop");
+    let post = laptop.queue(&["post", group, "general", TEXT]);
+    eventually("they have synced", || {
+        laptop.run(&["peer", "sync"]).code == 0
+    });
+    dev.kill("laptop");
+    dev.go_online("home-a");
+    assert_eq!(a.verdict(&post)["status"], "saved");
+    dev.back_up_host();
+    dev.kill("home-b");
+    a.ok(&["retract", &post.text("uri")]);
+    dev.kill("home-a");
+    dev.restart_offline("laptop");
+    dev.lose_all_since_the_backup();
+    dev.go_online("laptop");
+    dev.until_noticed("laptop");
+    dev.waive_seal(group);
+    laptop.verdict(&laptop.queue(&["post", group, "general", "new"]));
+    let shown = dev.add_home("newcomer").texts(group);
+    assert_eq!(shown, ["(unavailable)", "new"]);
+}
+
+#[test]
 fn retracting_everything_takes_a_recovered_post_that_the_host_has_lost() {
     let mut dev = Dev::start();
     let (old, b) = dev.members();

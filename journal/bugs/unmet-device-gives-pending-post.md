@@ -1,0 +1,8 @@
+# A device gave out a retracted post that it still held as pending
+
+- **Found by:** a model testing personal servers.
+- **How it showed:** A phone delivered a laptop's post, and later retracted it. A restore lost the retraction. The laptop was back first, and a stranger got the text and its file.
+- **Cause:** [The wait for paired devices](unmet-device-still-gives-text.md) took a post that was pending at the loss for one that had never been saved. A paired device or a carrier may have delivered it, or its verdict may have gone astray.
+- **Fix:** Only a post that is both stored and dated after the server heard of the loss is given out before the sync.
+- **Test:** `nor_one_that_it_holds_as_pending_and_that_its_pair_has_delivered`, which failed before.
+- **Cost:** A post that is written during a disaster is blank, like earlier ones, until its device has synced with each paired one or given that up.
