@@ -161,6 +161,7 @@ impl HomeArgs {
             ended = tokio::spawn(home.clone().keep_knocking()) => ended?,
             ended = tokio::spawn(home.clone().keep_sweeping()) => ended?,
             ended = tokio::spawn(home.clone().keep_undoing()) => ended?,
+            ended = tokio::spawn(home.clone().keep_releasing_textless()) => ended?,
             ended = tokio::spawn(home.clone().keep_spreading_revocations()) => ended?,
             ended = tokio::spawn(home.clone().keep_warming()) => ended?,
             ended = tokio::spawn(home.clone().keep_confirming()) => ended?,

@@ -8,7 +8,7 @@ mod addresses;
 mod events;
 mod saving;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 pub(crate) use hearth_client::home::Seat;
@@ -72,6 +72,8 @@ pub(crate) struct Link {
     /// The members' edits that peers' frames have shown since the host last attested any.
     pub(crate) shown: Vec<EditId>,
     pub(crate) errands: Errands,
+    /// The edits that are held back as [textless](crate::store::textless), by their authors.
+    pub(crate) textless: BTreeSet<(Did, EditId)>,
     pub(crate) guarding: Guarding,
     pub(crate) returns: Returns,
     pub(crate) waits: Waits,
@@ -127,6 +129,7 @@ impl Link {
             notes: Vec::new(),
             shown: Vec::new(),
             errands: Errands::default(),
+            textless: Default::default(),
             guarding: Default::default(),
             returns: Returns::default(),
             waits: Waits::default(),

@@ -141,6 +141,10 @@ impl Home {
                 link.client().settle(group, author, stored.id(), None);
                 continue;
             }
+            if stored.is_textless || link.textless.contains(&(author, stored.id())) {
+                link.textless.insert((author, stored.id()));
+                continue;
+            }
             if let Some(unchaining) = stored.unchaining {
                 link.client().permit(group, author, stored.id(), unchaining);
             }

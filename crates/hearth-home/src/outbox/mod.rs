@@ -58,6 +58,10 @@ impl Link {
         }
         let device = self.devices.get(&stored.author);
         match device.filter(|device| device.key.public() == stored.key) {
+            _ if stored.is_textless || self.textless.contains(&(stored.author, stored.id())) => {
+                self.expect(stored);
+                self.textless.insert((stored.author, stored.id()));
+            }
             Some(device) => {
                 let queued = Queued {
                     group: stored.group,
@@ -158,7 +162,7 @@ impl Link {
 
     /// How many edits the host has yet to answer.
     pub(crate) fn pending(&mut self) -> usize {
-        self.client().pending() + self.errands.len()
+        self.client().pending() + self.errands.len() + self.textless.len()
     }
 
     /// Stops sending an edit.

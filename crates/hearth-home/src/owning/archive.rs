@@ -281,6 +281,8 @@ pub(crate) struct Checked {
     pub(crate) attestations: Vec<Signed<Attestation>>,
     /// The posts that may be retracted, where only the host's word will do.
     pub(crate) doubted: Vec<(GroupId, PostUri)>,
+    /// The pending edits that the tombstones have left [textless](crate::store::textless).
+    pub(crate) textless: Vec<Stored>,
     /// The verdicts of this epoch on edits that were here already.
     pub(crate) heard: Vec<Stored>,
     /// The groups in which some of those edits have to be brought back after a loss.
@@ -461,7 +463,10 @@ impl Checked {
             }
             if edit.store_only(db)? {
                 let stored = &mut edit.stored;
-                stored.withheld = closings::withhold(db, stored.group)?;
+                stored.withheld = closings::withhold(db, stored.group)?
+                    || stored
+                        .uri()
+                        .map_or(Ok(false), |uri| crate::store::unmet::withholds(db, &uri))?;
                 if is_returning {
                     returning::add(db, id)?;
                     offers::add(db, id)?;
@@ -485,6 +490,8 @@ impl Checked {
                 records::obey(db, group, &uri)?;
                 let counts = retractions::counts(db, &(group, uri))?;
                 self.tombstones.extend(counts.then_some((group, uri)));
+                let versions = edits::of_post(db, &uri)?.into_iter();
+                self.textless.extend(versions.filter(|it| it.is_textless));
             } else {
                 self.doubted.push((group, uri));
             }
@@ -507,6 +514,7 @@ impl Checked {
         for membership in &self.memberships {
             link.keep_seat(membership.group, membership.member);
         }
+        self.textless.iter().for_each(|it| link.hold_textless(it));
         for &(group, uri) in &self.tombstones {
             link.erase(group, uri);
         }

@@ -130,6 +130,8 @@ pub(crate) struct Stored {
     pub(crate) guards: Vec<EditId>,
     /// Whether it has a number, but its text is [unconfirmed](super::unconfirmed).
     pub(crate) awaits_text: bool,
+    /// Whether it must not be sent, since its text was [erased on a doubtful word](super::textless).
+    pub(crate) is_textless: bool,
 }
 
 impl Stored {
@@ -154,6 +156,7 @@ impl Stored {
             unchaining: None,
             guards: Vec::new(),
             awaits_text: false,
+            is_textless: false,
         })
     }
 
@@ -539,18 +542,6 @@ pub(crate) fn revocations(db: &Connection, author: &Did) -> Result<Vec<Stored>, 
     Ok(all)
 }
 
-/// Whether an edit's abandonment is here.
-pub(crate) fn is_abandoned(db: &Connection, stored: &Stored) -> Result<bool, Error> {
-    let (sql, edit) = (
-        "WHERE author = ? AND withdraws AND post IS NULL",
-        stored.id(),
-    );
-    let all = select(db, sql, [stored.author.as_str()])?;
-    Ok(all
-        .iter()
-        .any(|it| it.edit.action == Action::Abandon { edit }))
-}
-
 /// A member's retractions that are pending, or that failed for who signed them.
 pub(crate) fn unsaved_retractions(db: &Connection, author: &Did) -> Result<Vec<Stored>, Error> {
     let mut all = select(db, UNSAVED_RETRACTIONS, [author.as_str()])?;
@@ -653,9 +644,11 @@ pub(super) fn select(
     );
     rows(db, &sql, params, |row| {
         let resent = row.get::<_, Option<_>>("resent")?.map(EditId);
+        let stored = stored(row)?;
         Ok(Stored {
             resent,
-            ..stored(row)?
+            is_textless: super::textless::waits(db, &stored)?,
+            ..stored
         })
     })
 }

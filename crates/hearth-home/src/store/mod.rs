@@ -42,6 +42,7 @@ pub(crate) mod stamps;
 pub(crate) mod sweeps;
 #[cfg(test)]
 mod tests;
+pub(crate) mod textless;
 pub(crate) mod unconfirmed;
 pub(crate) mod unmet;
 pub(crate) mod uploads;

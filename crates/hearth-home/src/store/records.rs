@@ -61,7 +61,11 @@ pub(crate) fn get(db: &Connection, group: GroupId, at: &BodyRef) -> Result<Optio
     Ok(None)
 }
 
-fn get_as_filed(db: &Connection, group: GroupId, at: &BodyRef) -> Result<Option<Body>, Error> {
+pub(super) fn get_as_filed(
+    db: &Connection,
+    group: GroupId,
+    at: &BodyRef,
+) -> Result<Option<Body>, Error> {
     let sql = "SELECT substr(bytes, 1, size), uncached FROM records JOIN slots USING (slot)
                WHERE post = ? AND owner = ? AND grp = ? AND cid = ?";
     let (post, owner, group) = key(group, &at.uri);

@@ -95,15 +95,19 @@ pub(super) fn forget(db: &Connection) -> Result<(), Error> {
 }
 
 /// A member's pending edits to a group, as a fellow member sees them. One that is
-/// [returning](super::returning) is left out, since a carrier would send it with no attestation.
+/// [returning](super::returning) is left out, since a carrier would send it with no attestation. So is one
+/// that is [textless](super::textless).
 pub(crate) fn queued(db: &Connection, author: &Did, group: GroupId) -> Result<Vec<Stamp>, Error> {
     let sql = "SELECT id, withdraws, NOT withdraws AND EXISTS (SELECT 1 FROM records AS r
                    WHERE r.post = edits.post AND r.owner = author AND r.grp = edits.grp AND NOT uncached)
                FROM edits INDEXED BY pending_edits WHERE pending AND author = ? AND grp = ?
                    AND place NOT IN (SELECT place FROM returns)";
-    rows(db, sql, (author.as_str(), group.0), |row| {
-        stamp(row, &[Stamp::WITHDRAWS, Stamp::BODY])
-    })
+    let stamps = rows(db, sql, (author.as_str(), group.0), |row| {
+        let stamp = stamp(row, &[Stamp::WITHDRAWS, Stamp::BODY])?;
+        let waits = stamp.marks == 0 && edits::get(db, stamp.id)?.is_some_and(|it| it.is_textless);
+        Ok((!waits).then_some(stamp))
+    })?;
+    Ok(stamps.into_iter().flatten().collect())
 }
 
 /// Reads an id, and then a column for each of `marks`.

@@ -17,7 +17,7 @@ use super::offering::Version;
 use crate::Error;
 use crate::connection::Note;
 use crate::home::Home;
-use crate::store::{edits, unconfirmed};
+use crate::store::{edits, textless, unconfirmed};
 
 /// How long a word that comes by itself may be behind its verdict.
 const GRACE: Duration = Duration::from_millis(100);
@@ -99,6 +99,7 @@ impl Home {
                 if let Some(stored) = edits::get(db, id)?.filter(|it| it.awaits_text) {
                     match Version::of(db, &stored)? {
                         Some(version) => texts.push(version),
+                        None if textless::is_in_doubt(db, &stored)? => {}
                         None => erased.push(id),
                     }
                 }
@@ -122,5 +123,62 @@ impl Home {
             note(safe.map(|(version, _)| version.text.edit).collect());
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_client::Writing;
+    use hearth_core::{Action, Content, Device, Reason, Rejection, Verdict};
+
+    use super::*;
+    use crate::store::edits::Fate;
+
+    #[tokio::test]
+    async fn a_numbered_post_is_not_confirmed_while_its_text_is_erased_on_a_doubtful_word() {
+        let (folder, group) = (tempfile::tempdir().unwrap(), GroupId([1; 20]));
+        let home = Home::unconnected(folder.path()).await;
+        let member = home.member(None).await.unwrap();
+        let other = Device::root(home.root(&member, None).unwrap().key());
+        let post = Action::Post {
+            channel: EditId([2; 28]),
+            parent: None,
+            content: Content::of(b"text"),
+        };
+        let post = Writing {
+            body: Some(b"text".to_vec().into()),
+            ..Writing::new(post, 1)
+        };
+        let text = home.prepare(&member.device, Some(group), post).unwrap();
+        let post = text.stored.id();
+        let retraction = Writing::new(Action::Retract { post }, 2);
+        let retraction = home.prepare(&other, Some(group), retraction).unwrap();
+        let id = retraction.stored.id();
+        let stored = home.db.write(move |db| {
+            text.store(db)?;
+            retraction.store(db)?;
+            edits::settle(db, post, &Fate::Decided(Verdict::Saved(3)))
+        });
+        stored.await.unwrap();
+        let revoked = Rejection {
+            reason: Reason::KeyRevoked,
+            cause: None,
+        };
+        for verdict in [
+            None,
+            Some(Verdict::Rejected(revoked)),
+            Some(Verdict::Saved(4)),
+        ] {
+            let settled = home
+                .db
+                .write(move |db| edits::settle(db, id, &Fate::of(verdict, None)));
+            settled.await.unwrap();
+            home.confirm((group, member.did), vec![post], false)
+                .await
+                .unwrap();
+            let is_confirmed =
+                (home.link.lock().notes.iter()).any(|it| matches!(it, Note::Confirmed(_)));
+            assert_eq!(is_confirmed, verdict == Some(Verdict::Saved(4)));
+        }
     }
 }

@@ -142,6 +142,49 @@ fn a_text_is_shown_again_though_the_view_has_no_revocation_and_nobody_carried_th
     eventually("it is shown", || b.texts(group) == ["mine"]);
 }
 
+/// A laptop that has missed a revocation holds a phone's revision of "kept", and a post of its own. The
+/// revoked device has erased both texts there. Only the laptop is left running, offline.
+fn with_erased_texts(dev: &mut Dev, a: &Cli, group: &str) -> (Cli, [serde_json::Value; 2]) {
+    let uri = &a.post(group, "kept");
+    let homes = ["laptop", "phone", "stolen"];
+    let [laptop, phone, stolen] = homes.map(|name| dev.add_paired(a, name));
+    let key = &stolen.ok(&["whoami"]).text("device");
+    assert_eq!(laptop.texts(group), ["kept"]);
+    homes.iter().for_each(|name| dev.kill(name));
+    a.ok(&["device", "revoke", key]);
+    dev.kill("home-a");
+    homes[..2].iter().for_each(|name| dev.restart_offline(name));
+    let queued = [
+        phone.queue(&["revise", uri, "erased"]),
+        laptop.queue(&["post", group, "general", "erased"]),
+    ];
+    phone.meet_once(&laptop);
+    dev.kill("phone");
+    dev.restart_offline("stolen");
+    stolen.meet_once(&laptop);
+    for edit in &queued {
+        stolen.queue(&["retract", &edit.text("uri")]);
+    }
+    stolen.meet_once(&laptop);
+    dev.kill("stolen");
+    assert!(laptop.records(group).is_empty());
+    (laptop, queued)
+}
+
+#[test]
+fn a_device_that_has_missed_a_revocation_delivers_no_edit_whose_text_the_thief_has_erased() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let (laptop, queued) = with_erased_texts(&mut dev, &a, group);
+    dev.go_online("laptop");
+    assert_eq!(
+        queued.map(|it| laptop.verdict(&it)["reason"].take()),
+        ["abandoned"; 2]
+    );
+    assert_eq!(b.texts(group), ["kept"]);
+}
+
 #[test]
 fn queued_edits_whose_texts_a_thief_has_erased_are_abandoned_and_destroy_nothing() {
     let mut dev = Dev::start();

@@ -109,6 +109,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("12-unconfirmed.sql"),
             // Paired devices that cannot be dialled.
             include_str!("12-callers.sql"),
+            // Edits whose texts were erased for a retraction that is in doubt.
+            include_str!("12-textless.sql"),
             // Paired devices that may hold a lost retraction.
             include_str!("12-unmet.sql"),
         ],
