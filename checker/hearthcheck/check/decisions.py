@@ -87,7 +87,24 @@ class Decisions:
         others = (it for it in failed if it.author == text.author and it.key != text.key)
         live = (it for it in others if self.rejections[it.id]["reason"] != "key_revoked")
         closings = filter(shuts_out, live)
-        return [it.id for it in closings if it.created < text.created < self.heard(it, text)]
+        return [it.id for it in closings if self.is_unaware(it, text)]
+
+    def is_unaware(self, failure: Edit, text: Edit) -> bool:
+        """Whether a text, or an edit in its chain, is from before its device was told."""
+        heard, edits = self.heard(failure, text), self.facts.edits
+        if failure.created < text.created < heard:
+            return True
+        stopped = {
+            id
+            for id, it in self.rejections.items()
+            if it["reason"] == "dependency_rejected" and edits[id].key == text.key
+        }
+        link = edits.get(text.after or b"")
+        while stopped and link and link.created > failure.created:
+            if link.created < heard or link.id in stopped:
+                return True
+            link = edits.get(link.after or b"")
+        return False
 
     def heard(self, failure: Edit, text: Edit) -> float:
         """A time, in microseconds, by which the host surely took a text's device to know."""
@@ -118,15 +135,35 @@ class Decisions:
         others = (it for it in saved if it.author != needless.author)
         return lifting_of(needless) in map(lifting_of, others)
 
-    def lifts_anothers(self, edit: Edit) -> list[Map]:
-        """The conflicts of a lifting that is dated between a needless edit and its rejection."""
-        needless = (id for id, it in self.rejections.items() if it["reason"] == "no_change")
-        own = (it for id in needless if (it := self.facts.edits[id]).author == edit.author)
+    def mistakes(self, lifting: Edit) -> Iterator[tuple[Edit, float, int | None]]:
+        """Its author's edits that imposed what another had, with each verdict's time and cause."""
+        edits = self.facts.edits
+        for id, why in self.rejections.items():
+            it = edits[id]
+            is_own = it.author == lifting.author and lifting_of(it) == lifting.action
+            if why["reason"] == "no_change" and is_own and self.has_rival(it):
+                yield it, self.rejected_by(it), why.get("cause")
+        imposer = None
+        for entry in self.facts.log:
+            saved = edits.get(entry.id)
+            if saved and saved.action == lifting.action:
+                imposer = None
+            elif saved and lifting_of(saved) == lifting.action:
+                imposer = imposer or saved.author
+                if "banAndHide" in saved.action and imposer != saved.author == lifting.author:
+                    yield saved, entry.time * 1000, None
+
+    def lifts_anothers(self, edit: Edit, now: int) -> list[Map]:
+        """The conflicts of a lifting that was written before the verdict on such an edit."""
+        dates = [edit.created, *([int.from_bytes(edit.after[:8])] if edit.after else [])]
+        is_ahead = edit.created > (now + 1000) * 1000
         return [
-            present(reason="conflict", cause=self.rejections[it.id].get("cause"))
-            for it in own
-            if lifting_of(it) == edit.action and it.created <= edit.created < self.rejected_by(it)
-            if self.has_rival(it)
+            present(reason="conflict", cause=cause)
+            for it, decided, cause in self.mistakes(edit)
+            if it.created <= edit.created
+            if edit.after == it.id
+            or any(it.created <= date < decided for date in dates)
+            or (is_ahead and (now - 600_000) * 1000 < decided)
         ]
 
     def rejected_by(self, edit: Edit) -> float:
@@ -148,7 +185,7 @@ class Decisions:
         if given == {"reason": "dependency_rejected"} and (unheard := self.unheard_by(edit)):
             outcomes += self.outcomes(replace(edit, guards=unheard), times[0])
         if given["reason"] == "conflict" and not edit.first:
-            outcomes += self.lifts_anothers(edit)
+            outcomes += self.lifts_anothers(edit, times[0])
         if given not in outcomes and seq < last:
             self.replay.at(seq + 1, partial(self.check_rejection, edit, seq + 1, last))
             return

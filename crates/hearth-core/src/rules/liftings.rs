@@ -3,6 +3,8 @@
 //! A moderator may ban someone and unban them again while offline. If another has banned that person
 //! meanwhile, the ban changes nothing, and the unban would lift a ban that its author never saw. So a lifting
 //! meets a conflict if it is dated between such a needless edit of its author's and the verdict on that.
+//! So it does, whatever its date, if it was queued behind that edit. A ban that also hides posts counts
+//! as needless too, though it is saved on top of the other.
 //! Like a [note](super::turns), the memo can only count against an edit.
 
 use serde::Serialize;
@@ -10,7 +12,12 @@ use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
 use super::decide::{Case, Halt, Ruling};
 use super::{Decided, Ledger, Memo, SIGHT_SINCE_RULES, Terms};
-use crate::{Action, Did, Edit, EditId, Reason, Seq};
+use crate::{Action, Did, Edit, EditId, Effect, Reason, Seq, Standing};
+
+/// A date that is further ahead of the host's clock says nothing of what its author had heard.
+const SKEW_US: u64 = 1_000_000;
+/// For how long after the verdict such a lifting is taken to have been queued before it.
+const QUEUED_US: u64 = 600_000_000;
 
 /// What an edit imposes or lifts.
 #[derive(Clone, Copy, Serialize)]
@@ -53,17 +60,45 @@ struct Word {
     cause: Option<Seq>,
 }
 
+impl Word {
+    /// Whether a lifting was written in that mistake.
+    fn covers(&self, edit: &Edit, now_us: u64) -> bool {
+        let (from_us, to_us) = self.mistaken_us;
+        let is_within = |us| us == from_us || (from_us..to_us).contains(&us);
+        let is_undated = edit.created_us > now_us.saturating_add(SKEW_US)
+            && now_us < to_us.saturating_add(QUEUED_US);
+        to_us > 0
+            && edit.created_us >= from_us
+            && (edit.created_us < to_us
+                || is_undated
+                || edit.after.is_some_and(|it| is_within(it.created_us())))
+    }
+}
+
 impl Memo for LastWord {
     const KIND: &str = "last word";
     type Value = Word;
 }
 
+/// Whether an edit only hides the posts of someone who is banned already.
+pub(super) fn bans_again(edit: &Edit, effect: &Effect) -> bool {
+    matches!(edit.action, Action::BanAndHide { .. })
+        && matches!(
+            effect,
+            Effect::Standing {
+                from: Some(Standing::Banned),
+                ..
+            }
+        )
+}
+
 /// Takes note of a verdict. The rejection of an edit that `has_returned` after a loss is long known.
+/// One that `bans_again` is saved, though its member was banned already.
 pub(super) fn note<L: Ledger>(
     ledger: &mut L,
     author: Did,
     edit: &Edit,
-    decided: Decided,
+    (decided, bans_again): (Decided, bool),
     has_returned: bool,
     terms: Terms,
 ) -> Result<(), L::Error> {
@@ -72,7 +107,13 @@ pub(super) fn note<L: Ledger>(
         return Ok(());
     };
     let (name, mut word) = (LastWord(author, restriction), Word::default());
+    let mistaken_us = (edit.created_us, terms.now_ms.saturating_mul(1000));
     match decided {
+        Decided::Saved { .. }
+            if bans_again && !has_returned && Imposer(restriction).get(ledger)? != Some(author) =>
+        {
+            word.mistaken_us = mistaken_us;
+        }
         Decided::Saved { .. } if imposes => Imposer(restriction).put(ledger, &author),
         Decided::Rejected(why) if imposes && why.reason == Reason::NoChange && !has_returned => {
             // Earlier rules noted nobody, and a role that was never given has not been taken.
@@ -80,7 +121,7 @@ pub(super) fn note<L: Ledger>(
             if imposer.map_or(why.cause.is_none(), |it| it == author) {
                 return Ok(());
             }
-            word.mistaken_us = (edit.created_us, terms.now_ms.saturating_mul(1000));
+            word.mistaken_us = mistaken_us;
             word.cause = why.cause;
         }
         _ => return Ok(()),
@@ -97,7 +138,7 @@ impl<L: Ledger> Case<'_, L> {
         };
         let word = LastWord(self.signer.did, restriction).get(self.ledger);
         let word = word.map_err(Halt::Storage)?.unwrap_or_default();
-        let is_mistaken = (word.mistaken_us.0..word.mistaken_us.1).contains(&edit.created_us);
+        let is_mistaken = word.covers(edit, self.now_ms.saturating_mul(1000));
         match is_mistaken && edit.first_sending().is_none() {
             true => Err(Reason::Conflict.by(word.cause).into()),
             false => Ok(()),

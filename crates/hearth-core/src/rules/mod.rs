@@ -163,6 +163,7 @@ fn admit_edit<L: Ledger>(
     };
     let outcome = case.judge(run, place);
     let (bars, paces) = (case.bars, case.paces);
+    let bans_again = (outcome.as_ref()).is_ok_and(|it| liftings::bans_again(edit, it));
     let decided = match outcome {
         Ok(effect) => {
             let entry = Entry {
@@ -253,13 +254,13 @@ fn admit_edit<L: Ledger>(
         unheard::note(ledger, signer, (run, place), why, terms)?;
     }
     if precedent.is_none() {
-        unheard::note_text(ledger, signer, edit, decided, terms)?;
+        unheard::note_verdict(ledger, signer, (id, edit), decided, terms)?;
     }
     liftings::note(
         ledger,
         signer.did,
         edit,
-        decided,
+        (decided, bans_again),
         precedent.is_some(),
         terms,
     )?;

@@ -6,6 +6,9 @@
 //!
 //! A device knows once a text of its own names the edit as its `after`, or is rejected for it. The author
 //! knows, on every device, once they have gone on posting from the device whose edit failed.
+//!
+//! Only a carrier may have heard that rejection. So whatever its date, a text is guarded too if its chain
+//! leads back to an edit from before the rejection, which its device thus still took to be pending.
 
 use serde::Serialize;
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
@@ -20,6 +23,8 @@ const SINCE_RULES: u16 = 6;
 const KEPT: usize = 64;
 /// How many devices are remembered to know of one. Any other has a text rejected once more.
 const DEVICES: usize = 8;
+/// How many of the edits that were queued in ignorance of one are remembered. A chain goes on from its newest.
+const QUEUED: usize = 16;
 /// Later than any edit's date.
 const NEVER_US: u64 = 1 << 62;
 
@@ -36,12 +41,30 @@ struct Failure {
     /// Since when its author knows of it, and since when single devices do.
     known_us: u64,
     told: Vec<(PublicKey, u64)>,
+    /// The texts whose rejection told a device, and the edits that were queued behind those.
+    #[serde(default)]
+    queued: Vec<(PublicKey, EditId)>,
 }
 
 impl Failure {
     fn known_us(&self, key: PublicKey) -> u64 {
         let told = self.told.iter().find(|it| it.0 == key);
         told.map_or(self.known_us, |it| it.1)
+    }
+
+    /// Whether an edit was queued behind one that its device had written before a rejection told it.
+    fn is_ahead_of(&self, key: PublicKey, edit: &Edit) -> bool {
+        let unaware_us = self.id.created_us().saturating_add(1)..self.known_us(key);
+        let mut its = self.queued.iter().filter(|it| it.0 == key);
+        (edit.after.filter(|_| edit.first_sending().is_none())).is_some_and(|after| {
+            its.any(|it| it.1 == after || unaware_us.contains(&after.created_us()))
+        })
+    }
+
+    fn queue(&mut self, key: PublicKey, id: EditId) {
+        self.queued.push((key, id));
+        self.queued
+            .drain(..self.queued.len().saturating_sub(QUEUED));
     }
 
     /// A device that has heard of one failure has heard of that key's earlier ones.
@@ -82,6 +105,7 @@ pub(super) fn note<L: Ledger>(
             failed_us,
             known_us: NEVER_US,
             told: Vec::new(),
+            queued: Vec::new(),
         });
         all.drain(..all.len().saturating_sub(KEPT));
         Failures(did).put(ledger, &all);
@@ -91,31 +115,45 @@ pub(super) fn note<L: Ledger>(
     Ok(())
 }
 
-/// Takes note of what the verdict on a text shows its author to know.
-pub(super) fn note_text<L: Ledger>(
+/// Takes note of what the verdict on an edit shows its author to know.
+pub(super) fn note_verdict<L: Ledger>(
     ledger: &mut L,
     signer: &Signer,
-    text: &Edit,
+    (id, edit): (EditId, &Edit),
     decided: Decided,
     terms: Terms,
 ) -> Result<(), L::Error> {
     let (now_us, mut has_news) = (terms.now_ms.saturating_mul(1000), false);
-    let mut all = failures_around(ledger, signer, text, terms.rules)?;
-    let named = named_by(text, &all);
+    let is_text = edit.action.content().is_some();
+    if !is_text && edit.after.is_none() {
+        return Ok(());
+    }
+    let mut all = failures_around(ledger, signer, edit, terms.rules)?;
+    let named = named_by(edit, &all);
+    // A text that is saved shows that no failure lets anyone in.
+    let ends_chain = named.is_some() || is_text && matches!(decided, Decided::Saved { .. });
     for it in &mut all {
-        if it.known_us(signer.key) < NEVER_US || text.created_us <= it.id.created_us() {
+        if !ends_chain && it.is_ahead_of(signer.key, edit) {
+            it.queue(signer.key, id);
+            has_news = true;
+        }
+        if !is_text || it.known_us(signer.key) < NEVER_US || edit.created_us <= it.id.created_us() {
             continue;
         }
         let is_own = it.key == signer.key;
         match decided {
-            Decided::Saved { .. } if is_own && text.created_us > it.failed_us => {
+            Decided::Saved { .. } if is_own && edit.created_us > it.failed_us => {
                 it.known_us = now_us
             }
             _ if is_own => continue,
             _ if it.is_up_to(named) => it.told.push((signer.key, it.failed_us)),
             Decided::Rejected(why) if why.reason != Reason::DependencyRejected => continue,
-            // If it is saved, the failure no longer lets anyone in.
-            _ => it.told.push((signer.key, now_us)),
+            Decided::Rejected(_) => {
+                it.told.push((signer.key, now_us));
+                it.queue(signer.key, id);
+            }
+            // The failure no longer lets anyone in.
+            Decided::Saved { .. } => it.told.push((signer.key, now_us)),
         }
         it.told.drain(..it.told.len().saturating_sub(DEVICES));
         has_news = true;
@@ -133,9 +171,7 @@ fn failures_around<L: Ledger>(
     edit: &Edit,
     rules: u16,
 ) -> Result<Vec<Failure>, L::Error> {
-    let may_bear = rules >= SINCE_RULES
-        && signer.known.barred.covers(edit.created_us)
-        && edit.action.content().is_some();
+    let may_bear = rules >= SINCE_RULES && signer.known.barred.covers(edit.created_us);
     match may_bear {
         true => Ok(Failures(signer.did).get(ledger)?.unwrap_or_default()),
         false => Ok(Vec::new()),
@@ -160,7 +196,8 @@ impl<L: Ledger> Case<'_, L> {
                 false => it.known_us(key),
             };
             let is_between = it.id.created_us() < text.created_us && text.created_us < known_us;
-            if is_between && it.key != key && self.has_failed(it.id)? {
+            let is_queued = named.is_none() && it.is_ahead_of(key, text);
+            if (is_between || is_queued) && it.key != key && self.has_failed(it.id)? {
                 return Ok(true);
             }
         }

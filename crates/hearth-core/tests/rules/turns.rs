@@ -431,6 +431,37 @@ fn so_is_a_later_one_until_its_device_or_its_author_is_known_to_have_heard() {
 }
 
 #[test]
+fn so_is_one_that_is_queued_behind_such_a_text_whose_verdict_only_a_carrier_has_heard() {
+    let mut s = Stage::new();
+    let (closing, post) = (set_public(&s, false), s.post());
+    assert_eq!(s.ask("ann", closing), rejected(Reason::NotPermitted, None));
+    let name = Action::SetName { name: "A".into() };
+    let mut queue = |actions: &[&Action]| {
+        let mut after = None;
+        Vec::from_iter(actions.iter().map(|&action| {
+            s.now_ms += 60_000;
+            let written = s.write_at("ann/phone", s.now_ms * 1000, after, action.clone());
+            after = Some(written.id);
+            matches!(s.send(&written), Answer::Saved(_))
+        }))
+    };
+    let are_saved = queue(&[&post, &post, &name, &post]);
+    assert_eq!(are_saved, [false, false, true, false]);
+    assert_eq!(queue(&[&post, &post]), [true; 2]);
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn so_is_one_that_begins_a_new_chain_before_its_device_has_heard() {
+    let mut s = Stage::new();
+    let (closing, post) = (set_public(&s, false), s.post());
+    assert_eq!(s.ask("ann", closing), rejected(Reason::NotPermitted, None));
+    let [carried, next] = [(); 2].map(|()| ask_later(&mut s, "ann/phone", post.clone()));
+    assert_eq!(carried, rejected(Reason::DependencyRejected, None));
+    assert_eq!(next, carried, "known issue");
+}
+
+#[test]
 fn taking_back_ones_own_needless_restriction_lifts_nobody_elses() {
     let mut s = Stage::new();
     let (post, member) = (s.save("ann", s.post()), did("bob"));
@@ -455,7 +486,6 @@ fn taking_back_ones_own_needless_restriction_lifts_nobody_elses() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn nor_does_it_on_a_device_whose_clock_is_ahead() {
     let (mut s, member) = (Stage::new(), did("bob"));
     s.save("owner", Action::Ban { member, on: true });
@@ -464,7 +494,44 @@ fn nor_does_it_on_a_device_whose_clock_is_ahead() {
         let queued = s.write_at("mod", ahead_us + step, None, Action::Ban { member, on });
         s.send(&queued);
     }
-    assert_eq!(s.head(), ban, "known issue");
+    assert_eq!(s.head(), ban);
+}
+
+#[test]
+fn nor_if_it_was_queued_behind_a_ban_whose_verdict_only_a_carrier_has_heard() {
+    let (mut s, member) = (Stage::new(), did("bob"));
+    let ban = |on| Action::Ban { member, on };
+    s.save("owner", ban(true));
+    let (cause, needless) = (s.head(), s.write("mod", ban(true)));
+    s.send(&needless);
+    s.now_ms += 3_600_000;
+    let unban = s.write_at("mod", s.now_ms * 1000, Some(needless.id), ban(false));
+    assert_eq!(s.send(&unban), rejected(Reason::Conflict, cause));
+}
+
+#[test]
+fn nor_if_the_ban_was_saved_since_it_also_hides_posts() {
+    let (mut s, member) = (Stage::new(), did("bob"));
+    let ban = |on| Action::Ban { member, on };
+    for first in [Some("owner"), None, Some("mod")] {
+        s.save("owner", ban(true));
+        s.save("owner", ban(false));
+        if let Some(name) = first {
+            s.save(name, ban(true));
+        }
+        let [hiding, unban] =
+            [Action::BanAndHide { member }, ban(false)].map(|it| s.write("mod", it));
+        s.admit(&hiding);
+        if first == Some("owner") {
+            assert_eq!(s.send(&unban), rejected(Reason::Conflict, None));
+            assert!(matches!(
+                ask_later(&mut s, "mod", ban(false)),
+                Answer::Saved(_)
+            ));
+        } else {
+            s.admit(&unban);
+        }
+    }
 }
 
 #[test]

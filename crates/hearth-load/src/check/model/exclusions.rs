@@ -16,6 +16,8 @@ pub(in crate::check) struct Exclusions {
     stopped: HashMap<Print, Vec<(EditId, i64, Seq)>>,
     /// The time of each such entry and of each failure's `next`, once the replay has met that.
     times_ms: HashMap<Seq, u64>,
+    /// The `after` of each edit that is rejected, or whose author has a failure.
+    chains: HashMap<EditId, EditId>,
 }
 
 struct Failure {
@@ -49,6 +51,9 @@ impl Exclusions {
 
     pub(super) fn note_entry(&mut self, request: &Request, seq: Seq, time_ms: u64) {
         self.times_ms.entry(seq).and_modify(|it| *it = time_ms);
+        if self.failed.contains_key(&request.author) {
+            self.note_chain(request);
+        }
         let failed = self.failed.get_mut(&request.author).into_iter().flatten();
         for it in failed.filter(|it| it.next <= seq && request.edit.action.content().is_some()) {
             let is_later =
@@ -57,6 +62,21 @@ impl Exclusions {
                 it.heard_ms.entry(request.key).or_insert(time_ms);
             }
         }
+    }
+
+    fn note_chain(&mut self, request: &Request) {
+        (self.chains).extend(chained_to(request).map(|after| (request.id, after)));
+    }
+
+    /// Whether a text's chain leads to an edit from before its device was told of a failure by a rejection.
+    fn was_queued_unaware(&self, failure: &Failure, text: &Request) -> bool {
+        let Some(stopped) = self.stopped.get(&text.key) else {
+            return false;
+        };
+        let known_ms = self.known_ms(failure, text);
+        std::iter::successors(chained_to(text), |id| self.chains.get(id).copied())
+            .take_while(|id| id.created_us() > failure.id.created_us())
+            .any(|id| id.created_us() / 1000 < known_ms || stopped.iter().any(|it| it.0 == id))
     }
 
     /// A time by which the host surely took a text's device to know of a failure.
@@ -80,6 +100,7 @@ impl Exclusions {
         fate: &Fate,
         next: Seq,
     ) {
+        self.note_chain(request);
         if reason == Reason::DependencyRejected && request.edit.action.content().is_some() {
             (self.stopped.entry(request.key).or_default()).push((request.id, fate.sent_us, next));
             self.times_ms.insert(next, u64::MAX);
@@ -120,6 +141,10 @@ impl Exclusions {
     }
 }
 
+fn chained_to(request: &Request) -> Option<EditId> {
+    (request.edit.after).filter(|_| request.edit.first_sending().is_none())
+}
+
 impl Model {
     pub(in crate::check) fn guards_of(&self, text: &EditId) -> impl Iterator<Item = EditId> {
         let guards = self.exclusions.guards.get(&Print::of(text));
@@ -147,7 +172,9 @@ impl Model {
         let guards_it = |it: &Failure| {
             let is_between = it.id < request.id
                 && request.edit.created_us / 1000 < self.exclusions.known_ms(it, request);
-            it.key != request.key && !it.is_revoked && is_between
+            it.key != request.key
+                && !it.is_revoked
+                && (is_between || self.exclusions.was_queued_unaware(it, request))
                 || self.guards_of(&request.id).any(|id| id == it.id)
         };
         if request.edit.action.content().is_some()

@@ -11,6 +11,8 @@ pub(super) struct Liftings {
     needless: HashMap<Vec<u8>, Vec<Needless>>,
     /// The time of each one's `next` entry, once the replay has met that.
     times_ms: HashMap<Seq, u64>,
+    /// Who gave each ban that is in force.
+    banners: HashMap<Print, Print>,
 }
 
 struct Needless {
@@ -49,6 +51,24 @@ impl Liftings {
         for it in same.into_iter().flatten() {
             it.has_rival |= it.author != request.author && seq < it.next;
         }
+        let (author, action) = (request.author, &request.edit.action);
+        match action {
+            Action::Ban { member, on: false } => _ = self.banners.remove(&Print::of(member)),
+            Action::Ban { member, .. } => _ = self.banners.insert(Print::of(member), author),
+            Action::BanAndHide { member } => {
+                let has_rival = *self.banners.entry(Print::of(member)).or_insert(author) != author;
+                if let Some(lifting) = lifting_of(action).filter(|_| has_rival) {
+                    self.needless.entry(lifting).or_default().push(Needless {
+                        author,
+                        created_us: request.edit.created_us,
+                        next: seq,
+                        has_rival,
+                    });
+                    self.times_ms.insert(seq, time_ms);
+                }
+            }
+            _ => {}
+        }
     }
 
     pub(super) fn note_rejected(&mut self, request: &Request, reason: Reason, next: Seq) {
@@ -65,8 +85,9 @@ impl Liftings {
         }
     }
 
-    /// Allows a conflict if the lifting is dated between such an edit and its rejection.
-    pub(super) fn judge(&self, request: &Request, judgment: &mut Judgment) {
+    /// Allows a conflict if the lifting is dated between such an edit and its verdict, follows an edit
+    /// that is, or comes soon after with a date that is over a second ahead. It is decided no sooner than `now_ms`.
+    pub(super) fn judge(&self, request: &Request, now_ms: u64, judgment: &mut Judgment) {
         let edit = &request.edit;
         if !matches!(
             edit.action,
@@ -76,10 +97,17 @@ impl Liftings {
         }
         let needless = self.needless.get(&cbor::encode(&edit.action));
         if needless.into_iter().flatten().any(|it| {
+            let verdict_ms = self.times_ms[&it.next];
+            let is_within =
+                |us| us == it.created_us || us > it.created_us && us / 1000 < verdict_ms;
+            let is_undated = edit.created_us / 1000 >= now_ms + 1000
+                && now_ms < verdict_ms.saturating_add(600_000);
             it.author == request.author
                 && it.has_rival
                 && it.created_us <= edit.created_us
-                && edit.created_us / 1000 < self.times_ms[&it.next]
+                && (edit.created_us / 1000 < verdict_ms
+                    || is_undated
+                    || edit.after.is_some_and(|id| is_within(id.created_us())))
         }) {
             judgment.tolerate(Reason::Conflict);
         }

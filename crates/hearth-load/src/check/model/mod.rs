@@ -201,7 +201,8 @@ impl Model {
         self.people
             .judge_author(request, *times_ms.start(), &mut judgment);
         self.judge_exclusions(request, &mut judgment);
-        self.liftings.judge(request, &mut judgment);
+        self.liftings
+            .judge(request, *times_ms.start(), &mut judgment);
         let mut targets_saved = true;
         for target in request.targets() {
             match fates.verdict(&target) {
