@@ -1,9 +1,12 @@
 //! Liftings whose authors had yet to hear that their own ban or the like was needless.
 
+use std::ops::RangeInclusive;
+
 use foldhash::HashMap;
 use hearth_core::{Action, Reason, Seq, cbor};
 
 use super::{Judgment, Print, Request};
+use crate::check::fates::Fates;
 
 #[derive(Default)]
 pub(super) struct Liftings {
@@ -86,8 +89,14 @@ impl Liftings {
     }
 
     /// Allows a conflict if the lifting is dated between such an edit and its verdict, follows an edit
-    /// that is, or comes soon after with a date that is over a second ahead. It is decided no sooner than `now_ms`.
-    pub(super) fn judge(&self, request: &Request, now_ms: u64, judgment: &mut Judgment) {
+    /// that is, or comes soon after with a date that is over a second ahead. It is decided within `times_ms`.
+    pub(super) fn judge(
+        &self,
+        request: &Request,
+        fates: &Fates,
+        times_ms: &RangeInclusive<u64>,
+        judgment: &mut Judgment,
+    ) {
         let edit = &request.edit;
         if !matches!(
             edit.action,
@@ -96,12 +105,16 @@ impl Liftings {
             return;
         }
         let needless = self.needless.get(&cbor::encode(&edit.action));
+        let (now_ms, date_ms) = (*times_ms.start(), edit.created_us / 1000);
+        let sent_ms = fates
+            .get(&request.id)
+            .map_or(u64::MAX, |it| it.sent_us.unsigned_abs() / 1000);
+        let is_ahead = date_ms.saturating_sub(now_ms.max(sent_ms.min(*times_ms.end()))) >= 1000;
         if needless.into_iter().flatten().any(|it| {
             let verdict_ms = self.times_ms[&it.next];
             let is_within =
                 |us| us == it.created_us || us > it.created_us && us / 1000 < verdict_ms;
-            let is_undated = edit.created_us / 1000 >= now_ms + 1000
-                && now_ms < verdict_ms.saturating_add(600_000);
+            let is_undated = is_ahead && now_ms < verdict_ms.saturating_add(600_000);
             it.author == request.author
                 && it.has_rival
                 && it.created_us <= edit.created_us

@@ -202,7 +202,7 @@ impl Model {
             .judge_author(request, *times_ms.start(), &mut judgment);
         self.judge_exclusions(request, &mut judgment);
         self.liftings
-            .judge(request, *times_ms.start(), &mut judgment);
+            .judge(request, fates, &times_ms, &mut judgment);
         let mut targets_saved = true;
         for target in request.targets() {
             match fates.verdict(&target) {
