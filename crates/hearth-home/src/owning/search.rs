@@ -17,6 +17,8 @@ use crate::members::Member;
 /// The entries in one question, and the questions that are out at once.
 const STRETCH: Seq = 8192;
 const STRETCHES: usize = 4;
+/// How many of the newest entries are searched for nonces, whatever any clock says.
+const NEWEST: Seq = 2048;
 /// How long the host may take to begin one: megabytes, behind as many others.
 const LOG_PATIENCE: Duration = Duration::from_secs(15);
 
@@ -30,6 +32,8 @@ pub(super) struct Traces {
     pub(super) revoked: BTreeSet<PublicKey>,
     /// Their saved edits, by nonce.
     nonces: BTreeMap<[u8; 8], EditId>,
+    /// The time of the first entry that was looked at.
+    first_ms: Option<u64>,
     /// The entries that were looked at: those after `began`, up to `reached`.
     pub(super) began: Seq,
     pub(super) reached: Seq,
@@ -85,15 +89,23 @@ impl Home {
         }
     }
 
-    /// A member's edits that are saved after an entry, by nonce.
+    /// A member's edits that are saved after an entry, by nonce. The search goes back from `head`, and may
+    /// leave out those from before `since_ms`.
     pub(crate) async fn own_nonces(
         &self,
         member: &Member,
         group: GroupId,
-        after: Seq,
+        Range { start, end: head }: Range<Seq>,
+        since_ms: u64,
     ) -> Result<BTreeMap<[u8; 8], EditId>, Problem> {
-        let mut traces = Traces::after(after);
+        let mut traces = Traces::after(head.saturating_sub(NEWEST));
         self.search(member, group, true, &mut traces).await?;
+        while traces.began > start && traces.first_ms.is_none_or(|it| it >= since_ms) {
+            let stretch = start.max(traces.began.saturating_sub(STRETCH))..traces.began;
+            let mut earlier = self.search_stretch(member, group, true, stretch).await?;
+            earlier.add(traces);
+            traces = earlier;
+        }
         Ok(traces.nonces)
     }
 
@@ -156,6 +168,7 @@ impl Home {
                     return Err(Invalid::Mismatch("the range of a frame").into());
                 }
                 let entries = frame.entries(&header, None)?;
+                traces.first_ms = (traces.first_ms).or(entries.first().map(|it| it.entry.time_ms));
                 let own = entries.iter().filter(|found| found.entry.author == did);
                 let saved = BTreeSet::from_iter(own.clone().map(|found| found.entry.id));
                 own.for_each(|found| traces.add_entry(&found.entry));
@@ -189,6 +202,7 @@ impl Traces {
         self.devices.extend(later.devices);
         self.revoked.extend(later.revoked);
         self.nonces.extend(later.nonces);
+        self.first_ms = self.first_ms.or(later.first_ms);
         self.reached = later.reached;
     }
 

@@ -12,8 +12,8 @@ use crate::members::Member;
 use crate::store::edits::{Fate, Stored};
 use crate::store::{members, resends, web};
 
-/// How many of a group's newest entries are searched for the copy of an edit that is no post.
-const SEARCHED_ENTRIES: u64 = 2048;
+/// The copy of an edit that is no post is looked for from this long before its date, in case that is ahead.
+const SKEW_MS: u64 = 60_000;
 
 impl Home {
     /// Refuses an edit whose copy is in the log.
@@ -53,7 +53,10 @@ impl Home {
         let Some(head) = head else {
             return Ok(());
         };
-        let saved = self.own_nonces(member, stored.group, head.saturating_sub(SEARCHED_ENTRIES));
+        let first = sendings.first().unwrap_or(stored);
+        let since_ms = (first.edit.created_us / 1000).saturating_sub(SKEW_MS);
+        let entries = self.before_every_copy(first)..head;
+        let saved = self.own_nonces(member, stored.group, entries, since_ms);
         let saved = saved.await.map_err(untold)?;
         let copy = |it: &Stored| saved.get(&Nonce::of_copies(it.id()).0);
         match sendings.iter().find_map(copy) {

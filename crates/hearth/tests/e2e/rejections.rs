@@ -253,6 +253,27 @@ fn so_it_does_far_back_in_another_channel_where_an_earlier_release_has_put_it() 
 }
 
 #[test]
+fn so_it_does_far_back_for_an_edit_that_is_no_post() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let [edit] = rejected(&a, &b, group, [&["name", group, "Once"]]);
+    let (mut writer, name) = (Writer::new(&dev, &a, group), "Once".into());
+    writer.write_old_copy(
+        &b.root(),
+        edit.text("id").parse().unwrap(),
+        Action::SetName { name },
+    );
+    let other = writer.join();
+    writer.flush();
+    (0..2100).for_each(|_| _ = writer.post(&other, "chatter", None));
+    writer.flush();
+    let laptop = dev.add_paired(&b, "laptop");
+    laptop.fresh(&["group", "show", group]);
+    refuses(&laptop, &edit, "sent again already");
+}
+
+#[test]
 #[should_panic = "known issue"]
 fn and_if_it_sends_the_post_again_offline() {
     let (mut dev, laptop, post) = with_an_earlier_releases_copy();
