@@ -156,6 +156,21 @@ def a_reply_waits_too_long(record: Record) -> None:
     record.ending.waited_s = LOST_WAIT_S + PROMPT_S + 1
 
 
+@breaks()
+def a_post_waits_for_a_change_to_private_that_needs_an_absent_member(record: Record) -> None:
+    stay_away(record, "ann")
+    lose(record, add(record, "bob", "set_profile", {"public": False}, "private").id, "pending")
+    lose(record, add(record, "bob", "post", {}, made=170).id, "pending")
+    end_with(record, {"seq": len(STORY) + 2})
+    record.ending.waited_s = LOST_WAIT_S
+
+
+@breaks("verdicts")
+def a_post_waits_for_any_other_profile(record: Record) -> None:
+    a_post_waits_for_a_change_to_private_that_needs_an_absent_member(record)
+    record.edits[f"new-set_profile-{len(STORY)}"].sets["public"] = True
+
+
 @breaks("verdicts")
 def an_outbox_drops_an_edit(record: Record) -> None:
     record.ending.outboxes["bob"].pop()

@@ -40,7 +40,8 @@ def check_verdicts(facts: Facts) -> Iterator[str]:
         return any(
             (needed not in held and needed not in facts.final)
             or awaits_absent(needed, passed | {needed})
-            for needed in (*facts.needs(facts.edits[id]), *own_joins(facts, facts.edits[id]))
+            for find in (Facts.needs, own_joins, own_privacy)
+            for needed in find(facts, facts.edits[id])
             if needed not in early and needed not in passed
         )
 
@@ -67,6 +68,18 @@ def own_joins(facts: Facts, edit: Edit) -> list[str]:
         if (join.action, join.group, join.member) == ("join", edit.group, edit.member)
         and join.made < edit.made
         and edit.action not in ("join", "retract", "revoke_key")
+    ]
+
+
+def own_privacy(facts: Facts, edit: Edit) -> list[str]:
+    """A text must wait for its author's earlier change to private (docs/protocol/order.md)."""
+    return [
+        change.id
+        for change in facts.edits.values()
+        if (change.action, change.group, change.member) == ("set_profile", edit.group, edit.member)
+        and change.sets.get("public") is False
+        and change.made < edit.made
+        and edit.action in ("post", "revise")
     ]
 
 
