@@ -12,9 +12,10 @@ use crate::files;
 
 const FILE: &str = "lone-key";
 
-/// Whether the folder `authority` has noted the key with this `serial`.
-pub(crate) fn is_noted(authority: &Path, serial: u32) -> bool {
-    fs::read_to_string(authority.join(FILE)).is_ok_and(|it| it.trim().parse() == Ok(serial))
+/// The serial of the key that the folder `authority` has noted.
+pub(crate) fn noted(authority: &Path) -> Option<u32> {
+    let note = fs::read_to_string(authority.join(FILE)).ok()?;
+    note.trim().parse().ok()
 }
 
 /// Notes the key with this `serial`, durably.

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use hearth_core::format::trust::Spared;
 use hearth_core::{Hash, Warrant};
 use hearth_replica::NodeId;
 use hearth_replica::catalog::{Given, Order};
@@ -69,7 +70,7 @@ impl Replacement {
     /// What is taken to be exposed. Nothing is assumed where lost edits depend on it.
     fn exposed(&self, succession: &Succession, authority: &Path) -> Result<Exposed> {
         let signs_proofs = succession.is_lone()
-            || lone::is_noted(authority, succession.serial)
+            || lone::noted(authority) == Some(succession.serial)
             || succession.is_released();
         let (usual, safe, stolen) = match self.is_erased.is_some() {
             true => (
@@ -83,12 +84,9 @@ impl Replacement {
             }
             false => (Exposed::OneDisk, "--exposed one-disk", "--exposed all"),
         };
-        let is_none_absent = self.is_erased == Some(true) && succession.away.is_empty();
         let exposed = match self.exposed.unwrap_or(usual) {
-            // The operator's "safe" covers every disk of such a host.
-            Exposed::AbsentDisks if signs_proofs && (is_none_absent || self.is_answered()) => {
-                Exposed::Nothing
-            }
+            // The operator's "safe" covers every disk of such a host, and its proofs stay void without that.
+            Exposed::AbsentDisks if signs_proofs => Exposed::Nothing,
             exposed => exposed,
         };
         ensure!(
@@ -98,6 +96,22 @@ impl Replacement {
             replaced::question(safe, stolen)
         );
         Ok(exposed)
+    }
+
+    /// The next key. A lone node's old key is on no disk that is only assumed to be stolen, so it stays spared.
+    fn issue(
+        &self,
+        succession: Succession,
+        host: &HostKey,
+        exposed: Exposed,
+        authority: &Path,
+    ) -> KeyFile {
+        let spares = |all: &Spared, serial: &u32| all.serials.iter().any(|it| it.contains(serial));
+        let lone = lone::noted(authority).filter(|it| spares(&succession.spared, it));
+        let mut file = succession.issue(host, exposed, &self.disks);
+        let kept = lone.filter(|it| !self.is_answered() && !spares(&file.spared, it));
+        file.spared.serials.extend(kept.map(|it| it..it + 1));
+        file
     }
 }
 
@@ -265,7 +279,7 @@ fn replace(
     succession.next_node = succession.next_node.max(unused);
     let path = format!("/signing-key?after={}", succession.serial);
     let mut file = (old.iter()).fold(
-        succession.issue(&host, exposed, &terms.disks),
+        terms.issue(succession, &host, exposed, authority),
         KeyFile::with_token_of,
     );
     let Warrant { serial, key, .. } = file.warrant;
@@ -337,10 +351,12 @@ fn a_plain_replacement_on_one_node_leaves_its_proofs_to_the_operators_word() {
         (&[1], dealt, Some(Exposed::OneDisk), None, false),
         (&[1, 2, 3], dealt, None, None, false),
         (&[1, 2, 3], &ProofKeys::default(), None, None, true),
+        // A dead node has been removed from a host that has an earlier release's key.
+        (&[1, 2], &ProofKeys::default(), None, Some(false), true),
         // The only node has been removed, after another had joined.
         (&[2], dealt, None, Some(true), true),
         (&[2], dealt, safe, Some(false), true),
-        (&[2], dealt, None, Some(false), false),
+        (&[2], dealt, None, Some(false), true),
         (&[2], dealt, Some(Exposed::All), Some(true), false),
         (&[2, 3, 4], dealt, safe, Some(true), false),
     ] {
@@ -365,5 +381,41 @@ fn a_plain_replacement_on_one_node_leaves_its_proofs_to_the_operators_word() {
         let exposed = terms.exposed(&succession, authority.path()).unwrap();
         let file = succession.issue(&host, exposed, &[]);
         assert_eq!(file.spared.serials.contains(&(7..8)), is_spared);
+    }
+}
+
+#[test]
+fn a_grown_host_spares_its_lone_key_until_the_operator_calls_a_disk_stolen() {
+    use crate::credentials::shares::{ProofKeys, nodes_from};
+
+    let (host, authority) = (HostKey::generate(), tempfile::tempdir().unwrap());
+    lone::note(authority.path(), 7).unwrap();
+    let (mut serial, mut spared) = (7, Spared::default());
+    for (exposed, is_erased, is_spared) in [
+        (None, Some(false), true),
+        (None, None, true),
+        (Some(Exposed::OneDisk), None, false),
+        (None, None, false),
+    ] {
+        let succession = Succession {
+            serial,
+            least_serial: serial,
+            proof_keys: ProofKeys::issue(&host, serial, nodes_from(NodeId(1))),
+            spared,
+            needed: Vec::new(),
+            epoch: 1,
+            present: [1, 2, 3].map(NodeId).into(),
+            away: Vec::new(),
+            next_node: NodeId(4),
+        };
+        let terms = Replacement {
+            exposed,
+            is_erased,
+            ..Replacement::after_removal(true, None)
+        };
+        let exposed = terms.exposed(&succession, authority.path()).unwrap();
+        let file = terms.issue(succession, &host, exposed, authority.path());
+        assert_eq!(file.spared.serials.contains(&(7..8)), is_spared);
+        (serial, spared) = (file.warrant.serial, file.spared);
     }
 }
