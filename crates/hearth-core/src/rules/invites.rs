@@ -112,7 +112,7 @@ impl<L: Ledger> Case<'_, L> {
         clippy::expect_used,
         reason = "making an invite is audited, and only members invite"
     )]
-    fn backer(&mut self, invite: &Invite) -> Ruling<Option<MemberNo>, L> {
+    pub(super) fn backer(&mut self, invite: &Invite) -> Ruling<Option<MemberNo>, L> {
         let Some(Decided::Saved { seq, .. }) = self.decided(&invite.id)? else {
             return Ok(None);
         };

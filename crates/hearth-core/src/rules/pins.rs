@@ -26,7 +26,10 @@ impl<L: Ledger> Case<'_, L> {
         if moving {
             is_pinned(self.core()?.list(name), &post)?;
         } else {
-            self.shown_mark(at, owner)?;
+            // A pin outlasts its post's retraction, so it does too if that is back first after a loss.
+            if self.returned_ms.is_none() || self.rules < 6 {
+                self.shown_mark(at, owner)?;
+            }
             let core = self.core()?;
             let list = core.list(name);
             ensure(is_pinned(list, &post).is_err(), Reason::NoChange)?;

@@ -28,6 +28,23 @@ fn a_renaming_returns_after_its_channels_closing() {
 }
 
 #[test]
+fn a_pin_returns_after_its_posts_retraction() {
+    for (rules, lists) in [(5, 0), (6, 1)] {
+        let mut host = Host::under(rules);
+        let post = host.keep("ann", host.post()).written.id;
+        host.back_up();
+        let (list, below) = ("best".into(), None);
+        let mut pin = host.keep("mod", Action::Pin { list, post, below });
+        let mut retraction = host.keep("ann", Action::Retract { post });
+        assert_eq!(host.core().lists[0].pinned().count(), 1);
+        host.restore();
+        host.take_back(&mut retraction);
+        host.take_back(&mut pin);
+        assert_eq!(host.core().lists.len(), lists);
+    }
+}
+
+#[test]
 #[should_panic = "known issue"]
 fn a_reply_stays_in_its_thread_though_its_parents_retraction_returns_first() {
     let mut host = Host::new();

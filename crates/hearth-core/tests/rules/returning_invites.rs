@@ -99,3 +99,49 @@ fn an_invite_lists_the_use_of_a_join_that_returns_after_its_members_ban() {
     host.take_back(&mut joined);
     assert_eq!(uses(&host), [1], "known issue");
 }
+
+#[test]
+fn an_invite_that_ended_with_its_makers_right_stays_so_whoever_returns_first() {
+    for (kind, order) in (0..5).flat_map(|it| [(it, [0, 1]), (it, [1, 0])]) {
+        let mut host = Host::new();
+        shut_door(&mut host);
+        let spec = RoleSpec {
+            name: "greeter".into(),
+            rank: 1,
+            permissions: vec![Permission::Invite],
+        };
+        let greeters = host.keep("owner", Action::CreateRole { spec }).written.id;
+        let made = Action::CreateInvite {
+            key: key("secret").public(),
+            uses: 5,
+            expires: limits::TIME_MAX,
+            lasts: None,
+        };
+        let maker = if kind == 0 { "owner" } else { "mod" };
+        let id = host.keep(maker, made).written.id;
+        host.back_up();
+        let (member, moderators) = (did(maker), host.moderators);
+        let assign = |role, on| ("owner", Action::AssignRole { role, member, on });
+        let hand_over = |from, to| (from, Action::HandOver { member: did(to) });
+        let (edits, lasts) = match kind {
+            0 => (
+                [hand_over("owner", "ann"), hand_over("ann", "owner")],
+                false,
+            ),
+            1 => ([assign(moderators, false), assign(moderators, true)], false),
+            2 => ([assign(moderators, false), assign(greeters, true)], false),
+            3 => ([assign(greeters, true), assign(greeters, false)], true),
+            _ => ([hand_over("owner", "ann"), hand_over("ann", "bob")], true),
+        };
+        let mut lost = edits.map(|(name, action)| host.keep(name, action));
+        assert_eq!(uses(&host) == [5], lasts);
+        for _ in 0..2 {
+            host.restore();
+            order
+                .iter()
+                .for_each(|it| _ = host.take_back(&mut lost[*it]));
+            host.attempt("eve", join(&host, id, "eve"));
+            assert_eq!(host.standing("eve").is_some(), lasts, "{kind} {order:?}");
+        }
+    }
+}

@@ -135,7 +135,7 @@ impl<L: Ledger> Case<'_, L> {
         Ok(spent.unwrap_or(0))
     }
 
-    /// Rejects a new join by an invite that is used up. Someone whose removal has returned needs a
+    /// Rejects a new join by an invite that is used up or has ended. Someone whose removal has returned needs a
     /// newer invite too, since they could be keeping back the join that used theirs.
     pub(super) fn check_invite(&mut self, effect: &Effect) -> Ruling<(), L> {
         let &Effect::Standing {
@@ -151,7 +151,8 @@ impl<L: Ledger> Case<'_, L> {
         let mut invites = self.core()?.invites.iter();
         let has_uses = invites.any(|held| held.id == id && held.uses > spent);
         let predates = from == Some(Standing::Removed) && self.may_precede_removal(id, did)?;
-        Ok(ensure(has_uses && !predates, Reason::InviteInvalid)?)
+        let admits = has_uses && !predates && !self.has_lapsed(id)?;
+        Ok(ensure(admits, Reason::InviteInvalid)?)
     }
 
     /// Whether the removal of `did` was lost, and is not known to have come before the invite `id`.

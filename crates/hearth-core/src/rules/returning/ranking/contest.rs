@@ -104,6 +104,23 @@ impl Contest {
         self.winner().filter(|it| Some(it.0.id) != self.in_force)
     }
 
+    /// The lost edits that are known to have come after another.
+    pub(super) fn lost_since(&self, edit: &Stamp) -> impl Iterator<Item = (&Stamp, &Value)> {
+        let all = self.in_the_log().map(|it| (&it.stamp, &it.value));
+        all.filter(move |(it, _)| it.was_lost() && it.follows(edit))
+    }
+
+    /// What the thing was last set to, up to an edit's place.
+    pub(super) fn value_at(&self, edit: &Stamp) -> Option<&Value> {
+        let earlier = self.in_the_log().filter(|it| it.stamp.place <= edit.place);
+        earlier.last().map(|it| &it.value)
+    }
+
+    /// The first value that is remembered.
+    pub(super) fn oldest(&self) -> Option<&Value> {
+        self.in_the_log().next().map(|it| &it.value)
+    }
+
     /// The newest edit that pinned or moved a post.
     pub(super) fn last_pinning(&self) -> Option<EditId> {
         let pinning = (self.setters.iter()).rfind(|it| matches!(it.value, Value::Pinned(..)));
