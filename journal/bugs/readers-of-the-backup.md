@@ -1,17 +1,22 @@
-# Whoever could read at the backup reads until their ban is back
+# Whoever could read at the backup read until their ban was back
 
-**Found by** a model reading the project's own list of limits after a disaster. This is still open.
+**Found by** a model reading the project's own list of limits after a disaster.
 
-**How it shows.** A banned member reads the surviving posts while all who know of the ban are away. In the same gap, an unpaired device gives back a text whose retraction is lost, and that post shows.
+**How it showed.** A banned member read the surviving posts while all who knew of the ban were away. In the same gap, an unpaired device gave back a text whose retraction was lost, and a newcomer read it.
 
-**Cause.** A seal withholds only the texts of lost posts.
+**Cause.** A seal withheld only the texts of lost posts.
 
-**What was tried.** In [one patch](../experiments/losses/no-texts-in-doubt.patch), the host asks no owner for any text while a seal is due or in doubt. A restored shard has none, so nobody reads any, and a shard that lost nothing goes on serving its own.
-With it, a newcomer saw no retracted text before or while the owner returned. Of 324 end-to-end tests in the modules that restore or recover, seven then failed on it, and perhaps an eighth.
-Most had an author give texts back while the owner was away. That author's `flush` cannot end, so a member who is online only then leaves their posts blank for good.
-In one, `flush` did not end even after the operator had waived the seal, and we did not find out why. So it is not in. It looks worth finishing.
+**Fix.** A shard that may have lost entries gives readers no text until the group's seal has gone, or the operator has ended it. It still takes texts from their owners meanwhile.
+A personal server does not fill a sealed group's posts in from its own records, for its readers or its peers.
 
-[A second patch](../experiments/losses/no-readers-in-doubt.patch) on top of it refuses every reader of a private group meanwhile, which would also hide who posted when, and posts whose retraction is away. It was compiled, and not run.
-It cannot cover a public group that had turned private, unless every public group goes dark too.
+**Tests.** `a_member_whose_ban_only_the_absent_owner_knows_of_is_given_no_text` and `a_newcomer_is_shown_no_text_while_all_who_could_bring_its_retraction_back_are_away` both failed before.
+Three set-ups in other tests read under a seal, and now have the operator end it first. The checker takes `withheld` as a true reason for a surviving post in that time.
 
-**Tests.** `a_member_whose_ban_is_lost_reads_nothing` and `a_newcomer_is_shown_no_text_while_all_who_could_bring_its_retraction_back_are_away` are expected to fail.
+**Cost.** After a restore a group is blank until its owner and moderators are back, or the operator runs `unseal`. A shard that has ever lost entries reads one more row for each reply or frame.
+
+**What failed.** [The first attempt](../experiments/losses/no-texts-in-doubt.patch) had the host ask no owner for a text. An author's `flush` could then not end while the group's owner was away.
+We next withheld texts from their own authors too. Four tests of `account recover` then failed, since that exits with 4 while any text is withheld. So a member can still fetch their own.
+
+**Left.** A text whose retraction no witness brings back shows once the seal has ended. The host then holds just what it would if the post had never been retracted. `nor_once_the_operator_has_stopped_waiting_for_them` is expected to fail.
+
+A banned member still sees the members and who posted when, and a post whose retraction is away shows without its text. `a_member_whose_ban_is_lost_reads_nothing` is expected to fail.

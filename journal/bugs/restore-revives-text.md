@@ -18,6 +18,6 @@ Later it [gained a proof](witnessed-retraction-rejected.md), and a way to [retur
 **Wrong guesses.** We declined to have a device withhold its texts until it has met its siblings, and [later did so](paired-device-revives-text.md). Showing the host a signed frame
 would need a new call and a new kind of state. Carrying a retraction back before its post would take the parent from every reply.
 
-**Left.** The text shows until a witness or the retracting device is back. If none of them saw the retraction or returns, all that is left is exactly what there
+**Left.** Once [the seal has ended](readers-of-the-backup.md), the text shows until a witness or the retracting device is back. If none of them saw the retraction or returns, all that is left is exactly what there
 would be had the post never been retracted, so nothing can tell. The expected failure is
-`retracted::a_newcomer_is_shown_no_text_while_all_who_could_bring_its_retraction_back_are_away`.
+`retracted::nor_once_the_operator_has_stopped_waiting_for_them`.

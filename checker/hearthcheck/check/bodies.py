@@ -24,6 +24,7 @@ class Bodies:
     def __init__(self, facts: Facts, replay: Replay, history: History) -> None:
         self.facts, self.replay, self.borrowed = facts, replay, borrowed_texts(history)
         self.restarts = [outage for outage in history.outages if outage.restarted]
+        self.survived = history.survived.get(facts.group, 0)
         posts = [entry for entry in facts.log if "post" in entry.effect]
         self.places: dict[str, At] = {post_uri(e.author, e.id): e.effect["post"][0] for e in posts}
         self.uris = {tuple(at): uri for uri, at in self.places.items()}
@@ -90,11 +91,17 @@ class Bodies:
         }
         return {why for why, is_so in reasons.items() if is_so}
 
+    def awaits_losses(self, seq: int) -> bool:
+        """Whether what survived a disaster is withheld too, on a shard that has lost entries."""
+        seal = self.replay.state.core.get("seal")
+        return seq <= self.survived or bool(seal and seal["ended"] is None)
+
     def check_absent(self, call: Call, absence: Map, seq: int, last: int) -> None:
         """The reason that is given was true at some number from `seq` to `last`."""
         body = absence["body"]
         post = self.post(body["uri"])
-        is_true = post and absence["why"] in self.bars(post, body["cid"])
+        awaited = {"withheld"} if self.awaits_losses(seq) else set()
+        is_true = post and absence["why"] in self.bars(post, body["cid"]) | awaited
         if not is_true and seq < last:
             self.replay.at(seq + 1, partial(self.check_absent, call, absence, seq + 1, last))
             return

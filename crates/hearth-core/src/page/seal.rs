@@ -147,6 +147,12 @@ impl Seal {
         version > self.after && !(is_new && self.closings().next().is_none())
     }
 
+    /// Whether it keeps back the bodies of the posts that survived too. Those whom it waits for may
+    /// know of their retraction, or of a reader's ban.
+    pub fn withholds_all(&self) -> bool {
+        self.ended.is_none()
+    }
+
     /// The closings that it waits for, each under the id that names it here.
     fn closings(&self) -> impl Iterator<Item = NamedClosing> {
         let claimed = self.claimed.iter().map(|it| NamedClosing {

@@ -185,7 +185,7 @@ impl SealInfo {
     pub fn sentence(&self) -> &'static str {
         match self.ended {
             false => {
-                "The host lost data, so this group is sealed. New edits wait, and posts that have come back have no text yet."
+                "The host lost data, so this group is sealed. New edits wait, and posts may have no text yet."
             }
             true => {
                 "The host lost data. This group takes edits again, but some posts have no text yet."

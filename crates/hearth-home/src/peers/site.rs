@@ -158,7 +158,8 @@ impl Site for Resident {
         Ok(foreign.await?)
     }
 
-    async fn records(&self, group: GroupId, refs: Vec<BodyRef>) -> io::Result<Vec<Body>> {
+    async fn records(&self, group: GroupId, mut refs: Vec<BodyRef>) -> io::Result<Vec<Body>> {
+        refs.retain(|it| self.home.link.lock().shows_records(group, it.uri.owner));
         Ok(self
             .home
             .db

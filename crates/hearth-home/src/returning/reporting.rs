@@ -66,6 +66,16 @@ impl Link {
             .is_some_and(|it| it.withholds(seq))
     }
 
+    /// Whether a member's records may stand in for the texts that the host has not given. After a loss, only
+    /// the host can tell who may have them, until the seal that their return brings about is over.
+    pub(crate) fn shows_records(&self, group: GroupId, member: Did) -> bool {
+        let view = self.connection.peek().view(group);
+        match view.and_then(|it| it.core()?.seal.as_ref()) {
+            Some(seal) => !seal.withholds_all(),
+            None => !self.returns.holds((group, member)) || self.returns_by_peers(),
+        }
+    }
+
     /// Has the members here report whom a group's seal waits for. They may have finished their
     /// return before the role that makes them matter was back.
     pub(crate) fn heed_seal(&mut self, group: GroupId) -> Option<()> {

@@ -194,7 +194,8 @@ impl Home {
         let (post, body) = current(visit, &mut self.link.lock(), at, uri)?;
         let get = match uri.owner == visit.member.did {
             true => records::get,
-            false => records::get_shown,
+            false if self.link.lock().shows_records(group, uri.owner) => records::get_shown,
+            false => |_: &_, _, _: &_| Ok(None),
         };
         let own = self.db.read(move |db| get(db, group, &post)).await?;
         let body = own.map(|own| own.bytes).or(body).ok_or_else(unavailable)?;

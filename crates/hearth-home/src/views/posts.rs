@@ -156,7 +156,8 @@ impl Home {
             let mut link = self.link.lock();
             let is_own = |post: &PostView| {
                 let is_barred = post.status == PostStatus::Unavailable
-                    && link.client().is_barred(group, &post.uri);
+                    && (link.client().is_barred(group, &post.uri)
+                        || !link.shows_records(group, post.uri.owner));
                 link.is_home_of(&post.uri.owner) && !is_barred
             };
             posts.iter().map(is_own).collect()

@@ -49,7 +49,7 @@ impl Bodies {
             epoch: catalog.epoch() as u32,
             records: self.cache.shelf(shard).ok(),
         };
-        Door::open(id, group, catalog, stock)
+        Door::open(shard, id, group, catalog, stock)
     }
 }
 

@@ -30,9 +30,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use hearth_core::rules::seal::LineageOf;
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{Blob, EditId, GroupId, Page, PageKey, Seq};
+use hearth_replica::ShardId;
 use hearth_replica::catalog::Catalog;
 use hearth_replica::machine::GroupReader;
 
@@ -95,22 +97,32 @@ pub(crate) struct Door<'a> {
     id: GroupId,
     group: GroupReader,
     core: Arc<Page>,
+    /// See [`rule::awaits_losses`].
+    awaits_losses: bool,
     catalog: Arc<Catalog>,
     stock: Box<dyn Stock + 'a>,
 }
 
 impl<'a> Door<'a> {
     pub(crate) fn open(
+        shard: ShardId,
         id: GroupId,
         group: GroupReader,
         catalog: Arc<Catalog>,
         stock: impl Stock + 'a,
     ) -> Result<Self, Problem> {
+        let is_whole_since = |epoch: u32| catalog.keeps_bodies(shard, epoch.into());
+        // Before the core, or a seal that began in between would pass for one that is over.
+        let lineage = (!is_whole_since(1)).then(|| group.memo(&LineageOf));
+        let lineage = lineage.transpose().map_err(unreadable)?.flatten();
         let (_, mut pages) = group.pages(&[PageKey::Core]).map_err(unreadable)?;
+        let core = pages.remove(0);
+        let seal = core.core().and_then(|it| it.seal.as_deref());
         Ok(Self {
             id,
             group,
-            core: pages.remove(0),
+            awaits_losses: rule::awaits_losses(&lineage.unwrap_or_default(), seal, is_whole_since),
+            core,
             catalog,
             stock: Box::new(stock),
         })

@@ -3,7 +3,8 @@
 //! A new reason goes there. If an entry can bring it about for bodies that have already left in a
 //! frame, that entry is a [`Withdrawal`](super::Withdrawal) too.
 
-use hearth_core::page::{Mark, Wrapper};
+use hearth_core::page::{Mark, Seal, Wrapper};
+use hearth_core::rules::seal::Lineage;
 use hearth_core::wire::call::{Absent, BodyRef};
 use hearth_core::{EditId, Entry, PostUri, Seq};
 
@@ -80,6 +81,17 @@ impl Version {
     }
 }
 
+/// Whether a group's shard may have lost entries, and no seal has seen that through yet. A retraction or
+/// a ban may then be on its way back, so the bodies that owners give are kept, and shown to no reader.
+pub(super) fn awaits_losses(
+    lineage: &Lineage,
+    seal: Option<&Seal>,
+    is_whole_since: impl Fn(u32) -> bool,
+) -> bool {
+    let open = seal.filter(|it| it.withholds_all());
+    !is_whole_since(lineage.epoch_at(open.map_or(Seq::MAX, |it| it.after)))
+}
+
 impl Door<'_> {
     /// The rule. It runs for every post of every frame, so it reads nothing but the door's fields.
     pub(crate) fn permits(&self, version: &Version) -> Result<(), Refusal> {
@@ -98,6 +110,7 @@ impl Door<'_> {
             return Err(Refusal::Withdrawn);
         }
         if core.withholds(version.seq)
+            || self.awaits_losses && matches!(taker, Taker::Reader)
             || self.catalog.is_halted()
             || self.catalog.orders().withhold(&self.id, post)
         {

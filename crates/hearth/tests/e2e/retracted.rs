@@ -147,10 +147,11 @@ fn unpair(device: &Cli) {
     }
 }
 
-/// The same, once its member has told that device to stop waiting for the other.
+/// The same, once its member has told that device to stop waiting for the other, and the operator has waived the owner.
 fn after_a_lost_retraction() -> (Dev, String, Cli) {
     let (dev, ref group, b, laptop) = with_a_lost_retraction();
     unpair(&laptop);
+    dev.waive_seal(group);
     eventually("the laptop has returned", || laptop.texts(group) == [TEXT]);
     (dev, group.clone(), b)
 }
@@ -307,15 +308,30 @@ fn paired_devices_give_their_texts_once_they_have_met() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_newcomer_is_shown_no_text_while_all_who_could_bring_its_retraction_back_are_away() {
     let (mut dev, ref group, _, laptop) = with_a_lost_retraction();
     unpair(&laptop);
     let newcomer = dev.add_home("newcomer");
     for _ in 0..100 {
         for reader in [&laptop, &newcomer] {
-            assert_ne!(reader.texts(group), [TEXT], "known issue");
+            assert_ne!(reader.texts(group), [TEXT]);
         }
+    }
+    dev.restart("home-b");
+    eventually("the owner has brought it back", || {
+        let texts = newcomer.texts(group);
+        assert_ne!(texts, [TEXT]);
+        texts == ["(retracted)"]
+    });
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn nor_once_the_operator_has_stopped_waiting_for_them() {
+    let (mut dev, ref group, _) = after_a_lost_retraction();
+    let newcomer = dev.add_home("newcomer");
+    for _ in 0..100 {
+        assert_ne!(newcomer.texts(group), [TEXT], "known issue");
     }
 }
 

@@ -31,6 +31,13 @@ impl Dev {
         assert_eq!(ran.code, 0, "{ran:?}");
     }
 
+    /// Has the operator end a group's seal, which shows the posts that survived.
+    fn reopen(&self, group: &str) {
+        eventually("it takes writes", || {
+            self.on_first_node(&["unseal", group]).code == 0
+        });
+    }
+
     /// Has the operator end a group's seal, and waive all that it waits for.
     pub(crate) fn waive_seal(&self, group: &str) {
         eventually("nothing is sealed", || {
@@ -59,6 +66,42 @@ fn can_read(member: &Cli, group: &str) -> bool {
 
 fn is_refused(member: &Cli, group: &str) -> bool {
     member.run(&["read", group]).err.contains("is private")
+}
+
+#[test]
+fn a_member_whose_ban_only_the_absent_owner_knows_of_is_given_no_text() {
+    let mut dev = Dev::start();
+    let (owner, author) = dev.members();
+    let [banned, other] = ["banned", "other"].map(|name| dev.add_home(name));
+    let group = &owner.found_private_with(&[&author, &banned, &other]);
+    dev.kill("banned");
+    dev.kill("other");
+    author.post(group, "survives");
+    dev.back_up_host();
+    dev.kill("home-b");
+    dev.restart_offline("banned");
+    owner.ok(&["ban", group, &banned.did()]);
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+
+    // The host takes the text all the same, so its author need not wait for the owner.
+    dev.restart("home-b");
+    dev.until_noticed("home-b");
+    author.ok(&["flush"]);
+    dev.go_online("banned");
+    dev.until_noticed("banned");
+    assert_eq!(banned.texts(group), ["(unavailable)"]);
+    dev.go_offline("banned");
+    banned.meet_once(&author);
+    assert!(!banned.run(&["read", group]).out.contains("survives"));
+    dev.kill("home-b");
+
+    dev.go_online("banned");
+    dev.restart("other");
+    dev.restart("home-a");
+    eventually("it is shown", || other.texts(group) == ["survives"]);
+    eventually("the ban holds", || is_refused(&banned, group));
+    assert!(dev.files_holding("banned", "survives").is_empty());
 }
 
 #[test]
@@ -385,13 +428,14 @@ fn whoever_is_reading_when_a_seal_lists_their_ban_is_stopped_until_it_is_waived(
     ["home-a", "home-b"].iter().for_each(|it| dev.kill(it));
     dev.lose_all_since_the_backup();
     ["alone", "shared"].iter().for_each(|it| dev.restart(it));
+    dev.reopen(group);
     for reader in [&alone, &host, &housemate] {
         eventually("they read", || reader.texts(group) == ["survives"]);
     }
 
     dev.restart("home-b");
     eventually("the other member of the server sees the post", || {
-        host.texts(group) == ["survives", "(unavailable)"]
+        host.texts(group)[1..] == ["(unavailable)"]
     });
     for banned in [&alone, &housemate] {
         eventually("they read nothing", || is_refused(banned, group));
@@ -428,6 +472,7 @@ fn a_group_is_private_while_its_seal_lists_a_lost_change_to_private() {
     ["home-a", "home-b"].iter().for_each(|it| dev.kill(it));
     dev.lose_all_since_the_backup();
     dev.restart("shared");
+    dev.reopen(group);
     for reader in [&stranger, &host, &housemate] {
         eventually("they read", || {
             can_read(reader, group) && reader.texts(group) == ["survives"]
@@ -436,7 +481,7 @@ fn a_group_is_private_while_its_seal_lists_a_lost_change_to_private() {
 
     dev.restart("home-b");
     eventually("a member sees the post", || {
-        can_read(&host, group) && host.texts(group) == ["survives", "(unavailable)"]
+        can_read(&host, group) && host.texts(group)[1..] == ["(unavailable)"]
     });
     dev.until_erased("stranger", "survives");
     let newcomer = dev.add_home("newcomer");

@@ -32,6 +32,11 @@ impl Lineage {
         epoch > self.founded.max(1) && !self.has_reached(epoch)
     }
 
+    /// The epoch that the group had reached by the entry `seq`.
+    pub fn epoch_at(&self, seq: Seq) -> u32 {
+        self.place(seq).epoch.max(self.founded)
+    }
+
     /// Where the log of `epoch` left the stretch before, or will. An attestation says so, for a
     /// host that never had that epoch. Before the group's first seal there is nothing to say.
     pub fn base(&self, epoch: u32, head: Seq) -> Option<Place> {

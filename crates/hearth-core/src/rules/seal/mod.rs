@@ -6,7 +6,7 @@
 //! anyone can prove is back. The state is a [`Seal`] in the core.
 //!
 //! A group is sealed by the first run that reaches it, so one that nobody touches costs nothing.
-//! Until then it holds only what survived, which needs no guard.
+//! Until then it holds only what survived, whose bodies the nodes keep back by its [`Lineage`].
 //!
 //! `host` makes the steps that follow from a run, as entries in the host's name. `edits` decides
 //! what members and the operator ask of a seal, `passing` what else may pass it, and `doubt` from whom.

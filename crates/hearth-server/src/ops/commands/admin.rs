@@ -55,7 +55,7 @@ pub(crate) enum Command {
     SetAside(crate::ops::admin::set_aside::SetAsideArgs),
     /// Lists the groups that are sealed after a restore or a recovery, and what each waits for.
     Seals(SealsArgs),
-    /// Reopens a sealed group, or all of them, to writes. That shows no withheld post.
+    /// Reopens a sealed group, or all of them, to writes. That shows the posts that survived, and no lost one.
     Unseal(UnsealArgs),
     /// Counts the posts that the host has no text for, as after a disaster until their owners are back.
     Blank(AdminArgs),
