@@ -207,7 +207,12 @@ impl Source {
             _ => call.group().expect("any other call names one"),
         };
         loop {
-            let place = self.locate(group).await?;
+            let place = match (self, &call) {
+                (Self::Relay(routes, _), Call::GetView(_)) => {
+                    Place::Elsewhere(routes.to_view(group))
+                }
+                _ => self.locate(group).await?,
+            };
             let was_here = matches!(place, Place::Here(_));
             match place.ask(call.clone(), asker, line, asked).await {
                 // The replica moved away meanwhile, or came into doubt.

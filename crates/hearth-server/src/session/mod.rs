@@ -289,6 +289,9 @@ impl Session {
             return Poll::Ready(short.into());
         }
         let reply = self.calls.poll(cx);
+        if self.calls.take_shortfall() {
+            self.feeds.shortfall.note(std::time::Instant::now());
+        }
         if reply.is_ready() || self.calls.is_repeating() {
             return reply.map(Outgoing::from);
         }

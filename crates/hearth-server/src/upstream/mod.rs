@@ -80,6 +80,8 @@ pub(crate) struct Upstream {
     passes: Passes,
     lanes: [tokio::sync::Mutex<Slot>; 8],
     views: Semaphore,
+    /// Each view that has one of those turns, or waits for one, holds a clone.
+    viewers: Arc<()>,
     vigil: Arc<Vigil>,
     /// If its last greeting came, the node that this named, or none if it is a relay.
     greeted: Mutex<Option<Option<u16>>>,
@@ -115,6 +117,7 @@ impl Upstream {
             passes,
             lanes: Default::default(),
             views: Semaphore::new(VIEWS_AT_ONCE),
+            viewers: Arc::default(),
             vigil: Arc::default(),
             greeted: Mutex::new(None),
         })
@@ -269,12 +272,18 @@ impl Upstream {
         }
     }
 
+    /// How many views must end before another may begin.
+    fn views_ahead(&self) -> usize {
+        Arc::strong_count(&self.viewers).saturating_sub(VIEWS_AT_ONCE)
+    }
+
     /// Makes a call for `asker`, whose access the server that answers will judge.
     pub(crate) async fn call(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
         let (lane, _turn) = match Kind::of(&call, matches!(asker, Asker::Operator)) {
             Kind::View => {
+                let viewer = self.viewers.clone();
                 let turn = async { Ok(self.views.acquire().await.ok()) };
-                (Lane::Views, patiently(turn).await?)
+                (Lane::Views, Some((viewer, patiently(turn).await?)))
             }
             Kind::Bodies => (Lane::Bodies, None),
             Kind::Check => (Lane::Checks, None),

@@ -76,6 +76,22 @@ impl Routes {
         upstreams
     }
 
+    /// The same for a view. If it would have to wait, it goes to the sound holder with the shortest line.
+    ///
+    /// After a failover all relays may rank one node first, which then has little time left for views.
+    pub(crate) fn to_view(self: &Arc<Self>, group: GroupId) -> Vec<Arc<Upstream>> {
+        let (mut upstreams, nodes) = (self.to(group), self.holders(group));
+        let is_sound = |it: &Upstream| {
+            it.place_among(&nodes).is_some() && !it.has_lately_failed() && !it.is_shunned()
+        };
+        let fit = (upstreams.iter().enumerate()).filter(|(place, it)| *place == 0 || is_sound(it));
+        if let Some((place, _)) = fit.min_by_key(|(_, it)| it.views_ahead()) {
+            let soonest = upstreams.remove(place);
+            upstreams.insert(0, soonest);
+        }
+        upstreams
+    }
+
     /// The node that led the shard of `group`, by the last answer.
     pub(super) fn leader_of(&self, group: &GroupId) -> Option<u16> {
         self.groups.lock().get(group)?.leader

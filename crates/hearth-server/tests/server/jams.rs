@@ -1,16 +1,19 @@
 //! A relay whose node is slow to answer one kind of call, while a crowd asks for more of it.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use futures_util::future::{join_all, select_all};
+use futures_util::stream::FuturesUnordered;
 use futures_util::{SinkExt, StreamExt};
 use hearth_core::Seq;
-use hearth_core::wire::call::{GetMembers, GetOwnPosts};
+use hearth_core::wire::call::{GetMembers, GetOwnPosts, GetView};
 use hearth_core::wire::{Call, ClientMessage, Request};
 use hearth_server::relay::Relay;
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use tokio::time::timeout;
 use tokio_websockets::{ClientBuilder, ServerBuilder};
 
 use crate::feeds::founded;
@@ -19,6 +22,8 @@ use crate::support::{Client, Cluster, Group, Member};
 
 /// A relay has so many quick calls upstream at once, and as many checks of access.
 const PLACES: usize = 256;
+/// It asks one upstream for so many views at once.
+const VIEW_PLACES: usize = 16;
 
 /// A private group behind a relay, some of whose calls never reach the node.
 struct Jam {
@@ -33,10 +38,17 @@ struct Jam {
 
 impl Jam {
     async fn of(holds: fn(&Request) -> bool) -> Self {
-        let (cluster, mut writer, owner, group) = founded(1).await;
+        Self::at_the_first_of(1, holds).await
+    }
+
+    /// The relay also knows the other `nodes`, which answer everything.
+    async fn at_the_first_of(nodes: usize, holds: fn(&Request) -> bool) -> Self {
+        let (cluster, mut writer, owner, group) = founded(nodes).await;
         let head = writer.close(&owner, group).await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let relay = cluster.relay(&[listener.local_addr().unwrap()]);
+        let mut upstreams = vec![listener.local_addr().unwrap()];
+        upstreams.extend((2..=nodes).map(|node| cluster.address(node)));
+        let relay = cluster.relay(&upstreams);
         let (node, (count, held)) = (cluster.address(1), watch::channel(0));
         tokio::spawn(async move {
             while let Ok((near, _)) = listener.accept().await {
@@ -55,6 +67,18 @@ impl Jam {
 
     async fn crowd(&self, count: usize) -> Vec<Client> {
         join_all((0..count).map(|_| connect(self.relay.address()))).await
+    }
+
+    /// Whether the relay gives a new client a view.
+    async fn gives_a_view(&self) -> bool {
+        let view = GetView {
+            group: self.group.id,
+            keys: Vec::new(),
+            newest: vec![0],
+            bodies: 0,
+        };
+        let mut client = connect(self.relay.address()).await;
+        client.call(view, Some(&self.owner)).await.is_ok()
     }
 
     /// A member who follows the group once all the relay's places are taken.
@@ -138,4 +162,32 @@ async fn a_crowds_sweeps_wait_at_the_relay_and_not_at_the_node() {
     assert!(first.is_err());
     let held = *jam.held.borrow();
     assert!((1..50).contains(&held), "{held}");
+}
+
+#[tokio::test]
+async fn a_relay_that_puts_off_a_crowds_views_says_that_it_is_swamped() {
+    let jam = Jam::of(|it| matches!(it.call, Call::GetView(_))).await;
+    assert!(!connect(jam.relay.address()).await.hello.swamped);
+    let crowd = FuturesUnordered::from_iter((0..300).map(|_| jam.gives_a_view()));
+    let given: Vec<_> = crowd.take(300 - VIEW_PLACES).collect().await;
+    assert!(!given.contains(&true));
+    assert!(connect(jam.relay.address()).await.hello.swamped);
+}
+
+#[tokio::test]
+async fn a_view_does_not_wait_for_one_node_while_another_has_room() {
+    let jam = Jam::at_the_first_of(3, |it| matches!(it.call, Call::GetView(_))).await;
+    // On a crowded machine the relay may prefer another node at first, and it may be slow to learn who holds the group.
+    let mut views = FuturesUnordered::new();
+    loop {
+        views.extend((0..4 * VIEW_PLACES).map(async |_| {
+            let is_late = *jam.held.borrow() >= VIEW_PLACES;
+            assert!(jam.gives_a_view().await, "a view was put off");
+            is_late
+        }));
+        let late_one = views.by_ref().any(std::future::ready);
+        if timeout(Duration::from_secs(2), late_one).await == Ok(true) {
+            return;
+        }
+    }
 }
