@@ -154,3 +154,4 @@ Each page records one decision: the problem, the options with their numbers, and
 - [performance-0.1.0](performance-0.1.0.md): The figures that 0.1.0 was released with
 - [performance-before-0.2.0](performance-before-0.2.0.md): Figures from between 0.1.0 and 0.2.0
 - [past-runs](past-runs.md): Timings of earlier commits
+- [overload-runs](overload-runs.md): Every run of the overloads after the last fixes

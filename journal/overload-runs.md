@@ -1,0 +1,28 @@
+# Runs of the overloads after this round's fixes
+
+Every run is listed. All were on a machine of 32 cores that others were using.
+
+## At `29d9201d`
+
+The seeds of the first five rows were not recorded here.
+
+| Workload | Seed | Cores | Result |
+|---|---|---|---|
+| `storm-never-ends` | Three runs | 10 | Every promise held, but it drained in **161, 155 and 134 s** against a limit of 128. An unwatched server erased a retracted post only after **57 s**. |
+| `one-core-day` | One run | | **Not outlasted.** About 5,000 verdicts a second with the nodes' cores full, and 917,806 submissions left without one. |
+| `squeeze` | Two runs | | Outlasted both times |
+| `worst-day` | Three runs | | Outlasted each time |
+| `lost-machines` | | | Not run |
+| `storm-never-ends` | 70101 | 10 | **Failed.** It drained in 127.4 s, and 116 bodies came over 5 s late. The slowest erasure took 33.3 s. Clients moved 9,709 times. |
+| `one-core-day` | 70102 | 10 | **Not outlasted.** Every edit got its verdict, the last 278 s after its return, but 287 retractions were hidden late, the slowest after 127 s, and 200 readers jumped. |
+
+Ten cores leave the load tool only three in `one-core-day`. Its timed readers lagged from the first second, before the storm, while the relays used under a quarter of their cores.
+So the late retractions of that run may be the tool's. That has not been shown. The nodes were profiled for 48 s of it.
+
+## With [views spread over the nodes](bugs/refused-views-move-the-crowd.md)
+
+This is `765d79fa` with that fix, on ten cores.
+
+| Workload | Seed | Result | Drained, s | Slowest erasure, s | Also on those cores |
+|---|---|---|---|---|---|
+| `storm-never-ends` | 70101 | Passed | 79.4 | 20.6 | CI and a build |
