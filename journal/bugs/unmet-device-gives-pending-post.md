@@ -6,3 +6,5 @@
 - **Fix:** Only a post that is both stored and dated after the server heard of the loss is given out before the sync.
 - **Test:** `nor_one_that_it_holds_as_pending_and_that_its_pair_has_delivered`, which failed before.
 - **Cost:** A post that is written during a disaster is blank, like earlier ones, until its device has synced with each paired one or given that up.
+- **A test that relied on it:** `the_retraction_of_a_rejected_post_takes_it_down_if_a_restore_lets_it_be_saved` waited for such a post to be `saved`, and so for its retracted text to reach the host.
+  It now demands a number with no text, and `saved` once the pair is back.

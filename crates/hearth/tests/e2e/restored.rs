@@ -80,10 +80,13 @@ fn the_retraction_of_a_rejected_post_takes_it_down_if_a_restore_lets_it_be_saved
     dev.kill("home-a");
     restore(&mut dev, group);
     dev.restart("phone");
-    assert_eq!(phone.verdict(&post)["status"], "saved");
-    dev.restart("home-a");
+    // The phone gives no text until it has synced with its pair.
     let reader = dev.add_home("reader");
+    eventually("it has a number", || !reader.texts(group).is_empty());
+    assert_eq!(reader.texts(group), ["(unavailable)"]);
+    dev.restart("home-a");
     eventually("it is down", || reader.texts(group) == ["(retracted)"]);
+    assert_eq!(phone.verdict(&post)["status"], "saved");
 }
 
 #[test]
