@@ -12,10 +12,12 @@ Models testing the nodes saw each of these once or twice. They were tried again 
 | A join waited 86 s after a disaster. | Its seed, 71164, of the checker's `aftermath` | It held. |
 | A paired device with 400 groups took over 40 s. | Its story | Its posts waited at most 2.9 s. |
 
-An edit that took 29 s after a zone was lost was not tried again, since that workload needs twelve cores.
+An edit that took 29 s after a zone was lost did repeat. `overload/lost-zone` ran once with a tenth of its population, an eighth of its storm and a fifth of its live edits, as a release build on two shared cores.
+Every promise held, but the slowest live edit took 26.8 s (p99 2.8 s), 20 texts came late, and the tool lagged. No run without the fault was made. We guessed that a client which has been told `busy` waits 8 s
+for each dead node that it dials. That was not borne out: in 2,000 simulated tries such a client dialled a living node within 15 s. The cause is still unknown.
 
 Two thin lines were tried with a release build and the kernel's shaping.
 
 - **A leader at 30 kB/s,** with eight writers at another node. With runs of 1 or 5 posts it kept its shard for all 45 s, and the slowest run took 1.8 s. With runs of 50 it gave way within 9 s.
 - **An emptied node at 2 Mbit/s.** It began its shard's snapshot of 4.1 MB only once, but was ready only after 99 s, with 40,000 short texts to copy. Its line carried 14 MB in and 13 MB out.
-  With 10.3 MB and 100,000 posts whose texts no node had, it was not ready after 120 s, and had sent 19 MB. What it sends is probably requests for texts, which was not traced.
+  With 10.3 MB and 100,000 posts whose texts no node had, it was not ready after 120 s, and had sent 19 MB. What it sends is [requests for texts](questions-outweigh-texts.md).
