@@ -6,8 +6,8 @@
 
 **Cause.** A seal waits only for the owner and the moderators.
 
-**What was tried.** [A patch](../experiments/losses/await-every-member.patch) has a private group's seal wait for the root key of every member. It was compiled, and not run.
-Any one absent member would then keep the seal, and so would each member who has only a browser. The operator could only waive them, which lets the same device in.
+**What was tried.** [A patch](../experiments/losses/await-every-member.patch) has a private group's seal wait for the root key of every member. With it, 2 of the 21 end-to-end tests of seals failed, both on whom the seal awaits.
+Any one absent member would keep the seal, and so would each member who has only a browser. The operator could only waive them, which lets the same device in.
 Refusing just the devices whose root key has not been seen would avoid that. It needs a new report that outlasts the seal, and was not built.
 
 **Test.** `an_absent_members_stolen_device_reads_nothing` is expected to fail.
