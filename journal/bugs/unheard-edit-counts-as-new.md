@@ -18,6 +18,8 @@ and shows that the host and the author hold the same bytes, while the right outc
 
 Its date is then the only sign of its age, which is why a fast clock still counts for such an edit. Ignoring the date [did worse](../ranking.md#the-case-that-is-left).
 
-**What was not tried.** For the last kind, a name could overrule a rejection as a proof does. Personal servers would have to keep sending rejected edits for that.
+**What was tried.** For the last kind, [a patch](../experiments/losses/name-overrules-rejection.patch) lets a name overrule a rejection as a proof does, and has the test send each rejected copy once more.
+At 150 seeds of each scene, the outcomes that are too loose fell from 21 to 19, those that are too strict from 47 to 46, and none became wrong.
+So it works in the rules. It is not in, because personal servers must also keep sending their rejected edits, and we had no time to build that.
 
 **Test.** `a_lifting_that_nobody_has_a_proof_of_prevails_if_it_is_back_first` is expected to fail.
