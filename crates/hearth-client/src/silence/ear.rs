@@ -43,6 +43,11 @@ impl Ear {
         *untaken = untaken.saturating_add(bytes);
     }
 
+    /// Whether a message has begun to arrive, and has not ended.
+    pub fn is_amid(&self) -> bool {
+        self.flow.lock().0.is_amid()
+    }
+
     /// See [`Flow::rest`]. Whoever knows where messages end calls it after each.
     pub fn rest(&self) {
         self.flow.lock().0.rest();

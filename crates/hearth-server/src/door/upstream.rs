@@ -3,9 +3,11 @@
 
 use hearth_client::now_ms;
 use hearth_core::Frame;
+use hearth_core::wire::call::{GetBodies, Method};
 use hearth_core::wire::{Call, CatchUp, Problem, Reply, ServerMessage};
 
 use super::Cleared;
+use crate::node::orders::CONFIRMED_FOR_MS;
 use crate::pass::Asker;
 use crate::upstream::{Lane, Subscription, Upstream};
 
@@ -15,9 +17,34 @@ pub(crate) async fn call(
     call: Call,
     asker: &Asker,
 ) -> Result<Cleared<Reply>, Problem> {
-    let asked_ms = now_ms();
+    let (mut asked_ms, record) = (now_ms(), call_for_record(&call));
     let reply = upstream.call(call, asker).await?;
+    // A part cannot be cut smaller, so on a thin line it would be too old every time. It may go to
+    // whoever may still have the record that pins it.
+    if let Some(record) = record
+        && now_ms() - asked_ms >= CONFIRMED_FOR_MS
+    {
+        // The link that it came on is open. It may have starved the others.
+        let (again_ms, link) = (now_ms(), upstream.link(Lane::Calls).await?);
+        let record = GetBodies::output(link.call(record, asker).await?)?;
+        if !record.stale && !record.bodies.is_empty() {
+            asked_ms = again_ms;
+        }
+    }
     Ok(Cleared(reply).aged(now_ms() - asked_ms))
+}
+
+/// The call for the record that pins the parts which `call` fetches.
+fn call_for_record(call: &Call) -> Option<Call> {
+    let Call::GetParts(get) = call else {
+        return None;
+    };
+    let record = GetBodies {
+        group: get.group,
+        refs: vec![get.post],
+        hidden: get.hidden,
+    };
+    (!get.warm).then(|| record.into_call())
 }
 
 /// A frame from the log.

@@ -33,7 +33,7 @@ use crate::upstream::Confirmed;
 const QUEUED_MESSAGES: usize = 32 << 10;
 /// Messages that wait for one feed's pump. When there are more, the link waits.
 const SUBSCRIPTION_MESSAGES: usize = 64;
-/// A link on which nothing waits is pinged once in this many beats.
+/// A link on which nothing waits, or that is backed up, is pinged once in this many beats.
 const IDLE_BEATS: u32 = 5;
 /// How long an upstream is shunned when it says that it is slower than others.
 const SLOW: Duration = Duration::from_secs(6);
@@ -43,7 +43,7 @@ const BUSY_PROBE_WAITS: u32 = 3;
 const UNANSWERED_PAUSE_MS: u32 = 2_000;
 /// An upstream that says nothing for this long is given up.
 const SILENCE: Duration = Duration::from_secs(3);
-/// How many times as long a link with guests may be silent while the upstream is heard on another.
+/// How many times as long a link with guests, or amid a message, may be silent while the upstream is heard on another.
 const CROWDED_SILENCES: u32 = 7;
 /// How long a node may take to begin a reply. Fetching bodies from their owners is the slowest.
 const CALL_WAIT: Duration = Duration::from_secs(20);
@@ -182,7 +182,7 @@ impl Link {
         self.waiting.lock().guests.clear();
     }
 
-    pub(super) async fn call(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
+    pub(crate) async fn call(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
         let pass = match asker {
             Asker::Anyone => None,
             Asker::Member(pass) => Some(Pass::clone(pass)),
@@ -447,7 +447,7 @@ async fn run(
 }
 
 /// On a thin line, one link's long reply can starve the others. Ending one with guests would send
-/// all its clients away, and their calls with them.
+/// all its clients away, and their calls with them. Ending one amid a message would waste what has come.
 async fn unless_silent<T>(
     lane: Lane,
     ear: &Ear,
@@ -455,9 +455,10 @@ async fn unless_silent<T>(
     next: impl Future<Output = T>,
 ) -> std::io::Result<T> {
     let (mut next, has_guests) = (pin!(next), matches!(lane, Lane::Live | Lane::Bulk));
+    let is_crowded = || vigil.heard.lock().elapsed() < SILENCE / 2;
     for _ in 1..CROWDED_SILENCES {
         match ear.within(SILENCE, &mut next).await {
-            Err(_) if has_guests && vigil.heard.lock().elapsed() < SILENCE / 2 => {}
+            Err(_) if (has_guests || ear.is_amid()) && is_crowded() => {}
             done => return done,
         }
     }
@@ -496,7 +497,10 @@ async fn watch(
             let has_guests = lane == Lane::Live && !waiting.guests.is_empty();
             waiting.answers.is_empty() && waiting.groups.is_empty() && !has_guests
         };
-        idle_beats = if is_idle {
+        // Pongs would pile up behind a long message, and take a thin line from it.
+        let is_backed_up = ear.is_amid() || silence >= IDLE_BEATS * BEAT;
+        is_pinged |= !is_idle;
+        idle_beats = if is_idle || is_backed_up {
             (idle_beats + 1) % IDLE_BEATS
         } else {
             0

@@ -119,6 +119,44 @@ fn a_relay_on_a_thin_line_passes_long_messages_both_ways() {
     assert!(save(&dev, &b, group, &uri) == Some(file));
 }
 
+/// Has a file of one part saved through a relay, which it takes over 25 s to reach. Its owner
+/// `retracts` it on the way, or not. Returns what was saved, and the file.
+fn save_a_late_part(retracts: bool) -> (Option<String>, String) {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let (uri, file) = attach(&dev, &a, group, 6_000, &[]);
+    let (address, [_, down]) = dev.thin_link();
+    let relay = dev.add_relay("relay.toml", &format!("ws://{address}"));
+    let relayed = relay.address.rsplit('/').next().unwrap().parse().unwrap();
+    dev.reroute("home-b", relayed);
+    b.texts(group);
+    down.is_apart.store(true, Relaxed);
+    down.bytes_s.store(2_300, Relaxed);
+    let before = down.bytes.load(Relaxed);
+    std::thread::scope(|scope| {
+        let saving = scope.spawn(|| save(&dev, &b, group, &uri));
+        if retracts {
+            eventually("it is coming", || {
+                down.bytes.load(Relaxed) > before + 10_000
+            });
+            a.ok(&["retract", &uri]);
+        }
+        (saving.join().unwrap(), file)
+    })
+}
+
+#[test]
+fn a_part_comes_through_a_relay_though_the_hosts_word_for_it_ran_out_on_the_way() {
+    let (saved, file) = save_a_late_part(false);
+    assert!(saved == Some(file));
+}
+
+#[test]
+fn but_not_if_its_post_was_retracted_meanwhile() {
+    assert!(save_a_late_part(true).0.is_none());
+}
+
 /// Saves this many posts, and then has node-3 fill an empty folder over thin lines. Returns its log.
 fn refill(mut dev: Dev, posts: usize) -> String {
     let (a, _) = dev.members();

@@ -23,6 +23,8 @@ pub(crate) fn counted_link(target: SocketAddr) -> (SocketAddr, Arc<AtomicUsize>)
 pub(crate) struct Narrows {
     /// What it carries in a second, or 0 for no limit.
     pub(crate) bytes_s: AtomicU32,
+    /// While this is set, each connection has that rate to itself.
+    pub(crate) is_apart: AtomicBool,
     /// What it has carried.
     pub(crate) bytes: AtomicUsize,
     /// While this is set, a connection that sends anything is closed.
@@ -63,7 +65,7 @@ fn squeeze(mut from: TcpStream, mut to: TcpStream, way: Arc<Narrows>) {
             && !way.is_broken.load(Ordering::Relaxed)
         {
             if let bytes_s @ 1.. = way.bytes_s.load(Ordering::Relaxed) {
-                let _turn = way.turn.lock();
+                let _turn = (!way.is_apart.load(Ordering::Relaxed)).then(|| way.turn.lock());
                 thread::sleep(Duration::from_secs(read as u64) / bytes_s);
             }
             way.bytes.fetch_add(read, Ordering::Relaxed);
