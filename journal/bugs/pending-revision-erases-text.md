@@ -6,7 +6,8 @@
 - **Fix:** A majority syncs a revision's text in `bodies/staged` before its run is proposed, and a start puts such texts into transit again. If too few can, the run is put off and the post stays as it was.
   Only that connection's later runs in the same group wait behind it.
 - **Tests:** `a_revision_gets_no_number_while_its_text_cannot_be_synced` and `the_text_of_a_revision_that_has_its_number_outlasts_a_crash_before_it_is_cached`.
-- **Cost:** A revision waits for one more round trip and one more sync, which has not been timed. The text of a rejected one is on the disks for a few seconds, and for 20 at most.
+- **Cost:** A revision waits for one more round trip and one more sync. That moved `hot-group`'s median time to `saved` from 11.3, 11.1 and 11.3 ms to 11.7, 11.9 and 12.9 ms, in three alternate runs each on a quiet machine with 32 cores.
+  The text of a rejected one is on the disks for a few seconds. One with no verdict [stays while it can get one](staged-text-expires.md).
 - **A bug of that fix:** A purged post's revision was written to disk too, which `a_purged_body_leaves_every_node_and_is_never_fetched_again` caught. It is now left out, and a purge erases the copies that are there.
 - **Not chosen:** Holding the whole batch back. One long revision would then delay everyone's edits in its shard.
 

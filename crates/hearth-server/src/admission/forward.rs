@@ -22,7 +22,7 @@ use super::announcing::Announcements;
 use super::attest;
 use super::delays::Delays;
 use super::gate::suspension;
-use super::shipping::Shipped;
+use super::shipping::{Shipped, has_lapsed};
 use super::ticket::{Courier, Tempo, Ticket, retry};
 use super::undecided::Undecided;
 use super::window::Window;
@@ -385,8 +385,8 @@ impl<'a> Forwarder<'a> {
                     continue;
                 }
                 let screened = self.node.begin_screening(age);
-                if batch.is_barred(&self.node.catalog()) {
-                    // The node has learnt of the suspension only since it let the batch in.
+                if batch.is_barred(&self.node.catalog()) || batch.tickets.iter().any(has_lapsed) {
+                    // Neither was so when the node let the batch in.
                     self.by_shard.remove(&(shard, id));
                     given_up.push((id, Wait::Busy));
                 } else {

@@ -7,7 +7,7 @@
 //! A sender who owes the texts is also sent a `#paid`, right behind the verdicts.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hearth_client::count;
 use hearth_core::wire::Outcome;
@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use super::Admission;
 use super::announcing::Decided;
 use super::ticket::Ticket;
-use crate::bodies::{Cacheable, Quorum};
+use crate::bodies::{Cacheable, Quorum, STAGED_FOR};
 use crate::node::proposal::Intake;
 
 const UNSYNCED: Answer = Answer::Retry(Retry {
@@ -35,6 +35,8 @@ pub(super) struct Shipped {
     shard: ShardId,
     epoch: u32,
     texts: Vec<Cacheable>,
+    /// A time before any replica had them.
+    sent: Instant,
     pub(super) has_urgent_edit: bool,
     /// The shard's voters, once its leader has named them.
     voters: Vec<NodeId>,
@@ -50,6 +52,7 @@ impl Shipped {
             shard,
             epoch,
             texts,
+            sent: Instant::now(),
             has_urgent_edit: (run.edits.iter()).any(|(_, it)| it.action.class() != Class::Ordinary),
             voters: Vec::new(),
         })
@@ -76,6 +79,12 @@ fn saved_as(outcome: &Outcome, place: u8) -> Option<Seq> {
         }
         _ => None,
     }
+}
+
+/// Whether the replicas may let go of the text of a revision in the run, which must then not be proposed.
+pub(super) fn has_lapsed(ticket: &Ticket) -> bool {
+    let waits = |it: &&Shipped| it.has_revision() && !it.has_urgent_edit;
+    (ticket.shipped.as_ref().filter(waits)).is_some_and(|it| it.sent.elapsed() >= STAGED_FOR)
 }
 
 /// Whether an answer must wait, since the replicas may not have synced a text that it calls saved.

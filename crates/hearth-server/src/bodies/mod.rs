@@ -3,7 +3,7 @@
 //! | Step | Where |
 //! |---|---|
 //! | A text goes ahead of its edit to the replicas, and waits there. | [`transit`] |
-//! | A revision's is synced there first. | [`staging`] |
+//! | A revision's is synced there first, and kept while its edit can be decided. | [`staging`], [`needless`] |
 //! | Applying the entry caches it, erases what it outdates, and moves the group's mark. | [`intake`], [`marks`] |
 //! | A majority syncs it before the sender hears "saved". What they lacked is given to them. | [`synced`], [`handover`] |
 //! | The shelves are synced, and then the marks are stored. | [`ward`] |
@@ -34,6 +34,7 @@ mod lending;
 mod marks;
 mod mend;
 mod moves;
+mod needless;
 mod owners;
 mod parts;
 mod purge;
@@ -80,6 +81,7 @@ use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
 pub(crate) use self::moves::Inheritance;
 pub(crate) use self::report::Erasing;
+pub(crate) use self::staging::STAGED_FOR;
 use self::staging::{Stage, Staging};
 pub(crate) use self::synced::Quorum;
 pub(crate) use self::transit::{Cacheable, Shipment};
@@ -189,6 +191,7 @@ impl Bodies {
         tokio::spawn(bodies.clone().keep_catching_up());
         tokio::spawn(bodies.clone().keep_to_the_epoch());
         tokio::spawn(bodies.clone().keep_erasing_while_stalled());
+        tokio::spawn(bodies.clone().keep_letting_go());
         tokio::spawn(bodies.clone().keep_within(room::Limits::of(config)));
         let this = bodies.clone();
         node.peers()
@@ -230,6 +233,9 @@ impl Bodies {
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, Stage::<false>(parcels)| this.clone().take_staged(parcels));
+        let this = bodies.clone();
+        node.peers()
+            .on_request(move |_, ask| this.clone().tell_needs(ask));
         detour::serve(node.peers());
         let this = bodies.clone();
         node.peers()

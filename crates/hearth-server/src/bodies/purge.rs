@@ -83,7 +83,7 @@ impl Bodies {
         }
         cache.settle()?;
         if !has_parts {
-            self.staging.erase(|post| purged.contains_key(post))?;
+            (self.staging).erase(&self.transit, |post| purged.contains_key(post))?;
         }
         (self.purges_done).send_modify(|done| done[number] = purged.len());
         Ok(())

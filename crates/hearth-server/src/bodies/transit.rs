@@ -6,6 +6,7 @@
 //!
 //! Nothing that has been let in is pushed out. What no entry takes is looked at again, and cached if
 //! it was saved. The rest is dropped within seconds, but those count only while the replica is in step.
+//! A revision's text is the exception: [staging](super::staging) gives it room, and says when it may go.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
@@ -113,6 +114,7 @@ pub(crate) struct Load {
 /// A parcel with the text of one revision.
 pub(super) struct Revision<'a> {
     pub(super) shard: ShardId,
+    pub(super) group: GroupId,
     pub(super) edit: EditId,
     pub(super) post: EditId,
     pub(super) parcel: &'a [u8],
@@ -125,6 +127,7 @@ pub(super) fn revisions(mut parcels: &[u8]) -> impl Iterator<Item = Revision<'_>
         let text = texts.first()?;
         Some(Revision {
             shard: address.shard,
+            group: address.group,
             edit: text.edit,
             post: **text.revises.as_ref()?,
             parcel: parcels.split_off(..parcels.len() - rest.len())?,
@@ -261,7 +264,8 @@ impl Shipment {
 impl Room {
     fn take(&mut self, held: &Held) -> bool {
         let own = self.1.get(&held.address.group).copied().unwrap_or(0);
-        let fits = self.0 < TRANSIT_BYTES / if own < LITTLE_BYTES { 1 } else { 2 };
+        let fits =
+            held.is_staged() || self.0 < TRANSIT_BYTES / if own < LITTLE_BYTES { 1 } else { 2 };
         if fits {
             self.0 += held.size_bytes();
             self.1.insert(held.address.group, own + held.size_bytes());
@@ -281,6 +285,10 @@ impl Room {
 }
 
 impl Held {
+    fn is_staged(&self) -> bool {
+        self.revises.is_some() && self.kind.is_cached()
+    }
+
     fn size_bytes(&self) -> usize {
         HELD_BYTES + self.body.len()
     }
@@ -338,7 +346,7 @@ impl Transit {
     }
 
     /// Lets go of those of these edits' texts that may be cached.
-    fn forget(&self, edits: Vec<EditId>) {
+    pub(super) fn forget(&self, edits: Vec<EditId>) {
         let mut waiting = self.lock();
         for edit in edits {
             waiting.take_if(&edit, |_| true);
@@ -394,7 +402,7 @@ impl Waiting {
         self.by_edit.retain(|edit, held| {
             let Address { shard, group, .. } = *held.address;
             let (kind, age) = (held.kind, now - held.came);
-            if age > if kind.is_cached() { LONGEST_STAY } else { STAY } {
+            if !held.is_staged() && age > if kind.is_cached() { LONGEST_STAY } else { STAY } {
                 self.room.free(held);
                 return false;
             }
@@ -411,7 +419,7 @@ impl Waiting {
             if kind.is_cached() && (held.reviews == 1 || is_last) {
                 due.entry((shard, group))
                     .or_default()
-                    .push((*edit, is_last));
+                    .push((*edit, is_last && !held.is_staged()));
             }
             true
         });

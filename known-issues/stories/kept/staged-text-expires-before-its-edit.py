@@ -2,8 +2,6 @@
 the nodes (SIGTERM; CASE=kill is a power cut), and the network is back. The revision commits and erases the saved text, but its own is gone: the post is blank until Ann is back.
 
 Promise: guarantees.md 1 (only a withdrawal, a full cache or a disaster takes a saved text from the host).
-Cause: hearth-server/src/bodies/staging.rs, `tend_staged`, erases a copy after STAY (20 s) even while its edit is in the log undecided, and the shard has no leader.
-Transit keeps the text for an hour in that case, but only in memory.
 CONTROL=1 restarts after 10 s.
 """
 from core_rig import *
