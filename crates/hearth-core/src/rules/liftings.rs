@@ -112,6 +112,7 @@ pub(super) fn note<L: Ledger>(
         Decided::Saved { .. }
             if bans_again && !has_returned && Imposer(restriction).get(ledger)? != Some(author) =>
         {
+            Imposer(restriction).put(ledger, &author);
             word.mistaken_us = mistaken_us;
         }
         Decided::Saved { .. } if imposes => Imposer(restriction).put(ledger, &author),
