@@ -21,7 +21,7 @@ HERE = Path(__file__).resolve().parent
 STORIES = HERE / "stories"
 # Stories of promises that are kept, which must pass.
 KEPT = STORIES / "kept"
-PAGES = ("README.md", "docs/guarantees.md")
+PAGES = ("known-issues/README.md", "docs/guarantees.md")
 STORY_LIMIT_S = 300
 CLEAN_UP_S = 20
 # These show their bug only on some runs.
@@ -35,7 +35,7 @@ PASSED = "passed"
 def mismatches() -> set[str]:
     """The stories that no page links to, and the links to stories that are gone."""
     pages = "".join((HERE.parent / page).read_text() for page in PAGES)
-    listed = set(re.findall(r"known-issues/stories/([\w-]+)\.py", pages))
+    listed = set(re.findall(r"stories/([\w-]+)\.py", pages))
     return listed ^ {story.stem for story in STORIES.glob("*.py")}
 
 
