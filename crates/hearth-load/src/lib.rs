@@ -21,9 +21,11 @@ mod run;
 mod worker;
 pub mod workload;
 
-pub use gauge::{Counts, Spent, ThreadTime};
+pub use gauge::{Counts, Spent, Steal, ThreadTime};
 pub use measure::{CheckResult, Coverage, Figure, MetricResult, Summary};
 pub use plan::Sent;
-pub use report::{Complaints, Injected, Outcome, Pooled, ProcessReport, Report, Work, Yield};
+pub use report::{
+    Complaints, Cores, Injected, Outcome, Phase, Pooled, ProcessReport, Report, Work, Yield,
+};
 pub use run::{Options, run};
 pub use worker::{Specimen, work};

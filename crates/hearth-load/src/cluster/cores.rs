@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
+use rustix::process::Pid;
+
 use crate::workload::Machines;
 
 /// The cores of each process. With too few cores all lists are empty, and nothing is pinned.
@@ -95,9 +97,19 @@ fn taker_of_most(lines: impl Iterator<Item = String>) -> Option<usize> {
 }
 
 /// The cores that this thread may use, or none where processes cannot be pinned.
-#[cfg(target_os = "linux")]
 pub(crate) fn available() -> Vec<usize> {
-    let Ok(set) = rustix::thread::sched_getaffinity(None) else {
+    allowed(None)
+}
+
+/// The same of a process's first thread. A process that is down, with a `pid` of 0, has none.
+pub(crate) fn of_process(pid: u32) -> Vec<usize> {
+    let pid = i32::try_from(pid).ok().and_then(Pid::from_raw);
+    pid.map(|pid| allowed(Some(pid))).unwrap_or_default()
+}
+
+#[cfg(target_os = "linux")]
+fn allowed(thread: Option<Pid>) -> Vec<usize> {
+    let Ok(set) = rustix::thread::sched_getaffinity(thread) else {
         return Vec::new();
     };
     (0..rustix::thread::CpuSet::MAX_CPU)
@@ -117,7 +129,7 @@ pub(crate) fn pin(cores: &[usize]) -> std::io::Result<()> {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn available() -> Vec<usize> {
+fn allowed(_thread: Option<Pid>) -> Vec<usize> {
     Vec::new()
 }
 

@@ -2,6 +2,7 @@
 
 mod packets;
 mod server;
+mod steal;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -13,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::packets::device_towards;
 pub(crate) use self::server::ServerGauge;
+pub use self::steal::Steal;
+use self::steal::StealMeter;
 use crate::clock::{Clock, Micros, SECOND};
 
 /// Amounts of work, by a name that is its kind and, after a dot, its cause.
@@ -63,12 +66,15 @@ pub struct Spent {
     pub threads: BTreeMap<String, ThreadTime>,
     /// Its work.
     pub counts: Counts,
+    /// What its machine's host took from its cores.
+    pub steal: Steal,
 }
 
 impl Spent {
     pub(crate) fn add(&mut self, other: &Self) {
         self.gbit_s += other.gbit_s;
         self.counts.add(&other.counts);
+        self.steal.add(other.steal);
         for (name, time) in &other.threads {
             let sum = self.threads.entry(name.clone()).or_default();
             sum.ran_s += time.ran_s;
@@ -162,12 +168,14 @@ impl Gauge {
         tell: impl FnMut(usize, Spent) + Send + 'static,
     ) -> Self {
         let (mut threads, mut counts) = (Threads::default(), Counts::default());
+        let mut steal = StealMeter::default();
         let read = move || {
             let now = hearth_client::counts::all().into_iter();
             let now = now.map(|(name, count)| (name.to_owned(), count));
             Some(Spent {
                 threads: threads.advance(std::process::id()),
                 counts: counts.advance(Counts(now.collect())),
+                steal: steal.advance(std::process::id()),
                 ..Spent::default()
             })
         };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use super::{Counts, Gauge, Spent, Threads, packets};
+use super::{Counts, Gauge, Spent, StealMeter, Threads, packets};
 use crate::clock::{Clock, Micros};
 use crate::cluster::Process;
 use crate::run::outside::Locator;
@@ -53,11 +53,13 @@ fn from_kernel(
     device: Option<String>,
 ) -> impl FnMut() -> Option<Spent> + use<> {
     let (pid, mut threads, mut counts) = (Arc::clone(pid), Threads::default(), Counts::default());
+    let mut steal = StealMeter::default();
     move || {
         let now = device.as_deref().and_then(packets::counted_by);
         Some(Spent {
             threads: threads.advance(pid.load(Relaxed)),
             counts: now.map(|now| counts.advance(now)).unwrap_or_default(),
+            steal: steal.advance(pid.load(Relaxed)),
             ..Spent::default()
         })
     }

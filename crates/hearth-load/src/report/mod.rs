@@ -1,5 +1,6 @@
 //! What a run found: for people as text, and for programs as JSON.
 
+mod phases;
 mod pooled;
 mod text;
 mod work;
@@ -10,6 +11,7 @@ use std::path::Path;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
+pub use self::phases::{Cores, Phase};
 pub use self::pooled::Pooled;
 pub use self::work::{Work, Yield};
 use crate::check;
@@ -82,6 +84,8 @@ pub struct Report {
     pub work: Work,
     /// The same, for each second.
     pub work_by_second: Vec<Work>,
+    /// What was stolen, and where the nodes' time went, in each phase.
+    pub phases: Vec<Phase>,
     /// How long after their scheduled times operations were handed to their outboxes, in milliseconds.
     pub schedule_lag_ms: Option<Summary>,
     /// How late the workers that host timed readers were for their timers, in milliseconds.

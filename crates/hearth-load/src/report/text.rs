@@ -116,7 +116,8 @@ impl Report {
             work::write_seconds(f, &self.work_by_second)?;
             writeln!(f)?;
         }
-        write!(f, "{}", self.work)
+        (self.phases.iter()).try_for_each(|phase| writeln!(f, "{phase}"))?;
+        write!(f, "\n{}", self.work)
     }
 
     fn write_processes(&self, f: &mut fmt::Formatter) -> fmt::Result {

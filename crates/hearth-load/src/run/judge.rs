@@ -15,7 +15,7 @@ use crate::cluster::{self, Usage};
 use crate::control::Clients;
 use crate::keys;
 use crate::measure::{Outcome, Scoreboard, Tally};
-use crate::report::{ProcessReport, Work};
+use crate::report::{Phase, ProcessReport, Work};
 use crate::worker::Servers;
 use crate::workload::Metric;
 
@@ -89,6 +89,7 @@ impl Run<'_> {
 
     pub(super) fn judge(&mut self, copies: &[Copy], played: &Played) -> Result<Scoreboard> {
         let (seconds, failure) = self.logbook.close();
+        self.report.phases = Phase::all(&self.workload, &seconds);
         (self.report.work, self.report.work_by_second) = (Work::total(&seconds), seconds);
         let failure = failure.map(|error| format!("not every second was written: {error}"));
         self.report.incomplete.extend(failure);

@@ -150,6 +150,13 @@ fn readers_of_one_channel_are_timed_on_it_and_all_work_is_counted() {
         assert!(ran_s > 0.0 || !cfg!(target_os = "linux"), "{name}");
     }
     assert!(report["work_by_second"].as_array().unwrap().len() >= 4);
+    if cfg!(target_os = "linux") {
+        let phase = &report["phases"][0];
+        assert!(number(&phase["nodes"]["node-1"]["by_thread"]["consensus"]) > 0.0);
+        for role in ["node", "relay", "worker"] {
+            assert!((0.0..100.0).contains(&number(&phase["stolen_percent"][role])));
+        }
+    }
 }
 
 #[test]
