@@ -11,12 +11,18 @@ import { adjust } from "./place.js";
 let opener = null;
 /** The pane of the post that the dialog was opened from. @type {Element | null | undefined} */
 let pane;
+/**
+ * The dialogs that this module has closed. The browser tells of a closing up to a frame later, by when the member
+ * may have asked for another. So that word counts only for a dialog which closed with no warning.
+ * @type {WeakSet<Element>}
+ */
+const closed = new WeakSet();
 
 export function handleDialogs() {
   let beganOutside = false;
-  on("close", "#app dialog:not([open])", closeDialog);
+  on("close", "#app dialog:not([open])", (dialog) => closed.has(dialog) || closeDialog(dialog));
   on("cancel", "#app dialog", async (dialog, event) => {
-    if (!event.cancelable || !fieldsOf(dialog).some(isUnsaved)) return;
+    if (!event.cancelable || !fieldsOf(dialog).some(isUnsaved)) return closeDialog(dialog);
     event.preventDefault();
     if (await agrees("Discard what you have entered?", "Discard")) dismiss(dialog);
   });
@@ -35,7 +41,9 @@ export function handleDialogs() {
   on("click", "dialog", (dialog, event) => {
     const closes = beganOutside && isOutside(dialog, event) && !fieldsOf(dialog).some(isUnsaved);
     // A code that is shown once stays until the member is done with it.
-    if (closes && dialog instanceof HTMLDialogElement && dialog.id !== "secret") dialog.close();
+    if (!closes || dialog.id === "secret") return;
+    if (dialog.closest("#app")) closeDialog(dialog);
+    else if (dialog instanceof HTMLDialogElement) dialog.close();
   });
 }
 
@@ -52,6 +60,7 @@ function dismiss(inside) {
  */
 export function closeDialog(dialog) {
   adjust({ dialog: "" });
+  closed.add(dialog);
   /** @type {HTMLDialogElement} */ (dialog).close();
   if (backToBox(pane)) opener = null;
   pane = null;
@@ -73,6 +82,7 @@ export function showDialog() {
     if (!(dialog instanceof HTMLDialogElement)) continue;
     if (document.activeElement !== document.body) opener = document.activeElement;
     pane ??= opener?.closest(".post")?.closest(".pane");
+    closed.delete(dialog);
     dialog.showModal();
     const text = dialog.querySelector("textarea");
     text?.setSelectionRange(text.value.length, text.value.length);

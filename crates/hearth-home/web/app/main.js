@@ -11,6 +11,7 @@ import { handleKeys } from "./keys.js";
 import { ask, stayLive } from "./live.js";
 import { handleMentions } from "./mentions.js";
 import { morph, parse } from "./morph.js";
+import { silenceNotices } from "./notices.js";
 import { settleAt, watchPlace } from "./place.js";
 import { handlePush, showPush } from "./push.js";
 import { handleScrolling, keepingPlace } from "./scrolling.js";
@@ -62,8 +63,7 @@ function signedOut() {
   fixture("app").replaceChildren();
   showImages();
   discardWriting();
-  fixture("toast").togglePopover(false);
-  fixture("toast").replaceChildren();
+  silenceNotices();
   history.replaceState(null, "", "/");
   document.title = "Hearth";
   showSignIn();

@@ -1,10 +1,24 @@
 // What the page says to the member, or asks, outside the server's view.
 
 import { fixture } from "./dom.js";
+import { inTurns } from "./turns.js";
 
 const TOAST_MS = 6000;
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let fading;
+/**
+ * Questions and codes are shown one at a time, and each keeps its turn until the browser has said that its
+ * dialog is closed. That word comes up to a frame late, and would otherwise pass for the next one's answer.
+ */
+const inTurn = inTurns(1);
+let isSilenced = false;
+
+/** The member has signed out, so nothing more is shown of what waits. The page is loaded anew before anyone signs in. */
+export function silenceNotices() {
+  isSilenced = true;
+  fixture("toast").togglePopover(false);
+  fixture("toast").replaceChildren();
+}
 
 /**
  * @param {string} text
@@ -25,11 +39,7 @@ export function toast(text, tone) {
  * @param {string} yes The label of the button that agrees.
  */
 export async function agrees(question, yes) {
-  fixture("confirm-text").textContent = question;
-  fixture("confirm-yes").textContent = yes;
-  const answer = await untilClosed("confirm");
-  for (const id of ["confirm-text", "confirm-yes"]) fixture(id).textContent = "";
-  return answer === "yes";
+  return (await show("confirm", { "confirm-text": question, "confirm-yes": yes })) === "yes";
 }
 
 /**
@@ -38,11 +48,8 @@ export async function agrees(question, yes) {
  * @param {string} value
  */
 export async function reveal(about, value) {
-  fixture("secret-text").textContent = about;
-  fixture("secret-value").textContent = value;
-  fixture("secret-copy").onclick = () => copy(value);
-  await untilClosed("secret");
-  fixture("secret-value").textContent = "";
+  fixture("secret-copy").onclick = () => copy(fixture("secret-value").textContent);
+  await show("secret", { "secret-text": about, "secret-value": value });
 }
 
 /** @param {string} text */
@@ -52,14 +59,19 @@ export async function copy(text) {
 }
 
 /**
+ * Shows a dialog in its turn, and gives the value of the button that closed it.
  * @param {string} id
- * @returns {Promise<string>}
+ * @param {Record<string, string>} texts What its parts say, by their ids.
  */
-function untilClosed(id) {
-  const dialog = /** @type {HTMLDialogElement} */ (fixture(id));
-  dialog.returnValue = "";
-  dialog.showModal();
-  return new Promise((resolve) => {
-    dialog.onclose = () => resolve(dialog.returnValue);
+function show(id, texts) {
+  return inTurn(async () => {
+    if (isSilenced) return "";
+    const dialog = /** @type {HTMLDialogElement} */ (fixture(id));
+    for (const [part, text] of Object.entries(texts)) fixture(part).textContent = text;
+    dialog.returnValue = "";
+    dialog.showModal();
+    await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
+    for (const part of Object.keys(texts)) fixture(part).textContent = "";
+    return dialog.returnValue;
   });
 }

@@ -81,6 +81,33 @@ test("Escape asks before it discards a revision", async () => {
   await birch.loses("second try");
 });
 
+test("a question that is asked in the frame that ends the last one is shown and answered", async () => {
+  const { birch } = await together();
+  await birch.say("first try");
+  await birch.use("first try", "Revise");
+  await birch.fill("Text", "second try");
+  await birch.page.keyboard.press("Escape");
+  await birch.page.locator("#confirm[open] button:first-child").evaluate((cancel) => {
+    /** @type {HTMLElement} */ (cancel).click();
+    document.querySelector("#app dialog")?.dispatchEvent(new Event("cancel", { cancelable: true }));
+  });
+  await birch.finish("Discard");
+  await birch.loses("second try");
+});
+
+test("a dialog that is asked for in the frame that ends the last one opens", async () => {
+  const { birch } = await together();
+  await birch.press("Keyboard");
+  await birch.dialog.locator(".dismiss").evaluate(async (dismiss) => {
+    const dialog = /** @type {Element} */ (dismiss.closest("dialog"));
+    /** @type {HTMLElement} */ (dismiss).click();
+    /** @type {HTMLElement} */ (document.querySelector("[data-adjust='dialog=name']")).click();
+    // The browser's own event would come too late to matter if the server answered within the frame.
+    dialog.dispatchEvent(new Event("close"));
+  });
+  await birch.sees("Your name here");
+});
+
 test("a revision that the server refuses waits in the tray", async () => {
   const { birch } = await together();
   const text = "too long ".repeat(8000);
