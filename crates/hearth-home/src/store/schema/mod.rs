@@ -115,6 +115,7 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("12-unmet.sql"),
         ],
     ),
+    (13, &[]),
 ];
 #[expect(clippy::indexing_slicing, reason = "there are formats")]
 const OLDEST: u32 = FORMATS[0].0;
