@@ -59,8 +59,11 @@ pub(super) struct Summaries {
     skipped: Seq,
     /// When the next signed one is due, if nothing is skipped.
     proof_ms: u64,
-    /// None is asked for until then, since the last was false.
+    /// None is asked for until then, since the last was false or refused.
     doubted_ms: u64,
+    /// The group is left out of polls until then, since the server refused it a place there. Nothing else may keep it
+    /// out, for the polls are what tell of a retraction in time.
+    ended_ms: u64,
     /// The call for it: its token, and the hash of its question.
     proving: Option<(u64, Hash)>,
     /// The entries after `signed` that have been named, and whether as the members' own, so that none is fetched twice.
@@ -94,6 +97,7 @@ impl Summaries {
             skipped: mark,
             proof_ms: now_ms + PROOF_MS,
             doubted_ms: 0,
+            ended_ms: 0,
             proving: None,
             named: BTreeSet::new(),
             draw: None,
@@ -132,6 +136,7 @@ impl Summaries {
     /// The calls so far will get no reply, and the next server knows no terms.
     pub(super) fn restart(&mut self) {
         (self.own).extend(std::mem::take(&mut self.calls).into_values().flatten());
+        self.ended_ms = 0;
         self.renew_terms();
     }
 
@@ -306,6 +311,11 @@ impl Follower {
         (self.loading, self.missing, self.legend) = Default::default();
     }
 
+    /// Keeps the group out of polls until its pause is over.
+    pub(super) fn pause_polls(&mut self) {
+        (self.summaries.iter_mut()).for_each(|it| it.ended_ms = self.paused_ms);
+    }
+
     /// What to ask of this group in a poll. If its terms do not fit the `room_bytes` that are left, it waits for the next.
     pub(crate) fn wish(
         &mut self,
@@ -315,7 +325,7 @@ impl Follower {
         let it = self
             .summaries
             .as_mut()
-            .filter(|it| it.is_aside && session.now_ms >= self.paused_ms)?;
+            .filter(|it| it.is_aside && session.now_ms >= it.ended_ms)?;
         if !it.has_terms {
             let size_bytes = TERMS_BYTES + session.outbox.held.len() * MEMBER_BYTES;
             *room_bytes = room_bytes.checked_sub(size_bytes)?;
@@ -447,6 +457,10 @@ impl Follower {
         };
         match (it.proving.take_if(|it| it.0 == token), reply) {
             (None, reply) => self.fetched_own(session, token, reply),
+            // The members' own entries must not wait for it.
+            (_, Reply::Problem(problem)) if problem.retry_ms.is_some() => {
+                it.doubted_ms = session.now_ms + session.busy_ms(&problem).unwrap_or(0);
+            }
             (_, Reply::Problem(problem)) => self.refused(session, problem),
             (Some((_, asked)), reply) => {
                 if let Err(invalid) = self.take_proof(session, asked, reply) {

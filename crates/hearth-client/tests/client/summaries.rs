@@ -1,7 +1,7 @@
 //! A busy group stays set aside. Whatever a relay says in a poll's summary, the host's signed ones put right.
 
 use hearth_client::{Event, Following, Unattended};
-use hearth_core::wire::{ClientMessage, ServerMessage, Summary};
+use hearth_core::wire::{ClientMessage, Problem, Reply, ServerMessage, Summary};
 use hearth_core::{Action, Seq};
 
 use crate::host::device;
@@ -61,6 +61,27 @@ fn assert_recovers_from(lie: fn(&mut Summary)) {
 #[test]
 fn an_own_retraction_is_told_once_though_two_summaries_name_it() {
     assert_recovers_from(|_| {});
+}
+
+#[test]
+fn a_host_too_busy_for_signed_summaries_is_still_polled_and_tells_of_an_own_retraction() {
+    let mut world = lied_to(|_| {});
+    world.meddler = Box::new(|message| {
+        if let ServerMessage::Reply(it) = message
+            && matches!(it.reply, Reply::GetSummary(_))
+        {
+            it.reply = Reply::Problem(Problem::busy("later", 10_000));
+        }
+        true
+    });
+    world.run(PATIENCE_MS);
+    for _ in 0..10 {
+        let post = world.host.post("ann", 0, "to regret");
+        world.host.write("ann", Action::Retract { post });
+        world.events.clear();
+        let is_erased = |it: &mut World| it.count(|it| matches!(it, Event::Erase { .. })) > 0;
+        assert!(world.until(is_erased) < 8_000);
+    }
 }
 
 #[test]
