@@ -70,7 +70,7 @@ impl Client {
         let is_awaited = self.is_awaited();
         let session = &mut self.session;
         (session.link).watch(session.now_ms, owed, is_awaited, &mut session.rng);
-        session.link.scout(session.now_ms, self.doubting > 0);
+        (session.link).scout(session.now_ms, self.doubting > 0, &mut session.rng);
         session.link.poll_output()
     }
 
@@ -273,14 +273,18 @@ impl Client {
             self.session.flow.is_amid(),
         ) {
             self.closed(socket, "a move to it would not help".into());
-            for group in Vec::from_iter(self.followers.keys().copied()) {
-                self.with_follower(group, |_, _| ());
-            }
+            self.heed_lateness();
         } else if let Some(server) = self.session.link.greeted(self.session.now_ms, socket) {
             self.session.events.push_back(Event::Connected { server });
             self.switch(Some(hello));
         }
         Ok(())
+    }
+
+    fn heed_lateness(&mut self) {
+        for group in Vec::from_iter(self.followers.keys().copied()) {
+            self.with_follower(group, |it, session| it.heed_lateness(session));
+        }
     }
 
     /// Starts on a new connection, or on none.
@@ -391,6 +395,10 @@ impl Client {
                     upload: session.uplink.upload(session.now_ms),
                 };
                 (session.link).unserved(session.now_ms, excuse, &mut session.rng);
+            }
+            ServerMessage::Late(_) => {
+                session.link.late(session.now_ms);
+                self.heed_lateness();
             }
             ServerMessage::Slow(_) => session.link.advise_any(session.now_ms, &mut session.rng),
             ServerMessage::Lagging(it) => {

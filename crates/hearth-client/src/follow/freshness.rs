@@ -91,13 +91,24 @@ impl Freshness {
     pub(super) fn current_ms(&self, now_ms: u64) -> u64 {
         let is_behind = self.probes.iter().any(|probe| probe.head.is_some());
         let asked_ms = self.probes.front().map_or(now_ms, |probe| probe.sent_ms);
-        let known_ms = self.fresh_until_ms.saturating_sub(limits::FRESH_MS);
+        let known_ms = self.known_ms();
         match is_behind {
             true => known_ms,
             false if asked_ms + PROBE_MS <= now_ms => now_ms,
             // Each new connection probes anew, and there may be no end of those.
             false => known_ms.max(now_ms.saturating_sub(PROBE_MS)),
         }
+    }
+
+    /// The time as of which the view is known to hold all that was saved, by a majority's word.
+    pub(super) fn known_ms(&self) -> u64 {
+        self.fresh_until_ms.saturating_sub(limits::FRESH_MS)
+    }
+
+    /// Whether the view is stale, or has waited for a head for so long that it has probed again.
+    pub(super) fn is_overdue(&self, now_ms: u64) -> bool {
+        let has_waited = |probe: &Probe| probe.sent_ms + REPEAT.first_ms <= now_ms;
+        now_ms >= self.fresh_until_ms || self.probes.front().is_some_and(has_waited)
     }
 
     /// Has a probe sent soon after `at_ms`, but only once the view has reached the last one's head.

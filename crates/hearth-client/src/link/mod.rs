@@ -1,5 +1,10 @@
 //! Which server to talk to, and when to leave it.
 //!
+//! A client moves only on evidence that another server would do better. Lateness alone is none, since every server
+//! is late when the host is, and a crowd's moves would keep it so. So a server that talks is kept while it
+//! [says](Link::late) that the host is late, and also if the one that was to replace it
+//! [is swamped](Link::declines).
+//!
 //! While the server in use is [suspect](current), the link dials the others, and moves only if one
 //! says hello while the suspicion still stands. So it can look around early at little cost: it
 //! never trades a slow server for a frozen one, and when all are busy the one in use is usually
@@ -11,8 +16,8 @@
 //!
 //! A server may also *advise* another. The link dials that one alone, and moves if it says hello.
 //! It does the same when the server says that it [cannot serve](escape) some group. If a relay
-//! only says that it lags, the other must also say that it lags less. If it has only let a group
-//! become [overdue](scouting), the other must not say that it is swamped.
+//! only says that it lags, the other must also say that it lags less. A server that lets an unwatched
+//! group become overdue has the others [tried in turn](scouting).
 
 mod attempt;
 mod current;
@@ -212,7 +217,7 @@ impl Link {
     }
 
     /// Tries the other servers in turn, while the one in use `is_doubted`. A lone address may stand for several.
-    pub(crate) fn scout(&mut self, now_ms: u64, is_doubted: bool) {
+    pub(crate) fn scout(&mut self, now_ms: u64, is_doubted: bool, rng: &mut SmallRng) {
         let Some(in_use) = self.server().filter(|_| is_doubted) else {
             if self.scouting.take().is_some() && self.advised.iter().any(|it| it.is_scout) {
                 self.drop_advice();
@@ -222,7 +227,10 @@ impl Link {
         let is_free = self.attempts.is_empty()
             && self.advised.iter().all(|it| it.is_scout)
             && self.current.iter().all(|it| now_ms >= it.hushed_ms);
-        if let Some(tries) = self.scouting.get_or_insert_default().take_turn(now_ms)
+        let late_ms = self.late_until_ms();
+        let scouting = (self.scouting).get_or_insert_with(|| Scouting::new(now_ms, rng));
+        if let Some(tries) =
+            (scouting.due_ms(late_ms) <= now_ms).then(|| scouting.take_turn(now_ms))
             && is_free
         {
             self.drop_advice();
@@ -233,8 +241,9 @@ impl Link {
         }
     }
 
-    /// Whether this attempt was only scouting, and the client had better stay: the other server
-    /// `is_swamped`, or a move would break a long message, such as one that `is_arriving`.
+    /// Whether the client had better stay than take up this attempt. That is so if the server in use is only late, and
+    /// the other `is_swamped`. A scout is also declined if a move would break a long message, such as one that
+    /// `is_arriving`.
     pub(crate) fn declines(
         &mut self,
         now_ms: u64,
@@ -243,18 +252,35 @@ impl Link {
         is_arriving: bool,
     ) -> bool {
         let is_uploading = self.current.iter().any(|it| it.is_uploading);
-        let Some(scouting) = self.scouting_by(socket) else {
+        if let Some(scouting) = self.scouting_by(socket) {
+            if is_swamped {
+                scouting.found_swamped(now_ms);
+            }
+            return is_swamped || is_arriving || is_uploading;
+        }
+        let is_rival = is_swamped && self.attempts.iter().any(|it| it.socket == socket);
+        let doublings = self.budget.doublings().max(self.moves);
+        let may_stay = |it: &&mut Current| is_rival && !it.has_failed(now_ms, doublings);
+        let Some(current) = self.current.as_mut().filter(may_stay) else {
             return false;
         };
-        if is_swamped {
-            scouting.found_swamped(now_ms);
-        }
-        is_swamped || is_arriving || is_uploading
+        current.found_others_late(now_ms);
+        self.call_off_alarm(now_ms);
+        true
     }
 
-    /// Whether it stays with a late server because another is swamped.
-    pub(crate) fn forbears(&self) -> bool {
-        self.scouting.iter().any(|it| it.has_found_swamped)
+    /// The server in use said that the whole host is late.
+    pub(crate) fn late(&mut self, now_ms: u64) {
+        self.current.iter_mut().for_each(|it| it.late(now_ms));
+    }
+
+    /// Whether the host is taken to be late. What can wait then does.
+    pub(crate) fn is_late(&self, now_ms: u64) -> bool {
+        now_ms < self.late_until_ms() || self.scouting.iter().any(Scouting::has_found_swamped)
+    }
+
+    fn late_until_ms(&self) -> u64 {
+        self.current.as_ref().map_or(0, Current::late_until_ms)
     }
 
     fn scouting_by(&mut self, socket: Socket) -> Option<&mut Scouting> {
@@ -530,6 +556,7 @@ impl Link {
             return;
         };
         current.cut_off = self.servers > 1;
+        current.forget_lateness();
         if self.servers == 1 && current.owed == Owed::Watch {
             let (group, upload) = (None, None);
             self.unserved(now_ms, Excuse { group, upload }, rng);
@@ -641,7 +668,7 @@ impl Link {
         let next_ms = |it: &Attempt| it.give_up_ms().unwrap_or(u64::MAX).min(it.ends_ms());
         let give_up_ms = self.attempts.iter().map(next_ms).min();
         let ping_ms = self.current.as_ref().and_then(Current::ping_due_ms);
-        let scout_ms = self.scouting.as_ref().map(|it| it.next_ms);
+        let scout_ms = (self.scouting.as_ref()).map(|it| it.due_ms(self.late_until_ms()));
         let all = [dial_ms, give_up_ms, ping_ms, scout_ms]
             .into_iter()
             .flatten();

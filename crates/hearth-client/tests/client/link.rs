@@ -78,6 +78,61 @@ fn servers_that_are_busy_or_slow_are_not_left() {
 }
 
 #[test]
+fn a_reader_stays_while_the_whole_host_is_late() {
+    // Servers say so on the connection, or else only in their greetings.
+    for (health, most_dials) in [(Health::Late, 5), (Health::Up, 6)] {
+        let mut world = World::following(Host::new(), Following::default());
+        (world.health, world.swamped) = ([health; 3], true);
+        world.meddler = Box::new(|it| !matches!(it, ServerMessage::Head(_)));
+        world.run(19_000);
+        assert!(health == Health::Up || world.dials == 1);
+        world.run(280_000);
+        assert_eq!(world.servers(), [0], "{health:?}");
+        assert!(world.dials <= most_dials, "{health:?}: {}", world.dials);
+    }
+}
+
+#[test]
+fn a_server_that_has_said_that_the_host_is_late_is_still_left_if_it_fails_or_lies() {
+    for (then, most_ms) in [
+        (Health::Dead, 100),
+        (Health::Frozen, 5_500),
+        (Health::CutOff, 3_500),
+        (Health::Late, 20_000),
+    ] {
+        let mut world = World::following(Host::new(), Following::default());
+        world.health[0] = Health::Late;
+        world.run(5_000);
+        world.health[0] = then;
+        let waited_ms = world.until(|world| world.servers().len() == 2);
+        assert!(waited_ms < most_ms, "{then:?}: {waited_ms}");
+    }
+}
+
+#[test]
+fn a_frozen_server_is_left_at_once_even_for_a_swamped_one() {
+    let mut world = World::online();
+    (world.health[0], world.swamped) = (Health::Frozen, true);
+    world.post("ann", "hello");
+    assert!(world.drain() < 250);
+}
+
+#[test]
+fn a_late_host_is_asked_for_no_body_that_its_frames_lack_until_it_has_caught_up() {
+    let mut world = World::following(Host::new(), Following::default());
+    world.health = [Health::Late; 3];
+    world.host.chatter(20);
+    let bodies = std::mem::take(&mut world.host.bodies);
+    world.sent.clear();
+    world.run(15_000);
+    let is_call = |it: &ClientMessage| matches!(it, ClientMessage::Call(_));
+    assert!(!world.sent.iter().any(is_call), "{:?}", world.sent);
+    (world.health, world.host.bodies) = ([Health::Up; 3], bodies);
+    let has_come = |it: &Event| matches!(it, Event::Bodies { bodies, .. } if bodies.len() == 20);
+    assert!(world.until(|it| it.count(has_come) == 1) < 4_100);
+}
+
+#[test]
 fn a_backlog_that_waits_its_turn_pings_rarely_and_still_leaves_a_frozen_server() {
     let mut world = World::online();
     world.health[0] = Health::Frozen;

@@ -1,7 +1,7 @@
 //! A group that nobody is looking at makes no work of a server's lateness, and still leaves one that is useless.
 
 use hearth_client::{Changes, Event, Following, Unattended};
-use hearth_core::wire::{ClientMessage, Ended, ProblemCode, ServerMessage};
+use hearth_core::wire::{Call, ClientMessage, Ended, ProblemCode, ServerMessage};
 
 use crate::world::{Health, World};
 
@@ -87,7 +87,7 @@ fn moves(world: &World) -> usize {
 }
 
 #[test]
-fn a_late_server_is_kept_for_long_but_not_for_ever_while_the_others_are_swamped() {
+fn a_late_server_is_kept_for_as_long_as_the_others_are_swamped() {
     let mut world = unwatched(Unattended::Rationed);
     world.meddler = Box::new(|it| !matches!(it, ServerMessage::Head(_) | ServerMessage::Heads(_)));
     world.swamped = true;
@@ -100,7 +100,45 @@ fn a_late_server_is_kept_for_long_but_not_for_ever_while_the_others_are_swamped(
             .any(|it| matches!(it, ClientMessage::Follow(_)))
     );
     world.run(140_000);
+    assert_eq!((world.dials, moves(&world)), (3, 0));
+    world.swamped = false;
+    world.run(140_000);
     assert!(moves(&world) > 0);
+}
+
+#[test]
+fn a_late_host_is_sent_nothing_but_polls_and_pings_and_is_not_dialled() {
+    for unattended in [Unattended::Rationed, Unattended::Busy] {
+        let mut world = unwatched(unattended);
+        world.health = [Health::Late; 3];
+        world.run(70_000);
+        // A signed summary falls due every minute or two, late or not.
+        let is_cheap = |it: &_| match it {
+            ClientMessage::Call(it) => matches!(it.call, Call::GetSummary(_)),
+            _ => matches!(it, ClientMessage::Poll(_) | ClientMessage::Ping(_)),
+        };
+        assert!(world.sent.iter().all(is_cheap), "{:?}", world.sent);
+        assert!(world.sent.len() < 20, "{:?}", world.sent);
+        assert_eq!(world.dials, 1);
+        world.swamped = true;
+        world.run(600_000);
+        assert!(world.dials <= 5 && moves(&world) == 0, "{}", world.dials);
+    }
+}
+
+#[test]
+fn a_server_that_falsely_says_that_the_host_is_late_keeps_no_text_alive_and_is_left() {
+    let mut world = unwatched(Unattended::Rationed);
+    let has_text = |world: &World| world.view().posts(0, None, 1)[0].body.is_some();
+    world.host.post("ann", 0, "in doubt");
+    world.read(0, None, 1);
+    world.run(30_000);
+    assert!(has_text(&world));
+    world.health[0] = Health::Late;
+    world.run(29_000);
+    assert!(!has_text(&world) && !world.status().fresh);
+    world.run(300_000);
+    assert!(moves(&world) == 1 && world.status().fresh);
 }
 
 #[test]

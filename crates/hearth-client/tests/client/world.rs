@@ -33,6 +33,8 @@ pub(crate) enum Health {
     Stranded,
     /// The same, of yet another group.
     Split,
+    /// Confirms no head, and says that the whole host is late.
+    Late,
 }
 
 struct Line {
@@ -438,10 +440,18 @@ impl World {
             })
         };
         let now_us = self.now_ms * 1000;
+        let confirms = !matches!(health, Health::CutOff | Health::Late);
         if health != Health::Queueing {
             (line.queued.drain(..).rev()).for_each(|it| line.inbox.push_front((0, it)));
         }
         while let Some((_, message)) = line.inbox.pop_front_if(|(at_us, _)| *at_us <= now_us) {
+            let wonders = matches!(
+                message,
+                ClientMessage::Ping(_) | ClientMessage::Probe(_) | ClientMessage::Poll(_)
+            );
+            if wonders && health == Health::Late {
+                said.push(ServerMessage::Late(Beat { token: 0 }));
+            }
             match message {
                 ClientMessage::Submit(_) if health == Health::Queueing => line.queued.push(message),
                 ClientMessage::Submit(submit) => {
@@ -468,7 +478,7 @@ impl World {
                     (line.follow, line.feed) = (Some(follow), Some(Rc::new(feed.into())));
                 }
                 ClientMessage::Unfollow(_) => line.follow = None,
-                ClientMessage::Probe(Probe { group, token, .. }) if health != Health::CutOff => {
+                ClientMessage::Probe(Probe { group, token, .. }) if confirms => {
                     let other = ServerMessage::Unserved(Unserved {
                         group: GroupId([7; 20]),
                     });
@@ -491,8 +501,7 @@ impl World {
                         }
                         host.summary(wish.after, &line.members)
                     });
-                    let (epoch, seq, confirms) =
-                        (host.epoch, host.head(), health != Health::CutOff);
+                    let (epoch, seq) = (host.epoch, host.head());
                     let followed = line.follow.as_ref().map(|it| it.group);
                     let head = followed.map(|group| GroupHead { group, epoch, seq });
                     said.push(ServerMessage::Heads(Heads {

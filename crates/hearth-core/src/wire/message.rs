@@ -135,6 +135,8 @@ messages! {
         CutOff(Beat) = "#cutOff",
         /// The node keeps being held up while others are not, so another would serve the client better.
         Slow(Beat) = "#slow",
+        /// What the client waits for is late because the whole host is, so no other server would do better.
+        Late(Beat) = "#late",
         /// The relay is slow to send frames, and another may be quicker.
         Lagging(Lagging) = "#lagging",
         /// The server cannot serve a group that the client has just asked about, and another may.

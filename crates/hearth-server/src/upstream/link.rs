@@ -575,6 +575,10 @@ async fn deliver(
             revoked.add(part.devices.iter().copied());
             return Ok(());
         }
+        ServerMessage::Late(_) => {
+            *vigil.said_late.lock() = Some(Instant::now());
+            return Ok(());
+        }
         ServerMessage::Slow(_) => {
             vigil.shun(SLOW);
             return Ok(());

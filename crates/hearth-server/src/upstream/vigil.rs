@@ -19,6 +19,8 @@ use super::excuses::Excuses;
 const SUSPICION: Backoff = Backoff::new(300, 2_400);
 /// It must be on time for this long to take back one doubling.
 const CALM_MS: u64 = 10_000;
+/// For how long an upstream's last word shows how it stands.
+const RECENT: Duration = Duration::from_secs(3);
 /// How often a link on which something waits is pinged and looked at.
 pub(super) const BEAT: Duration = Duration::from_millis(100);
 
@@ -30,6 +32,8 @@ pub(super) struct Vigil {
     pub(super) excuses: Mutex<Excuses>,
     /// When bytes last came on any of its links.
     pub(super) heard: Mutex<Instant>,
+    /// When it last said that the whole host is late.
+    pub(super) said_late: Mutex<Option<Instant>>,
     shunned_until: Mutex<Instant>,
     alarm: Notify,
 }
@@ -41,6 +45,7 @@ impl Default for Vigil {
             faulted: Mutex::new(None),
             excuses: Mutex::default(),
             heard: Mutex::new(Instant::now()),
+            said_late: Mutex::new(None),
             shunned_until: Mutex::new(Instant::now()),
             alarm: Notify::new(),
         }
@@ -77,6 +82,17 @@ impl Vigil {
 
     pub(super) fn is_shunned(&self) -> bool {
         Instant::now() < *self.shunned_until.lock()
+    }
+
+    /// Whether it answers, and is neither slow nor cut off.
+    pub(super) fn is_sound(&self) -> bool {
+        self.heard.lock().elapsed() < RECENT
+            && !self.is_shunned()
+            && !self.excuses.lock().is_cut_off()
+    }
+
+    pub(super) fn says_late(&self) -> bool {
+        (self.said_late.lock()).is_some_and(|at| at.elapsed() < RECENT)
     }
 
     /// Waits until it is shunned while one of `others` is not.

@@ -1,23 +1,20 @@
 //! A relay whose node is slow to answer one kind of call, while a crowd asks for more of it.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::{join_all, select_all};
 use futures_util::stream::FuturesUnordered;
-use futures_util::{SinkExt, StreamExt};
 use hearth_core::Seq;
 use hearth_core::wire::call::{GetMembers, GetOwnPosts, GetView};
 use hearth_core::wire::{Call, ClientMessage, Request};
 use hearth_server::relay::Relay;
-use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::timeout;
-use tokio_websockets::{ClientBuilder, ServerBuilder};
 
 use crate::feeds::founded;
 use crate::reader::{Reader, after, connect};
+use crate::sieve::sieve;
 use crate::support::{Client, Cluster, Group, Member};
 
 /// A relay has so many quick calls upstream at once, and as many checks of access.
@@ -45,16 +42,15 @@ impl Jam {
     async fn at_the_first_of(nodes: usize, holds: fn(&Request) -> bool) -> Self {
         let (cluster, mut writer, owner, group) = founded(nodes).await;
         let head = writer.close(&owner, group).await;
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut upstreams = vec![listener.local_addr().unwrap()];
+        let (count, held) = watch::channel(0);
+        let drops = move |message: &ClientMessage| {
+            let is_held = matches!(message, ClientMessage::Call(it) if holds(it));
+            count.send_modify(|it| *it += usize::from(is_held));
+            is_held
+        };
+        let mut upstreams = vec![sieve(cluster.address(1), drops).await];
         upstreams.extend((2..=nodes).map(|node| cluster.address(node)));
         let relay = cluster.relay(&upstreams);
-        let (node, (count, held)) = (cluster.address(1), watch::channel(0));
-        tokio::spawn(async move {
-            while let Ok((near, _)) = listener.accept().await {
-                tokio::spawn(sift(near, node, holds, count.clone()));
-            }
-        });
         Self {
             relay,
             owner,
@@ -85,36 +81,6 @@ impl Jam {
     async fn latecomer(&mut self) -> Reader {
         self.held.wait_for(|held| *held >= PLACES).await.unwrap();
         Reader::as_member(self.relay.address(), after(self.group, 0), &self.owner).await
-    }
-}
-
-/// Carries one WebSocket, but for the calls that it `holds`.
-async fn sift(
-    mut near: TcpStream,
-    node: SocketAddr,
-    holds: fn(&Request) -> bool,
-    held: watch::Sender<usize>,
-) -> anyhow::Result<()> {
-    let (mut far, mut opening) = (TcpStream::connect(node).await?, Vec::new());
-    while !opening.ends_with(b"\r\n\r\n") {
-        opening.push(near.read_u8().await?);
-    }
-    far.write_all(&opening).await?;
-    let ((from_near, mut to_near), (mut from_far, to_far)) = (near.split(), far.split());
-    let mut from_near = ServerBuilder::new().serve(io::join(from_near, io::sink()));
-    let mut to_far = ClientBuilder::new().take_over(io::join(io::empty(), to_far));
-    let up = async {
-        while let Some(message) = from_near.next().await.transpose()? {
-            match ClientMessage::decode(message.as_payload()) {
-                Ok(Some(ClientMessage::Call(it))) if holds(&it) => held.send_modify(|it| *it += 1),
-                _ => to_far.send(message).await?,
-            }
-        }
-        Ok(())
-    };
-    tokio::select! {
-        ended = up => ended,
-        _ = io::copy(&mut from_far, &mut to_near) => Ok(()),
     }
 }
 

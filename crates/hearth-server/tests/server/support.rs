@@ -233,12 +233,12 @@ impl Client {
     }
 
     /// The next message, or `None` once the connection has closed. This client never moves, so it
-    /// passes over `#unserved`.
+    /// passes over `#unserved` and `#late`.
     pub(crate) async fn receive(&mut self) -> Option<ServerMessage> {
         let other = async {
             loop {
                 match self.receive_any().await? {
-                    ServerMessage::Unserved(_) => {}
+                    ServerMessage::Unserved(_) | ServerMessage::Late(_) => {}
                     message => return Some(message),
                 }
             }

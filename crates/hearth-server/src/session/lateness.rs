@@ -1,0 +1,60 @@
+//! Telling a client that it waits for the host, and so would wait as long at any other server.
+//!
+//! A client cannot tell a late host from a server that is stuck, and its move costs the host more than its question
+//! did. So a server that [has evidence](crate::read::Source::is_only_late) that the fault is not its own says `#late`.
+//! One that has none says nothing, and is left as soon as ever. The word needs no timer, since a client that waits
+//! pings, or probes or polls again.
+
+use std::time::{Duration, Instant};
+
+use hearth_core::wire::{Beat, ServerMessage};
+
+use super::Session;
+
+/// A head is late after this long. Its client asks again after a second, and suspects the server soon after that.
+const LATE: Duration = Duration::from_millis(700);
+/// A client that has waited this long counts towards the server's being swamped, once in each such span.
+const FAILED: Duration = Duration::from_secs(3);
+
+/// How long one connection has waited for a head.
+#[derive(Default)]
+pub(super) struct Lateness {
+    /// When the first probe came that no head has followed.
+    probed: Option<Instant>,
+    /// When its wait last counted.
+    counted: Option<Instant>,
+}
+
+impl Lateness {
+    pub(super) fn note_probe(&mut self) {
+        self.probed.get_or_insert_with(Instant::now);
+    }
+
+    /// A head was sent, or the probes no longer need one.
+    pub(super) fn end_wait(&mut self) {
+        (self.probed, self.counted) = (None, None);
+    }
+}
+
+impl Session {
+    /// The client has shown that it is waiting. Says `#late` if this connection's heads are overdue, or a crowd's.
+    pub(super) fn excuse_lateness(&mut self) {
+        let (now, source) = (Instant::now(), &self.caller.reads.source);
+        let Lateness { probed, counted } = &mut self.lateness;
+        if counted.or(*probed).is_some_and(|at| now - at >= FAILED) {
+            *counted = Some(now);
+            self.feeds.shortfall.note(now);
+        }
+        let is_late = probed.is_some_and(|at| now - at >= LATE)
+            || self.polling.is_failing(now)
+            || self.feeds.shortfall.is_swamped(now);
+        let lacks_a_group = || {
+            let mut groups = self.followed.keys().chain(self.polling.groups());
+            source.may_have_unserved() && groups.any(|it| source.is_unserved(it))
+        };
+        if is_late && source.is_only_late() && !lacks_a_group() {
+            hearth_client::count!("told_late");
+            self.say(ServerMessage::Late(Beat { token: 0 }));
+        }
+    }
+}

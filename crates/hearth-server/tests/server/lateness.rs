@@ -1,0 +1,71 @@
+//! A server says that the whole host is late only while it has evidence that the fault is not its own.
+
+use std::time::Duration;
+
+use hearth_core::wire::{Beat, ClientMessage, ServerMessage};
+use tokio::time::sleep;
+
+use crate::feeds::founded;
+use crate::reader::{Reader, after};
+use crate::sieve::sieve;
+use crate::support::eventually;
+
+impl Reader {
+    /// Probes, waits as long as a client does, and says whether `#late` then comes before a second pong.
+    async fn is_told_late(&mut self) -> bool {
+        self.send_probe(1).await;
+        sleep(Duration::from_secs(1)).await;
+        let mut is_told = false;
+        for token in [1, 2] {
+            self.client.send(ClientMessage::Ping(Beat { token })).await;
+            loop {
+                match self.client.receive_any().await.unwrap() {
+                    ServerMessage::Late(_) => is_told = true,
+                    ServerMessage::Pong(_) => break,
+                    _ => {}
+                }
+            }
+        }
+        is_told
+    }
+}
+
+#[tokio::test]
+async fn a_relay_whose_nodes_talk_but_confirm_nothing_says_so_until_it_loses_them() {
+    let (mut cluster, _, _, group) = founded(3).await;
+    let is_probe = |it: &ClientMessage| matches!(it, ClientMessage::Probe(_));
+    let mut upstreams = Vec::new();
+    for node in 1..=3 {
+        upstreams.push(sieve(cluster.address(node), is_probe).await);
+    }
+    let relay = cluster.relay(&upstreams);
+    let mut reader = Reader::start(relay.address(), after(group, 0)).await;
+    reader.reach(2).await;
+    eventually("it says so", async || {
+        reader.is_told_late().await.then_some(())
+    })
+    .await;
+
+    (1..=3).for_each(|node| cluster.kill(node));
+    eventually("it no longer does", async || {
+        (!reader.is_told_late().await).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_does_not_blame_the_host() {
+    let (mut cluster, _, _, group) = founded(3).await;
+    let mut reader = Reader::start(cluster.address(1), after(group, 0)).await;
+    reader.head().await;
+    (2..=3).for_each(|node| cluster.kill(node));
+    eventually("it knows that it is cut off", async || {
+        reader
+            .client
+            .send(ClientMessage::Ping(Beat { token: 0 }))
+            .await;
+        matches!(reader.client.receive().await?, ServerMessage::CutOff(_)).then_some(())
+    })
+    .await;
+    assert!(!reader.is_told_late().await);
+}
