@@ -67,6 +67,7 @@ fn connected(config: Config) -> (Client, Socket) {
         node: None,
         pieces: false,
         polls: false,
+        lookups: false,
         lag_ms: None,
         swamped: false,
         rules: Some(hearth_core::rules::RULES_VERSION),

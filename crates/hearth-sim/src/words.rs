@@ -18,6 +18,7 @@ pub(crate) fn hello(host: &SecretKey) -> ServerMessage {
         node: None,
         pieces: false,
         polls: false,
+        lookups: false,
         lag_ms: None,
         swamped: false,
         rules: Some(hearth_core::rules::RULES_VERSION),

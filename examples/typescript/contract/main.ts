@@ -208,6 +208,10 @@ const summary = await call("getSummary", {
   lot: 0,
 });
 assert(summary.seq > 0, "getSummary gave no number");
+const summaries = await call("getSummaries", { group, asks: [] });
+assert.equal(summaries.signed.length, 0);
+const found = await call("findPosts", { group, ids: [idToText(post)] });
+assert.equal(found.posts.length, 1);
 const asked = { group, ids: [idToText(post)], closingsAfter: 0 };
 const attested = await send("getAttestations", asked, { authorization });
 assert.equal(attested.attestations.length, 1);

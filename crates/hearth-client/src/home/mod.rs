@@ -1,19 +1,21 @@
 //! What a personal server asks of its host while nobody is looking.
 //!
 //! `hearth home` and the load tool's simulated servers both run this, so a host gets the same
-//! traffic from either. It has no disk, socket or clock. A server does five things:
+//! traffic from either. It has no disk, socket or clock. A server does six things:
 //!
 //! - It [holds](Client::hold) every member's records, and [names](Client::set_epoch) the host's epoch.
 //! - It keeps one [`Subscription`] for each group of its members, and a [`Seat`] for each of them in it.
 //!   The group is [rationed](crate::Unattended), so one poll covers them all, and a busy one is set aside.
 //! - It makes an [`Inquiry`] for a member of a private group whom the view cannot vouch for.
 //! - It makes a [`Sweep`] for a member whose retractions the view may have skipped.
+//! - It makes a [`Lookup`] for a post that an edit names, if the view does not hold it.
 //! - It asks whether the host has its saved texts safely, by [`Client::owe`] or from a list on its disk.
 //!
 //! [`Duties`] says which of these each of the client's events calls for. Resuming needs no more:
 //! the client subscribes again from where each view stopped, and a jump is an event like any other.
 
 mod inquiry;
+mod lookup;
 mod seat;
 mod subscription;
 mod sweep;
@@ -21,6 +23,7 @@ mod sweep;
 use hearth_core::{Did, Effect, GroupId, Standing};
 
 pub use self::inquiry::{Finding, INQUIRIES_AT_ONCE, Inquiry};
+pub use self::lookup::Lookup;
 pub use self::seat::{Admission, Seat, standing_after};
 pub use self::subscription::{Room, Subscription};
 pub use self::sweep::{SWEEP_PAUSE, SWEEPS_AT_ONCE, Sweep, Swept, next_sweep_pause};

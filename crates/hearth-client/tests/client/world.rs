@@ -424,6 +424,7 @@ impl World {
                 node: self.is_balanced.then_some(line.server as _),
                 pieces: self.pieces,
                 polls: self.polls,
+                lookups: false,
                 lag_ms: None,
                 swamped: self.swamped,
                 rules: Some(host.rules),

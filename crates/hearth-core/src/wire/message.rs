@@ -185,6 +185,9 @@ pub struct Hello {
     /// Whether the server takes `#poll`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub polls: bool,
+    /// Whether the server takes `findPosts` and `getSummaries`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lookups: bool,
     /// The version of the rules that the host decides by, if the server knows it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rules: Option<u16>,
@@ -212,6 +215,7 @@ impl Hello {
     pub fn knows(&self, call: &Call) -> bool {
         match call {
             Call::GetSummary(_) => self.polls,
+            Call::FindPosts(_) | Call::GetSummaries(_) => self.lookups,
             Call::KeepTexts(_) => self.rules >= Some(super::keep::SINCE_RULES),
             _ => true,
         }

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use hearth_client::View;
+use hearth_client::home::Lookup;
+use hearth_core::log::entry::Posted;
 use hearth_core::page::PAGE_ROWS;
-use hearth_core::wire::call::{GetLog, GetOwnPosts, GetPosts, GetVerdicts, Verdicts};
+use hearth_core::wire::call::{FoundPost, GetLog, GetOwnPosts, GetVerdicts, Method, Verdicts};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{
-    Cid, EditId, Effect, Entry, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict,
+    Cid, Did, EditId, Effect, Entry, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict,
 };
 use tokio::time::timeout;
 
@@ -37,7 +39,7 @@ impl Home {
                  address, or name its group with --group"
             ))
         })?;
-        self.check_owner(member, group, uri, None).await?;
+        self.check_owner(member, group, uri).await?;
         Ok(group)
     }
 
@@ -69,7 +71,7 @@ impl Home {
             }
         }
         match found {
-            Some(group) => match self.check_owner(member, group, uri, None).await {
+            Some(group) => match self.check_owner(member, group, uri).await {
                 Err(Error::NotFound(_)) => Ok(Poll::Ready(None)),
                 checked => checked.map(|()| Poll::Ready(found)),
             },
@@ -93,14 +95,15 @@ impl Home {
         others.retain(|group| *group != named);
         let all = [&[named], &others[..]].concat();
         let mut found = self.known_group(member, &all, uri).await?;
-        let (mut is_absent, mut seq) = (false, None);
+        let (mut is_absent, mut owner) = (false, None);
         if found.is_none() {
             let asked = async {
+                if let Some(post) = self.find_post(member, named, uri.post).await {
+                    owner = Some(post.owner);
+                    return Some(named);
+                }
                 match self.verdict_on(member, named, uri.post).await {
-                    Ok(reply) if !reply.verdicts.is_empty() => {
-                        seq = saved_at(&reply);
-                        return Some(named);
-                    }
+                    Ok(reply) if !reply.verdicts.is_empty() => return Some(named),
                     Ok(reply) => is_absent = !reply.stale,
                     Err(problem) => is_absent = problem.error == ProblemCode::NotFound,
                 }
@@ -116,10 +119,11 @@ impl Home {
                 "the group {named} has no post {uri}; check the address and the group"
             ))),
             None => Ok(false),
-            Some(_) => self
-                .check_owner(member, named, uri, seq)
-                .await
-                .map(|()| true),
+            Some(_) => match owner {
+                Some(owner) => check_address(uri, owner),
+                None => self.check_owner(member, named, uri).await,
+            }
+            .map(|()| true),
         }
     }
 
@@ -130,7 +134,6 @@ impl Home {
         member: &Member,
         group: GroupId,
         uri: PostUri,
-        seq: Option<Seq>,
     ) -> Result<(), Error> {
         let shown = |view: &View| {
             let at = place_in(view, uri.post)?;
@@ -146,29 +149,10 @@ impl Home {
                 .and_then(shown);
         }
         if owner.is_none() {
-            let visit = Visit {
-                member,
-                group,
-                confirmed: false,
-            };
-            let entry = async {
-                match seq {
-                    Some(seq) => self
-                        .entry_at(visit, seq)
-                        .await
-                        .filter(|it| it.id == uri.post),
-                    None => self.entry_of(visit, uri.post).await,
-                }
-            };
-            let entry = timeout(CHECK_PATIENCE, entry).await;
-            owner = entry.unwrap_or_default().map(|it| it.author);
+            let found = timeout(CHECK_PATIENCE, self.find_post(member, group, uri.post)).await;
+            owner = found.unwrap_or_default().map(|it| it.owner);
         }
-        match owner.filter(|owner| *owner != uri.owner) {
-            None => Ok(()),
-            Some(_) => Err(Error::NotFound(format!(
-                "there is no post {uri}, since another member wrote the one with that id; check the address"
-            ))),
-        }
+        owner.map_or(Ok(()), |owner| check_address(uri, owner))
     }
 
     fn groups_of(&self, member: &Member) -> Vec<GroupId> {
@@ -235,18 +219,8 @@ impl Home {
         group: GroupId,
         post: EditId,
     ) -> Option<EditId> {
-        let visit = Visit {
-            member,
-            group,
-            confirmed: false,
-        };
-        let at = self.locate(visit, post).await?;
-        let request = GetPosts {
-            group,
-            channel: at.channel,
-            before: Some(at.index + 1),
-            limit: Some(1),
-        };
+        let at = self.find_post(member, group, post).await?.at;
+        let request = Lookup { group, post }.version_at(at);
         let found = self
             .call(&member.device, request)
             .await
@@ -259,7 +233,9 @@ impl Home {
     pub(crate) async fn place_of(&self, visit: Visit<'_>, post: EditId) -> Option<PostAt> {
         let held = place_in(visit.view(&mut self.link.lock()).ok()?.0, post);
         match held {
-            None if visit.confirmed => self.locate(visit, post).await,
+            None if visit.confirmed => {
+                Some(self.find_post(visit.member, visit.group, post).await?.at)
+            }
             held => held,
         }
     }
@@ -288,12 +264,28 @@ impl Home {
         Some(entry.ok()??.content()?.1.cid)
     }
 
-    /// Asks the host where a post is.
-    async fn locate(&self, visit: Visit<'_>, post: EditId) -> Option<PostAt> {
-        match self.entry_of(visit, post).await?.effect {
-            Effect::Post(posted) => Some(posted.at),
-            _ => None,
+    /// Asks the host whose a post is, and where.
+    async fn find_post(&self, member: &Member, group: GroupId, post: EditId) -> Option<FoundPost> {
+        let lookup = Lookup { group, post };
+        let question = lookup.question();
+        if !(self.link.lock().client()).is_too_old_for(&question.clone().into_call()) {
+            match self.call(&member.device, question).await {
+                // A relay says this if its upstream is too old.
+                Err(problem) if problem.error == ProblemCode::InvalidRequest => {}
+                found => return lookup.hear(&found.ok()?),
+            }
         }
+        let visit = Visit {
+            member,
+            group,
+            confirmed: false,
+        };
+        let entry = self.entry_of(visit, post).await?;
+        let Effect::Post(Posted { at, .. }) = entry.effect else {
+            return None;
+        };
+        let (id, owner) = (post, entry.author);
+        Some(FoundPost { id, owner, at })
     }
 
     /// Asks the host for the entry of an edit.
@@ -389,6 +381,16 @@ impl Home {
             signed: false,
         };
         self.call(&member.device, request).await
+    }
+}
+
+/// Refuses an address whose post is that of another `owner`.
+fn check_address(uri: PostUri, owner: Did) -> Result<(), Error> {
+    match owner == uri.owner {
+        true => Ok(()),
+        false => Err(Error::NotFound(format!(
+            "there is no post {uri}, since another member wrote the one with that id; check the address"
+        ))),
     }
 }
 

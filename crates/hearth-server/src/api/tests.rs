@@ -64,6 +64,7 @@ impl Service for [Puppet; 2] {
             node: None,
             pieces: false,
             polls: false,
+            lookups: false,
             lag_ms: None,
             swamped: false,
             rules: Some(hearth_core::rules::RULES_VERSION),

@@ -4,7 +4,7 @@
 
 use std::fmt::Display;
 
-use hearth_core::page::{Core, Member};
+use hearth_core::page::{Core, Member, Seal};
 use hearth_core::wire::call::{BodyRef, Verdicts};
 use hearth_core::wire::{Call, Outsider, Pass, Problem, ProblemCode};
 use hearth_core::{Did, PageKey, Seq, Standing, Verdict};
@@ -85,11 +85,7 @@ fn judge(group: &GroupReader, asker: &Asker, is_public: fn(&Core) -> bool) -> Re
             .is_member(&pass.author, pass.key)
             .map_err(unreadable)?
         {
-            (_, true) if !seal.is_some_and(|it| it.shuts_out(pass.author, pass.key)) => Ok(()),
-            (_, true) => Err(ProblemCode::Forbidden.because(
-                "this group is private, and its seal waits for a lost edit that put this member \
-                 out or revoked this key; try again once that is back or waived",
-            )),
+            (_, true) => check_member(seal, pass),
             _ => Err(Problem {
                 asker: outsider(group, pass)?.map(Box::new),
                 ..ProblemCode::Forbidden.because(
@@ -99,6 +95,18 @@ fn judge(group: &GroupReader, asker: &Asker, is_public: fn(&Core) -> bool) -> Re
             }),
         },
     }
+}
+
+/// The rule for a current member of a private group, whose key is not revoked. Nodes and [relays](super::Roster)
+/// both judge by it, so any further reason to refuse such a member belongs here.
+pub(super) fn check_member(seal: Option<&Seal>, pass: &Pass) -> Result<(), Problem> {
+    if seal.is_some_and(|it| it.shuts_out(pass.author, pass.key)) {
+        return Err(ProblemCode::Forbidden.because(
+            "this group is private, and its seal waits for a lost edit that put this member \
+             out or revoked this key; try again once that is back or waived",
+        ));
+    }
+    Ok(())
 }
 
 /// The row of the member whose pass this is, and the entry that it is as of. A stranger and a

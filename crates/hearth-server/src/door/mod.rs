@@ -10,6 +10,7 @@
 //! | Which bodies must a waiting frame lose? | [`Withdrawal`] |
 //! | May this asker have a reply? | [`access`], after the bodies are attached |
 //! | May this follower have a frame? | [`Exclusions`], which gives the [`Admitted`] that sending takes |
+//! | May a relay let this member in? | The [`Roster`], by the same rule of [`access`] |
 //! | What may a server with no replica pass on? | What its [`upstream`]'s door has cleared, and [`attachments`] whose record that has |
 //!
 //! Safety: a door is opened after the posts or entries were read, so it knows all that they do. It
@@ -20,6 +21,7 @@ mod attachments;
 mod exclusions;
 mod frames;
 mod replies;
+mod roster;
 mod rule;
 mod shown;
 pub(crate) mod upstream;
@@ -43,6 +45,7 @@ pub(crate) use self::attachments::Attachments;
 pub(crate) use self::exclusions::{Admitted, Doubt, Exclusion, Exclusions};
 pub(crate) use self::frames::Unsealed;
 pub(crate) use self::replies::{Answer, Draft};
+pub(crate) use self::roster::Roster;
 pub(crate) use self::rule::{Refusal, Version};
 pub(crate) use self::shown::Shown;
 pub(crate) use self::withdrawal::Withdrawal;

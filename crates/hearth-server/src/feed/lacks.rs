@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::follower::FEW_READERS;
-use super::{Clearance, Feed};
+use super::{Clearance, Feed, REACH_WAIT};
 use crate::door::{Cleared, REQUEST_BYTES};
 use crate::pass::Asker;
 use crate::read::Reads;
@@ -27,8 +27,6 @@ use crate::turns::Line;
 
 /// How long a call waits for others to join it.
 const GATHER: Duration = Duration::from_millis(10);
-/// How long the feed is given to reach a head that was confirmed.
-const REACH_WAIT: Duration = Duration::from_secs(2);
 
 /// The reply, unless no majority could confirm afterwards who may read the group, or one reader's
 /// bodies may have left no room for another's.

@@ -80,6 +80,7 @@ impl Reads {
             node: None,
             pieces: true,
             polls: true,
+            lookups: true,
             lag_ms: None,
             swamped: false,
             rules: Some(hearth_core::rules::RULES_VERSION),

@@ -11,8 +11,9 @@ use axum::{Json, Router};
 use data_encoding::BASE64URL_NOPAD;
 use hearth_core::cbor;
 use hearth_core::wire::call::{
-    GetAttestations, GetBodies, GetGroup, GetLog, GetMembers, GetOwnPosts, GetPages, GetParts,
-    GetPosts, GetSummary, GetVerdicts, GetView, KeepTexts, ListGroups, Method,
+    FindPosts, GetAttestations, GetBodies, GetGroup, GetLog, GetMembers, GetOwnPosts, GetPages,
+    GetParts, GetPosts, GetSummaries, GetSummary, GetVerdicts, GetView, KeepTexts, ListGroups,
+    Method,
 };
 use hearth_core::wire::{Pass, Problem, ProblemCode};
 use serde::de::DeserializeOwned;
@@ -33,6 +34,8 @@ pub(crate) fn routes(reads: Arc<Reads>) -> Router {
         ("getOwnPosts", get(query::<GetOwnPosts>)),
         ("getAttestations", post(procedure::<GetAttestations>)),
         ("getSummary", post(procedure::<GetSummary>)),
+        ("getSummaries", post(procedure::<GetSummaries>)),
+        ("findPosts", post(procedure::<FindPosts>)),
         ("getView", post(procedure::<GetView>)),
         ("getPages", post(procedure::<GetPages>)),
         ("getBodies", post(procedure::<GetBodies>)),

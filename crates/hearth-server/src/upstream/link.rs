@@ -14,8 +14,8 @@ use hearth_client::{WebSocket, count};
 use hearth_core::log::seen::Seen;
 use hearth_core::wire::{
     Audience, Beat, Call, Carried, CatchUp, ClientMessage, Endorse, Endorsement, Follow, GroupHead,
-    Head, Locate, Located, Pass, Poll, Probe, Problem, ProblemCode, Reply, Request, ServerMessage,
-    Unfollow, WatchRevoked,
+    Head, Hello, Locate, Located, Pass, Poll, Probe, Problem, ProblemCode, Reply, Request,
+    ServerMessage, Unfollow, WatchRevoked,
 };
 use hearth_core::{Frame, GroupId, Seq, Signed, limits};
 use parking_lot::Mutex;
@@ -55,6 +55,7 @@ pub(crate) struct Link {
     ear: Ear,
     /// The node at its other end, unless that is a relay.
     pub(super) node: Option<u16>,
+    hello: Hello,
     pub(super) opened: Instant,
     pub(super) guests_room: Arc<Semaphore>,
     vigil: Arc<Vigil>,
@@ -88,7 +89,7 @@ impl Link {
     pub(super) fn start(
         socket: WebSocket,
         operator: Pass,
-        (node, lane): (Option<u16>, Lane),
+        (hello, lane): (Hello, Lane),
         vigil: Arc<Vigil>,
         revoked: Arc<RevokedList>,
     ) -> Arc<Self> {
@@ -112,7 +113,8 @@ impl Link {
             outgoing,
             operator,
             ear,
-            node,
+            node: hello.node,
+            hello,
             opened: Instant::now(),
             guests_room: Arc::new(Semaphore::new(guest::QUEUED_BYTES)),
             vigil,
@@ -183,6 +185,11 @@ impl Link {
     }
 
     pub(crate) async fn call(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
+        // The server would close the link on all who share it.
+        if !self.hello.knows(&call) {
+            let why = "the host is too old to answer this; its operator must upgrade it";
+            return Err(ProblemCode::InvalidRequest.because(why));
+        }
         let pass = match asker {
             Asker::Anyone => None,
             Asker::Member(pass) => Some(Pass::clone(pass)),

@@ -248,9 +248,9 @@ impl Upstream {
     }
 
     fn start_link(&self, socket: WebSocket, hello: Hello, lane: Lane) -> Arc<Link> {
-        let operator = self.passes.answer(hello.challenge);
+        let operator = self.passes.answer(hello.challenge.clone());
         let (vigil, revoked) = (self.vigil.clone(), self.passes.revoked_devices.clone());
-        Link::start(socket, operator, (hello.node, lane), vigil, revoked)
+        Link::start(socket, operator, (hello, lane), vigil, revoked)
     }
 
     /// The address may stand for several servers. So if the one that was reached cannot serve

@@ -34,6 +34,7 @@ mod lines;
 mod links;
 mod loss;
 mod mending;
+mod mirror;
 mod moves;
 mod naming;
 mod neighbours;

@@ -58,7 +58,7 @@ impl Client {
     }
 
     /// Polls until there is a summary that reaches its head, or a refusal. `by` gives the terms first.
-    async fn summary(
+    pub(crate) async fn summary(
         &mut self,
         group: Group,
         after: Seq,

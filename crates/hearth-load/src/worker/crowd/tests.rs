@@ -105,6 +105,7 @@ async fn serve(listener: TcpListener, mut feed: Vec<Vec<u8>>) -> Option<EditId> 
         node: None,
         pieces: true,
         polls: false,
+        lookups: false,
         lag_ms: None,
         swamped: false,
         identity: None,

@@ -182,7 +182,7 @@ impl Resident {
                 self.on_posts(client, group, did, sweep, reply)
             }
             Some((group, did, Asked::Post(lookup, _))) => {
-                if let Some(call) = lookup.next(group, reply) {
+                if let Some(call) = lookup.next(reply) {
                     self.ask(client, group, did, Asked::Post(lookup, call.into()));
                 }
             }

@@ -1,0 +1,152 @@
+//! Letting a reader in at a relay.
+//!
+//! Safety: a member enters a private group only once the feed has reached a head that a majority confirmed after
+//! they asked. The feed then has every ban, revocation and seal that was acknowledged before.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use hearth_client::count;
+use hearth_core::wire::call::{GetMembers, Method};
+use hearth_core::wire::{Pass, Problem};
+use hearth_core::{Seq, limits};
+use tokio::time::timeout;
+
+use crate::door::{Admitted, access};
+use crate::feed::{Feed, REACH_WAIT, State};
+use crate::pass::Asker;
+use crate::read::{Caller, Reads};
+use crate::turns::Line;
+
+/// For how long rounds that fail are tried again. To turn to the nodes at once would add to their work when they are late.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+impl Feed {
+    /// The number as of which the holder of `pass` may read, by the mirror or else by a node. The next round of
+    /// polls confirms that, unless it is `hurried`. At a node it goes ahead of others once it is `awaited`.
+    pub(in crate::feed) async fn access(
+        self: &Arc<Self>,
+        caller: &Arc<Caller>,
+        pass: Option<Box<Pass>>,
+        hurried: impl Future<Output = ()>,
+        awaited: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<Seq, Problem> {
+        if caller.reads.source.is_relay()
+            && let Some(admitted) = Box::pin(self.let_in(caller, pass.as_deref(), hurried)).await
+        {
+            count!("mirrored.checks");
+            return Ok(admitted.until());
+        }
+        caller.access(self.group, pass, awaited).await
+    }
+
+    /// Anyone enters a public group, and a member any other.
+    async fn let_in(
+        self: &Arc<Self>,
+        caller: &Caller,
+        pass: Option<&Pass>,
+        hurried: impl Future<Output = ()>,
+    ) -> Option<Admitted> {
+        self.until_open().await.ok()?;
+        match self.admit_anyone() {
+            None => self.let_member_in(caller, pass?, hurried).await,
+            admitted => admitted,
+        }
+    }
+
+    /// The same, with no new confirmation for a key that this connection has shown against a confirmed head.
+    pub(super) async fn let_in_again(
+        self: &Arc<Self>,
+        caller: &Caller,
+        pass: Option<&Pass>,
+        hurried: impl Future<Output = ()>,
+    ) -> Option<Admitted> {
+        pass.map_or(Ok(()), |it| caller.verify(it)).ok()?;
+        match self.admit_again(caller, pass) {
+            None => self.let_in(caller, pass, hurried).await,
+            admitted => admitted,
+        }
+    }
+
+    /// Judges the holder of a verified pass as of the head, if that needs no wait.
+    pub(super) fn admit_again(&self, caller: &Caller, pass: Option<&Pass>) -> Option<Admitted> {
+        let is_known = |it: &&Pass| self.vouch.holds() && caller.has_admitted(self.group, it.key);
+        (self.admit_anyone()).or_else(|| self.admit_member(caller, pass.filter(is_known)?))
+    }
+
+    pub(super) async fn let_member_in(
+        self: &Arc<Self>,
+        caller: &Caller,
+        pass: &Pass,
+        hurried: impl Future<Output = ()>,
+    ) -> Option<Admitted> {
+        self.head()?;
+        caller.verify(pass).ok()?;
+        let fetch = || self.fetch_members(&caller.reads);
+        self.mirror.has_members.get_or_try_init(fetch).await.ok()?;
+        self.catch_up_with_host(&caller.reads, hurried).await?;
+        let admitted = self.admit_member(caller, pass)?;
+        caller.note_admitted(self.group, pass.key);
+        Some(admitted)
+    }
+
+    /// Waits until the feed has reached a head that a majority confirmed after this call.
+    async fn catch_up_with_host(
+        self: &Arc<Self>,
+        reads: &Reads,
+        hurried: impl Future<Output = ()>,
+    ) -> Option<()> {
+        let (came, hurried) = (Instant::now(), hurried.shared());
+        while came.elapsed() < PATIENCE {
+            let confirmed = tokio::select! {
+                biased;
+                () = hurried.clone() => self.probe_since(came).await,
+                head = self.polls.confirm(self, &reads.runtime) => head,
+            };
+            if let Some(head) = confirmed {
+                timeout(REACH_WAIT, self.reach(head.seq)).await.ok()?;
+                return self.is_of(head.epoch).then_some(());
+            }
+        }
+        None
+    }
+
+    fn admit_member(&self, caller: &Caller, pass: &Pass) -> Option<Admitted> {
+        let State::Open(open) = &*self.state.read() else {
+            return None;
+        };
+        let is_sound = self.mirror.has_members.initialized()
+            && !self.lease.is_over()
+            && caller.check_credentials().is_ok();
+        let (roster, revoked) = (
+            self.mirror.roster.read(),
+            &caller.reads.passes.revoked_devices,
+        );
+        (roster.admit(open.buffer.exclusions(), pass, revoked)).filter(|_| is_sound)
+    }
+
+    async fn fetch_members(&self, reads: &Reads) -> Result<(), Problem> {
+        for from in (0..).step_by(limits::CALL_ITEMS) {
+            let get = GetMembers {
+                group: self.group,
+                did: None,
+                key: None,
+                from,
+                limit: Some(limits::CALL_ITEMS as u32),
+            };
+            let reply = (reads.source).call(get.into_call(), &Asker::Operator, Line::Feeds);
+            let found = GetMembers::output(reply.await?.into_inner())?;
+            if found.stale {
+                return Err(access::unconfirmed());
+            }
+            let is_last = found.members.len() < limits::CALL_ITEMS;
+            let mut roster = self.mirror.roster.write();
+            found.members.into_iter().for_each(|row| roster.put(row));
+            if is_last {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,106 @@
+//! The calls that a relay answers without passing each to a node.
+
+use std::future::{pending, ready};
+use std::sync::Arc;
+
+use hearth_client::count;
+use hearth_core::limits;
+use hearth_core::wire::call::{FindPosts, FoundPosts, GetSummary, Members};
+use hearth_core::wire::{Call, Pass, Problem, Reply};
+
+use crate::door::Cleared;
+use crate::feed::Feed;
+use crate::read::Caller;
+
+impl Feed {
+    /// The reply to a call, unless a node must judge it. `is_watched` says that someone is looking at the group.
+    pub(crate) async fn answer(
+        self: &Arc<Self>,
+        caller: &Caller,
+        call: &Call,
+        pass: Option<&Pass>,
+        is_watched: bool,
+    ) -> Option<Result<Cleared<Reply>, Problem>> {
+        match call {
+            Call::GetMembers(get) => {
+                let is_own = |it: &&Pass| (get.did, get.key) == (Some(it.author), Some(it.key));
+                let row = self.own_row(caller, pass.filter(is_own)?, is_watched);
+                row.await.map(Ok)
+            }
+            // Another relay would take a stale reply for a fault.
+            Call::FindPosts(find)
+                if find.ids.len() <= limits::CALL_ITEMS && !caller.is_vouched() =>
+            {
+                self.find_posts(caller, pass, find).await.map(Ok)
+            }
+            Call::GetSummary(get) if get.members.len() <= limits::CALL_ITEMS => {
+                self.signed_summary(caller, pass, get).await
+            }
+            _ => None,
+        }
+    }
+
+    async fn own_row(
+        self: &Arc<Self>,
+        caller: &Caller,
+        pass: &Pass,
+        is_watched: bool,
+    ) -> Option<Cleared<Reply>> {
+        let hurried = async {
+            if !is_watched {
+                pending().await
+            }
+        };
+        let admitted = self.let_member_in(caller, pass, hurried).await?;
+        let row = self.mirror.roster.read().row(&pass.author)?.clone();
+        (row.since <= admitted.until()).then_some(())?;
+        count!("mirrored.inquiries");
+        let reply = Members {
+            seq: admitted.until(),
+            stale: false,
+            members: vec![row],
+        };
+        Some(admitted.clear(Reply::GetMembers(reply.into())))
+    }
+
+    async fn find_posts(
+        self: &Arc<Self>,
+        caller: &Caller,
+        pass: Option<&Pass>,
+        find: &FindPosts,
+    ) -> Option<Cleared<Reply>> {
+        let known = |id| self.mirror.posts.read().get(id).copied();
+        let posts = find.ids.iter().map(known).collect::<Option<_>>()?;
+        // A post is noted just before the head reaches it, and the digest is never behind that.
+        let noted = self.digest.read().as_ref()?.head();
+        tokio::time::timeout(crate::feed::REACH_WAIT, self.reach(noted))
+            .await
+            .ok()?;
+        let admitted = self.let_in_again(caller, pass, ready(())).await?;
+        count!("mirrored.lookups");
+        let reply = FoundPosts {
+            seq: admitted.until(),
+            // A post's owner and place never change, so nobody waits for a confirmation.
+            stale: true,
+            posts,
+        };
+        Some(admitted.clear(Reply::FindPosts(reply.into())))
+    }
+
+    async fn signed_summary(
+        self: &Arc<Self>,
+        caller: &Caller,
+        pass: Option<&Pass>,
+        get: &GetSummary,
+    ) -> Option<Result<Cleared<Reply>, Problem>> {
+        self.let_in_again(caller, pass, pending()).await?;
+        let reply = match self.summary(&caller.reads, get.clone()).await? {
+            Ok(reply) => reply,
+            Err(problem) => return Some(Err(problem)),
+        };
+        // The feed has reached the summary's head, so the asker is judged as of that.
+        let admitted = self.admit_again(caller, pass)?;
+        count!("mirrored.summaries");
+        Some(Ok(admitted.clear(Reply::GetSummary(reply.into()))))
+    }
+}

@@ -1,0 +1,80 @@
+//! What a relay learns of a group from its feed, so that a node's work does not grow with the relay's clients.
+//!
+//! | A client asks | The relay answers from |
+//! |---|---|
+//! | To be let in, or for its own row | The [`Roster`], after the [`admission`] has been confirmed |
+//! | Whose a post is, and where | The newest posts |
+//! | Whether the host has lost an entry | The headers that the host has sent, or has been shown |
+//! | For a signed summary | One of the [`batches`] that a node signs |
+//!
+//! Whatever the mirror is not sure of goes to a node.
+
+mod admission;
+mod answers;
+mod batches;
+mod recent;
+
+use hearth_core::log::seen::Seen;
+use hearth_core::wire::call::FoundPost;
+use hearth_core::{EditId, Effect, Entry, Hash, cbor};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::OnceCell;
+
+use self::recent::Recent;
+use super::Feeds;
+use crate::door::Roster;
+
+/// How many posts of a summarised group are remembered at least, and how many of any group's headers.
+const POSTS: usize = 128 << 10;
+const HEADERS: usize = 2 << 10;
+
+#[derive(Default)]
+pub(super) struct Mirror {
+    roster: RwLock<Roster>,
+    /// Set once all the members have been fetched.
+    has_members: OnceCell<()>,
+    posts: RwLock<Recent<EditId, FoundPost, POSTS>>,
+    /// The headers that the present supplier has sent, or that have been shown to the host since it took over.
+    headers: Mutex<Recent<Hash, (), HEADERS>>,
+    summaries: batches::Batches,
+}
+
+impl Mirror {
+    /// Takes entries that the feed is about to pass on. Only readers of summaries have no view to find posts in.
+    pub(super) fn note<'a>(&self, entries: impl Iterator<Item = &'a Entry>, is_summarised: bool) {
+        let (mut roster, mut posts) = (self.roster.write(), self.posts.write());
+        for entry in entries {
+            roster.note(entry);
+            if let (Effect::Post(posted), true) = (&entry.effect, is_summarised) {
+                let (id, owner, at) = (entry.id, entry.author, posted.at);
+                posts.insert(id, FoundPost { id, owner, at });
+            }
+        }
+    }
+
+    /// Says whether the header is new.
+    pub(super) fn note_header(&self, seen: &Seen) -> bool {
+        let (hash, mut headers) = (Hash::of(&[&cbor::encode(seen)]), self.headers.lock());
+        let is_new = headers.get(&hash).is_none();
+        if is_new {
+            headers.insert(hash, ());
+        }
+        is_new
+    }
+
+    /// The host may have been put back from images before the next supplier is found.
+    pub(super) fn lose_supplier(&self) {
+        *self.headers.lock() = Recent::default();
+    }
+}
+
+impl Feeds {
+    /// If the host has confirmed that its log reaches as far as `seen`, no write need wait for that. This then says
+    /// whether the host has yet to be shown it, since its log may differ all the same.
+    pub(crate) fn has_passed(&self, seen: &Seen) -> Option<bool> {
+        let (group, epoch, last) = seen.unverified().ok()?.reach();
+        let feed = self.of(&group)?;
+        let head = feed.last_confirmed.get()?;
+        (head.epoch == epoch && head.seq >= last).then(|| feed.mirror.note_header(seen))
+    }
+}

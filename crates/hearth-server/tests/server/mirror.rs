@@ -1,0 +1,294 @@
+//! What a relay answers by itself, and that nobody gets past a closing by asking a relay that has yet to hear of it.
+
+use hearth_core::wire::call::{FindPosts, GetMembers, GetSummary, SummaryFor};
+use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::{
+    Action, Closes, Closings, EditId, FORMAT_VERSION, NamedClosing, Seq, Signed, Standing,
+};
+use hearth_server::relay::Relay;
+use tokio::time::timeout;
+
+use crate::access::two_devices;
+use crate::feeds::founded;
+use crate::loss::{key_with_serial, start_epoch};
+use crate::reader::{QUIET, Reader, after, connect};
+use crate::support::{Client, Cluster, Group, Member, eventually};
+use crate::wire::Wire;
+
+/// A group whose members two chained relays have mirrored.
+struct Mirrored {
+    cluster: Cluster,
+    /// Between the near relay and node 1.
+    wire: Wire,
+    relays: [Relay; 2],
+    /// The owner's, which keep the feeds open.
+    readers: Vec<Reader>,
+    writer: Client,
+    owner: Member,
+    group: Group,
+}
+
+impl Mirrored {
+    async fn start(nodes: usize, is_private: bool) -> Self {
+        let (cluster, mut writer, owner, group) = founded(nodes).await;
+        if is_private {
+            writer.close(&owner, group).await;
+        }
+        Self::of(cluster, writer, owner, group).await
+    }
+
+    async fn of(cluster: Cluster, writer: Client, owner: Member, group: Group) -> Self {
+        let wire = Wire::to(cluster.address(1)).await;
+        let near = cluster.relay(&[wire.address]);
+        let far = cluster.relay(&[near.address()]);
+        let mut readers = Vec::new();
+        for relay in [&near, &far] {
+            let mut reader = Reader::as_member(relay.address(), after(group, 0), &owner).await;
+            reader.head().await;
+            readers.push(reader);
+        }
+        Self {
+            cluster,
+            wire,
+            relays: [near, far],
+            readers,
+            writer,
+            owner,
+            group,
+        }
+    }
+
+    async fn until_relays_reach(&mut self, seq: Seq) {
+        for reader in &mut self.readers {
+            reader.reach(seq).await;
+        }
+    }
+
+    async fn join(&mut self, member: &Member) {
+        let join = Action::Join { invitation: None };
+        let (_, seq) = self.writer.act(member, self.group, join).await;
+        self.until_relays_reach(seq).await;
+    }
+
+    /// Saves an edit while the relays hear nothing. `outsider` asks to follow before they do, and gets no entry.
+    async fn assert_closes_unheard(&mut self, by: &Member, action: Action, outsider: &Member) {
+        let (post, seq) = self.writer.post(&self.owner, self.group, b"secret").await;
+        self.until_relays_reach(seq).await;
+        let mut clients = Vec::new();
+        for relay in &self.relays {
+            clients.push(connect(relay.address()).await);
+        }
+        self.wire.carries.send_replace(false);
+        self.writer.act(by, self.group, action).await;
+        let mut late = Vec::new();
+        for client in clients {
+            let mut follow = after(self.group, 0);
+            follow.pass = Some(client.pass(&outsider.device).into());
+            late.push(Reader::over(client, follow).await);
+            late.last_mut().unwrap().send_probe(1).await;
+        }
+        // Time for a relay to answer from what it has.
+        timeout(QUIET / 3, late[0].step()).await.ok();
+        self.wire.carries.send_replace(true);
+        for mut reader in late {
+            reader.end().await;
+            assert_eq!((reader.cursor, reader.heads.len()), (0, 0));
+        }
+        self.assert_refused(outsider, post, ProblemCode::Forbidden)
+            .await;
+    }
+
+    /// Nothing that a relay can answer is given to `outsider`, and in the end they are told `code`.
+    async fn assert_refused(&self, outsider: &Member, post: EditId, code: ProblemCode) {
+        for relay in &self.relays {
+            eventually("each refusal has its reason", async || {
+                let mut client = connect(relay.address()).await;
+                let (group, by) = (self.group, Some(outsider));
+                let problems = [
+                    client.call(own_row(group, outsider), by).await.err(),
+                    client.call(find(group, post), by).await.err(),
+                    client.call(summary(group, outsider), by).await.err(),
+                ];
+                let mut reader =
+                    Reader::as_member(relay.address(), after(group, 0), outsider).await;
+                let ended = reader.end().await;
+                assert_eq!(reader.cursor, 0);
+                let code_of = |it: Option<Problem>| it.expect("it is refused").error;
+                (problems.map(code_of) == [code; 3] && ended.error == code).then_some(())
+            })
+            .await;
+        }
+    }
+}
+
+fn own_row(group: Group, member: &Member) -> GetMembers {
+    GetMembers {
+        group: group.id,
+        did: Some(member.device.author),
+        key: Some(member.device.key.public()),
+        from: 0,
+        limit: Some(1),
+    }
+}
+
+fn find(group: Group, post: EditId) -> FindPosts {
+    let (group, ids) = (group.id, vec![post]);
+    FindPosts { group, ids }
+}
+
+fn summary(group: Group, member: &Member) -> GetSummary {
+    GetSummary {
+        group: group.id,
+        after: 0,
+        members: vec![member.device.author],
+        share: 1,
+        lot: 0,
+    }
+}
+
+#[tokio::test]
+async fn a_relay_lets_members_in_and_finds_posts_without_a_call_to_a_node() {
+    let (mut it, member) = (Mirrored::start(1, true).await, Member::new());
+    let group = it.group;
+    it.join(&member).await;
+    let mut client = connect(it.relays[0].address()).await;
+    client.summary(group, 0, Some(&member)).await.unwrap();
+    let (post, seq) = it.writer.post(&it.owner, group, b"hello").await;
+    it.until_relays_reach(seq).await;
+    let row = it.writer.call(own_row(group, &member), Some(&member)).await;
+    let found = it.writer.call(find(group, post), Some(&member)).await;
+    let (row, found) = (row.unwrap(), found.unwrap());
+    assert_eq!(row.members[0].standing, Standing::Active);
+    assert_eq!(found.posts[0].owner, it.owner.device.author);
+
+    // No reply of a node's gets through any more.
+    it.wire.trap.send_replace(Some(b"#reply"));
+    let mut reader = Reader::as_member(it.relays[0].address(), after(group, 4), &member).await;
+    reader.reach(seq).await;
+    let client = &mut reader.client;
+    let own = client.call(own_row(group, &member), Some(&member)).await;
+    assert_eq!(own, Ok(row));
+    let own = client.call(find(group, post), Some(&member)).await;
+    assert_eq!(own.unwrap().posts, found.posts);
+}
+
+#[tokio::test]
+async fn summaries_that_are_asked_together_are_each_signed_for_their_own_question() {
+    let mut it = Mirrored::start(1, true).await;
+    let (group, mut asks) = (it.group, Vec::new());
+    for _ in 0..5 {
+        let member = it.writer.join(group).await;
+        let (post, _) = it.writer.post(&member, group, b"regretted").await;
+        let (_, seq) = (it.writer.act(&member, group, Action::Retract { post })).await;
+        asks.push((member, seq));
+    }
+    let ask = async |(relay, (member, seq)): (&Relay, &(Member, Seq))| {
+        let (mut client, get) = (connect(relay.address()).await, summary(group, member));
+        let reply = client.call(get.clone(), Some(member)).await.unwrap();
+        let SummaryFor { asked, summary, .. } = reply.signed.verify(client.hello.host).unwrap();
+        assert_eq!((asked, summary.own), (get.hash(), vec![seq - 2, *seq]));
+    };
+    let all = (it.relays.iter()).flat_map(|relay| asks.iter().map(move |ask| (relay, ask)));
+    futures_util::future::join_all(all.map(ask)).await;
+}
+
+#[tokio::test]
+async fn a_banned_member_gets_nothing_from_a_relay_that_has_yet_to_hear_of_the_ban() {
+    let (mut it, banned) = (Mirrored::start(1, true).await, Member::new());
+    it.join(&banned).await;
+    let (member, on, owner) = (banned.device.author, true, it.owner.by_root_key());
+    it.assert_closes_unheard(&owner, Action::Ban { member, on }, &banned)
+        .await;
+}
+
+#[tokio::test]
+async fn a_revoked_device_gets_nothing_from_a_relay_that_has_yet_to_hear_of_the_revocation() {
+    let (mut it, [root, lost]) = (Mirrored::start(1, true).await, two_devices());
+    it.join(&lost).await;
+    let (key, sig) = (lost.device.key.public(), None);
+    it.assert_closes_unheard(&root, Action::RevokeKey { key, sig }, &lost)
+        .await;
+}
+
+#[tokio::test]
+async fn a_device_that_was_revoked_before_a_relay_started_gets_nothing_from_it() {
+    let ((cluster, mut writer, owner, group), [root, lost]) = (founded(1).await, two_devices());
+    writer.close(&owner, group).await;
+    let (post, _) = writer.post(&owner, group, b"secret").await;
+    let (key, sig, invitation) = (lost.device.key.public(), None, None);
+    writer.act(&lost, group, Action::Join { invitation }).await;
+    (writer.act(&root, group, Action::RevokeKey { key, sig })).await;
+    let it = Mirrored::of(cluster, writer, owner, group).await;
+    it.assert_refused(&lost, post, ProblemCode::Forbidden).await;
+}
+
+#[tokio::test]
+async fn a_relay_answers_no_stranger_once_a_group_is_private() {
+    let (mut it, stranger) = (Mirrored::start(1, false).await, Member::new());
+    let group = it.group;
+    let mut client = connect(it.relays[0].address()).await;
+    client.summary(group, 0, Some(&stranger)).await.unwrap();
+    let (post, seq) = it.writer.post(&it.owner, group, b"hello").await;
+    it.until_relays_reach(seq).await;
+    let found = client.call(find(group, post), Some(&stranger)).await;
+    assert_eq!(found.unwrap().posts.len(), 1);
+
+    it.writer.close(&it.owner, group).await;
+    let signed = client.call(summary(group, &stranger), Some(&stranger));
+    assert_eq!(signed.await.unwrap_err().error, ProblemCode::Forbidden);
+    let (post, seq) = it.writer.post(&it.owner, group, b"secret").await;
+    it.until_relays_reach(seq).await;
+    it.assert_refused(&stranger, post, ProblemCode::Forbidden)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_whose_lost_ban_a_seal_lists_gets_nothing_from_a_relay() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    writer.close(&owner, group).await;
+    let banned = writer.join(group).await;
+    let (post, _) = writer.post(&owner, group, b"secret").await;
+    start_epoch(&cluster, 1).await;
+    let mut writer = cluster.connect(1).await;
+    let (id, did) = (EditId(rand::random()), banned.device.author);
+    let word = Closings {
+        v: FORMAT_VERSION,
+        group: group.id,
+        epoch: 1,
+        closings: vec![NamedClosing {
+            id,
+            closes: Closes::Standing {
+                did,
+                to: Standing::Banned,
+            },
+        }],
+    };
+    let key = key_with_serial(&cluster, writer.hello.warrant.as_ref().unwrap().serial);
+    let closings = Signed::new(&word, &key).into();
+    let owner = owner.by_root_key();
+    (writer.act(&owner, group, Action::Recall { closings })).await;
+    let it = Mirrored::of(cluster, writer, owner, group).await;
+    it.assert_refused(&banned, post, ProblemCode::Forbidden)
+        .await;
+}
+
+#[tokio::test]
+async fn without_a_majority_a_relay_lets_in_no_member_whom_it_has_mirrored() {
+    let (mut it, member) = (Mirrored::start(3, true).await, Member::new());
+    it.join(&member).await;
+    let mut clients = Vec::new();
+    for relay in &it.relays {
+        clients.push(connect(relay.address()).await);
+    }
+    [2, 3].into_iter().for_each(|node| it.cluster.kill(node));
+    let (group, member) = (it.group, &member);
+    let refused = async |client: Client| {
+        let mut follow = after(group, 0);
+        follow.pass = Some(client.pass(&member.device).into());
+        let mut reader = Reader::over(client, follow).await;
+        reader.send_probe(1).await;
+        assert_eq!(reader.end().await.error, ProblemCode::Unavailable);
+        assert_eq!(reader.cursor, 0);
+    };
+    futures_util::future::join_all(clients.into_iter().map(refused)).await;
+}
