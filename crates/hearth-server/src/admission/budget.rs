@@ -15,7 +15,7 @@ use serde::Serialize;
 use super::ticket::{CLASSES, Class, Size};
 
 /// The memory for each class.
-const CLASS_BYTES: [usize; CLASSES] = [16 << 20, 128 << 20, 64 << 20, 256 << 20];
+const CLASS_BYTES: [usize; CLASSES] = [16 << 20, 128 << 20, 128 << 20, 256 << 20];
 /// The memory for one sender in one class.
 const SENDER_BYTES: usize = 8 << 20;
 /// The edits that one sender may have unanswered in each class.

@@ -1,6 +1,6 @@
 //! Getting checked runs to their shard's leader, and their answers back.
 //!
-//! A batch is kept until it is answered, and is sent again as soon as its shard has another leader.
+//! A batch is kept while its shard [makes progress](super::progress), and is sent again as soon as its shard has another leader.
 //! That is always safe: if the first copy was committed after all, the second is given the stored
 //! verdicts. Each names the shard's unanswered batch before it, and a leader takes it only after that one.
 //! So they are decided in order, whichever of them are refused or lost on the way.
@@ -22,31 +22,20 @@ use super::announcing::Announcements;
 use super::attest;
 use super::delays::Delays;
 use super::gate::suspension;
+use super::progress::{BUSY_SILENCE, Progress, Standing};
 use super::shipping::{Shipped, has_lapsed};
 use super::ticket::{Courier, Tempo, Ticket, retry};
 use super::undecided::Undecided;
 use super::window::Window;
 use crate::node::Node;
 use crate::node::proposal::{Addition, Fate, Proposal, Proposals};
+use crate::read::Reads;
 
-/// How long a shard may have no leader before its runs are handed back, so that their senders can
-/// try another node.
-const LEADER_WAIT: Duration = Duration::from_millis(400);
-/// How long a batch waits to be proposed, and then for its answers. On a slow line, the wait for a
-/// lease and the round trip may each take most of this.
-const ANSWER_WAIT: Duration = Duration::from_secs(5);
-/// The proposal, its commit, the agreement on its results and its texts may each take a round trip. A batch
-/// that has been proposed gets that much longer, or over a slow line every answer would come too late.
-const ANSWER_TRIPS: u32 = 4;
-/// How long it waits in all, with or without a leader, while the links between nodes are strained.
-const STRAINED_WAIT: Duration = Duration::from_secs(20);
 /// While the network is jammed, batches that have lost their leader are sent again this many edits at a time.
 const JAMMED_EDITS: usize = 48;
-/// A batch that is this late stops filling the window, so that a frozen leader holds up only its
-/// own shards. It goes on counting against its shard, and against the window too in a full network.
+/// A batch whose shard has decided nothing for this long stops filling the window, so that a frozen leader
+/// holds up only its own shards. It goes on counting against its shard, and against the window too in a full network.
 pub(super) const OVERDUE: Duration = Duration::from_millis(300);
-/// A shard that has answered nothing for this long while a batch waited is not merely busy.
-const STUCK: Duration = Duration::from_secs(2);
 /// The most backlog that all the nodes together send to one shard at once.
 const SHARD_EDITS: usize = 49_152;
 /// The most backlog that a node sends at once to a shard with live edits, which cannot pass it there.
@@ -94,19 +83,11 @@ impl Batch {
     fn is_barred(&self, catalog: &Catalog) -> bool {
         (self.tickets.iter()).any(|ticket| suspension(ticket, catalog).is_some())
     }
-
-    /// What its senders are told if it is given up. `no_majority` sends a client to another node,
-    /// which cannot hurry a slow leader.
-    fn excuse(&self, is_leaderless: bool, is_stuck: bool) -> Wait {
-        match !is_leaderless && (self.tempo == Tempo::Backlog || !is_stuck) {
-            true => Wait::Busy,
-            false => Wait::NoMajority,
-        }
-    }
 }
 
 pub(super) struct Forwarder<'a> {
     node: &'a Arc<Node>,
+    reads: &'a Reads,
     /// By id, which is the order that they were made in.
     batches: BTreeMap<u64, Batch>,
     /// The same ids, by shard.
@@ -118,18 +99,13 @@ pub(super) struct Forwarder<'a> {
     id_step: u64,
     /// Shards with a batch that waits to be sent again. Their newer ones wait behind it.
     held: HashSet<ShardId>,
-    /// Since when each shard has been found with no leader.
-    leaderless: HashMap<ShardId, Instant>,
     /// When each shard was last sent a live edit.
     live_shards: HashMap<ShardId, Instant>,
-    /// When each shard last decided a batch, or said that it is busy.
-    answered: HashMap<ShardId, Instant>,
+    progress: Progress,
     undecided: Undecided,
     announcements: Announcements,
     /// The live edits in each shard's overdue batches.
     overdue: HashMap<ShardId, usize>,
-    /// Whether a shard was stuck at the last review.
-    pub(super) is_stuck: bool,
     /// One for each tempo.
     windows: [Window; 2],
     delays: Delays,
@@ -138,24 +114,23 @@ pub(super) struct Forwarder<'a> {
 }
 
 impl<'a> Forwarder<'a> {
-    pub(super) fn new(node: &'a Arc<Node>, gate: usize, gates: usize) -> Self {
+    pub(super) fn new(node: &'a Arc<Node>, reads: &'a Reads, gate: usize, gates: usize) -> Self {
         // Ids start at random, so that an answer to an earlier process matches nothing.
         let next_id = (rand::random::<u64>() >> 8) * gates as u64 + gate as u64;
         Self {
             node,
+            reads,
             batches: BTreeMap::new(),
             by_shard: BTreeSet::new(),
             first_new_id: next_id,
             next_id,
             id_step: gates as u64,
             held: Default::default(),
-            leaderless: Default::default(),
             live_shards: Default::default(),
-            answered: Default::default(),
+            progress: Progress::default(),
             undecided: Undecided::default(),
             announcements: Announcements::default(),
             overdue: Default::default(),
-            is_stuck: false,
             windows: [Instant::now(); 2].map(Window::new),
             delays: Delays::default(),
             openings: 0,
@@ -269,9 +244,7 @@ impl<'a> Forwarder<'a> {
                 }
             }
         }
-        self.leaderless
-            .retain(|shard, _| node.route(*shard).leader.is_none());
-        self.is_stuck = false;
+        (self.progress).note_leaders(|shard| node.route(shard).leader.is_some());
         if node.spare.strain.is_jammed() {
             self.windows.iter_mut().for_each(Window::close);
         }
@@ -298,11 +271,10 @@ impl<'a> Forwarder<'a> {
     ) -> Option<Tempo> {
         let batch = self.batches.get_mut(&id)?;
         let (tempo, now) = (batch.tempo, Instant::now());
-        if matches!(fate, Fate::Applied(..) | Fate::Busy) {
-            self.answered.insert(batch.shard, now);
-        }
         match fate {
             Fate::Applied(answers, queued, added, intake) => {
+                let mut earlier = self.by_shard.range((batch.shard, 0)..(batch.shard, id));
+                (self.progress).note_decided(from, batch.shard, earlier.next().is_none(), now);
                 Shipped::note(&mut batch.tickets, intake);
                 let late = self.delays.lateness(from, now - batch.made, now);
                 let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
@@ -328,7 +300,10 @@ impl<'a> Forwarder<'a> {
             }
             Fate::NotLeader | Fate::Busy | Fate::OutOfTurn => {
                 match fate {
-                    Fate::Busy => count!("proposal_retries.leader_busy", batch.edits),
+                    Fate::Busy => {
+                        count!("proposal_retries.leader_busy", batch.edits);
+                        self.progress.note_no_room(batch.shard, now);
+                    }
                     Fate::OutOfTurn => count!("proposal_retries.out_of_turn", batch.edits),
                     _ => count!("proposal_retries.not_leader", batch.edits),
                 }
@@ -346,38 +321,51 @@ impl<'a> Forwarder<'a> {
         let (is_strained, is_jammed) =
             (self.node.is_strained(), self.node.spare.strain.is_jammed());
         let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
-        let answer_wait = (ANSWER_WAIT + trip * ANSWER_TRIPS).min(STRAINED_WAIT);
         for (&id, batch) in self.batches.range_mut(first_id..) {
             let (shard, age) = (batch.shard, now - batch.made);
             let is_live = batch.tempo == Tempo::Live;
-            if age > OVERDUE && batch.counted_edits > 0 && !is_strained {
+            let silence = self.progress.silence(shard, batch.made, now);
+            if silence > OVERDUE && batch.counted_edits > 0 && !is_strained {
                 let edits = std::mem::take(&mut batch.counted_edits);
                 self.windows[batch.tempo as usize].used_edits -= edits;
                 if is_live {
                     *self.overdue.entry(shard).or_default() += edits;
                 }
             }
-            let is_stuck =
-                age > STUCK && (self.answered.get(&shard)).is_none_or(|at| now - *at > STUCK);
-            self.is_stuck |= is_stuck && is_live && !is_strained;
             let leader = self.node.route(shard).leader;
             if let Some(leader) = leader.filter(|_| age > OVERDUE) {
                 self.node.peers().doubt(leader);
             }
-            let is_lost = leader.is_none()
-                && now - *self.leaderless.entry(shard).or_insert(now) > LEADER_WAIT;
-            if is_lost && !is_strained {
+            let standing = Standing {
+                shard,
+                since: batch.proposed.unwrap_or(batch.made),
+                trip: batch.proposed.map_or(Duration::ZERO, |_| trip),
+                leader,
+                is_with_leader: leader.is_some() && batch.sent_to == leader,
+                is_live,
+            };
+            let is_out_of_reach = || {
+                let is_unserved = |it: &Ticket| self.reads.source.is_unserved(&it.group);
+                !hears_majority(self.node, shard) || batch.tickets.first().is_some_and(is_unserved)
+            };
+            let reason = (self.progress).reason_to_give_up(standing, is_out_of_reach, now);
+            if leader.is_none() && silence > OVERDUE && !is_strained {
                 self.undecided.excuse(shard);
             }
-            let is_late = (batch.proposed).map_or(age > ANSWER_WAIT, |at| now - at > answer_wait);
-            let is_kept = is_jammed || is_strained && age <= STRAINED_WAIT;
-            if (is_lost || is_late) && !is_kept {
+            let before = self.by_shard.range((shard, 0)..(shard, id)).next_back();
+            let follows = before.map(|(_, id)| *id);
+            let is_kept = is_jammed || is_strained && silence <= BUSY_SILENCE;
+            if let Some(why) = reason.filter(|_| !is_kept) {
                 count!("proposals_given_up", batch.edits);
+                if leader.is_none() {
+                    self.undecided.excuse(shard);
+                }
                 self.by_shard.remove(&(shard, id));
-                given_up.push((id, batch.excuse(is_lost, is_stuck)));
+                given_up.push((id, why));
             } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard))
                 && (batch.sent_to == Some(leader)
                     || self.node.may_propose(shard, leader, age)
+                        && self.progress.has_room(shard, follows.is_none(), now)
                         && !(is_jammed && sent_edits >= JAMMED_EDITS))
             {
                 sent_edits += batch.edits;
@@ -402,12 +390,11 @@ impl<'a> Forwarder<'a> {
                     let runs = runs
                         .map(|ticket| attest::to_propose(self.node, ticket))
                         .collect();
-                    let before = self.by_shard.range((shard, 0)..(shard, id)).next_back();
                     parcels.entry(leader).or_default().push(Proposal {
                         id,
                         shard,
                         gate: (id % self.id_step) as u16,
-                        follows: before.map(|(_, id)| *id),
+                        follows,
                         live: is_live,
                         attest: batch.tickets.iter().any(|it| it.to_attest.is_some()),
                         greedy_groups: batch.is_greedy.then(|| batch.group_count()),
@@ -492,12 +479,23 @@ impl<'a> Forwarder<'a> {
     }
 }
 
+/// Whether most of a shard's replicas are this node, or are heard by it.
+fn hears_majority(node: &Node, shard: ShardId) -> bool {
+    let (replicas, peers) = (node.replicas(shard), node.peers());
+    let others = replicas.iter().filter(|it| **it != node.id());
+    let unheard = others.filter(|it| {
+        peers.doubt(**it);
+        !peers.is_heard(**it)
+    });
+    2 * unheard.count() < replicas.len()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn overdue_backlog_still_fills_its_shard_and_is_not_sent_to_another_node() {
+    fn overdue_backlog_still_fills_its_shard() {
         let shard = ShardId(1);
         let [live, backlog] = [Tempo::Live, Tempo::Backlog].map(|tempo| Batch {
             is_greedy: false,
@@ -515,9 +513,5 @@ mod tests {
         live.take_up(&mut rooms);
         backlog.take_up(&mut rooms);
         assert_eq!(rooms[&shard], 212);
-        assert_eq!(backlog.excuse(false, true), Wait::Busy);
-        assert_eq!(backlog.excuse(true, true), Wait::NoMajority);
-        assert_eq!(live.excuse(false, true), Wait::NoMajority);
-        assert_eq!(live.excuse(false, false), Wait::Busy);
     }
 }

@@ -1,6 +1,5 @@
 //! What other threads have for one gate. The budgets bound it, since all in it is unanswered.
 
-use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use hearth_replica::NodeId;
@@ -14,8 +13,6 @@ use crate::node::proposal::Fate;
 pub(super) struct Inbox {
     mail: Mutex<Mail>,
     arrived: Condvar,
-    /// Whether the gate has live edits with a shard that has long answered nothing.
-    pub(super) is_stuck: AtomicBool,
 }
 
 #[derive(Default)]

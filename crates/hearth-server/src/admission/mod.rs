@@ -11,6 +11,7 @@
 //! takes from that queue only as fast as the replicas answer, so that the only long queue is the
 //! one in which a retraction or a small sender can overtake. Live runs never queue with backlog.
 //!
+//! A run that was let in is kept until it is decided, for as long as its shard [makes progress](progress).
 //! All of a connection's runs pass through one gate, and so keep their order.
 
 mod announcing;
@@ -18,6 +19,7 @@ mod attest;
 mod budget;
 mod check;
 mod delays;
+mod doubted;
 mod forward;
 mod founding;
 mod gate;
@@ -26,6 +28,7 @@ mod inbox;
 mod lobby;
 mod pace;
 mod piles;
+mod progress;
 mod queue;
 mod revising;
 mod shipping;
@@ -69,6 +72,7 @@ use crate::read::Reads;
 pub struct Admission {
     node: Arc<Node>,
     bodies: Arc<Bodies>,
+    reads: Arc<Reads>,
     founders: Founders,
     budget: Arc<Budget>,
     hush: Hush,
@@ -100,7 +104,8 @@ impl Admission {
             budget,
             hush: Hush::default(),
             pacer: Pacer::start(node, move || feeds.audiences()),
-            sleepers: Sleepers::start(reads),
+            sleepers: Sleepers::start(reads.clone()),
+            reads,
             inboxes: (0..gates).map(|_| Inbox::default()).collect(),
             next_sender: 0.into(),
         });

@@ -19,11 +19,15 @@ const URGENT_SHARES: i64 = 3;
 /// The cost that a group or sender may run up in one turn.
 const TURN_COST: i64 = 32;
 
-/// While a group has this many live edits waiting, it takes more only from senders who have none.
+/// While a group has this many live edits waiting, it takes more only from senders who have few waiting there.
 /// So a group that floods fills neither the node's budget nor its senders' allowances.
 const GROUP_EDITS: usize = 4096;
-/// At this size, it takes no more but a plain urgent run from such a sender.
-const GROUP_BYTES: usize = 8 << 20;
+/// A client stops sending to a group once it has had no verdict for a second, and a member writes fewer by then.
+const FEW_EDITS: usize = 16;
+/// At this size, its ordinary runs take no more.
+const GROUP_BYTES: usize = 32 << 20;
+/// At this size, its urgent runs take no more but a plain one from a sender who has none waiting there.
+const GROUP_URGENT_BYTES: usize = 8 << 20;
 
 /// What a run costs the cluster: its signature, its edits and its bytes.
 fn cost(ticket: &Ticket) -> i64 {
@@ -160,7 +164,29 @@ impl<K: Copy + Eq + Hash, L: Line> Line for Turns<K, L> {
     }
 }
 
-type Groups = Turns<GroupId, Turns<u64, VecDeque<Ticket>>>;
+type Senders = Turns<u64, VecDeque<Ticket>>;
+type Groups = Turns<GroupId, Senders>;
+
+/// Whether a live run may join those of its group and class.
+fn has_room_for(senders: &Senders, ticket: &Ticket) -> bool {
+    let (own, is_urgent) = (
+        senders.lines.get(&ticket.sender.id),
+        ticket.class.is_urgent(),
+    );
+    if senders.size.bytes
+        >= if is_urgent {
+            GROUP_URGENT_BYTES
+        } else {
+            GROUP_BYTES
+        }
+    {
+        return is_urgent && ticket.size.bytes <= PLAIN_BYTES && own.is_none();
+    }
+    let own_runs = own
+        .into_iter()
+        .flat_map(|(_, runs)| runs.iter().take(FEW_EDITS));
+    senders.size.edits < GROUP_EDITS || own_runs.map(|it| it.size.edits).sum::<usize>() < FEW_EDITS
+}
 
 /// The runs of one tempo that wait at one gate.
 #[derive(Default)]
@@ -185,13 +211,9 @@ impl Queue {
         let (group, sender, size) = (ticket.group, ticket.sender.id, ticket.size);
         if ticket.class.tempo() == Tempo::Live
             && let Some((_, senders)) = groups.lines.get(&group)
-            && (senders.size.bytes >= GROUP_BYTES || senders.size.edits >= GROUP_EDITS)
+            && !has_room_for(senders, &ticket)
         {
-            let is_plain = ticket.class.is_urgent() && size.bytes <= PLAIN_BYTES;
-            let fits = is_plain || senders.size.bytes < GROUP_BYTES;
-            if !fits || senders.lines.contains_key(&sender) {
-                return Some(ticket);
-            }
+            return Some(ticket);
         }
         groups
             .line(group, size)
@@ -347,15 +369,15 @@ mod tests {
     }
 
     #[test]
-    fn a_flooded_group_still_takes_a_run_from_each_other_sender() {
+    fn a_flooded_group_still_takes_a_few_edits_from_each_other_sender() {
         let mut queue = Queue::default();
         add(&mut queue, Class::Live, 1, 1, 5000, 1);
-        add(&mut queue, Class::Live, 1, 2, 10, 1);
+        add(&mut queue, Class::Live, 1, 2, 100, 1);
         add(&mut queue, Class::Live, 2, 3, 10, 1);
         let served = take(&mut queue, usize::MAX);
         assert_eq!(
             [1, 2, 3].map(|sender| edits_of(&served, sender)),
-            [GROUP_EDITS, 1, 10]
+            [GROUP_EDITS, FEW_EDITS, 10]
         );
     }
 
@@ -368,7 +390,7 @@ mod tests {
             ticket.size.bytes = bytes;
             queue.push(ticket).is_none()
         };
-        assert!(takes(1, GROUP_BYTES) && !takes(2, PLAIN_BYTES + 1));
+        assert!(takes(1, GROUP_URGENT_BYTES) && !takes(2, PLAIN_BYTES + 1));
         assert!(takes(2, PLAIN_BYTES) && !takes(2, PLAIN_BYTES));
     }
 

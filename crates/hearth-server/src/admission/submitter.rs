@@ -33,7 +33,8 @@ const BACKLOG_PAUSE: Duration = Duration::from_secs(10);
 /// A ping this long after the last run or answer is from a sender who wonders where its answers are.
 const WONDERING: Duration = Duration::from_millis(50);
 
-/// A sender that is busy with other things never pings, and is told unasked this often.
+/// A sender that is busy with other things never pings, and is told unasked this often. After a minute without
+/// that word it would take its oldest runs for lost, even if its others are being answered.
 const REMINDER: Duration = Duration::from_secs(15);
 
 /// One connection's way in for edits.
@@ -44,6 +45,8 @@ pub struct Submitter {
     backlog: (usize, Instant),
     /// When it last took runs or sent answers.
     active: Instant,
+    /// When it last made sure that the sender knows that its runs wait.
+    reminded: Instant,
     advice: Advice,
 }
 
@@ -64,6 +67,7 @@ impl Submitter {
             admission,
             backlog: (0, Instant::now()),
             active: Instant::now(),
+            reminded: Instant::now(),
             advice: Advice::None,
         }
     }
@@ -129,13 +133,14 @@ impl Submitter {
 
     /// Tells a sender whose runs only wait for their turn that this is so, or it would look for
     /// another node, and send them again there.
-    fn reassure(&mut self, after: Duration) {
-        if self.active.elapsed() <= after {
+    fn reassure(&mut self, is_pinged: bool) {
+        let wonders = is_pinged && self.active.elapsed() > WONDERING;
+        if !wonders && self.reminded.elapsed() <= REMINDER {
             return;
         }
+        self.reminded = Instant::now();
         let mut mailbox = self.sender.mailbox.lock();
         mailbox.is_note_due |= mailbox.unanswered.iter().any(|size| size.edits > 0)
-            && !self.inbox().is_stuck.load(Ordering::Relaxed)
             && !self.admission.node.is_cut_off();
     }
 
@@ -220,9 +225,8 @@ impl Submitter {
 
     fn poll_answers(&self, cx: &mut Context) -> Poll<Vec<Answered>> {
         let mut mailbox = self.sender.mailbox.lock();
-        let is_note_due = std::mem::take(&mut mailbox.is_note_due);
         match mailbox.answers.len() {
-            0 if is_note_due => Poll::Ready(Vec::new()),
+            0 if std::mem::take(&mut mailbox.is_note_due) => Poll::Ready(Vec::new()),
             0 => {
                 // The connection may have moved to another task.
                 mailbox.waker = Some(cx.waker().clone());
@@ -237,11 +241,8 @@ impl Submitter {
 impl Part for Submitter {
     fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
         self.advise();
+        self.reassure(matches!(message, ClientMessage::Ping(_)));
         let ClientMessage::Submit(submit) = message else {
-            self.reassure(match message {
-                ClientMessage::Ping(_) => WONDERING,
-                _ => REMINDER,
-            });
             return Some(message);
         };
         self.submit(submit);

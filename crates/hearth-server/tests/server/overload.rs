@@ -9,6 +9,8 @@ use futures_util::future::join_all;
 use hearth_core::wire::{Beat, ClientMessage, Follow, Outcome, ServerMessage, Submission, Submit};
 use hearth_core::{Action, Answer, Edit, EditId, Nonce, Wait};
 
+use crate::lines::Lines;
+use crate::loss::header_after;
 use crate::support::*;
 
 fn is_busy(outcome: &Outcome) -> bool {
@@ -142,6 +144,30 @@ async fn senders_who_keep_to_their_credit_are_never_refused() {
     let load = cluster.admin(1, "/status").await["admission"].take();
     assert_eq!(load["unansweredBytes"], 0);
     assert_eq!(load["credit"], idle_credit);
+}
+
+#[tokio::test]
+async fn a_sender_who_is_ahead_of_a_late_node_is_not_told_to_send_again() {
+    let lines = Lines::start(3, |_| ()).await;
+    let (cluster, owner) = (&lines.cluster, Member::new());
+    let mut near = cluster.connect(1).await;
+    let group = near.found(&owner).await;
+    let late = if cluster.leader(group.id).await == 3 {
+        2
+    } else {
+        3
+    };
+    let mut far = cluster.connect(late).await;
+    (lines.slow_down(&[1, 5 - late], &[late], Duration::from_millis(200))).await;
+
+    let head = near.save(&owner.backlog(group, 1, 1)).await[0];
+    let header = header_after(cluster, group, head - 1).await;
+    far.send(ClientMessage::Seen(header.into())).await;
+    let outcomes = far.submit(&owner.posts(group, 3)).await;
+    assert_eq!(
+        verdicts(&outcomes).map(numbers),
+        Some(vec![head + 1, head + 2, head + 3])
+    );
 }
 
 #[tokio::test]
