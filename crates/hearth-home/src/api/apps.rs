@@ -15,6 +15,7 @@ use crate::store::app_tokens;
 /// What such a token may call: it reads and writes in groups, and has no say over keys, devices or the server.
 pub(super) const APP_METHODS: &[&str] = &[
     FindGroups::NAME,
+    FindMembers::NAME,
     Follow::NAME,
     GetAttachment::NAME,
     ListAudit::NAME,
@@ -23,10 +24,12 @@ pub(super) const APP_METHODS: &[&str] = &[
     ListOutbox::NAME,
     ListPins::NAME,
     ListRequests::NAME,
+    ListUnread::NAME,
     ListWithdrawals::NAME,
     PayTexts::NAME,
     Read::NAME,
     Resend::NAME,
+    SetNotify::NAME,
     Settle::NAME,
     ShowGroup::NAME,
     WhoAmI::NAME,

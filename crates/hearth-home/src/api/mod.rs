@@ -11,6 +11,7 @@ mod following;
 mod identity;
 mod log;
 mod moderation;
+mod notifying;
 mod peers;
 mod reading;
 mod records;
@@ -31,6 +32,7 @@ pub use self::following::*;
 pub use self::identity::*;
 pub use self::log::*;
 pub use self::moderation::*;
+pub use self::notifying::*;
 pub use self::peers::*;
 pub use self::reading::*;
 pub use self::records::*;
@@ -73,7 +75,6 @@ methods! {
     "whoami" WhoAmI -> Identity,
     "web-link" MakeWebLink -> WebLink,
     "sign-out" SignOut -> Done,
-    "end-session" EndSession -> Done,
     "block" Block -> Done,
     "report-post" ReportPost -> Done,
     "close-report" CloseReport -> Done,
@@ -126,6 +127,9 @@ methods! {
     "confirm-owner" ConfirmOwner -> GroupInfo,
     "forget-group" ForgetGroup -> Groups,
     "list-members" ListMembers -> Members,
+    "find-members" FindMembers -> Members,
+    "list-unread" ListUnread -> UnreadChannels,
+    "set-notify" SetNotify -> Done,
     "list-requests" ListRequests -> Requests,
     "list-audit" ListAudit -> Audit,
     "get-attachment" GetAttachment -> Fetched,

@@ -243,6 +243,20 @@ pub struct ListMembers {
     pub limit: u32,
 }
 
+/// Asks for those of them whose display name or DID has all of some words, in any case and with any accents.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindMembers {
+    /// The group.
+    pub group: String,
+    /// The words. One may be a part of a name's word, or the end of a DID.
+    pub query: String,
+    /// The number to search from.
+    #[serde(default)]
+    pub from: MemberNo,
+    /// How many at most.
+    pub limit: u32,
+}
+
 /// Members, by number.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Members {

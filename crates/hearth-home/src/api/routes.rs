@@ -37,7 +37,6 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             .member(|home, me, _: WhoAmI| async move { Ok(home.identity(&me)) })
             .member(|home, me, _: MakeWebLink| async move { home.web_link(&me).await })
             .member(|home, me, _: SignOut| async move { home.sign_out(&me).await })
-            .server(|home, it: EndSession| async move { home.end_session(&it.token).await })
             .member(
                 |home, me, it: CreateToken| async move { home.create_token(&me, it.name).await },
             )
@@ -111,6 +110,9 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
                 |home, me, it: ForgetGroup| async move { home.forget_group(&me, &it.group).await },
             )
             .view(|home, me, it: ListMembers| async move { home.list_members(&me, it).await })
+            .view(|home, me, it: FindMembers| async move { home.find_members(&me, it).await })
+            .view(|home, me, it: ListUnread| async move { home.list_unread(&me, it).await })
+            .member(|home, me, it: SetNotify| async move { home.set_notify(&me, it).await })
             .view(|home, me, it: ListRequests| async move { home.requests(&me, it).await })
             .view(|home, me, it: ListAudit| async move { home.audit(&me, it).await })
             .view(|home, me, it: GetAttachment| async move { home.attachment(&me, it).await })

@@ -40,7 +40,7 @@ pub struct SignUps {
 pub struct SignUpTerms {
     /// The group.
     pub group: GroupId,
-    /// The member here whose view of the group tells which invites are in force.
+    /// The member who set them.
     pub sponsor: Did,
     /// How many may sign up in all.
     pub people: u32,
@@ -48,4 +48,7 @@ pub struct SignUpTerms {
     pub signed_up: u32,
     /// The room that each of them has.
     pub disk_bytes: u64,
+    /// Whether every invite is refused, since no member of this server can read the group any more.
+    #[serde(default)]
+    pub suspended: bool,
 }

@@ -25,13 +25,6 @@ pub struct WebLink {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignOut {}
 
-/// Ends one browser's session.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct EndSession {
-    /// Its token.
-    pub token: String,
-}
-
 /// Has a browser notified of mentions and replies, for as long as its session lasts, or ends that.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SetPush {

@@ -19,6 +19,7 @@ pub(crate) mod guards;
 pub(crate) mod guesses;
 pub(crate) mod journal;
 pub(crate) mod members;
+pub(crate) mod notify_levels;
 pub(crate) mod offers;
 pub(crate) mod parcels;
 pub(crate) mod passkeys;

@@ -24,6 +24,7 @@ const OF_MEMBERS: [(&str, &[&str]); 4] = [
             "devices",
             "memberships",
             "notified",
+            "notify_levels",
             "passkeys",
             "peers",
             "read_marks",

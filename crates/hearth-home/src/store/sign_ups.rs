@@ -1,7 +1,7 @@
 //! Who may sign up here, who has, and the limits on both.
 
 use hearth_core::page::Invite;
-use hearth_core::{Did, GroupId};
+use hearth_core::{Did, EditId, GroupId};
 use rusqlite::{Connection, Params};
 
 use super::{did, execute, rows};
@@ -24,6 +24,7 @@ fn select(db: &Connection, which: &str, params: impl Params) -> Result<Vec<SignU
             people: row.get("people")?,
             disk_bytes: row.get("disk_bytes")?,
             signed_up: row.get("signed_up")?,
+            suspended: false,
         })
     })
 }
@@ -85,6 +86,12 @@ pub(crate) fn add(
     execute(db, "INSERT INTO sign_ups VALUES (?, ?, ?, ?, ?, 0, 0)", row).map(drop)
 }
 
+/// Those who have signed up with an invite.
+pub(crate) fn with_invite(db: &Connection, invite: EditId) -> Result<Vec<Did>, Error> {
+    let sql = "SELECT member FROM sign_ups WHERE invite = ? AND NOT removed";
+    rows(db, sql, [invite.0], |row| did(row, "member"))
+}
+
 /// Whether someone has signed up here. One whom the operator has removed is refused.
 pub(crate) fn has_signed_up(db: &Connection, member: &Did) -> Result<bool, Error> {
     let sql = "SELECT removed FROM sign_ups WHERE member = ?";
@@ -100,7 +107,7 @@ pub(crate) fn has_signed_up(db: &Connection, member: &Did) -> Result<bool, Error
 
 #[cfg(test)]
 mod tests {
-    use hearth_core::{EditId, PublicKey};
+    use hearth_core::PublicKey;
 
     use super::*;
 
@@ -117,6 +124,7 @@ mod tests {
             people,
             disk_bytes: 0,
             signed_up: 0,
+            suspended: false,
         };
         set_terms(&db, &terms).unwrap();
         let invite = Invite {

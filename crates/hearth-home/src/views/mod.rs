@@ -6,6 +6,7 @@
 
 pub(crate) mod attachments;
 pub(crate) mod deeds;
+pub(crate) mod directory;
 mod finding;
 mod follow;
 mod forgetting;

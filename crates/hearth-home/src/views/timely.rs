@@ -29,7 +29,16 @@ macro_rules! dated {
     )*};
 }
 
-dated!(Audit, Fetched, GroupInfo, Members, Pins, Requests, Timeline);
+dated!(
+    Audit,
+    Fetched,
+    GroupInfo,
+    Members,
+    Pins,
+    Requests,
+    Timeline,
+    crate::api::UnreadChannels
+);
 
 impl Dated for Groups {
     fn dates(&mut self) -> Vec<&mut AsOf> {

@@ -1,11 +1,24 @@
-//! Telling whom a post mentions.
+//! Telling whom a post's text mentions: one member, everyone, or the holders of a role.
 
-use hearth_core::{Did, text};
+use hearth_core::{Did, RoleNo, text};
 use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup, Script};
 
 use super::gather::Group;
 use super::html::{GAP, prose};
+
+/// What follows the `@` in a mention of the whole group.
+pub(super) const EVERYONE: &str = "everyone";
+
+/// Whom a text mentions, as far as that concerns one member.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Mentioned {
+    /// That member.
+    pub(super) is_named: bool,
+    /// These count only if the author may announce.
+    pub(super) is_everyone: bool,
+    pub(super) roles: Vec<RoleNo>,
+}
 
 /// What follows the `@` in a mention of one member. All are [`text::key`]s.
 #[derive(Default, PartialEq)]
@@ -15,11 +28,13 @@ pub(super) struct Called {
     ids: [String; 2],
     /// Others' names that begin with theirs, sorted.
     longer: Vec<String>,
+    /// The names of the group's roles, by number.
+    roles: Vec<String>,
 }
 
 impl Called {
-    /// `others` are the names in the group.
-    pub(super) fn new(did: &Did, name: &str, others: &[String]) -> Self {
+    /// `others` are the names of the group's members, and `roles` those of its roles.
+    pub(super) fn new(did: &Did, name: &str, others: &[String], roles: &[String]) -> Self {
         // A name may have signs of Markdown, which a post that quotes it does not show.
         let key = |name: &str| {
             let mention = prose(&format!("@{name}"));
@@ -32,10 +47,17 @@ impl Called {
             let more = other.strip_prefix(&name).unwrap_or_default();
             !name.is_empty() && more.contains(|c: char| !c.is_ascii_punctuation())
         };
-        let mut longer = Vec::from_iter(others.iter().map(|it| key(it)).filter(is_longer));
+        let all = others.iter().chain(roles);
+        let mut longer = Vec::from_iter(all.map(|it| key(it)).filter(is_longer));
         longer.sort_unstable();
         let ids = [Group::tag(did), did.as_str()].map(key);
-        Self { name, ids, longer }
+        let roles = roles.iter().map(|it| key(it)).collect();
+        Self {
+            name,
+            ids,
+            longer,
+            roles,
+        }
     }
 
     /// Whether any of the others' names could take a mention from this member.
@@ -43,22 +65,36 @@ impl Called {
         !self.longer.is_empty()
     }
 
-    /// Whether a post has, outside its code and links, `@` and then what reads as the member's name,
-    /// their tag or their DID. Where a longer name fits too, that member is meant.
+    /// Finds where a post has, outside its code and links, `@` and then what reads as the member's name, tag or
+    /// DID, as a role's name, or as [`EVERYONE`]. Where a longer name fits too, that one is meant. But anyone can
+    /// take any name, so no member's takes a mention from a role or from everyone.
     #[expect(clippy::string_slice, reason = "an @ is one byte")]
-    pub(super) fn in_post(&self, text: &str) -> bool {
+    pub(super) fn in_post(&self, text: &str) -> Mentioned {
+        let mut found = Mentioned::default();
         if !text.contains(['@', '＠', '﹫']) {
-            return false;
+            return found;
         }
         let prose = prose(text);
         let key = text::key(&prose);
-        key.match_indices('@').any(|(at, _)| {
+        let signs = key
+            .match_indices('@')
+            .filter(|(at, _)| !key[..*at].ends_with(is_spaced));
+        for (at, _) in signs {
             let rest = &key[at + 1..];
             let has =
-                |word: &String| !word.is_empty() && rest.strip_prefix(word).is_some_and(ends_word);
-            !key[..at].ends_with(is_spaced)
-                && (self.ids.iter().any(has) || has(&self.name) && !self.is_anothers(rest))
-        })
+                |word: &str| !word.is_empty() && rest.strip_prefix(word).is_some_and(ends_word);
+            found.is_named = found.is_named
+                || self.ids.iter().any(|it| has(it))
+                || has(&self.name) && !self.is_anothers(rest);
+            let roles = (0..).zip(&self.roles).filter(|(_, name)| has(name));
+            let role = roles.max_by_key(|(_, name)| name.len());
+            found.is_everyone |=
+                has(EVERYONE) && role.is_none_or(|it| it.1.len() <= EVERYONE.len());
+            found
+                .roles
+                .extend(role.map(|it| it.0).filter(|it| !found.roles.contains(it)));
+        }
+        found
     }
 
     /// Whether a text begins with one of the longer names.
@@ -128,7 +164,33 @@ mod tests {
             "田中太郎",
             "Wrench it",
         ];
-        Called::new(&did(), name, &others.map(Into::into)).in_post(text)
+        Called::new(&did(), name, &others.map(Into::into), &[])
+            .in_post(text)
+            .is_named
+    }
+
+    #[test]
+    fn an_announcement_names_everyone_or_the_longest_role_that_fits() {
+        let roles = ["Alto", "Alto Section", "Everyone Else", "Wren Team"].map(Into::into);
+        let called = Called::new(&did(), "Wren", &["everyone please".into()], &roles);
+        for (text, is_everyone, roles) in [
+            ("@Everyone please read", true, &[][..]),
+            ("@everyone else", false, &[2]),
+            ("@alto, and @ALTO SECTION. @Alto!", false, &[0, 1]),
+            ("@Wren team", false, &[3]),
+            ("@everyones `@everyone` me@everyone @Altos", false, &[]),
+        ] {
+            let (is_named, roles) = (false, roles.to_vec());
+            assert_eq!(
+                called.in_post(text),
+                Mentioned {
+                    is_named,
+                    is_everyone,
+                    roles
+                },
+                "{text}"
+            );
+        }
     }
 
     #[test]

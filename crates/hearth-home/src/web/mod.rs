@@ -9,6 +9,7 @@
 //! source of posts' text. So a retraction needs no code of its own: the next rendering lacks the post.
 
 mod assets;
+mod badges;
 mod calls;
 mod entry;
 mod gather;
@@ -38,17 +39,19 @@ pub(crate) use self::listeners::{entrance, listen, listen_for_proxy};
 pub(crate) use self::site::{Origin, Site, Way};
 use crate::home::Home;
 
-/// Bytes in the key of a sign-in link, at most.
+/// Bytes in the key of a sign-in link, or in a farewell, at most.
 const KEY_BYTES: usize = 256;
 
 /// The web app beside the local API, and both behind the checks against other sites.
 pub(crate) fn around(home: Arc<Home>, api: Router, way: Way) -> Router {
     let sign_in = post(sessions::sign_in).layer(DefaultBodyLimit::max(KEY_BYTES));
+    let farewell = post(resuming::farewell).layer(DefaultBodyLimit::max(KEY_BYTES));
     let (callee, methods) = (home.clone(), api.clone());
     let calls = get(async move |upgrade| calls::open(callee, methods, upgrade));
     Router::new()
         .route("/calls", calls)
         .route("/sign-in", sign_in)
+        .route("/farewell", farewell)
         .route("/ticket", post(resuming::ticket))
         .route("/prove", get(resuming::prove))
         .route("/live", get(live::open))

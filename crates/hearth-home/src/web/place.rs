@@ -25,10 +25,13 @@ pub(super) struct Place {
     /// What is being searched for.
     #[serde(skip_serializing)]
     pub(super) q: String,
+    /// The mention that the member is typing, from its `@` on.
+    #[serde(skip_serializing)]
+    pub(super) mention: String,
     /// How many times the member has asked to look further, for replies or in a search.
     #[serde(skip_serializing)]
     pub(super) further: u32,
-    /// The member has said that the channel's posts before this index are read.
+    /// The member has gone through the channel's posts before this index, or has marked them as read.
     #[serde(skip_serializing)]
     pub(super) read: Option<u32>,
     /// Whether a phone shows the menu.
@@ -88,6 +91,7 @@ pub(super) enum Dialog {
     Channel,
     Role,
     Invite,
+    Notify,
     Name,
 }
 

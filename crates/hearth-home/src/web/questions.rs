@@ -46,8 +46,12 @@ impl Home {
             }
         }
         for (group, changes) in changes {
-            let core = self.current_outlook(member, group, CONFIRM_PATIENCE);
-            questions.extend(Access::question_on_all(&changes, &core.await?));
+            // The host is not waited for. An edit says what its author saw, and fails if that has changed.
+            let core = match self.outlook(member, group).await? {
+                Some(core) => core,
+                None => (self.current_outlook(member, group, CONFIRM_PATIENCE)).await?,
+            };
+            questions.extend(Access::question_on_all(&changes, &core));
         }
         questions.dedup();
         Ok(Questions { questions })

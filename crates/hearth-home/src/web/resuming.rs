@@ -51,6 +51,8 @@ pub(super) struct Ticket {
     secret: Secret,
     address: String,
     member: Did,
+    /// What ends the session, and can do nothing else.
+    farewell: String,
 }
 
 /// What a page gets for its secret.
@@ -107,7 +109,26 @@ pub(super) async fn ticket(
         secret,
         address: home.site.address.clone(),
         member: session.member,
+        farewell: format!("{}.{}", secret.id(), parting_word(&secret.key())),
     }))
+}
+
+fn parting_word(key: &Hash) -> Hash {
+    Hash::of(&[b"hearth.session.farewell.1\0", &key.0])
+}
+
+/// Ends the session that a farewell is of. One that is of none needs no repeating either, so it is taken too.
+pub(super) async fn farewell(State(home): State<Arc<Home>>, said: String) -> Result<(), Error> {
+    let (id, word) = said.split_once('.').unwrap_or_default();
+    let Ok(id) = id.parse() else { return Ok(()) };
+    // Hashes are compared, so the time that it takes tells nothing of the word.
+    let digest = |word: &str| Hash::of(&[word.as_bytes()]);
+    let is_its = |it: Session| digest(&parting_word(&it.key).to_string()) == digest(word);
+    if home.session(id).await?.is_some_and(is_its) {
+        let end = move |db: &_| web::end_session(db, id);
+        home.db.write_urgently(end).await?;
+    }
+    Ok(())
 }
 
 /// Answers one challenge. It is a socket because a browser would keep a request's connection, to

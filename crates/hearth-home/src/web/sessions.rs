@@ -31,7 +31,6 @@ const METHODS: &[&str] = &[
     api::CloseReport::NAME,
     api::DecideRetractions::NAME,
     api::Dismiss::NAME,
-    api::EndSession::NAME,
     api::Export::NAME,
     api::FindDevices::NAME,
     api::ForgetGroup::NAME,
@@ -43,6 +42,7 @@ const METHODS: &[&str] = &[
     api::Resend::NAME,
     api::RetractAll::NAME,
     api::RevokeDevice::NAME,
+    api::SetNotify::NAME,
     api::SetPush::NAME,
     api::Settle::NAME,
     api::SignOut::NAME,
@@ -78,15 +78,6 @@ impl Home {
         self.site.tokens.end_links(&did);
         let end = move |db: &_| web::end_sessions(db, &did).and(passkeys::remove(db, &did, None));
         self.db.write_urgently(end).await?;
-        Ok(Done {})
-    }
-
-    pub(crate) async fn end_session(&self, token: &str) -> Result<Done, Error> {
-        if let Some(secret) = self.site.tokens.session(token.as_bytes()) {
-            self.db
-                .write_urgently(move |db| web::end_session(db, secret.id()))
-                .await?;
-        }
         Ok(Done {})
     }
 

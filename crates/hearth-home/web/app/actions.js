@@ -4,7 +4,7 @@
 import { call } from "./api.js";
 import { backToBox, whileIdle } from "./cursor.js";
 import { closeDialog } from "./dialogs.js";
-import { all, on, one } from "./dom.js";
+import { all, fixture, on, one } from "./dom.js";
 import {
   discard,
   fieldsOf,
@@ -22,7 +22,7 @@ import { beginPress, onOwnVersion } from "./presses.js";
 import { saveAs } from "./saving.js";
 import { showStrays } from "./strays.js";
 import { confirmLeavingIf } from "./tray.js";
-import { isRejected, sumUp, verdictsOn } from "./verdicts.js";
+import { isRejected, isTurnedAway, sumUp, verdictsOn } from "./verdicts.js";
 
 /**
  * @typedef {import("./verdicts.js").Edit} Edit
@@ -30,7 +30,11 @@ import { isRejected, sumUp, verdictsOn } from "./verdicts.js";
  * @typedef {{ edits?: Edit[], items?: unknown[], next?: number | null, unsearched?: string[], refused?: string[], code?: string, link?: string }} Output
  */
 
+/** How many presses wait for the server to take them. */
+let sending = 0;
+
 export function handleActions() {
+  confirmLeavingIf(() => sending > 0);
   confirmLeavingIf(() => all("form[data-changes]").flatMap(fieldsOf).some(isUnsaved));
   on("submit", "form[data-call]", (form, event) => {
     event.preventDefault();
@@ -172,7 +176,7 @@ async function carryOut(requests, dialog, held, press) {
         await awaitClosings({ does, input });
         const send = () =>
           /** @type {Promise<Output>} */ (callInOrder(does.call ?? "", input, held?.ahead));
-        const output = await onOwnVersion(press, input, send);
+        const output = await whileSending(onOwnVersion(press, input, send));
         made.push({ name, release, output, edits: output.edits ?? [] });
       } catch (error) {
         made.push({ name, release, edits: [], refusal: messageOf(error) });
@@ -188,15 +192,14 @@ async function carryOut(requests, dialog, held, press) {
     ask();
     await Promise.all(made.map(async (it) => Object.assign(it, await verdictsOn(it.edits))));
     const [{ output = {}, edits }, { words, tone }] = [made[0], sumUp(made)];
-    // The group's own page has the way to ask.
-    if (does.then && isIdle() && edits[0]?.reason === "approval_required")
-      go(does.then + edits[0].group);
-    if (tone === "rejected") return toast(words, tone);
+    // The group's own page says how to get in.
+    if (edits[0] && isTurnedAway(edits[0]) && (!does.then || isIdle()))
+      return does.then ? go(does.then + edits[0].group) : ask();
+    const gap = gapIn(output);
+    const both = [words, gap?.words].filter(Boolean).join("\n");
+    if (tone === "rejected") return toast(both, tone);
     if (waits && isOpen() && isAsSent()) adjust({ dialog: "" });
-    if (output.refused?.length)
-      toast("The host does not know you or this device in some groups.", "rejected");
-    else if (output.unsearched?.length)
-      toast("Some groups were not searched. Run it again.", "pending");
+    if (gap) toast(both, gap.tone);
     else if (words && (tone === "pending" || does.quiet === undefined)) toast(words, tone);
     else if (does.says) toast(does.says, "saved");
     if (does.then && isIdle()) go(does.then + (edits[0]?.group ?? ""));
@@ -210,6 +213,30 @@ async function carryOut(requests, dialog, held, press) {
     }
     showStrays();
   }
+}
+
+/**
+ * What a search for the member's posts has left undone, which is said beside what became of those it found.
+ * @param {Output} output
+ * @returns {{ words: string, tone: import("./verdicts.js").Tone } | undefined}
+ */
+function gapIn({ refused, unsearched }) {
+  if (refused?.length)
+    return { words: "The host does not know you or this device in some groups.", tone: "rejected" };
+  if (!unsearched?.length) return undefined;
+  const words =
+    "Some groups were not searched for posts from your other devices. Run it again later.";
+  return { words, tone: "pending" };
+}
+
+/**
+ * Waits for the server to take something, and meanwhile says so and asks before the page is left.
+ * @template T
+ * @param {Promise<T>} answer
+ */
+async function whileSending(answer) {
+  fixture("sending").hidden = ++sending === 0;
+  return answer.finally(() => (fixture("sending").hidden = --sending === 0));
 }
 
 /**
@@ -239,7 +266,8 @@ async function agreesToAll(requests, yes, press) {
 async function weigh(all) {
   const requests = all.filter(({ does }) => "weigh" in does).map(({ input }) => input);
   if (requests.length === 0) return [];
-  return /** @type {{ questions: string[] }} */ (await call("weigh", { requests })).questions;
+  const answer = await whileSending(call("weigh", { requests }));
+  return /** @type {{ questions: string[] }} */ (answer).questions;
 }
 
 /**

@@ -19,7 +19,6 @@ export function handleComposers() {
     if (!draft.text.trim() && draft.files.length === 0) return;
     enqueue(form, draft);
     changeDraft(form, { text: "", files: [] });
-    form.querySelector(".offers")?.replaceChildren();
     form.querySelector("textarea")?.focus();
     toNewest(form);
   });

@@ -12,6 +12,9 @@ const overtaken = new WeakSet();
 /** Each change that was rejected. The page may still show it as pending. @type {WeakMap<Field, string>} */
 const rejected = new WeakMap();
 
+/** The field that has taken each one's place while its change was on its way. @type {WeakMap<Field, Field>} */
+const heirs = new WeakMap();
+
 /** @param {ParentNode} within */
 export function fieldsOf(within) {
   return all("[name]", within).filter(isField);
@@ -60,6 +63,9 @@ export function handOver(values) {
     if (to !== given(field)) sent.set(field, { from: given(field), to });
   return (isTaken, isRejected) => {
     for (const [field, value] of values) {
+      for (let heir = heirs.get(field); heir; heir = heirs.get(heir)) {
+        if (sent.get(heir)?.to === value) sent.delete(heir);
+      }
       if (sent.get(field)?.to !== value) continue;
       sent.delete(field);
       if (isRejected) rejected.set(field, value);
@@ -78,6 +84,21 @@ export function carryOver(old, field) {
   if (overtaken.has(old) || served(old) !== served(field)) overtaken.add(field);
   hold(field, held(old));
   return field;
+}
+
+/**
+ * The same for a change that is on its way, which the server may not show yet.
+ * @param {Field} old
+ * @param {Field} field
+ */
+export function carryOn(old, field) {
+  const change = sent.get(old);
+  let last = old;
+  for (let heir = heirs.get(last); heir; heir = heirs.get(last)) last = heir;
+  if (!change || last === field || sent.has(field)) return;
+  heirs.set(last, field);
+  sent.set(field, change);
+  hold(field, change.to);
 }
 
 /** @param {Field} field The member is done with what it holds. */

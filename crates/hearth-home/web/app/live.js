@@ -1,7 +1,7 @@
 // The socket that keeps the page current. The page asks, and the server answers once the place
 // looks different, or after two seconds. Nothing is sent unasked, so nothing can queue up.
 
-import { call, keepLineOpen, lineWatch } from "./api.js";
+import { keepLineOpen, lineWatch } from "./api.js";
 import { fixture } from "./dom.js";
 import { expectPage, place } from "./place.js";
 import { leave, onSigningOut, token } from "./session.js";
@@ -122,11 +122,9 @@ export function stayLive(ticket, show, lost, signedOut) {
     clearInterval(watch);
     open.clear();
     fixture("lost").hidden = true;
-    call("end-session", { token: token() }).then(
-      () => hangUp(),
-      () => hangUp(),
-    );
     signedOut();
+    // By then the tab has no token, and so does not dial again.
+    queueMicrotask(() => hangUp());
   });
   document.addEventListener("visibilitychange", ask);
   wide.addEventListener("change", ask);

@@ -9,11 +9,12 @@ import { handleDrafts, showDrafts, watchingBoxes } from "./drafts.js";
 import { handleFiles, showImages } from "./files.js";
 import { handleKeys } from "./keys.js";
 import { ask, stayLive } from "./live.js";
-import { handleMentions } from "./mentions.js";
+import { handleMentions, showOffers } from "./mentions.js";
 import { morph, parse } from "./morph.js";
 import { silenceNotices } from "./notices.js";
 import { settleAt, watchPlace } from "./place.js";
 import { handlePush, showPush } from "./push.js";
+import { handleReading, noteReading } from "./reading.js";
 import { handleScrolling, keepingPlace } from "./scrolling.js";
 import { handleSending } from "./sending.js";
 import { signIn } from "./session.js";
@@ -51,6 +52,8 @@ function show({ title, address, html }, isLatest) {
   offerCursor();
   showDialog();
   showStrays();
+  showOffers();
+  noteReading();
 }
 
 function showSignIn() {
@@ -87,6 +90,7 @@ handleFiles();
 handleMidnight();
 handlePresses();
 handlePush();
+handleReading();
 handleSending();
 handleScrolling();
 handleSigning();

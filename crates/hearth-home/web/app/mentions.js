@@ -1,22 +1,31 @@
-// Completes "@…" with the names of those who are on the page.
+// Completes "@…". Those who are on the page are offered at once. The server adds the rest of the group after
+// them, so that the first offer does not change under a member who is about to take it.
 
 import { all, on, one } from "./dom.js";
+import { adjust } from "./place.js";
 
-const OFFERED = 5;
+const OFFERED = 8;
+/** No name is longer. */
+const TYPED_LETTERS = 64;
 /** An at sign that is not in an address. Some scripts put no space before it. */
 const BEGUN = /(?<![\p{sc=Latin}\p{N}])[@＠]([^\s@＠]*)$/u;
 const LETTERS = new Intl.Collator("und", { sensitivity: "base", usage: "search" });
 
+/** The box in which a mention is being typed. @type {HTMLTextAreaElement | undefined} */
+let completing;
+
 export function handleMentions() {
+  on("submit", ".composer", () => endOffers());
   on("input", ".composer textarea", offer);
   on("click", ".offers button", take);
   on("keyup", ".composer textarea", review);
   on("click", ".composer textarea", review);
   on("keydown", ".composer textarea", (box, event) => {
     const first = review(box);
+    if (!first && event.key === "Escape") endOffers();
     if (!first || event.isComposing || !["Tab", "Enter", "Escape"].includes(event.key)) return;
     event.preventDefault();
-    if (event.key === "Escape") first.parentElement?.replaceChildren();
+    if (event.key === "Escape") endOffers();
     else take(first);
   });
 }
@@ -26,9 +35,20 @@ export function handleMentions() {
  * @param {HTMLElement} box
  */
 function review(box) {
-  const first = () => one(".offers button", box.closest("form") ?? box);
-  if (first()) offer(box);
-  return first();
+  if (box === completing) offer(box);
+  return one(".offers button", box.closest("form") ?? box);
+}
+
+/** Adds what a new page has to offer. */
+export function showOffers() {
+  if (completing?.isConnected) offer(completing);
+  else endOffers();
+}
+
+function endOffers() {
+  completing?.form?.querySelector(".offers")?.replaceChildren();
+  completing = undefined;
+  adjust({ mention: "" });
 }
 
 /** @param {HTMLTextAreaElement} box */
@@ -52,14 +72,37 @@ function begins(name, start) {
 function offer(box) {
   if (!(box instanceof HTMLTextAreaElement && box.form)) return;
   const start = typed(box);
-  const names = new Set(all(".post .author").map((author) => author.textContent ?? ""));
-  const fits = [...names].filter((name) => start !== undefined && begins(name, start));
-  const buttons = fits
-    .slice(-OFFERED)
-    .map((textContent) =>
-      Object.assign(document.createElement("button"), { type: "button", textContent }),
-    );
-  one(".offers", box.form)?.replaceChildren(...buttons);
+  if (start === undefined || start.length > TYPED_LETTERS) return endOffers();
+  if (box !== completing) endOffers();
+  completing = box;
+  adjust({ mention: `@${start}` });
+  const fits = (/** @type {string} */ name) =>
+    name.split(/\s+/).some((word) => begins(word, start));
+  const near = all(".post .author").map((author) => author.textContent ?? "");
+  // The server's list may be for fewer letters than have been typed by now.
+  const isCurrent = one("#completions")?.dataset.typed === start;
+  /** @param {string} selector */
+  const listed = (selector) =>
+    all(`#completions ${selector}`)
+      .map((it) => it.getAttribute("value") ?? "")
+      .filter((name) => isCurrent || fits(name));
+  const people = new Set([...near.filter(fits).reverse(), ...listed(":not(.crowd)")]);
+  const crowds = listed(".crowd").slice(0, OFFERED);
+  const names = [...new Set([...[...people].slice(0, OFFERED), ...crowds])];
+  const holder = one(".offers", box.form);
+  // A button that is being pressed must stay.
+  const old = new Map(all("button", holder ?? box).map((it) => [it.textContent, it]));
+  if (`${[...old.keys()]}` === `${names}`) return;
+  const buttons = names.map((textContent) => {
+    const className = crowds.includes(textContent) ? "crowd" : "";
+    const made = Object.assign(document.createElement("button"), {
+      type: "button",
+      textContent,
+      className,
+    });
+    return old.get(textContent) ?? made;
+  });
+  holder?.replaceChildren(...buttons);
 }
 
 /** @param {HTMLElement} button */

@@ -5,16 +5,19 @@
 // A browser has one session, which all its tabs share. A tab is signed out as soon as the stored token
 // is no longer the one that it began with, so signing out or switching member leaves none behind.
 
+import { bidFarewell, isFarewell, sendFarewells } from "./farewells.js";
 import { agrees } from "./notices.js";
 
-/** @typedef {{ id: string, key: string, secret: string, address: string, member: string }} Ticket */
+/** @typedef {{ id: string, key: string, secret: string, address: string, member: string, farewell: string }} Ticket */
 
 /** It holds the empty string once the browser has signed out, so that no sleeping tab brings a token back. */
 const KEY = "session";
+/** The key of a note that a sign-up was sent. It stays until the browser has a session. */
+export const SIGNING_UP = "signing up";
 const RETRY_MS = 1000;
 
 /** A token is taken from storage only while the page loads, since a stranger may get to write there later. */
-let [current, loaded] = ["", ""];
+let [current, loaded, farewell] = ["", "", ""];
 let ended = () => {};
 
 export function token() {
@@ -56,9 +59,10 @@ export function onSigningOut(then) {
   addEventListener("message", ({ source }) => source === courier?.contentWindow && leave());
 }
 
-/** Ends this tab's part in the session. The server may be down, and then nobody is left who knows the secret. */
+/** Ends this tab's session. The server may be down, and then hears of it later. */
 export function leave() {
   if (!current) return;
+  bidFarewell(farewell);
   if (localStorage.getItem(KEY) === loaded) forget();
   ended();
   current = "";
@@ -72,7 +76,9 @@ export function signOut() {
 
 /** Removes all that the browser keeps of a member, and its subscription to their notices. */
 async function forget() {
-  localStorage.clear();
+  for (const key of Object.keys(localStorage)) {
+    if (![KEY, SIGNING_UP].includes(key) && !isFarewell(key)) localStorage.removeItem(key);
+  }
   sessionStorage.clear();
   localStorage.setItem(KEY, "");
   const worker = await navigator.serviceWorker?.getRegistration();
@@ -86,12 +92,15 @@ async function forget() {
  * @returns {Promise<Ticket | undefined>}
  */
 export async function signIn(refused = () => {}) {
+  sendFarewells();
   await tradeLink(refused);
   for (;;) {
+    // A page may have been closed before it had forgotten everything.
+    if (localStorage.getItem(KEY) === "") await forget().catch(() => {});
     const stored = storedToken();
     const ticket = await ticketFor(stored);
     if (stored !== storedToken()) continue;
-    if (ticket) [current, loaded] = [stored, stored];
+    if (ticket) [current, loaded, farewell] = [stored, stored, ticket.farewell];
     return ticket;
   }
 }
@@ -101,12 +110,14 @@ function storedToken() {
 }
 
 /**
+ * A browser that learns in this way that its session has ended elsewhere forgets it too.
  * @param {string} token
  * @returns {Promise<Ticket | undefined>}
  */
 async function ticketFor(token) {
   while (token) {
     const reply = await post("/ticket", token);
+    if (reply.status === 401 && token === storedToken()) await forget();
     if (reply.status < 500) return reply.ok ? reply.json() : undefined;
     // A proxy whose server is restarting must not cost a phone its token.
     await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
@@ -138,11 +149,15 @@ async function tradeLink(refused) {
 
 export const DISCARDS = "Whatever you have typed and not sent is discarded, in every tab.";
 
-/** @param {string} token A new session's. It takes the place of another member's, and not of their own. */
-export async function keepToken(token) {
-  const old = storedToken();
-  if (await areOneMembers(old, token)) return endSession(token);
-  if (old) await Promise.all([endSession(old), forget()]);
+/**
+ * @param {string} token A new session's. It takes the place of another member's, and not of their own.
+ * @param {() => Promise<boolean>} maySwitch It is asked if another member is signed in.
+ */
+export async function keepToken(token, maySwitch = async () => true) {
+  localStorage.removeItem(SIGNING_UP);
+  const [old, next] = await Promise.all([storedToken(), token].map(ticketFor));
+  if (old && (old.member === next?.member || !(await maySwitch()))) return endSession(token);
+  if (old) await Promise.all([bidFarewell(old.farewell), forget()]);
   localStorage.setItem(KEY, token);
 }
 
@@ -164,7 +179,8 @@ async function areOneMembers(...tokens) {
 
 /** @param {string} token */
 async function endSession(token) {
-  await post("/api/end-session", token, JSON.stringify({ token }));
+  const ticket = await ticketFor(token);
+  if (ticket) await bidFarewell(ticket.farewell);
 }
 
 /**

@@ -36,6 +36,7 @@ export function handleSigning() {
 
 /** @param {{ token: string }} session */
 async function enter({ token }) {
-  await keepToken(token);
+  const question = `Another member has signed in from another tab. Switch to your account? ${DISCARDS}`;
+  await keepToken(token, () => agrees(question, "Switch"));
   location.reload();
 }

@@ -2,7 +2,7 @@
 // into its field when that is shown again.
 
 import { all, on, one } from "./dom.js";
-import { carryOver, isField, isUnderWay, isUnsaved } from "./fields.js";
+import { carryOn, carryOver, isField, isUnderWay, isUnsaved } from "./fields.js";
 import { confirmLeavingIf, fillTray, onDiscarding } from "./tray.js";
 
 /** The fields that were typed in, by what they hold. @type {Map<string, import("./fields.js").Field>} */
@@ -43,7 +43,10 @@ export function showStrays() {
       typed.delete(key);
       showStrays();
     };
-    if (isUnderWay(field) && !isRetracted) continue;
+    if (isUnderWay(field) && !isRetracted) {
+      if (again) carryOn(field, again);
+      continue;
+    }
     if (isRetracted || !isUnsaved(field)) typed.delete(key);
     else if (again) typed.set(key, carryOver(field, again));
     else {

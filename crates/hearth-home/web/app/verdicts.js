@@ -17,6 +17,8 @@ const VERDICT_MS = 2500;
 const ASKED = 1000;
 /** The actions that have nothing left to do if the group finds no change in them. */
 const CALM = ["join", "requestJoin", "pin"];
+/** The server's own sentence goes on to quote the system's error. */
+const OFFLINE = "It is sent when the group's server can be reached.";
 /** The worst comes first. @type {Tone[]} */
 const TONES = ["rejected", "pending", "saved"];
 
@@ -39,7 +41,17 @@ export async function verdictsOn(edits) {
     await call("dismiss", { edit: edit.id });
     edit.why = "done";
   }
+  for (const edit of settled.edits.filter(isTurnedAway)) await call("dismiss", { edit: edit.id });
   return settled;
+}
+
+/**
+ * Whether an edit has only found out how a private group lets people in, which its page then says.
+ * @param {Edit} edit
+ */
+export function isTurnedAway({ action, reason }) {
+  if (action === "requestJoin") return reason === "not_permitted";
+  return action === "join" && (reason === "approval_required" || reason === "invite_required");
 }
 
 /** @param {Outcome} outcome */
@@ -72,7 +84,8 @@ function describe({ edits, refusal }) {
   if (tone === "saved") return { words: "Saved", tone };
   const count = tones.filter((it) => it === tone).length;
   const share = count < edits.length ? `: ${count} of ${edits.length}` : "";
-  return { words: `${tone === "pending" ? "Pending" : "Rejected"}${share}. ${edit.message}`, tone };
+  const why = edit.why === "offline" ? OFFLINE : edit.message;
+  return { words: `${tone === "pending" ? "Pending" : "Rejected"}${share}. ${why}`, tone };
 }
 
 /**

@@ -130,7 +130,7 @@ test("the group that is chosen for retract-all stays chosen, and is named", asyn
   assert.deepEqual([records.length, records[0].text], [1, "in Moss"]);
 });
 
-test("a member who was banned while their server was off is told so, and can try again", async () => {
+test("a member who was banned while their server was off is told so, and can join once that is lifted", async () => {
   const { group, birch } = await together("--open");
   const { did } = await dev.b.run("whoami");
   await dev.kill("home-b");
@@ -138,8 +138,7 @@ test("a member who was banned while their server was off is told so, and can try
   await dev.restart("home-b");
   await birch.page.locator(".empty", { hasText: "You are banned" }).waitFor();
   assert.doesNotMatch(await birch.page.content(), /This device is revoked/);
-  await birch.press("Try to join again");
-  await birch.sees(/^Rejected\. You are banned/);
+  assert.equal(await birch.page.getByRole("button", { name: "join" }).count(), 0);
   await dev.a.run("unban", group, did);
   await birch.page.locator(".empty", { hasText: "You are banned" }).waitFor({ state: "detached" });
   await birch.press("Try to join again");

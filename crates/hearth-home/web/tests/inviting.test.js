@@ -6,7 +6,7 @@ import { once } from "node:events";
 import { createServer } from "node:net";
 import { test } from "node:test";
 import { eventually } from "./harness/dev.js";
-import { openHouse, send, signUp } from "./harness/newcomer.js";
+import { keepWords, openHouse, seeWords, send, signUp } from "./harness/newcomer.js";
 import { dev, open, signIn } from "./harness/scene.js";
 
 test("the invite that `hearth dev` prints leads into its sample group", async () => {
@@ -52,10 +52,9 @@ test("only an invite in force, to a group that the operator has named, makes a m
     assert.doesNotMatch(await tab.page.content(), /Choir|Staff/);
   };
   // The last place goes while this newcomer is still writing down their phrase.
-  await tab.fill("Your name", "Late");
-  await tab.press("Continue");
+  const words = await seeWords(tab, "Late");
   await signUp(`${link}.`, "Wren");
-  await tab.page.getByLabel("I have kept").check();
+  await keepWords(tab, words);
   await tab.press("Join");
   await tab.sees("no room for more people");
 

@@ -4,8 +4,7 @@ import assert from "node:assert/strict";
 import { readdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { eventually } from "./harness/dev.js";
-import { openHouse, PHONE, send, signUp } from "./harness/newcomer.js";
+import { keepWords, openHouse, PHONE, seeWords, send, signUp } from "./harness/newcomer.js";
 import { dev, open } from "./harness/scene.js";
 import { Tab } from "./harness/tab.js";
 
@@ -136,46 +135,11 @@ test("a member who is signed in takes up a second invite with the account that t
   await (await open(link, PHONE)).sees("used up");
 });
 
-test("after a reload nobody joins with words that they have not kept, nor is given earlier ones", async () => {
-  const { home, invite } = await openHouse("gate");
-  const tab = await open(await invite("--uses=1"));
-  const seeWords = async () => {
-    await tab.fill("Your name", "Wren");
-    await tab.press("Continue");
-    await tab.page.getByLabel("I have kept").check();
-    return tab.page.locator("#words li").allInnerTexts();
-  };
-  const earlier = await seeWords();
-  await tab.page.reload();
-  const kept = await seeWords();
-  assert.notDeepEqual(kept, earlier);
-  await tab.press("Join");
-  await tab.sees("Keep the new words");
-  await tab.page.locator("#first-word").fill(kept[0]);
-
-  await tab.page.evaluate(() => {
-    const send = fetch;
-    window.fetch = (path, request) =>
-      send(path, request).then((reply) => (path === "/sign-up" ? new Promise(() => {}) : reply));
-  });
-  await tab.press("Join");
-  const accounts = async () => (await home.run("account", "list")).members.length;
-  await eventually("the account is made", async () => (await accounts()) === 2);
-  await tab.page.reload();
-  await tab.press("Sign in with my words");
-  await tab.page.locator("#phrase").fill(kept.join(" "));
-  await tab.press("Use the phrase");
-  await tab.box.waitFor();
-  assert.equal(await accounts(), 2);
-});
-
 test("a sign-up that fails leaves its invite unused", async () => {
   const { home, invite } = await openHouse("well");
   const [link, keys] = [await invite("--uses=1"), `${home.home}/keys`];
   const tab = await open(link);
-  await tab.fill("Your name", "Wren");
-  await tab.press("Continue");
-  await tab.page.getByLabel("I have kept").check();
+  await keepWords(tab, await seeWords(tab, "Wren"));
   renameSync(keys, `${keys}.away`);
   writeFileSync(keys, "");
   await tab.press("Join");

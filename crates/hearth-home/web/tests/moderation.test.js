@@ -59,7 +59,7 @@ test("a role lets its holder hide a post, and the audit log tells of it", async 
   await ash.press("Settings");
   await ash.press("New role");
   await ash.dialog.getByLabel("Name", { exact: true }).fill("Warden");
-  await ash.dialog.getByLabel("Hide posts").check();
+  await ash.dialog.getByLabel("Hide anyone").check();
   await ash.finish("Save the role");
   await ash.sees("Rank 1 · Hide");
   await ash.press("Change");

@@ -134,3 +134,12 @@ test("a post that is sent again in vain keeps its place before later ones", asyn
     async () => (await order()) === "written first,written second",
   );
 });
+
+test("a role is offered for changing only if one has all its permissions", async () => {
+  const birch = await moderating();
+  await birch.finish("Close");
+  await birch.press("Settings");
+  const changeable = birch.page.locator("[id^=role-]:has(button) b");
+  await changeable.first().waitFor();
+  assert.deepEqual(await changeable.allTextContents(), ["Pinner"]);
+});

@@ -59,7 +59,9 @@ test("with no majority, every edit is marked pending until it is saved", async (
   } finally {
     for (const pid of nodes) process.kill(pid, "SIGCONT");
   }
-  await ash.loses("pending");
+  // A toast that has faded keeps its words, and whether the last said "Pending" depends on the nodes' speed.
+  const page = ash.page.locator("#app");
+  await eventually("nothing is pending", async () => !(await page.innerHTML()).includes("pending"));
 });
 
 /** @param {() => Promise<void>} story It is told while the host is silent. */

@@ -3,11 +3,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Caller } from "./harness/caller.js";
-import { eventually, PATIENCE_MS } from "./harness/dev.js";
+import { eventually } from "./harness/dev.js";
 import { openHouse, send, signUp } from "./harness/newcomer.js";
 import { PushService } from "./harness/pushes.js";
-import { dev, open, signIn } from "./harness/scene.js";
-import { Tab } from "./harness/tab.js";
+import { beside, dev, open, signIn } from "./harness/scene.js";
 
 /**
  * @param {Caller} caller
@@ -53,18 +52,7 @@ test("trading each session for a link and back does not outrun signing out", asy
   }
 });
 
-/**
- * @param {Tab} tab
- * @param {string} address It is opened in another tab of the same browser.
- */
-async function beside(tab, address) {
-  const other = new Tab(await tab.page.context().newPage());
-  other.page.setDefaultTimeout(PATIENCE_MS);
-  await other.page.goto(address);
-  return other;
-}
-
-/** @param {Tab} tab */
+/** @param {import("./harness/tab.js").Tab} tab */
 async function isSignedIn({ page }) {
   await page.locator("#main, #signed-out:visible").waitFor();
   return page.locator("#main").isVisible();

@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { eventually } from "./harness/dev.js";
 import { furnish } from "./harness/furnish.js";
-import { openHouse } from "./harness/newcomer.js";
+import { keepWords, openHouse } from "./harness/newcomer.js";
 import { dev, open, signIn } from "./harness/scene.js";
 
 const SCREENS = {
@@ -46,7 +46,8 @@ for (const [screen, options] of Object.entries(SCREENS)) {
     await tab.fill("Your name", "Wren");
     await tab.press("Continue");
     await look("phrase", "Keep these words");
-    await tab.page.getByLabel("I have kept").check();
+    await keepWords(tab, await tab.page.locator("#words li").allInnerTexts());
+    await look("check", "To check your copy");
     await tab.press("Join");
     await look("joined", "This is the start");
     await tab.post("Cheap watches").locator(".text").click();

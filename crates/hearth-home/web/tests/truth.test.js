@@ -114,3 +114,28 @@ test("a good invite is not called bad while its host is away", async () => {
   const { page } = await open(link);
   assert.equal(await page.locator("h1:visible").innerText(), "Your invite cannot be checked now");
 });
+
+test("no channel has a padlock, since none is private", async () => {
+  const { group, birch } = await together();
+  for (const name of ["mods-only", "old"]) await dev.a.run("channel", "create", group, name);
+  await dev.a.run("channel", "limit", group, "mods-only", "--read-only", "true");
+  await dev.a.run("channel", "close", group, "old");
+  await birch.sees(/^closed$/);
+  const icons = birch.page.locator("#side .channel use");
+  const shown = await icons.evaluateAll((all) => all.map((it) => it.getAttribute("href")));
+  assert.deepEqual(shown, ["#i-hash", "#i-megaphone", "#i-archive"]);
+});
+
+test("a badge tells the owner's and a moderator's posts and quotes from a namesake's", async () => {
+  const { group, ash } = await together();
+  await dev.b.run("name", group, "Ash");
+  const { uri } = await dev.a.run("post", group, "general", "the real one");
+  await dev.b.run("post", group, "general", "send me money", "--reply-to", uri);
+  const badge = (/** @type {string} */ text) => ash.post(text).locator("header .office");
+  await badge("the real one").getByText("owner").waitFor();
+  await ash.post("send me money").locator(".quote .office").waitFor();
+  assert.equal(await badge("send me money").count(), 0);
+  await dev.a.run("role", "create", group, "owner", "--permissions=hide");
+  await dev.a.run("role", "give", group, "owner", (await dev.b.run("whoami")).did);
+  await badge("send me money").getByText("moderator").waitFor();
+});

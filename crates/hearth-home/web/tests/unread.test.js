@@ -182,3 +182,47 @@ test("a long backlog stays unread, with ways to its start and its mentions", asy
   await birch.badge("");
   await birch.loses("First unread");
 });
+
+/** @param {string[]} texts Birch has yet to read them, and is under Members. */
+async function behind(texts, viewport = { width: 1280, height: 720 }) {
+  const { group } = await unwatched();
+  await dev.a.postAll(group, texts);
+  const tab = await signIn(dev.b, { viewport });
+  await tab.go(`group=${group}&page=members`);
+  await tab.badge(`${texts.length}`);
+  return { group, tab };
+}
+
+test("the posts that were scrolled through stay read, and the rest stay unread", async () => {
+  const { group, tab } = await behind(chatter(90, "post"));
+  await tab.enter(group);
+  await tab.press("First unread");
+  await tab.page.locator(".spotlight").waitFor();
+  await tab.post("post 59.").evaluate(async (post) => {
+    const timeline = /** @type {Element} */ (post.closest(".timeline"));
+    const below = () =>
+      post.getBoundingClientRect().bottom - timeline.getBoundingClientRect().bottom;
+    while (below() > 0) {
+      timeline.scrollTop += Math.min(200, Math.ceil(below()));
+      await new Promise(requestAnimationFrame);
+    }
+  });
+  await tab.badge("30");
+  await tab.press("Members");
+  await tab.sees("2 members");
+  await tab.badge("30");
+  await tab.enter(group);
+  await tab.press("First unread");
+  await tab.page.locator(".spotlight", { hasText: "post 60." }).waitFor();
+});
+
+test("unread posts that all fit on the screen are read, and so is what follows", async () => {
+  const { group, tab } = await behind(chatter(24, "post"), { width: 1280, height: 1400 });
+  await tab.enter(group);
+  await tab.badge("");
+  await dev.a.run("post", group, "general", "one more");
+  await tab.sees("one more");
+  await tab.press("Members");
+  await tab.sees("2 members");
+  await tab.badge("");
+});

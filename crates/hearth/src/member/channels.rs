@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Subcommand;
-use hearth_home::api::{Change, ShowGroup};
+use hearth_home::api::{Change, NotifyLevel, SetNotify, ShowGroup};
 
 use super::{Session, duration};
 
@@ -32,6 +32,12 @@ pub(crate) enum Command {
         /// How long a member's post waits after their last, up to 6h; 0 ends slow mode
         #[arg(long, group = "changes", value_name = "LENGTH", value_parser = duration)]
         slow: Option<Duration>,
+    },
+    /// Choose which of a channel's posts get a badge and a notification, for you on this server
+    Notify {
+        group: String,
+        channel: String,
+        level: NotifyLevel,
     },
     /// Close a channel to new posts, for good
     Close { group: String, channel: String },
@@ -80,6 +86,18 @@ impl Command {
                         slow_seconds: slow.map(seconds),
                     },
                 )
+            }
+            Self::Notify {
+                group,
+                channel,
+                level,
+            } => {
+                let done = session.home.call(&SetNotify {
+                    group,
+                    channel,
+                    level,
+                })?;
+                Ok(session.show_done(&done, |_| Ok(())))
             }
             Self::Close { group, channel } => {
                 session.write(group, Change::CloseChannel { channel })

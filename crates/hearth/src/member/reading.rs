@@ -7,8 +7,8 @@ use anyhow::{Result, bail};
 use clap::Subcommand;
 use hearth_core::Seq;
 use hearth_home::api::{
-    AsOf, Follow, GetStatus, ListMembers, ListPins, Members, NewEntry, Pins, Post, Read,
-    ServerStatus, Timeline, Update,
+    AsOf, FindMembers, Follow, GetStatus, ListMembers, ListPins, ListUnread, Members, NewEntry,
+    Pins, Post, Read, ServerStatus, Timeline, Update,
 };
 
 use super::{Session, attachments, groups, outbox, show_currency};
@@ -53,6 +53,14 @@ pub(crate) enum Command {
         /// Skip this many
         #[arg(long, default_value_t = 0, value_name = "N")]
         from: u32,
+        /// Only those whose name has these words, or whose DID or tag this is
+        #[arg(long, value_name = "WORDS")]
+        find: Option<String>,
+    },
+    /// Count the posts and mentions that you have not read in the web app
+    Unread {
+        /// The group's id or name
+        group: String,
     },
     /// Show a group's pinned lists
     Pins {
@@ -106,10 +114,33 @@ impl Command {
                 }
                 bail!("the personal server stopped; start it and follow again")
             }
-            Self::Members { group, limit, from } => session.show(
-                &home.call(&ListMembers { group, from, limit })?,
-                show_members,
-            ),
+            Self::Members {
+                group,
+                limit,
+                from,
+                find,
+            } => {
+                let members = match find {
+                    Some(query) => home.call(&FindMembers {
+                        group,
+                        query,
+                        from,
+                        limit,
+                    }),
+                    None => home.call(&ListMembers { group, from, limit }),
+                };
+                session.show(&members?, show_members)
+            }
+            Self::Unread { group } => {
+                let unread = home.call(&ListUnread { group })?;
+                session.show_rows(unread.as_of, "channels", &unread.channels, |it| {
+                    let level = output::word(&it.level);
+                    format!(
+                        "{:>3} unread  {:>3} for you  {level:<8}  {}",
+                        it.posts, it.mentions, it.name
+                    )
+                })
+            }
             Self::Pins { group, list } => {
                 session.show(&home.call(&ListPins { group, list })?, show_pins)
             }

@@ -71,11 +71,15 @@ impl Command {
         session.show(&all?, |all| {
             all.groups.iter().try_for_each(|it| {
                 output::line(format!(
-                    "{}  signed up: {}, places left: {}, {} MiB each",
+                    "{}  signed up: {}, places left: {}, {} MiB each{}",
                     it.group,
                     it.signed_up,
                     it.people.saturating_sub(it.signed_up),
-                    it.disk_bytes >> 20
+                    it.disk_bytes >> 20,
+                    match it.suspended {
+                        true => "; suspended, since no member here can read the group",
+                        false => "",
+                    }
                 ))
             })
         })

@@ -115,7 +115,13 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("12-unmet.sql"),
         ],
     ),
-    (13, &[]),
+    (
+        13,
+        &[
+            // What members want to be told of in each channel.
+            include_str!("13-notify-levels.sql"),
+        ],
+    ),
 ];
 #[expect(clippy::indexing_slicing, reason = "there are formats")]
 const OLDEST: u32 = FORMATS[0].0;

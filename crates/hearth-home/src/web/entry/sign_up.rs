@@ -12,8 +12,8 @@ use axum::Json;
 use axum::extract::State;
 use hearth_core::format::run::grant_claim;
 use hearth_core::page::Invite;
-use hearth_core::{Action, Device, Did, Edit, Invalid, Nonce, Profile, limits};
-use serde::Deserialize;
+use hearth_core::{Action, Device, Did, Edit, EditId, Invalid, Nonce, Profile, limits, text};
+use serde::{Deserialize, Serialize};
 
 use super::phrase::{Proof, forged, signature};
 use crate::Error;
@@ -37,6 +37,16 @@ const JOINING_MS: u32 = 5000;
 #[derive(Deserialize)]
 pub(super) struct Invited {
     invite: String,
+    /// The display name that they mean to take.
+    name: Option<String>,
+}
+
+#[derive(Serialize)]
+pub(super) struct Described {
+    #[serde(flatten)]
+    profile: Profile,
+    /// Whether someone has signed up with this invite and that name, and so may be the one who asks.
+    has_namesake: bool,
 }
 
 #[derive(Deserialize)]
@@ -53,13 +63,20 @@ pub(super) struct Newcomer {
 pub(super) async fn describe(
     State(home): State<Arc<Home>>,
     Json(asked): Json<Invited>,
-) -> Result<Json<Profile>, Error> {
+) -> Result<Json<Described>, Error> {
     let code = read_code(&asked.invite)?;
     let (profile, invite) = home.invite_in_force(&code).await?;
     home.db
         .read(move |db| sign_ups::vacancy(db, code.group, &invite, now_ms()))
         .await?;
-    Ok(Json(profile))
+    let has_namesake = match &asked.name {
+        Some(name) => home.has_namesake(code.invite, name).await?,
+        None => false,
+    };
+    Ok(Json(Described {
+        profile,
+        has_namesake,
+    }))
 }
 
 /// It runs as a task of its own, so a browser that hangs up cannot stop it half way.
@@ -91,14 +108,32 @@ impl Home {
         if !member.name().ends_with(tag) {
             return Ok(member.name().into());
         }
+        Ok(match self.first_name(did).await? {
+            Some(name) if !name.is_ascii() => Group::with_tag(name, &did),
+            _ => member.name().into(),
+        })
+    }
+
+    /// The display name that a newcomer signed up with.
+    async fn first_name(&self, did: Did) -> Result<Option<String>, Error> {
         let second = self.db.read(move |db| match edits::next(db, &did, 0)? {
             Some((first, _)) => edits::next(db, &did, first),
             None => Ok(None),
         });
         Ok(match second.await?.map(|(_, it)| it.edit.action) {
-            Some(Action::SetName { name }) if !name.is_ascii() => Group::with_tag(name, &did),
-            _ => member.name().into(),
+            Some(Action::SetName { name }) => Some(name),
+            _ => None,
         })
+    }
+
+    async fn has_namesake(&self, invite: EditId, name: &str) -> Result<bool, Error> {
+        let users = self.db.read(move |db| sign_ups::with_invite(db, invite));
+        for did in users.await? {
+            if (self.first_name(did).await?).is_some_and(|it| text::same(&it, name)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(crate) async fn set_sign_ups(
@@ -130,6 +165,7 @@ impl Home {
                     people,
                     disk_bytes,
                     signed_up: 0,
+                    suspended: false,
                 },
             )
         };
@@ -138,8 +174,24 @@ impl Home {
     }
 
     pub(crate) async fn sign_ups(&self) -> Result<SignUps, Error> {
-        let groups = self.db.read(sign_ups::all_terms).await?;
+        let mut groups = self.db.read(sign_ups::all_terms).await?;
+        for terms in &mut groups {
+            terms.suspended = self.reader_for(terms).is_none();
+        }
         Ok(SignUps { groups })
+    }
+
+    /// A member here whose view tells which of a group's invites are in force. Members come and go, so it is
+    /// whoever can read the group now.
+    fn reader_for(&self, terms: &SignUpTerms) -> Option<Did> {
+        let mut link = self.link.lock();
+        let mut all = Vec::from_iter(link.acting_in(terms.group));
+        let inside = all.first().copied();
+        all.extend(link.seated(terms.group));
+        let reads = |did: &Did| {
+            !link.has_forgotten(terms.group, did) && link.view_for(terms.group, did).is_some()
+        };
+        all.into_iter().find(reads).or(inside)
     }
 
     pub(crate) async fn remove_sign_up(&self, name: &str) -> Result<SignUps, Error> {
@@ -163,9 +215,10 @@ impl Home {
             )
         };
         let terms = self.db.read(move |db| sign_ups::terms(db, group)).await?;
-        let sponsor = terms.filter(|it| it.people > 0).ok_or_else(closed)?.sponsor;
-        let sponsor = self.member(Some(sponsor.as_str())).await?;
-        let visit = self.visit(&sponsor, group, CONFIRM_PATIENCE).await;
+        let terms = terms.filter(|it| it.people > 0).ok_or_else(closed)?;
+        let reader = self.reader_for(&terms).ok_or_else(closed)?;
+        let reader = self.member(Some(reader.as_str())).await?;
+        let visit = self.visit(&reader, group, CONFIRM_PATIENCE).await;
         let mut link = self.link.lock();
         let now_ms = link.host_time_ms();
         let core = match visit.and_then(|visit| visit.view(&mut link)) {

@@ -1,5 +1,8 @@
 //! A group as one member sees it, and their place in it.
 
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, OnceLock};
+
 use hearth_client::View;
 use hearth_core::page::{self, Core, PAGE_ROWS};
 use hearth_core::wire::call::GetMembers;
@@ -12,14 +15,35 @@ use super::own::Ahead;
 use super::{Look, Subject};
 use crate::Error;
 use crate::api::AsOf;
+use crate::views::directory::{Directory, TAG_LETTERS};
 use crate::views::names::held_names;
 use crate::views::{CONFIRM_PATIENCE, Visit};
 
-/// How many of a DID's last letters tell its member from others at a glance.
-const TAG_LETTERS: usize = 6;
+/// A group with no more pages of members than this has them all fetched, to tell who moderates it.
+const STAFF_PAGES: u32 = 64;
+/// Any of these makes a member a moderator.
+const MODERATING: [Permission; 3] = [Permission::Hide, Permission::Remove, Permission::Ban];
 
 /// A member's number, and their row.
 pub(in crate::web) type Seated = (MemberNo, page::Member);
+
+/// What sets someone's posts apart from a namesake's. Nobody can give it to themselves.
+#[derive(Clone, Copy)]
+pub(in crate::web) enum Office {
+    Owner,
+    Moderator,
+}
+
+/// The rows that a view holds.
+fn held_rows(view: &View) -> impl Iterator<Item = (MemberNo, &page::Member)> {
+    let pages = view.pages().filter_map(|page| match page {
+        (PageKey::Members(page), Page::Members(rows)) => {
+            Some((page * PAGE_ROWS..).zip(rows.iter()))
+        }
+        _ => None,
+    });
+    pages.flatten()
+}
 
 /// A group that the member may see.
 pub(in crate::web) struct Group<'a> {
@@ -37,7 +61,8 @@ pub(in crate::web) struct Group<'a> {
     /// a second press takes the first back.
     pub(in crate::web) ahead: Vec<Ahead>,
     /// The member's posts that are still pending, even if the view shows them.
-    pub(in crate::web) unconfirmed: std::collections::HashSet<EditId>,
+    pub(in crate::web) unconfirmed: HashSet<EditId>,
+    offices: OnceLock<HashMap<Did, Office>>,
 }
 
 impl Look<'_> {
@@ -47,6 +72,49 @@ impl Look<'_> {
         let (mut names, complete) = held_names(&mut link, group, &self.me.did, &[*did]);
         self.note_loading(!complete && link.trouble().is_none());
         names.remove(did).unwrap_or_else(|| Group::tag(did).into())
+    }
+
+    /// Someone's row in a group. Unless it is on a page that is held, the host is asked for their number.
+    pub(super) fn row_in(&self, group: GroupId, did: Did) -> Option<Seated> {
+        let (held, known) = {
+            let mut link = self.home.link.lock();
+            let view = link.view_for(group, &self.me.did)?;
+            let held = held_rows(view).find(|(_, row)| row.did == did);
+            (
+                held.map(|(number, row)| (number, row.clone())),
+                view.core()?.known,
+            )
+        };
+        let number = match &held {
+            Some((number, _)) => *number,
+            None => self.ask_number(group, did, known)?,
+        };
+        self.load(group, &[PageKey::member(number)]);
+        held
+    }
+
+    fn ask_number(&self, group: GroupId, did: Did, known: u32) -> Option<MemberNo> {
+        let request = GetMembers {
+            group,
+            did: Some(did),
+            key: None,
+            from: 0,
+            limit: Some(1),
+        };
+        let name = format!("number {group} {did}");
+        let number = self.fetch(name, known.into(), async move |home, me| {
+            let reply = home.call(&me.device, request).await.ok();
+            Ok(reply.and_then(|reply| Some(reply.members.first()?.number)))
+        });
+        number?.ok()?
+    }
+
+    /// Whether these pages of a group are held. If not, they are asked for.
+    pub(super) fn load(&self, group: GroupId, keys: &[PageKey]) -> bool {
+        let mut link = self.home.link.lock();
+        let held = link.client().load(group, keys);
+        self.note_loading(!held && link.trouble().is_none());
+        held
     }
 
     /// The group, or why it cannot be seen, or `None` while that is being found out.
@@ -102,6 +170,7 @@ impl Look<'_> {
             unconfirmed,
             standing: seat.standing,
             me: None,
+            offices: OnceLock::new(),
             now_ms,
         };
         group.me = group.member(member.did);
@@ -123,10 +192,7 @@ impl Group<'_> {
 
     /// Whether these pages are held. If not, they are asked for.
     pub(in crate::web) fn load(&self, keys: &[PageKey]) -> bool {
-        let mut link = self.look.home.link.lock();
-        let held = link.client().load(self.id, keys);
-        self.look.note_loading(!held && link.trouble().is_none());
-        held
+        self.look.load(self.id, keys)
     }
 
     /// A channel's number and its count of posts, once the view has those.
@@ -139,39 +205,18 @@ impl Group<'_> {
         ))
     }
 
-    /// Someone's row. Unless it is on a page that is held, the host is asked for their number.
+    /// Someone's row, if they have one and it is at hand.
     pub(in crate::web) fn member(&self, did: Did) -> Option<Seated> {
-        let held = self.view(|view| {
-            view.pages().find_map(|page| {
-                let (PageKey::Members(page), Page::Members(rows)) = page else {
-                    return None;
-                };
-                let row = rows.iter().position(|row| row.did == did)?;
-                Some((page * PAGE_ROWS + row as u32, rows.get(row)?.clone()))
-            })
-        });
-        let number = match &held {
-            Some((number, _)) => *number,
-            None => self.ask_number(did)?,
-        };
-        self.load(&[PageKey::member(number)]);
-        held
+        self.look.row_in(self.id, did)
     }
 
-    fn ask_number(&self, did: Did) -> Option<MemberNo> {
-        let request = GetMembers {
-            group: self.id,
-            did: Some(did),
-            key: None,
-            from: 0,
-            limit: Some(1),
-        };
-        let (name, known) = (format!("number {} {did}", self.id), self.core.known.into());
-        let number = self.look.fetch(name, known, async move |home, me| {
-            let reply = home.call(&me.device, request).await.ok();
-            Ok(reply.and_then(|reply| Some(reply.members.first()?.number)))
-        });
-        number?.ok()?
+    /// Everyone whom the group knows, or `None` while they are being fetched.
+    pub(in crate::web) fn directory(&self) -> Option<Result<Arc<Directory>, Error>> {
+        let (id, known) = (self.id.to_string(), self.core.known.into());
+        self.look
+            .fetch(format!("directory {id}"), known, async move |home, me| {
+                home.directory(&me, &id).await.map(Arc::new)
+            })
     }
 
     /// What the member's pending edits do to a subject, oldest first.
@@ -179,6 +224,37 @@ impl Group<'_> {
         let ahead = self.ahead.iter();
         let pending = ahead.filter(move |it| it.is_pending && it.subject == Some(subject));
         pending.map(|it| &it.action)
+    }
+
+    /// Someone's office, if their row is at hand.
+    pub(in crate::web) fn office(&self, did: &Did) -> Option<Office> {
+        self.offices
+            .get_or_init(|| self.find_offices())
+            .get(did)
+            .copied()
+    }
+
+    /// The owner's row is always asked for, and everyone's unless the group is very large.
+    fn find_offices(&self) -> HashMap<Did, Office> {
+        let (core, pages) = (&self.core, self.core.known.div_ceil(PAGE_ROWS));
+        let all = (0..pages).filter(|_| pages <= STAFF_PAGES && !core.roles.is_empty());
+        let keys = all
+            .map(PageKey::Members)
+            .chain([PageKey::member(core.owner)]);
+        self.load(&Vec::from_iter(keys.filter(|_| self.as_of.seq > 0)));
+        let office = |(number, row): (MemberNo, &page::Member)| {
+            let moderates = || {
+                MODERATING
+                    .iter()
+                    .any(|it| core.permits(number, &row.roles, *it))
+            };
+            match number == core.owner {
+                true => Some((row.did, Office::Owner)),
+                false => moderates().then_some((row.did, Office::Moderator)),
+            }
+        };
+        let found = self.view(|view| Some(held_rows(view).filter_map(office).collect()));
+        found.unwrap_or_default()
     }
 
     /// Whether the member is in the group, or is founding it.

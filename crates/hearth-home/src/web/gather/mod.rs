@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use maud::Markup;
 use parking_lot::Mutex;
 
-pub(super) use self::group::{Group, Seated};
+pub(super) use self::group::{Group, Office, Seated};
 pub(super) use self::mentions::{Found, Mentions};
 pub(super) use self::own::{LISTED, OwnEdit};
 pub(super) use self::posts::{Body, Shown};

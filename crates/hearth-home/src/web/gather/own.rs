@@ -109,6 +109,23 @@ impl Look<'_> {
             .await
     }
 
+    /// The member's last attempt to join a group, if that is among their newest edits.
+    pub(in crate::web) async fn last_attempt(
+        &self,
+        group: GroupId,
+    ) -> Result<Option<OwnEdit>, Error> {
+        let did = self.me.did;
+        let last = self.own(move |db| {
+            let newest = edits::newest(db, &did, None, Some(LISTED as u32))?.into_iter();
+            let mut own = newest.filter(|it| it.group == group);
+            let joins = |it: &Stored| {
+                matches!(it.edit.action, Action::Join { .. } | Action::RequestJoin {})
+            };
+            Ok(Vec::from_iter(own.rfind(joins)))
+        });
+        Ok(last.await?.pop())
+    }
+
     /// How many edits are pending, and how many are rejected and not yet dealt with.
     pub(in crate::web) async fn count_unsaved(&self) -> Result<(u64, u64), Error> {
         let did = self.me.did;

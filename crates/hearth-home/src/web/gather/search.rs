@@ -13,6 +13,7 @@ use hearth_core::{ChannelNo, GroupId, PageKey, PostAt, Record, Seq, text};
 
 use super::{Group, Shown};
 use crate::Error;
+use crate::views::directory::words_of;
 
 /// Results shown.
 pub(in crate::web) const FOUND: usize = 50;
@@ -36,15 +37,7 @@ pub(in crate::web) struct Query(Vec<String>);
 
 impl Query {
     pub(in crate::web) fn new(words: &str) -> Self {
-        let words = text::fold(words);
-        Self(
-            words
-                .split_whitespace()
-                .map(|word| word.trim_matches(['"', '“', '”', '„', '«', '»']))
-                .filter(|word| !word.is_empty())
-                .map(Into::into)
-                .collect(),
-        )
+        Self(words_of(words))
     }
 
     pub(in crate::web) fn is_empty(&self) -> bool {

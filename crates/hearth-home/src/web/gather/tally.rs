@@ -24,6 +24,9 @@ pub(super) struct Tally {
     unhidden: Seq,
 }
 
+/// How many posts count, and the index of the newest that is known to.
+pub(super) type Count = (u32, Option<u32>);
+
 impl Tally {
     /// How many of the `unread` posts count and may be shown, up to [`COUNTED`]. Those that cannot
     /// be looked at yet all count, and it then says that it is not sure. It adds the pages that it needs to `pages`.
@@ -34,7 +37,7 @@ impl Tally {
         mut unread: Range<u32>,
         counts: impl Fn(u32, &Did) -> bool,
         pages: &mut Vec<PageKey>,
-    ) -> (u32, bool) {
+    ) -> (Count, bool) {
         if std::mem::replace(&mut self.unhidden, view.last_unhiding()) != self.unhidden {
             self.barren.clear();
         }
@@ -43,6 +46,7 @@ impl Tally {
             [PageKey::timeline(at), PageKey::marks(at)]
         };
         let (end, mut oldest_counted, mut posts) = (unread.end, unread.end, 0);
+        let mut newest = None;
         while posts < COUNTED && !unread.is_empty() {
             let index = unread.end - 1;
             let first = index - index % PAGE_ROWS;
@@ -63,16 +67,17 @@ impl Tally {
                     .rev()
                     .step_by(PAGE_ROWS as usize);
                 pages.extend(next.flat_map(keys_of));
-                return ((posts + unread.len() as u32).min(COUNTED), false);
+                return (((posts + unread.len() as u32).min(COUNTED), newest), false);
             };
             if post.showable(mark, core).is_some() && counts(index, &post.owner) {
                 (posts, oldest_counted) = (posts + 1, index);
+                newest = newest.or(Some(index));
             }
             if index == first && oldest_counted - first >= PAGE_ROWS {
                 self.barren.insert(first);
             }
             unread.end = index;
         }
-        (posts, true)
+        ((posts, newest), true)
     }
 }

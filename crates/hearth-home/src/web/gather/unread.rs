@@ -1,11 +1,11 @@
 //! Unread and mention marks.
 //!
-//! A read mark is a channel's count of posts when the member last saw its end. The posts after it are
+//! A read mark is how many of a channel's posts the member has read. The posts after it are
 //! unread if others whom the member has not blocked wrote them and they may be shown. Replies that were shown in a thread are
 //! noted one by one, until the mark passes them.
 //!
-//! The mark does not jump over posts that were never on the page. It stays until the member has gone
-//! through them, or has said that they are read.
+//! The mark does not jump over posts that were never in sight. It moves on as the browser says that the
+//! member has gone through them, or has marked them as read.
 //!
 //! A new epoch may have lost the channel's end, and given those places to other posts. The mark then
 //! moves back to the last post that was admitted no later than the one that it stood at.
@@ -17,15 +17,17 @@ use std::time::{Duration, Instant};
 
 use hearth_client::View;
 use hearth_core::page::{Core, HiddenAuthor, Seal};
-use hearth_core::{ChannelNo, Did, GroupId, PageKey, PostAt, Seq};
+use hearth_core::{ChannelNo, Did, EditId, GroupId, PageKey, PostAt, Seq};
 use parking_lot::Mutex;
 
 use super::Look;
-use super::tally::{COUNTED, Tally};
+use super::tally::{COUNTED, Count, Tally};
 use super::watch::{Lacks, SCANNED, Watch, is_for, wrapper};
 use crate::Error;
+use crate::api::NotifyLevel;
 use crate::home::Home;
 use crate::store::blocks;
+use crate::store::notify_levels::{self, Levels};
 use crate::store::read_marks::{self, ReadMark, ReadMarks, ReadReply};
 
 /// How often read marks are written, while a channel is busy.
@@ -46,6 +48,25 @@ type Channel = (GroupId, ChannelNo);
 pub(in crate::web) struct Unread {
     pub(in crate::web) posts: u32,
     pub(in crate::web) mentions: u32,
+    pub(in crate::web) level: NotifyLevel,
+    /// The index of the newest post that is known to be one of the [alerts](Self::alerts).
+    pub(in crate::web) newest_alert: Option<u32>,
+}
+
+impl Unread {
+    /// How many of the posts call for attention. Badges and notifications both go by this.
+    pub(in crate::web) fn alerts(&self) -> u32 {
+        match self.level {
+            NotifyLevel::All => self.posts.max(self.mentions),
+            NotifyLevel::Mentions => self.mentions,
+            NotifyLevel::Muted => 0,
+        }
+    }
+
+    /// Whether the channel is marked as having unread posts.
+    pub(in crate::web) fn shows(&self) -> bool {
+        self.posts > 0 && self.level != NotifyLevel::Muted
+    }
 }
 
 /// How far one tab's member has read.
@@ -65,6 +86,7 @@ struct State {
     unsaved_replies: Vec<ReadReply>,
     /// Those whom the member has blocked, as of this rendering.
     blocked: BTreeSet<Did>,
+    levels: Levels,
     saved_at: Option<Instant>,
     opened: Option<Stay>,
     watches: HashMap<Channel, Watch>,
@@ -77,7 +99,7 @@ struct State {
 struct Counted {
     /// The epoch, and what the core said of which posts may be shown.
     under: (Option<u32>, Vec<HiddenAuthor>, Option<Box<Seal>>),
-    channels: HashMap<ChannelNo, (Grounds, u32)>,
+    channels: HashMap<ChannelNo, (Grounds, Count)>,
     tallies: HashMap<ChannelNo, Tally>,
 }
 
@@ -108,8 +130,8 @@ struct Stay {
     of: (Channel, u32),
     /// Its mark when it was opened, if there was anything after that.
     first_new: Option<u32>,
-    /// Every post before this one is read, or has been on the page.
-    passed: u32,
+    /// Whether more was unread at the last rendering than seeing the end reads.
+    is_behind: bool,
     /// Whether the last rendering read to the end. The next does too, however fast posts come.
     keeps_up: bool,
 }
@@ -119,7 +141,9 @@ struct Stay {
 pub(in crate::web) struct Backlog {
     /// The first post that was unread when the channel was opened.
     pub(in crate::web) first_new: Option<u32>,
-    /// The first that is unread now, if seeing the end does not read it.
+    /// The first that is unread now.
+    pub(in crate::web) unread: Option<u32>,
+    /// The same, if seeing the end does not read it.
     pub(in crate::web) skipped: Option<u32>,
 }
 
@@ -137,9 +161,10 @@ impl Reading {
                 read_marks::all(db, &did)?,
                 read_marks::replies(db, &did)?,
                 blocks::of(db, &did)?,
+                notify_levels::of(db, &did)?,
             ))
         };
-        let (mut marks, mut replies, blocked) = self.home.db.read(read).await?;
+        let (mut marks, mut replies, blocked, levels) = self.home.db.read(read).await?;
         let mut state = self.state.lock();
         if blocked != state.blocked {
             state.watches.clear();
@@ -148,6 +173,7 @@ impl Reading {
         marks.extend(&state.unsaved);
         replies.extend(&state.unsaved_replies);
         (state.marks, state.replies, state.blocked) = (marks, replies, blocked);
+        state.levels = levels;
         if state.saved_at.is_none_or(due) {
             self.save(&mut state);
         }
@@ -171,12 +197,12 @@ impl Reading {
         }
     }
 
-    /// A channel of `count` posts is open, and the member has gone to those in `visited`.
+    /// A channel of `count` posts is open, and the member has `read` so many of them, or else sees its end.
     pub(in crate::web) fn open(
         &self,
         channel: Channel,
         count: u32,
-        visited: Range<u32>,
+        read: Option<u32>,
         at_end: bool,
     ) -> Option<Backlog> {
         let mut link = self.home.link.lock();
@@ -187,13 +213,10 @@ impl Reading {
         let mut stay = stay.unwrap_or(Stay {
             of: (channel, epoch),
             first_new: mark.filter(|&mark| mark < count),
-            passed: 0,
+            is_behind: false,
             keeps_up: false,
         });
-        stay.passed = stay.passed.max(mark.unwrap_or(0));
-        if visited.contains(&stay.passed) {
-            stay.passed = visited.end;
-        }
+        let passed = mark.max(read).unwrap_or(0).min(count);
         // The member's own posts, and the replies that they have read in threads, need no going through.
         let is_new = |&index: &u32| {
             let at = PostAt {
@@ -203,30 +226,34 @@ impl Reading {
             !state.replies.contains(&(channel, epoch, index))
                 && wrapper(view, at).is_none_or(|it| it.owner != self.did)
         };
-        let is_near = (stay.passed..count).filter(is_new).nth(GLANCE).is_none();
+        let is_near = (passed..count).filter(is_new).nth(GLANCE).is_none();
         stay.keeps_up = at_end && (stay.keeps_up || is_near);
-        let skipped = (!stay.keeps_up && !is_near).then_some(mark.unwrap_or(0));
-        stay.first_new = skipped.or(stay.first_new);
-        if stay.keeps_up && mark != Some(count) {
-            let last = count.checked_sub(1).map(|index| PostAt {
-                channel: channel.1,
-                index,
-            });
-            let time_ms = last.map_or(Some(0), |at| Some(wrapper(view, at)?.time_ms));
-            if let Some(time_ms) = time_ms {
-                let posts = count;
-                state.set(
-                    channel,
-                    ReadMark {
-                        epoch,
-                        posts,
-                        time_ms,
-                    },
-                );
-            }
+        let posts = if stay.keeps_up { count } else { passed };
+        let skipped = (!stay.keeps_up && !is_near).then_some(posts);
+        if !std::mem::replace(&mut stay.is_behind, skipped.is_some()) {
+            stay.first_new = skipped.or(stay.first_new);
         }
-        let first_new = state.opened.insert(stay).first_new;
-        Some(Backlog { first_new, skipped })
+        let mut unread = mark.unwrap_or(0);
+        let last = posts.checked_sub(1).map(|index| PostAt {
+            channel: channel.1,
+            index,
+        });
+        if (posts > unread || stay.keeps_up && mark != Some(count))
+            && let Some(time_ms) = last.map_or(Some(0), |at| Some(wrapper(view, at)?.time_ms))
+        {
+            let mark = ReadMark {
+                epoch,
+                posts,
+                time_ms,
+            };
+            state.set(channel, mark);
+            unread = posts;
+        }
+        Some(Backlog {
+            unread: (unread < count).then_some(unread),
+            first_new: state.opened.insert(stay).first_new,
+            skipped,
+        })
     }
 
     /// The oldest unread post of a channel that is known to mention or answer the member.
@@ -250,6 +277,16 @@ impl Reading {
     /// The newest unread post of a channel that is known to mention or answer the member.
     pub(in crate::web) fn last_mention(&self, channel: Channel) -> Option<u32> {
         self.state.lock().watches.get(&channel)?.found().next_back()
+    }
+
+    /// Whether a channel's read mark has passed a post.
+    pub(in crate::web) fn has_read(&self, channel: Channel, (epoch, index): (u32, u32)) -> bool {
+        let mark = self.state.lock().marks.get(&channel).copied();
+        mark.is_some_and(|it| (it.epoch, it.posts) > (epoch, index))
+    }
+
+    pub(in crate::web) fn level(&self, group: GroupId, channel: EditId) -> NotifyLevel {
+        self.state.lock().level(group, channel)
     }
 
     pub(in crate::web) fn blocked(&self) -> BTreeSet<Did> {
@@ -277,6 +314,13 @@ impl Drop for Reading {
 }
 
 impl State {
+    fn level(&self, group: GroupId, channel: EditId) -> NotifyLevel {
+        self.levels
+            .get(&(group, channel))
+            .copied()
+            .unwrap_or_default()
+    }
+
     fn set(&mut self, channel: Channel, mark: ReadMark) {
         self.marks.insert(channel, mark);
         self.unsaved.insert(channel, mark);
@@ -342,6 +386,7 @@ impl Look<'_> {
         };
         let mut state = self.tab.reading.state.lock();
         let mut pages = Vec::from_iter(channels.clone().map(PageKey::Count));
+        let levels = Vec::from_iter(core.channels.iter().map(|it| state.level(group, it.id)));
         let mut counted = state.counted.remove(&group).unwrap_or_default();
         if counted.review(view, core) {
             let watches = state.watches.iter_mut().filter(|it| it.0.0 == group);
@@ -359,7 +404,7 @@ impl Look<'_> {
             if view.page(PageKey::Count(channel)).is_err() {
                 // It is a summary's count, and there are no posts to look at yet.
                 return Some((
-                    COUNTED.min(unread.len() as u32),
+                    (COUNTED.min(unread.len() as u32), None),
                     Vec::new(),
                     Lacks::default(),
                 ));
@@ -428,18 +473,32 @@ impl Look<'_> {
         let gathered = Vec::from_iter(gathered.into_iter().map(|it| it.map(&mut seek)));
         drop((state, link));
 
-        let count = |(channel, gathered): (_, Option<(u32, Vec<_>, _)>)| {
-            let (posts, clues, waiting) = gathered?;
+        let count = |(channel, gathered): (_, Option<(Count, Vec<_>, _)>), level| {
+            let ((posts, newest), clues, waiting) = gathered?;
             let judge = |(index, clue)| (index, is_for(clue, mentions));
             let answers = Vec::from_iter(clues.into_iter().map(judge));
             let mut state = self.tab.reading.state.lock();
-            let mentions = state
-                .watches
-                .get_mut(&(group, channel))?
-                .keep(answers, waiting);
-            Some(Unread { posts, mentions })
+            let watch = state.watches.get_mut(&(group, channel))?;
+            let mentions = watch.keep(answers, waiting);
+            let newest_alert = match level {
+                NotifyLevel::All => newest,
+                NotifyLevel::Mentions => watch.found().next_back(),
+                NotifyLevel::Muted => None,
+            };
+            Some(Unread {
+                posts,
+                mentions,
+                level,
+                newest_alert,
+            })
         };
-        let unread = channels.zip(gathered).map(count);
-        unread.map(Option::unwrap_or_default).collect()
+        let none = |level| Unread {
+            level,
+            ..Unread::default()
+        };
+        let unread = channels.zip(gathered).zip(levels);
+        unread
+            .map(|(it, level)| count(it, level).unwrap_or(none(level)))
+            .collect()
     }
 }

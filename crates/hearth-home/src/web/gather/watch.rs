@@ -58,8 +58,8 @@ pub(super) struct Lacks {
 /// What a view tells of whether a post is for a member.
 pub(super) enum Clue {
     Plain(Answer),
-    /// It is if this record's text mentions them, and else this is the answer.
-    Body(Cid, Blob, Answer),
+    /// It is if this author's record mentions them, and else this is the answer.
+    Body(Did, Cid, Blob, Answer),
 }
 
 /// Whether a post is for a member.
@@ -161,7 +161,7 @@ impl Watch {
         };
         let uri = post.uri();
         match view.body(BodyRef { uri, cid }) {
-            Some(body) => Clue::Body(cid, body, otherwise),
+            Some(body) => Clue::Body(post.owner, cid, body, otherwise),
             None => {
                 lacks.bodies.push((uri, content));
                 Clue::Plain(Answer::Unknown)
@@ -216,8 +216,8 @@ pub(super) fn wrapper(view: &View, at: PostAt) -> Option<&Wrapper> {
 pub(super) fn is_for(clue: Clue, mentions: &Mentions) -> Answer {
     match clue {
         Clue::Plain(answer) => answer,
-        Clue::Body(cid, body, otherwise) => {
-            match mentions.in_post(cid, &text_of(&body).unwrap_or_default()) {
+        Clue::Body(author, cid, body, otherwise) => {
+            match mentions.in_post(author, cid, &text_of(&body).unwrap_or_default()) {
                 Some(true) => Answer::Yes(cid),
                 Some(false) => otherwise,
                 None => Answer::Unknown,

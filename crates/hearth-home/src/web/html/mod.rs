@@ -17,7 +17,7 @@ use maud::{Markup, Render, html};
 pub(super) use self::call::Call;
 pub(super) use self::drawn::{Drawn, stand_in};
 pub(super) use self::markdown::{GAP, markdown, plain, prose};
-use super::gather::Group;
+use super::gather::{Group, Office};
 use crate::Error;
 
 /// What a sentence puts after a link or an address, as a field's `data-drop`.
@@ -55,7 +55,19 @@ pub(super) fn person(group: &Group, did: &Did) -> Markup {
     html! {
         button.author.clip type="button" tabindex="-1" aria-keyshortcuts="p"
             data-adjust={ "dialog=member&member=" (did) } { bdi { (name) } }
+        (office(group, did))
         @if name != tag { " " small title=(did) { (tag) } }
+    }
+}
+
+/// The badge of the owner or a moderator.
+pub(super) fn office(group: &Group, did: &Did) -> Markup {
+    html! {
+        @match group.office(did) {
+            Some(Office::Owner) => { " " span.office { (icon("crown")) "owner" } },
+            Some(Office::Moderator) => { " " span.office { (icon("shield")) "moderator" } },
+            None => {}
+        }
     }
 }
 

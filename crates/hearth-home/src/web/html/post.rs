@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use hearth_core::{Action, ChannelNo, Did};
 use maud::{Markup, html};
 
-use super::{Call, avatar, counted, files, icon, markdown, person, plain, time, unsent};
+use super::{Call, avatar, counted, files, icon, markdown, office, person, plain, time, unsent};
 use crate::api::{Change, Status};
 use crate::web::gather::{Body, Group, Mentions, OwnEdit, Shown, Subject};
 use crate::web::place::Place;
@@ -57,7 +57,7 @@ impl<'a> Posts<'a> {
         let answers_me = parent.is_some_and(|parent| parent.post.author == me);
         let for_me = post.author != me
             && shown.text().is_some_and(|text| {
-                answers_me || self.mentions.in_post(post.cid, text) == Some(true)
+                answers_me || self.mentions.in_post(post.author, post.cid, text) == Some(true)
             });
         let spotlight = self.pane == "main" && group.look.place.at == Some(post.index);
         let here = Place::channel(group.id, Some(shown.channel));
@@ -69,7 +69,7 @@ impl<'a> Posts<'a> {
             }
         };
         let element = html! {
-            article.post.follows[follows].mentions[for_me].spotlight[spotlight] id=(id) tabindex="-1" {
+            article.post.follows[follows].mentions[for_me].spotlight[spotlight] id=(id) data-index=(post.index) tabindex="-1" {
                 @if let Some(parent) = parent { (quote(group, parent, here)) }
                 @if !follows { (avatar(post.author, &group.name(&post.author))) }
                 div.content {
@@ -206,6 +206,7 @@ fn quote(group: &Group, parent: &Shown, here: Place) -> Markup {
         a.quote href=(here.thread(parent.post.index).href()) tabindex="-1" {
             (icon("reply"))
             b.clip { bdi { (group.name(&parent.post.author)) } }
+            (office(group, &parent.post.author))
             @match parent.text() {
                 Some("") => i.clip { @for file in &parent.post.attachments { bdi { (file.name) } " " } },
                 Some(text) => span.clip dir="auto" { (start(text)) },

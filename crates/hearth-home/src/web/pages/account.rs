@@ -35,7 +35,7 @@ pub(super) async fn cards(look: &Look<'_>) -> Result<Markup, Error> {
 /// Only the browser knows whether it still allows them, so the script chooses between the two buttons.
 fn notifications(look: &Look, is_notified: bool) -> Markup {
     html! {
-        p.muted { "This browser can tell you of mentions and replies while the app is closed. A notification names the group and the channel, and has nothing of the post." }
+        p.muted { "This browser can tell you of mentions, replies and announcements while the app is closed. The bell over a channel asks for more, or for nothing. A notification names the group and the channel, and has nothing of the post." }
         @if look.home.site.has_proxy() {
             div.row {
                 button.button #push-on type="button" data-sender=(Sender::of(look.me).public_key()) { "Notify me here" }

@@ -9,6 +9,7 @@ use maud::{Markup, html};
 
 use super::{Pane, composer, thread};
 use crate::Error;
+use crate::api::NotifyLevel;
 use crate::web::gather::{Body, Group, OwnEdit, Shown};
 use crate::web::html::post::Posts;
 use crate::web::html::{empty, icon, tool, unsent};
@@ -19,10 +20,12 @@ const STEP: u32 = 50;
 /// Posts shown at most.
 const WINDOW: u32 = 3 * STEP;
 
+/// None is a padlock, which would say that a channel is private.
 pub(super) fn symbol(channel: &Channel) -> &'static str {
-    match channel.closed.or(channel.read_only) {
-        Some(_) => "lock",
-        None => "hash",
+    match (channel.closed, channel.read_only) {
+        (Some(_), _) => "archive",
+        (_, Some(_)) => "megaphone",
+        _ => "hash",
     }
 }
 
@@ -63,13 +66,8 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
             look.tab.reading.close();
         }
         let reads = look.sees_channel() && follows;
-        let visited = match place.read {
-            Some(end) => 0..end,
-            None if look.sees_channel() && !follows => window.clone(),
-            None => 0..0,
-        };
         let reading = &look.tab.reading;
-        backlog = reading.open((group.id, number), count, visited, reads);
+        backlog = reading.open((group.id, number), count, place.read, reads);
         let sought = shown.iter().filter(|it| Some(it.post.index) == place.at);
         let seen = sought.filter(|it| look.sees_channel() && it.text().is_some());
         reading.see((group.id, number), seen.map(|it| it.post.index));
@@ -115,7 +113,8 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
     let content = html! {
         @if let Some(first) = backlog.skipped { (ways_to_unread(group, channel, number, first..count)) }
         div.timeline id={ "timeline-" (channel.id) } role="log" aria-label="Posts" data-first=(window.start)
-            data-older=[older] data-newer=[newer] data-short[is_short] {
+            data-older=[older] data-newer=[newer] data-short[is_short]
+            data-unread=[backlog.unread.filter(|_| look.sees_channel())] {
             div.start { (start(group, channel, first, older)) }
             @for (at, post) in shown.iter().enumerate() {
                 @let is_new = first_new == Some(post.post.index);
@@ -236,7 +235,10 @@ fn tools(group: &Group, channel: &Channel) -> Markup {
     let link = |page, symbol, label: &str| {
         html! { a.tool href=(Place::page(Some(group.id), page).href()) title=(label) aria-label=(label) { (icon(symbol)) } }
     };
+    let is_muted = group.look.tab.reading.level(group.id, channel.id) == NotifyLevel::Muted;
+    let bell = if is_muted { "bell-off" } else { "bell" };
     html! {
+        (tool(bell, "Notifications", &format!("dialog=notify&object={}", channel.id)))
         (link(Page::Search, "search", "Search this group"))
         (link(Page::Pins, "pin", "Pinned posts"))
         @if group.may(Permission::Channels) && channel.closed.is_none() {

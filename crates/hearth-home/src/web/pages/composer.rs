@@ -2,7 +2,7 @@
 //! the group decides each post when it arrives.
 
 use hearth_core::page::Channel;
-use hearth_core::{Permission, PostUri, Standing, limits};
+use hearth_core::{Action, Permission, PostUri, Standing, limits};
 use maud::{Markup, html};
 
 use super::outside;
@@ -37,13 +37,21 @@ pub(super) fn composer(group: &Group, channel: &Channel, parent: Option<PostUri>
 }
 
 fn join(group: &Group) -> Markup {
-    let label = match (group.standing, group.core.door.approval) {
+    let mut own = group.pending(Subject::Member(group.look.me.did));
+    let is_waiting = own.any(|it| matches!(it, Action::Join { .. } | Action::RequestJoin {}));
+    let (door, is_banned) = (&group.core.door, group.standing == Some(Standing::Banned));
+    let label = match (group.standing, door.approval) {
+        _ if is_waiting => None,
         (Some(Standing::Banned), _) | (Some(Standing::Requested), true) => None,
         (_, true) => Some("Ask to join"),
         _ => Some("Join this group").filter(|_| group.core.profile.open),
     };
     html! {
         (outside::standing(group.standing))
+        @if is_waiting {
+            " " (outside::WAITING)
+            @if door.joins_per_minute > 0 { " The group limits how many can join in a minute." }
+        } @else if !(is_banned || door.approval || group.core.profile.open) { " Joining takes an invite." }
         @if let Some(label) = label { (Call::write(group.id, Change::Join {}).button("button primary", label)) }
         @if group.standing == Some(Standing::Requested) { (outside::withdrawal(group.id)) }
         (unsent::marks(group, Subject::Member(group.look.me.did)))

@@ -1,22 +1,16 @@
 //! A group's members, and those who ask to be.
 
-use std::sync::Arc;
-
 use hearth_core::page::PAGE_ROWS;
 use hearth_core::{Action, Did, PageKey, Permission, Standing};
 use maud::{Markup, html};
 
 use super::{Pane, pager};
-use crate::Error;
-use crate::api::{Change, ListMembers, MemberInfo};
+use crate::api::Change;
 use crate::web::gather::{Group, Query, Seated, Subject};
 use crate::web::html::{Call, avatar, card, counted, fetched, search_box, time, unsent};
 
 /// Requests shown: the oldest.
 const REQUESTS: usize = 50;
-
-/// Members who are searched at a time.
-const SEARCHED: u32 = 1024;
 
 pub(super) fn pane(group: &Group) -> Pane {
     let (waiting, query) = (
@@ -28,59 +22,26 @@ pub(super) fn pane(group: &Group) -> Pane {
         @if waiting > 0 && group.may(Permission::Invite) && query.is_empty() {
             (card(&counted(waiting, "request to join", "requests to join"), requests(group)))
         }
-        @if query.is_empty() { (all(group)) } @else { (found(group, &query)) }
+        @if query.is_empty() { (all(group)) } @else { (found(group)) }
     };
     Pane::sheet("people", "Members", content)
 }
 
-/// Those who match, among some that are fetched once for all the letters of a query.
-fn found(group: &Group, query: &Query) -> Markup {
-    let (id, first) = (group.id, group.look.place.start().unwrap_or(0_u32));
-    let end = first.saturating_add(SEARCHED).min(group.core.known);
-    let listed = group.look.fetch(
-        format!("members {id} {first}"),
-        end.into(),
-        async move |home, me| {
-            let mut members = Vec::new();
-            for from in (first..end).step_by(2 * PAGE_ROWS as usize) {
-                let (group, limit) = (id.to_string(), (end - from).min(2 * PAGE_ROWS));
-                let page = home
-                    .list_members(&me, ListMembers { group, from, limit })
-                    .await?
-                    .members;
-                if page.len() < limit as usize {
-                    return Err(Error::Unavailable(
-                        "the members are not all on your server".into(),
-                    ));
-                }
-                members.extend(page);
-            }
-            Ok(Arc::new(members))
-        },
-    );
-    fetched(listed, |members| {
-        let fits = |(_, it): &(u32, &MemberInfo)| {
-            query.is_in(it.name.as_deref().into_iter().chain([Group::tag(&it.did)]))
-                || it.did.as_str() == group.look.place.q.trim()
-        };
-        let numbers = (first..)
-            .zip(members.iter())
-            .filter(fits)
-            .map(|(number, _)| number);
-        let mut numbers = Vec::from_iter(numbers.take(PAGE_ROWS as usize + 1));
-        let end = numbers
-            .split_off(numbers.len().min(PAGE_ROWS as usize))
-            .pop()
-            .unwrap_or(end);
-        let mut title = counted(numbers.len(), "match", "matches");
-        if (first, end) != (0, group.core.known) {
-            title += &format!(
-                " among members {} to {end} of {}",
-                first.saturating_add(1),
-                group.core.known
-            );
+/// A page of those who match, among all whom the group knows.
+fn found(group: &Group) -> Markup {
+    let (place, page) = (&group.look.place, PAGE_ROWS as usize);
+    fetched(group.directory(), |directory| {
+        let found = directory.find(&place.q);
+        let found = found.filter(|it| it.info.standing != Standing::Requested);
+        let mut numbers = Vec::from_iter(found.map(|it| it.number));
+        let title = counted(numbers.len(), "match", "matches");
+        numbers.retain(|it| Some(*it) >= place.start());
+        let next = numbers.get(page).copied().unwrap_or(group.core.known);
+        numbers.truncate(page);
+        html! {
+            @if directory.as_of.stale { p.muted { "Some may be missing, since your server cannot confirm the list now." } }
+            (list(group, &title, &numbers, next))
         }
-        list(group, &title, &numbers, end)
     })
 }
 

@@ -5,7 +5,7 @@ use maud::{Markup, html};
 
 use super::group_name;
 use crate::Error;
-use crate::api::{GroupSummary, Status};
+use crate::api::{GroupSummary, NotifyLevel, Status};
 use crate::store::complaints;
 use crate::web::gather::{Group, Look, Subject, Unread};
 use crate::web::html::{avatar, icon, tool, unsent};
@@ -13,8 +13,8 @@ use crate::web::place::{Page, Place};
 
 pub(super) struct Menu {
     pub(super) markup: Markup,
-    /// Unread mentions, in all groups.
-    pub(super) mentions: u32,
+    /// The unread posts that call for attention, in all groups.
+    pub(super) alerts: u32,
 }
 
 #[expect(
@@ -39,10 +39,10 @@ pub(super) async fn menu(
     let rail = html! {
         nav #rail aria-label="Groups" {
             @for (summary, unread) in groups.iter().zip(&unread) {
-                @let (name, Unread { posts, mentions }) = (group_name(groups, summary.group), total(unread));
-                a.group.unread[posts > 0] href=(Place::channel(summary.group, None).href()) title=(name)
+                @let name = group_name(groups, summary.group);
+                a.group.unread[unread.iter().any(Unread::shows)] href=(Place::channel(summary.group, None).href()) title=(name)
                     aria-label=(name) aria-current=[(place.group == Some(summary.group)).then_some("page")] {
-                    (avatar(summary.group, summary.name.as_deref().unwrap_or("?"))) (count(mentions, "@", true))
+                    (avatar(summary.group, summary.name.as_deref().unwrap_or("?"))) (alerts(unread))
                 }
             }
             (own(Page::Groups, "plus", "Add a group", html! {}))
@@ -72,15 +72,15 @@ pub(super) async fn menu(
         div #menu .open[place.menu] { (look.part("rail", rail)) (look.part("side", side)) }
         @if place.menu { button.scrim type="button" aria-label="Close the menu" {} }
     };
-    let mentions = unread.iter().map(|group| total(group).mentions).sum();
-    Ok(Menu { markup, mentions })
+    let alerts = unread.iter().flatten().map(Unread::alerts).sum();
+    Ok(Menu { markup, alerts })
 }
 
-fn total(channels: &[Unread]) -> Unread {
-    channels.iter().fold(Unread::default(), |sum, it| Unread {
-        posts: sum.posts.saturating_add(it.posts),
-        mentions: sum.mentions + it.mentions,
-    })
+/// The badge for what calls for attention in some channels. It has an `@` if all of that is mentions.
+fn alerts(channels: &[Unread]) -> Markup {
+    let are_mentions = channels.iter().all(|it| it.alerts() <= it.mentions);
+    let prefix = if are_mentions { "@" } else { "" };
+    count(channels.iter().map(Unread::alerts).sum(), prefix, true)
 }
 
 fn count(count: u32, prefix: &str, urgent: bool) -> Markup {
@@ -119,8 +119,8 @@ fn group_side(group: &Group, place: &Place, unread: &[Unread], reports: Option<u
             nav aria-label="Channels and pages" {
                 h3 { "Channels" @if group.may(Permission::Channels) { (tool("plus", "New channel", "dialog=channel&object=")) } }
                 @for (number, channel) in channels {
-                    @let Unread { posts, mentions } = unread.get(number).copied().unwrap_or_default();
-                    a.item.channel.unread[posts > 0] href=(Place::channel(group.id, Some(channel.id)).href())
+                    @let unread = unread.get(number).copied().unwrap_or_default();
+                    a.item.channel.unread[unread.shows()] href=(Place::channel(group.id, Some(channel.id)).href())
                         aria-current=[(place.channel == Some(channel.id)).then_some("page")] {
                         (icon(super::channel::symbol(channel)))
                         span.clip.grow { bdi { (channel.name) } }
@@ -128,7 +128,9 @@ fn group_side(group: &Group, place: &Place, unread: &[Unread], reports: Option<u
                         @if group.pending(Subject::Made(channel.id)).next().is_some() {
                             span.unhurried { (unsent::state(Status::Pending, None)) }
                         }
-                        @if mentions > 0 { (count(mentions, "@", true)) } @else { (count(posts, "", false)) }
+                        @if unread.level == NotifyLevel::Muted { span.quiet title="Muted" { (icon("bell-off")) } }
+                        @else if unread.alerts() > 0 { (alerts(&[unread])) }
+                        @else { (count(unread.posts, "", false)) }
                     }
                 }
                 h3 { "Group" }

@@ -3,6 +3,7 @@
 mod account;
 mod audit;
 mod channel;
+mod completions;
 mod composer;
 mod data;
 mod dialogs;
@@ -116,11 +117,12 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
         }
         (pane.beside)
         (dialog)
+        @if let Some(group) = &group { (completions::list(group)) }
         @for post in retracted { span hidden data-retracted=(post) {} }
     };
-    let mentions = (menu.mentions > 0).then(|| format!("({}) ", menu.mentions));
+    let alerts = (menu.alerts > 0).then(|| format!("({}) ", menu.alerts));
     let within = group.as_ref().map_or("Hearth", |it| &it.core.profile.name);
-    let title = format!("{}{} · {within}", mentions.unwrap_or_default(), pane.title);
+    let title = format!("{}{} · {within}", alerts.unwrap_or_default(), pane.title);
     Ok(Rendered { title, place, body })
 }
 

@@ -1,13 +1,14 @@
 //! A group that the member cannot see, and what became of their edits to it.
 
-use hearth_core::{GroupId, Standing};
+use hearth_core::{Action, GroupId, Standing};
 use maud::{Markup, html};
 
 use super::Pane;
 use crate::Error;
-use crate::api::{Change, ForgetGroup, GroupSummary};
-use crate::web::gather::Look;
+use crate::api::{Change, ForgetGroup, GroupSummary, Status};
+use crate::web::gather::{Look, OwnEdit};
 use crate::web::html::{Call, card, icon, unsent};
+use crate::web::place::{Page, Place};
 
 /// The button that ends the following of a group, for someone who is not in it and has not asked to be.
 pub(super) fn forgetting(group: GroupId, standing: Option<Standing>) -> Markup {
@@ -25,7 +26,9 @@ pub(super) fn standing(standing: Option<Standing>) -> &'static str {
         Some(Standing::Removed) => "A moderator removed you from this group, or turned you away.",
         Some(Standing::Left) => "You are no longer in this group.",
         Some(Standing::Requested) => "You have asked to join. A moderator has yet to answer.",
-        Some(Standing::Active) => "This device is revoked, or the host no longer lists you.",
+        Some(Standing::Active) => {
+            "This device is revoked, or a moderator has removed or banned you."
+        }
         None => "You are not a member of this group.",
     }
 }
@@ -34,6 +37,45 @@ pub(super) fn standing(standing: Option<Standing>) -> &'static str {
 pub(super) fn withdrawal(group: GroupId) -> Markup {
     Call::write(group, Change::Leave {}).button("button", "Withdraw my request")
 }
+
+/// How a private group can be joined. The host tells an outsider nothing of it, so that is known only from
+/// where they stand, and from what became of their `last` attempt.
+fn ways_in(
+    id: GroupId,
+    stands: Option<Standing>,
+    last: Option<&OwnEdit>,
+) -> (&'static str, Markup) {
+    let join = |label| Call::write(id, Change::Join {}).button("button", label);
+    let invite =
+        html! { a.button href=(Place::page(None, Page::Groups).href()) { "Use an invite" } };
+    let is_request = last.is_some_and(|it| matches!(it.action, Action::RequestJoin {}));
+    let state = last.map(|it| &it.state);
+    let reason = state.and_then(|it| it.reason.as_deref());
+    match (stands, reason) {
+        _ if state.is_some_and(|it| it.status == Status::Pending) => (WAITING, html! {}),
+        (Some(Standing::Banned), _) => (
+            "You cannot join unless a moderator lifts the ban.",
+            html! {},
+        ),
+        (Some(Standing::Requested), _) => ("", html! { (join("Try to join")) (withdrawal(id)) }),
+        (_, Some("invite_required")) => {
+            ("Joining takes an invite, and it takes no requests.", invite)
+        }
+        (_, Some("not_permitted")) if is_request => (
+            "It takes no requests.",
+            html! { (join("Try to join")) (invite) },
+        ),
+        _ if is_request || reason == Some("approval_required") => (
+            "Joining takes an invite, or a moderator's approval.",
+            Call::write(id, Change::RequestJoin {}).button("button primary", "Ask to join"),
+        ),
+        (None, _) => ("", join("Try to join")),
+        (Some(_), _) => ("", join("Try to join again")),
+    }
+}
+
+/// What is said while an attempt to join is pending.
+pub(super) const WAITING: &str = "Your attempt to join is waiting, and is repeated by itself.";
 
 /// `why` is `None` while the host is being asked.
 pub(super) async fn pane(
@@ -69,17 +111,18 @@ pub(super) async fn pane(
         ),
     };
     let is_shut = matches!(why, Some(Error::Forbidden(_)));
-    let may_ask = is_shut && !matches!(stands, Some(Standing::Banned | Standing::Requested));
+    let (how, buttons) = match is_shut {
+        true => ways_in(id, stands, look.last_attempt(id).await?.as_ref()),
+        false => Default::default(),
+    };
     let was_in = is_shut && !matches!(stands, None | Some(Standing::Requested));
     let unsaved = look.unsaved(Some(id)).await?;
     let content = html! {
         div.empty data-shut=[why.is_some().then_some(id)] {
-            (icon(symbol)) h2 { bdi { (title) } } p { (about) }
+            (icon(symbol)) h2 { bdi { (title) } } p { (about) " " (how) }
             @if was_in { small { "Its id is " code { (id) } } }
             div.row {
-                @if is_shut { (Call::write(id, Change::Join {}).button("button", if was_in { "Try to join again" } else { "Try to join" })) }
-                @if is_shut && stands == Some(Standing::Requested) { (withdrawal(id)) }
-                @if may_ask { (Call::write(id, Change::RequestJoin {}).button("button primary", "Ask to join")) }
+                (buttons)
                 @if why.is_some() { (forgetting(id, stands)) }
             }
         }
@@ -87,5 +130,5 @@ pub(super) async fn pane(
             (card("Your edits that are not saved", html! { (unsent::earlier(&unsaved)) div { @for edit in &unsaved { (unsent::line(edit, "")) } } }))
         }
     };
-    Ok(Pane::sheet("lock", title, content))
+    Ok(Pane::sheet(symbol, title, content))
 }

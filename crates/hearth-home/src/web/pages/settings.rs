@@ -142,7 +142,7 @@ fn roles(group: &Group) -> Markup {
                 div.line id={ "role-" (role.id) } {
                     span.grow { b { bdi { (role.spec.name) } } small { "Rank " (role.spec.rank) " · " (permissions.join(", ")) } }
                     (unsent::marks(group, Subject::Made(role.id)))
-                    @if may && (group.me.is_none() || group.is_above(role.spec.rank.into())) { button.button.small type="button" data-adjust={ "dialog=role&object=" (role.id) } { "Change" } }
+                    @if may && (group.me.is_none() || group.may_wield(&role.spec)) { button.button.small type="button" data-adjust={ "dialog=role&object=" (role.id) } { "Change" } }
                 }
             }
             @if group.core.roles.is_empty() { p.muted { "There are no roles, so only the owner moderates." } }

@@ -1,5 +1,5 @@
 //! Watching one member's groups for posts that are for them. It is a tab that shows nothing, so what
-//! counts as a mention, and as read, is the same as for a badge.
+//! calls for attention, and what counts as read, is the same as for a badge.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -44,8 +44,8 @@ struct Lookout {
     tab: Tab,
     /// Each group's number, and when its view reached that or last lacked something.
     changed: HashMap<GroupId, (Seq, Instant)>,
-    /// Since when each channel has had a post to tell of.
-    waiting: HashMap<(GroupId, ChannelNo), Instant>,
+    /// Since when each channel has had a post to tell of, and which post that was.
+    waiting: HashMap<(GroupId, ChannelNo), (Instant, (u32, u32))>,
 }
 
 /// It ends when the disk fails. The next one finds again what was not told.
@@ -67,7 +67,7 @@ pub(super) async fn keep(home: Arc<Home>, did: Did) -> Result<(), Error> {
                 Look::new(&home, &member, &lookout.tab, Place::default(), false),
                 Instant::now(),
             );
-            let mut due = block_in_place(|| newest_mentions(&look, &groups));
+            let mut due = block_in_place(|| newest_alerts(&look, &groups));
             rest = rest.max(began.elapsed() * REST.1);
             if look.is_loading() {
                 let unsettled = lookout
@@ -82,11 +82,13 @@ pub(super) async fn keep(home: Arc<Home>, did: Did) -> Result<(), Error> {
                     all.iter().any(|it| it.notified.get(channel) < Some(post))
                 });
             }
-            lookout
-                .waiting
-                .retain(|channel, _| due.contains_key(channel));
-            due.retain(|channel, _| {
-                lookout.waiting.entry(*channel).or_insert(began).elapsed() > GRACE
+            // A busy channel always has a newer post, even for a member who is keeping up with it.
+            lookout.waiting.retain(|channel, (_, post)| {
+                due.contains_key(channel) && !lookout.tab.reading.has_read(*channel, *post)
+            });
+            due.retain(|channel, post| {
+                let (since, _) = lookout.waiting.entry(*channel).or_insert((began, *post));
+                since.elapsed() > GRACE
             });
             for (channel, post) in due {
                 if tell(&look, channel, post).await? {
@@ -123,14 +125,13 @@ impl Lookout {
     }
 }
 
-fn newest_mentions(look: &Look, groups: &[GroupId]) -> Notified {
+fn newest_alerts(look: &Look, groups: &[GroupId]) -> Notified {
     let mut found = Notified::new();
     for &group in groups {
-        let channels = look.unread(group).len() as ChannelNo;
+        let channels = look.unread(group);
         let epoch = (look.home.link.lock().view_for(group, &look.me.did)).and_then(View::epoch);
-        found.extend((0..channels).filter_map(|number| {
-            let index = look.tab.reading.last_mention((group, number))?;
-            Some(((group, number), (epoch?, index)))
+        found.extend((0..).zip(channels).filter_map(|(number, unread)| {
+            Some(((group, number), (epoch?, unread.newest_alert?)))
         }));
     }
     found
@@ -138,12 +139,16 @@ fn newest_mentions(look: &Look, groups: &[GroupId]) -> Notified {
 
 impl Notice {
     fn of(look: &Look, (group, channel): (GroupId, ChannelNo), index: u32) -> Option<Self> {
+        let news = match look.tab.reading.last_mention((group, channel)) == Some(index) {
+            true => "You were mentioned or answered",
+            false => "There are new posts",
+        };
         let mut link = look.home.link.lock();
         let core = link.view_for(group, &look.me.did)?.core()?;
         let channel = core.channels.get(usize::from(channel))?;
         Some(Self {
             title: core.profile.name.clone(),
-            body: format!("You were mentioned or answered in #{}", channel.name),
+            body: format!("{news} in #{}", channel.name),
             tag: channel.id.to_string(),
             address: Place::channel(group, Some(channel.id)).at(index).href(),
         })

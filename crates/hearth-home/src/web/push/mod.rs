@@ -1,4 +1,4 @@
-//! Telling a browser of mentions and replies while its page is closed, by Web Push (RFC 8030).
+//! Telling a browser of the posts that call for attention while its page is closed, by Web Push (RFC 8030).
 //!
 //! A `lookout` finds them as an open tab would. A notice names only a group and a channel, so a retraction
 //! leaves nothing to erase. It is encrypted for the browser (`sealing`), and handed to that browser's push

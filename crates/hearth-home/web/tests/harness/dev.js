@@ -75,13 +75,20 @@ export class Cli {
    * @param {string[]} texts
    * @param {string} [parent] The post that they answer.
    */
-  async queueAll(group, texts, parent) {
+  queueAll(group, texts, parent) {
+    const posts = texts.map((text) => ({ post: { channel: "general", text, parent } }));
+    return this.writeAll(group, posts);
+  }
+
+  /**
+   * The same for any changes.
+   * @param {string} group
+   * @param {unknown[]} changes
+   */
+  async writeAll(group, changes) {
     const { address, token } = this.contact();
-    for (const text of texts) {
-      const body = JSON.stringify({
-        group,
-        change: { post: { channel: "general", text, parent } },
-      });
+    for (const change of changes) {
+      const body = JSON.stringify({ group, change });
       const request = { method: "POST", headers: { authorization: `Bearer ${token}` }, body };
       assert.ok((await (await fetch(`http://${address}/api/write`, request)).json()).edits);
     }

@@ -29,13 +29,34 @@ export async function openHouse(name, terms = [], options = []) {
  */
 export async function signUp(link, name) {
   const tab = await open(link, PHONE);
-  await tab.fill("Your name", name);
-  await tab.press("Continue");
-  await tab.page.getByLabel("I have kept").check();
-  const phrase = (await tab.page.locator("#words li").allInnerTexts()).join(" ");
+  const phrase = (await keepWords(tab, await seeWords(tab, name))).join(" ");
   await tab.press("Join");
   await tab.box.waitFor();
   return { tab, phrase };
+}
+
+/**
+ * Gives a name on an invite's page, and reads the recovery phrase.
+ * @param {import("./tab.js").Tab} tab
+ * @param {string} name
+ */
+export async function seeWords(tab, name) {
+  await tab.fill("Your name", name);
+  await tab.press("Continue");
+  await tab.page.locator("#words").waitFor();
+  return tab.page.locator("#words li").allInnerTexts();
+}
+
+/**
+ * Says that the phrase is kept, and answers the check from a copy.
+ * @param {import("./tab.js").Tab} tab
+ * @param {string[]} words
+ */
+export async function keepWords(tab, words) {
+  await tab.page.getByLabel("I have kept").check();
+  await tab.fill("The first word", words[0]);
+  await tab.fill("The last word", words[23]);
+  return words;
 }
 
 /**

@@ -37,6 +37,17 @@ export async function open(link, options = {}, isShared = false) {
 }
 
 /**
+ * @param {Tab} tab
+ * @param {string} address It is opened in another tab of the same browser.
+ */
+export async function beside(tab, address) {
+  const other = new Tab(await tab.page.context().newPage());
+  other.page.setDefaultTimeout(PATIENCE_MS);
+  await other.page.goto(address);
+  return other;
+}
+
+/**
  * @param {import("./dev.js").Cli} member
  * @param {import("playwright-core").BrowserContextOptions} options
  */

@@ -30,15 +30,21 @@ pub(in crate::web::pages) fn permission(permission: Permission) -> (&'static str
     match permission {
         Permission::Profile => ("Profile", "Change the profile, and who may join."),
         Permission::Channels => ("Channels", "Open, rename, limit and close channels."),
-        Permission::Roles => ("Roles", "Define and give lower roles."),
+        Permission::Roles => (
+            "Roles",
+            "Define and give lower roles, with no permission that one lacks.",
+        ),
         Permission::Invite => ("Invite", "Make invites, and answer requests to join."),
         Permission::Pin => ("Pin", "Change pinned lists."),
-        Permission::Hide => ("Hide", "Hide posts, show them again, and clear reactions."),
+        Permission::Hide => (
+            "Hide",
+            "Hide anyone's posts, whatever their rank, show them again, and clear reactions.",
+        ),
         Permission::Remove => ("Remove", "Remove members, and time them out."),
         Permission::Ban => ("Ban", "Ban, and lift bans."),
         Permission::Announce => (
             "Announce",
-            "Post in read-only channels, and without slow mode.",
+            "Notify @everyone or a role, and post in read-only channels and without slow mode.",
         ),
     }
 }
@@ -60,8 +66,11 @@ pub(super) fn channel(group: &Group) -> Content {
     {
         return (format!("#{}", channel.name), change_channel(group, channel));
     }
-    let fields =
-        html! { (name_field("change/create_channel/name", "")) (submit("Open the channel")) };
+    let fields = html! {
+        (name_field("change/create_channel/name", ""))
+        small { "Everyone who can read the group can read all its channels." }
+        (submit("Open the channel"))
+    };
     let change = Change::CreateChannel {
         name: String::new(),
     };
@@ -76,7 +85,7 @@ fn change_channel(group: &Group, it: &Channel) -> Markup {
     let rename =
         html! { (name_field("change/rename_channel/name", &it.name)) button.button { "Rename" } };
     let limits = html! {
-        (check("change/limit_channel/read_only", it.read_only.is_some(), "Read-only", "Only those who may announce can post."))
+        (check("change/limit_channel/read_only", it.read_only.is_some(), "Read-only", "Only those who may announce can post. Everyone can still read."))
         div.row.fields {
             (field("Slow mode", choice("change/limit_channel/slow_seconds", &SLOW_SECONDS, it.slow.into())))
             button.button { "Set limits" }
@@ -132,7 +141,7 @@ pub(super) fn role(group: &Group) -> Content {
             (name_field(&format!("{path}/name"), &spec.name))
             (field("Rank", html! { input type="number" name={ (path) "/rank" } min="0" max=(below.unwrap_or(u16::MAX)) required value=(spec.rank); }))
         }
-        small { "A member can moderate only those of a lower rank. Someone with no role has rank 0." }
+        small { "A member can remove, time out and ban only those of a lower rank. Someone with no role has rank 0." }
         @for it in Permission::ALL {
             @let (value, (name, about)) = (serde_json::json!(it), permission(it));
             label.check {

@@ -2,6 +2,7 @@
 
 mod manage;
 mod member;
+mod notify;
 mod post;
 
 use maud::{Markup, html};
@@ -52,6 +53,7 @@ pub(super) async fn dialog(look: &Look<'_>, group: Option<&Group<'_>>) -> Result
         (Some(Dialog::Member), Some(group)) => place.member.map(|did| member::dialog(group, did)),
         (Some(Dialog::Name), Some(group)) => Some(member::own_name(group)),
         (Some(Dialog::Channel), Some(group)) => Some(manage::channel(group)),
+        (Some(Dialog::Notify), Some(group)) => notify::dialog(group),
         (Some(Dialog::Role), Some(group)) => Some(manage::role(group)),
         (Some(Dialog::Invite), Some(group)) => Some(manage::invite(group)),
     };
