@@ -7,7 +7,7 @@
 //! under it too. So it cannot be one that a later entry has just brought.
 
 use hearth_core::wire::call::Body;
-use hearth_core::{Blob, Content, EditId, Effect, Entry, GroupId, Seq};
+use hearth_core::{Blob, Content, EditId, Effect, Entry, GroupId, Record, Seq};
 use hearth_replica::ShardId;
 use hearth_replica::machine::Post;
 use hearth_store::bodies::Label;
@@ -35,6 +35,8 @@ pub(super) struct Findings {
     versions: Vec<Seq>,
     /// The bodies that should be here and are not, each with its version's entry.
     pub(super) lacking: Vec<(Seq, Shown)>,
+    /// The compared entries whose posts lack any of those.
+    pub(super) incomplete: Vec<Seq>,
     /// The entries that could not be read, or judged by this state.
     pub(super) put_off: Vec<Seq>,
 }
@@ -63,12 +65,12 @@ impl Standing {
             None if current.is_none() && ward.records.has(&post) => (None, Some(Blob::default())),
             held => (None, held),
         };
-        let mut unpinned = parts::unpinned(&ward.parts, &post, record.as_deref());
-        if let (None, Some((made, _))) = (&record, self.kept) {
-            // A part that was cached for this version was checked against its record then.
-            let version = |id: &EditId| ward.parts.holding_of(id)?.1;
-            unpinned.retain(|id| version(id) != Some(made));
-        }
+        let unpinned = match (&record, current) {
+            (Some(record), _) => parts::unpinned(&ward.parts, &post, &Record::parts_of(record)),
+            (None, None) => parts::unpinned(&ward.parts, &post, &[]),
+            // The missing record may pin any of them.
+            (None, Some(_)) => Vec::new(),
+        };
         let lacking = match current.zip(record) {
             None => Vec::from_iter(current),
             Some((current, bytes)) => {
@@ -160,7 +162,9 @@ impl Bodies {
                 let lacking = difference.lacking.into_iter();
                 let lacking =
                     lacking.filter(|it| !shelf(it).is_evicted(label, pinned.contains(&wrapper.id)));
+                let before = found.lacking.len();
                 found.lacking.extend(lacking.map(|shown| (made, shown)));
+                (found.incomplete).extend((found.lacking.len() > before).then_some(seq));
             }
         }
     }
@@ -220,8 +224,7 @@ impl Bodies {
             known.find(|(_, content): &(_, Content)| content.matches(record))?;
         }
         ward.records.erase_as(&post, wrong.map(|_| post));
-        let waits = standing.kept.is_some() && marks.reprieves.has(&post);
-        (ward.parts).erase_as(&post, unpinned.into_iter().filter(|_| !waits));
+        ward.parts.erase_as(&post, unpinned);
         Some(())
     }
 }

@@ -28,17 +28,7 @@ impl Bodies {
                 mark.advance(entry.seq, entry.id);
                 // The sweeper may find the state level just before its last command is followed.
                 let is_level = marks.is_level && !is_cached_revision(ward, entry);
-                match revised_blind(ward, entry, &transit).filter(|_| is_level) {
-                    Some(post) => {
-                        ward.records.erase(&post);
-                        ward.parts.erase_as(&post, None);
-                        marks.reprieves.grant(post, (*group, entry.seq));
-                    }
-                    None => {
-                        let post = erase_outdated(ward, mark, entry, is_level, &transit);
-                        post.inspect(|post| _ = marks.reprieves.end(post));
-                    }
-                }
+                erase_outdated(ward, mark, entry, is_level, &transit);
                 let Some((post, _)) = entry.content() else {
                     continue;
                 };
@@ -116,7 +106,7 @@ impl Bodies {
                 continue;
             }
             self.unwritten.note(body.len());
-            if shown.part.is_none() && marks.reprieves.end(&uri.post) {
+            if shown.part.is_none() && parts::may_have(&ward.parts, &uri.post) {
                 marks.of(group).unswept.insert(seq);
                 ward.to_sweep.notify_one();
             }
@@ -142,40 +132,30 @@ fn is_cached_revision(ward: &Ward, entry: &Entry) -> bool {
     ward.records.holding_of(&revised.post).and_then(|it| it.1) >= Some(entry.seq)
 }
 
-/// The post that `entry` revises, if it may have files here, and the new text has not come.
-fn revised_blind(ward: &Ward, entry: &Entry, transit: &Waiting) -> Option<EditId> {
-    let Effect::Revise(revised) = &entry.effect else {
-        return None;
-    };
-    let has_files =
-        || !ward.parts.is_indexed() || parts::ids(&revised.post).any(|id| ward.parts.has(&id));
-    (transit.kind_of(&entry.id).is_none() && has_files()).then_some(revised.post)
-}
-
 /// Erases what `entry` has outdated for certain, and leaves the rest to a sweep. Unless the state
 /// `is_level`, the cache may hold a later version.
-/// Gives the post that it has seen to, if any.
 fn erase_outdated(
     ward: &Ward,
     mark: &mut GroupMark,
     entry: &Entry,
     is_level: bool,
     transit: &Waiting,
-) -> Option<EditId> {
+) {
     let (post, erases_text, erases_parts) = match &entry.effect {
         Effect::Retract { post, at: Some(_) } => (*post, true, true),
         Effect::Hide { on: true, .. } => {
             mark.hidden_to = entry.seq;
-            return None;
+            return;
         }
         // Earlier releases erased a hidden post, so a sweep must look for its hole.
         Effect::Hide { post, .. } => (*post, false, false),
         Effect::Revise(revised) => {
-            // The new version may pin the same files.
-            let has_parts = transit.kind_of(&entry.id) == Some(Kind::WithParts);
-            (revised.post, is_level, is_level && !has_parts)
+            // Only the new text says whether it pins the same files.
+            let keeps_parts =
+                parts::may_have(&ward.parts, &revised.post) && transit.may_pin_parts(&entry.id);
+            (revised.post, is_level, is_level && !keeps_parts)
         }
-        _ => return None,
+        _ => return,
     };
     if erases_parts && !mark.holes.is_empty() && !ward.records.has(&post) {
         // The post's hole is closed when this entry is looked at.
@@ -188,5 +168,4 @@ fn erase_outdated(
         mark.unswept.insert(entry.seq);
         ward.to_sweep.notify_one();
     }
-    Some(post)
 }

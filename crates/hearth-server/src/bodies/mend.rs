@@ -17,6 +17,7 @@ use foldhash::{HashMap, HashSet};
 use futures_util::future::join_all;
 use hearth_client::count;
 use hearth_core::backoff::Backoff;
+use hearth_core::wire::call::BodyRef;
 use hearth_core::{GroupId, Seq};
 use hearth_replica::NodeId;
 use tokio::time::{Instant, sleep, timeout};
@@ -41,8 +42,6 @@ const AFTER_FAILURE: Backoff = Backoff::new(100, 5_000);
 const BATCH_BYTES: usize = 1 << 20;
 /// Nothing is borrowed with less free space than this, which is more than the log's own reserve.
 const ROOM_BYTES: u64 = 320 << 20;
-/// A hole is looked at for its record, then for the parts that this pins, and last to close it.
-const PASSES: usize = 3;
 
 /// A whole round: every hole of the entries before it was asked about, and what came is on the disk.
 #[derive(Clone)]
@@ -134,20 +133,22 @@ impl Mender {
             }
             self.confirm().await?;
         }
-        let heads = ward.marks_in(round)?.heads();
+        let mut heads = ward.marks_in(round)?.heads();
         if !is_awaited && unasked > 0 {
             sleep(GRACE).await;
         }
         let mut fellows = catalog.holders(ward.shard);
         fellows.retain(|node| *node != bodies.node.id());
         self.read_news(&fellows, round, is_awaited).await?;
+        if is_awaited {
+            // A hole that the news has reopened may have moved to a revision meanwhile.
+            heads = ward.marks_in(round)?.heads();
+        }
         self.lacks_room = false;
         loop {
             let is_last = !is_awaited || ward.marks_in(round)?.is_swept_to(&heads);
-            for _ in 0..PASSES {
-                for &(group, head) in &heads {
-                    self.fill_group(round, group, head).await?;
-                }
+            for &(group, head) in &heads {
+                self.fill_group(round, group, head).await?;
             }
             if is_last {
                 break;
@@ -275,11 +276,34 @@ impl Mender {
         Some(())
     }
 
+    /// Goes on until the posts of these entries lack nothing that a fellow has. A record names further
+    /// parts, and a revision meanwhile has those that were borrowed for the version before it refused.
     async fn fill(&mut self, round: u64, group: GroupId, seqs: Vec<Seq>) -> Option<()> {
-        let (bodies, ward) = (self.bodies.clone(), self.ward.clone());
-        let origin = bodies.origin(ward.shard, group);
-        let compare = move |this: &Bodies| this.compare(&ward, round, group, &seqs);
-        let lacking = bodies.read(Line::Upkeep, compare).await.ok()??.lacking;
+        let origin = self.bodies.origin(self.ward.shard, group);
+        let (mut asked, mut unfound) = (HashSet::default(), HashSet::default());
+        loop {
+            let (ward, seqs) = (self.ward.clone(), seqs.clone());
+            let compare = move |this: &Bodies| this.compare(&ward, round, group, &seqs);
+            let mut lacking = self.bodies.read(Line::Upkeep, compare).await.ok()??.lacking;
+            lacking.retain(|(_, it)| {
+                !unfound.contains(&it.reference)
+                    && asked.insert((it.version, it.reference, it.part))
+            });
+            if lacking.is_empty() {
+                return Some(());
+            }
+            unfound.extend(self.borrow_all(round, origin, lacking).await?);
+        }
+    }
+
+    /// Borrows in batches, and names what no fellow had.
+    async fn borrow_all(
+        &mut self,
+        round: u64,
+        origin: Origin,
+        lacking: Vec<(Seq, Shown)>,
+    ) -> Option<Vec<BodyRef>> {
+        let (bodies, mut unfound) = (self.bodies.clone(), Vec::new());
         let mut lacking = lacking.into_iter().peekable();
         while lacking.peek().is_some() {
             let (mut batch, mut size_bytes) = (Vec::new(), 0);
@@ -288,9 +312,9 @@ impl Mender {
                 batch.push((seq, shown));
             }
             let _turn = bodies.borrowing.acquire().await.ok()?;
-            self.borrow(round, origin, batch).await?;
+            unfound.extend(self.borrow(round, origin, batch).await?);
         }
-        Some(())
+        Some(unfound)
     }
 
     /// Caches those of `wanted` that their owners supply. Nobody is asked for a body that is withheld.
@@ -312,14 +336,14 @@ impl Mender {
         Some(())
     }
 
-    /// Caches those of `lacking` that wait here in transit, or that any fellow has.
+    /// Caches those of `lacking` that wait here in transit, or that any fellow has, and names the others.
     #[expect(clippy::indexing_slicing, reason = "it was just seen")]
     async fn borrow(
         &mut self,
         round: u64,
         origin: Origin,
         mut lacking: Vec<(Seq, Shown)>,
-    ) -> Option<()> {
+    ) -> Option<HashSet<BodyRef>> {
         let mut borrow = Borrow {
             origin,
             seq: lacking.iter().map(|(seq, _)| *seq).max()?,
@@ -350,12 +374,12 @@ impl Mender {
             self.forgone.add(round, origin.group, evicted.await);
         }
         if found.is_empty() {
-            return Some(());
+            return Some(left);
         }
         // The lender may have missed a retraction too.
         self.confirm().await?;
         count!("bodies_mended", found.len());
         let refill = move |this: &Bodies| this.refill(origin, &found);
-        (self.bodies.read(Line::Upkeep, refill).await.ok()?).then_some(())
+        (self.bodies.read(Line::Upkeep, refill).await.ok()?).then_some(left)
     }
 }

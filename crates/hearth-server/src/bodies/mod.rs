@@ -40,7 +40,6 @@ mod parts;
 mod purge;
 mod receipts;
 mod report;
-mod reprieves;
 mod reshown;
 mod room;
 mod share;

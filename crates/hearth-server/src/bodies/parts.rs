@@ -2,8 +2,12 @@
 //!
 //! They do not travel with the edit. The first call for one fetches it from its owner, as any
 //! missing body is fetched. They have a cache of their own, so that files never push out texts.
+//!
+//! Safety: a part is erased only if its post is withdrawn, or the current record is at hand and does not
+//! pin it. While that record is missing the parts stay, and no reader is given them, since a part is
+//! found only through the record.
 
-use hearth_core::{EditId, Record, limits};
+use hearth_core::{Content, EditId, limits};
 use hearth_store::bodies::Shelf;
 
 use super::Shown;
@@ -37,13 +41,17 @@ pub(super) fn ids(post: &EditId) -> impl Iterator<Item = EditId> {
     (0..limits::PARTS as u8).map(|place| part_id(post, place))
 }
 
-/// Those of [`ids`] that hold anything but a part that the post's `record` pins there. The shelf's
-/// files must have been read.
-pub(super) fn unpinned(shelf: &Shelf, post: &EditId, record: Option<&[u8]>) -> Vec<EditId> {
+/// Whether a post may have any part on a shelf.
+pub(super) fn may_have(shelf: &Shelf, post: &EditId) -> bool {
+    !shelf.is_empty() && (!shelf.is_indexed() || ids(post).any(|id| shelf.has(&id)))
+}
+
+/// Those of [`ids`] that hold anything but the part that is `pinned` there. The shelf's files must
+/// have been read.
+pub(super) fn unpinned(shelf: &Shelf, post: &EditId, pinned: &[Content]) -> Vec<EditId> {
     if shelf.is_empty() {
         return Vec::new();
     }
-    let pinned = Vec::from_iter(record.into_iter().flat_map(Record::parts_of));
     let is_pinned = |place: usize, id: &EditId| {
         (pinned.get(place)).is_some_and(|part| shelf.get(id).is_some_and(|it| part.matches(&it)))
     };

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::future::join_all;
-use hearth_core::{EditId, GroupId, Seq};
+use hearth_core::{Content, EditId, GroupId, Record, Seq};
 use hearth_replica::ShardId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -55,8 +55,11 @@ struct Outdated {
     /// The posts were judged as of this entry, or a later one.
     head: Seq,
     /// Each with the only version that may be kept, if any.
-    posts: Vec<(EditId, Option<Shown>)>,
+    posts: Vec<(EditId, Option<Kept>)>,
 }
+
+/// A post's current version, and the parts that it pins if the replica that answers has its record.
+type Kept = (Shown, Option<Vec<Content>>);
 
 /// What is known of one replica here.
 #[derive(Default)]
@@ -176,8 +179,14 @@ impl Bodies {
         } in news
         {
             for (post, kept) in posts {
-                let record = kept.and_then(|it| records.get(&post).filter(|held| it.matches(held)));
-                let unpinned = parts::unpinned(&files, &post, record.as_deref());
+                let record = records.get(&post);
+                let record =
+                    record.filter(|held| kept.as_ref().is_some_and(|it| it.0.matches(held)));
+                let pinned = match kept {
+                    Some((_, pinned)) => pinned.or(record.as_deref().map(Record::parts_of)),
+                    None => Some(Vec::new()),
+                };
+                let unpinned = pinned.map_or(Vec::new(), |it| parts::unpinned(&files, &post, &it));
                 (self.is_in(epoch) && self.head_of(shard, group) <= Some(head)).then_some(())?;
                 if record.is_none() {
                     records.erase(&post);
@@ -231,9 +240,16 @@ impl Bodies {
         let touched = |entry| touched(entry).filter(|post| *post != entry.id);
         let posts = Vec::from_iter(log.entries().iter().filter_map(touched));
         let kept = self.door(shard, group).ok()?.kept(&posts)?;
-        let mut posts = Vec::from_iter(posts.into_iter().zip(kept));
+        let [records, _] = self.shelves(shard).ok()?;
+        let with_parts = |post: EditId, shown: Shown| {
+            let record = records.get(&post).filter(|it| shown.matches(it));
+            (shown, record.as_deref().map(Record::parts_of))
+        };
         // A post that was only hidden for a while has lost nothing.
-        posts.retain(|(post, kept)| kept.is_none_or(|it| it.version != *post));
+        let posts = (posts.into_iter().zip(kept))
+            .filter(|(post, kept)| kept.is_none_or(|it| it.version != *post))
+            .map(|(post, kept)| (post, kept.map(|it| with_parts(post, it))))
+            .collect();
         Some(Outdated {
             group,
             read_to: log.entries().last()?.seq,

@@ -207,7 +207,8 @@ impl Sweeper {
             let mut marks = ward.marks_in(round)?;
             let mark = marks.of(group);
             mark.unswept -= Seqs::from_iter(seqs) - Seqs::from_iter(found.put_off);
-            mark.unasked.extend(found.lacking.iter().map(|it| it.0));
+            // A round of mending that covers the entry must ask, though the post has a later version.
+            mark.unasked.extend(found.incomplete);
             Some(found.posts)
         };
         let posts = self.read(sweep).await?;

@@ -43,10 +43,7 @@ impl Bodies {
     pub(super) fn start_tending(self: &Arc<Self>) {
         self.repeat(|this| this.tend(&this.cache));
         self.repeat(Self::tend_staged);
-        self.repeat(|this| {
-            this.end_reprieves();
-            this.tend(&this.parts)
-        });
+        self.repeat(|this| this.tend(&this.parts));
         self.repeat(|this| this.erase_purged(false).map(|()| false));
         self.repeat(|this| this.erase_purged(true).map(|()| false));
         self.repeat(|this| {

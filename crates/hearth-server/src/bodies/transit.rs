@@ -374,6 +374,16 @@ impl Waiting {
         Some(self.by_edit.get(edit)?.kind)
     }
 
+    /// Whether an edit's text pins files that may be cached, or is not here to say.
+    pub(super) fn may_pin_parts(&self, edit: &EditId) -> bool {
+        self.by_edit.get(edit).is_none_or(|held| match held.kind {
+            Kind::Plain | Kind::Uncacheable => false,
+            Kind::WithParts => true,
+            // A carrier can set that flag.
+            Kind::Uncached => !Record::parts_of(&held.body).is_empty(),
+        })
+    }
+
     /// Lets go of an edit's text if it may be cached, and `cache` does that. Gives its kind, unless it
     /// is not here or `cache` has refused it.
     pub(super) fn take_if(

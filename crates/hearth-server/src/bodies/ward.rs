@@ -160,15 +160,12 @@ impl Ward {
     fn store(&self) -> io::Result<bool> {
         let marks = self.marks.lock();
         let (round, losses, is_sifted) = (marks.round, marks.losses, marks.is_sifted);
-        let mut draft = Stored {
+        let draft = Stored {
             groups: marks.groups.clone(),
             is_filled: marks.is_filled,
             extents: self.shelves().map(|shelf| shelf.extent()),
             placed_at: marks.placed_at,
         };
-        for (group, seq) in marks.reprieves.revisions() {
-            draft.groups.entry(group).or_default().unswept.insert(seq);
-        }
         drop(marks);
         for (shelf, losses) in self.shelves().into_iter().zip(losses) {
             shelf.secure()?;

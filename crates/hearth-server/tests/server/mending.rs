@@ -201,17 +201,40 @@ async fn a_revision_whose_text_is_late_keeps_the_file_that_it_pins_again() {
 }
 
 #[tokio::test]
-async fn a_revision_whose_text_drops_the_file_or_never_comes_has_it_erased() {
-    for comes in [true, false] {
-        let (cluster, mut client, owner, group) = setting().await;
-        let (post, _) = post_with_file(&cluster, &mut client, &owner, group).await;
-        let bare = revision(&owner, group, post, TEXT);
-        let whole = attach(bare.clone(), TEXT, false);
-        for run in [bare].into_iter().chain(comes.then_some(whole)) {
-            cluster.connect(1).await.save(&[run]).await;
-        }
-        until_copies(&cluster, FILE, 0).await;
+async fn a_file_outlasts_a_sweep_that_finds_no_text_for_its_posts_revision() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let (post, record) = post_with_file(&cluster, &mut client, &owner, group).await;
+    let run = [attach(
+        revision(&owner, group, post, &record),
+        &record,
+        false,
+    )];
+    let mut client = cluster.connect(1).await;
+    client.save(&run).await;
+    (1..=3).for_each(|node| cluster.stop(node));
+    for node in 1..=3 {
+        fs::remove_dir_all(shelf(&cluster, node)).unwrap();
+        fs::remove_dir_all(shelf(&cluster, node).with_file_name("journal")).ok();
+        fs::remove_dir_all(shelf(&cluster, node).with_file_name("staged")).ok();
+        cluster.start_node(node);
     }
+    // A node is ready only once it has swept every entry.
+    cluster.ready().await;
+    cluster.connect(1).await.save(&run).await;
+    until_copies(&cluster, &record, 3).await;
+    (1..=3).for_each(|node| cluster.stop(node));
+    until_copies(&cluster, FILE, 3).await;
+}
+
+#[tokio::test]
+async fn a_revision_whose_text_drops_the_file_has_it_erased_though_that_text_is_late() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (post, _) = post_with_file(&cluster, &mut client, &owner, group).await;
+    let bare = revision(&owner, group, post, TEXT);
+    for run in [bare.clone(), attach(bare, TEXT, false)] {
+        cluster.connect(1).await.save(&[run]).await;
+    }
+    until_copies(&cluster, FILE, 0).await;
 }
 
 #[tokio::test]
