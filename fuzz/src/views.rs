@@ -93,6 +93,7 @@ pub const SUMMARIES: Target = Target {
             heads: vec![head],
             unconfirmed: vec![SAMPLE.group],
             summaries: vec![summary],
+            proof: None,
         };
         vec![ServerMessage::Heads(heads).encode()]
     },

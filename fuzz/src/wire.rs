@@ -72,6 +72,8 @@ fn hello() -> ServerMessage {
         node: None,
         pieces: false,
         polls: true,
+        lookups: true,
+        signs_heads: true,
         rules: Some(hearth_core::rules::RULES_VERSION),
         identity: Some(Identity::of_node(&SAMPLE.host, approach, &challenge).into()),
         revocations: Some(Signed::new(&RevokedRelays { keys }, &SAMPLE.host).into()),
@@ -159,6 +161,7 @@ pub const MESSAGES: Target = Target {
                 token,
                 summaries,
                 awake,
+                nonce: None,
             })
             .encode(),
             ClientMessage::Carried(carried).encode(),
@@ -184,6 +187,7 @@ pub const MESSAGES: Target = Target {
                 group,
                 token: 1,
                 seq: Default::default(),
+                nonce: None,
             })
             .encode(),
             hello().encode(),
@@ -193,6 +197,7 @@ pub const MESSAGES: Target = Target {
                 token: 1,
                 epoch: 1,
                 seq: 1,
+                proof: None,
             })
             .encode(),
             ServerMessage::Answers(Answers {

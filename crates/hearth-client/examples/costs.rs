@@ -68,6 +68,7 @@ fn connected(config: Config) -> (Client, Socket) {
         pieces: false,
         polls: false,
         lookups: false,
+        signs_heads: false,
         lag_ms: None,
         swamped: false,
         rules: Some(hearth_core::rules::RULES_VERSION),

@@ -211,7 +211,11 @@ impl Passes {
         match &self.orders {
             Orders::Node(node) if node.catch_up_with_orders(ENDORSE_WAIT).await => {
                 self.check_endorsable(&asked.challenge)?;
-                Ok(Signed::new(asked, &node.signing_key()))
+                let word = Endorsement {
+                    signs_heads: true,
+                    ..asked.clone()
+                };
+                Ok(Signed::new(&word, &node.signing_key()))
             }
             _ => Err(ProblemCode::Unavailable.because("it reaches no majority of the nodes")),
         }

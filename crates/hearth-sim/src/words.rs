@@ -19,6 +19,7 @@ pub(crate) fn hello(host: &SecretKey) -> ServerMessage {
         pieces: false,
         polls: false,
         lookups: false,
+        signs_heads: false,
         lag_ms: None,
         swamped: false,
         rules: Some(hearth_core::rules::RULES_VERSION),

@@ -36,6 +36,7 @@ impl Client {
             session.oldest_call().map(|(_, at_ms)| at_ms),
             self.next_payment_ms(),
             session.poll_ms,
+            session.nonces.due_ms(),
             self.due.first().map(|(at_ms, _)| *at_ms),
             Some(session.views.paused_ms).filter(|at_ms| *at_ms > session.now_ms),
         ];
@@ -445,6 +446,7 @@ impl Client {
         }
         self.offer();
         self.poll();
+        self.session.renew_nonce();
         self.pay();
         while let Some(group) = self.session.views.next(now_ms) {
             self.with_follower(group, |follower, _| follower.take_turn());

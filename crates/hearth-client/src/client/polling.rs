@@ -105,6 +105,7 @@ impl Client {
                 token,
                 summaries,
                 awake,
+                nonce: session.nonce(token),
             }));
         }
     }
@@ -126,13 +127,17 @@ impl Client {
                 it.forget_poll();
             }
         }
+        let is_checked = (self.followers.values()).any(|it| it.checks_poll(session, answer.token));
+        let proven = session.proven_heads(answer.token, answer.proof.filter(|_| is_checked));
         for summary in answer.summaries {
             self.with_follower(summary.head.group, |it, session| {
                 it.summary(session, answer.token, summary)
             });
         }
         for group in Vec::from_iter(self.followers.keys().copied()) {
-            self.with_follower(group, |it, session| it.heads(session, answer.token));
+            self.with_follower(group, |it, session| {
+                it.heads(session, answer.token, &proven)
+            });
         }
     }
 }

@@ -7,8 +7,8 @@ use std::rc::Rc;
 
 use bytes::BytesMut;
 use hearth_core::log::frame::{Incoming, follows};
-use hearth_core::wire::Head;
 use hearth_core::wire::call::BodyRef;
+use hearth_core::wire::{GroupHead, Head};
 use hearth_core::{
     Checkpoint, Effect, Entry, Frame, FrameHeader, GroupId, Invalid, PostUri, PublicKey, Signed,
 };
@@ -257,27 +257,49 @@ impl Follower {
         }
     }
 
-    pub(crate) fn head(&mut self, session: &mut Session, head: Head) {
-        if !self.subscribed {
-            return;
-        }
-        if let Some(sent_ms) = self.freshness.sent_ms(head.token) {
-            session.link.took(session.now_ms - sent_ms);
-        }
-        self.take_head(session, head);
+    /// Whether a head counts only under the host's signature.
+    pub(super) fn needs_proof(&self, session: &Session) -> bool {
+        session.host_signs_heads && !self.options.light
     }
 
-    pub(super) fn take_head(&mut self, session: &mut Session, head: Head) {
-        let pause_ms = self.probe_pause_ms(session);
-        let answered = self.in_epoch(session, head.epoch).and_then(|current| {
-            Ok(current && self.freshness.answered(head.token, head.seq, pause_ms)?)
-        });
+    pub(crate) fn head(&mut self, session: &mut Session, head: Head) {
+        let Head {
+            group,
+            token,
+            epoch,
+            seq,
+            proof,
+        } = head;
+        let Some(sent_ms) = self.freshness.sent_ms(token).filter(|_| self.subscribed) else {
+            return;
+        };
+        session.link.took(session.now_ms - sent_ms);
+        let unsigned = Invalid::Shape("the host has not signed this head");
+        let head = match self.needs_proof(session) {
+            true => (session.proven_heads(token, proof))
+                .and_then(|heads| heads.get(&group).copied().ok_or(unsigned)),
+            false => Ok(GroupHead { group, epoch, seq }),
+        };
+        match head {
+            Ok(head) => self.take_head(session, token, head),
+            Err(invalid) => self.fault(session, invalid),
+        }
+    }
+
+    pub(super) fn take_head(&mut self, session: &mut Session, token: u64, head: GroupHead) {
+        let (pause_ms, was_behind) = (self.probe_pause_ms(session), self.freshness.is_behind());
+        let answered = self
+            .in_epoch(session, head.epoch)
+            .and_then(|current| Ok(current && self.freshness.answered(token, head.seq, pause_ms)?));
         match answered {
             Err(invalid) => self.fault(session, invalid),
             Ok(false) => {}
             Ok(true) => {
-                session.link.progressed(session.now_ms);
-                self.fence.take_if(|fence| head.token > *fence);
+                // Otherwise a server that sends heads and no frames could be kept for ever.
+                if !was_behind {
+                    session.link.progressed(session.now_ms);
+                }
+                self.fence.take_if(|fence| token > *fence);
                 self.live_after.get_or_insert(head.seq);
                 self.unavailable = false;
                 let members = self.view.core().map_or(0, |it| it.active);

@@ -2,7 +2,8 @@
 //!
 //! A head was confirmed by a majority after its probe arrived, so it covers all that was saved
 //! before the probe was *sent*. A view that has reached that head is therefore fresh until ten
-//! seconds after the sending, on its own clock. No delay on the way can lengthen that.
+//! seconds after the sending, on its own clock. No delay on the way can lengthen that, and no relay can
+//! either, since the host signs the head together with the probe's nonce.
 
 use std::collections::VecDeque;
 
@@ -89,10 +90,9 @@ impl Freshness {
     /// The time as of which the view is known to hold all that was saved. With no majority to say,
     /// that is taken to be now.
     pub(super) fn current_ms(&self, now_ms: u64) -> u64 {
-        let is_behind = self.probes.iter().any(|probe| probe.head.is_some());
         let asked_ms = self.probes.front().map_or(now_ms, |probe| probe.sent_ms);
         let known_ms = self.known_ms();
-        match is_behind {
+        match self.is_behind() {
             true => known_ms,
             false if asked_ms + PROBE_MS <= now_ms => now_ms,
             // Each new connection probes anew, and there may be no end of those.
@@ -191,6 +191,11 @@ impl Freshness {
     pub(super) fn revoke(&mut self) {
         self.probes.clear();
         (self.probe_ms, self.fresh_until_ms) = (0, 0);
+    }
+
+    /// Whether the view has yet to reach a head that it was told.
+    pub(super) fn is_behind(&self) -> bool {
+        self.probes.iter().any(|probe| probe.head.is_some())
     }
 
     /// Whether a head, or entries up to one, are due.

@@ -242,8 +242,14 @@ impl Follower {
             Purpose::Check => (newest, at_head) = (Vec::new(), false),
         }
         let token = session.token();
+        let mut nonce = None;
         if let Purpose::Place(_) = purpose {
             session.views.note_asked(token);
+            nonce = session.view_nonce(token);
+        }
+        // With frames, a view that comes stale is made fresh by a probe.
+        if nonce.is_some() && !self.options.frames {
+            session.nonces.keep_fresh(token);
         }
         self.loading.call = Some(Asked {
             token,
@@ -257,6 +263,7 @@ impl Follower {
                 keys,
                 newest,
                 bodies,
+                nonce,
             }),
             false => Call::GetPages(GetPages {
                 group,
@@ -398,7 +405,7 @@ impl Follower {
             return Err(Invalid::Mismatch("the host that the group names"));
         }
         let is_near = self.options.frames && seq <= self.view.seq + self.options.jump_entries;
-        // A probe's answer is not signed, so only this reply's word lets the number fall.
+        // Only this reply's word lets the number fall.
         let why = match (proven.epoch, self.view.epoch) {
             (Some(epoch), Some(ours)) if epoch > ours => Reload::Epoch,
             (Some(epoch), Some(ours)) if epoch < ours => {
@@ -424,6 +431,11 @@ impl Follower {
         let heard_since = (self.cover_jump(session, why, seq)).then_some(self.view.heard_since);
         self.view.rebase(proven);
         self.view.heard_since = heard_since.unwrap_or(seq);
+        let confirmed = match reply.header.unverified()?.nonce {
+            _ if reply.stale => None,
+            Some(nonce) => session.nonces.origin(nonce),
+            None => (!self.needs_proof(session)).then_some((asked.token, asked.sent_ms)),
+        };
         self.view.seen = Some(reply.header.into());
         // Oldest first, since those give way first.
         for body in reply.bodies.into_iter().rev() {
@@ -448,14 +460,14 @@ impl Follower {
                 self.loading.again_ms = session.now_ms + OLD_CORE_MS;
             }
         }
-        if !reply.stale && !self.is_aside() {
-            self.freshness.confirmed(asked.token, asked.sent_ms, seq);
+        if let Some((token, sent_ms)) = confirmed.filter(|_| !self.is_aside()) {
+            self.freshness.confirmed(token, sent_ms, seq);
             (self.live_after, self.unavailable) = (Some(seq), false);
             if !self.options.frames {
                 self.setbacks = 0;
             }
         }
-        if reply.stale && !self.options.frames {
+        if confirmed.is_none() && !self.options.frames {
             count!("views_wasted.stale");
             self.pause(session, true);
         } else {

@@ -12,6 +12,8 @@ pub struct Probation {
     /// The host has replaced the signing keys below this.
     least_serial: u32,
     asked: Endorsement,
+    /// Whether the greeting says that the host signs heads.
+    signs_heads: bool,
 }
 
 impl Probation {
@@ -20,7 +22,12 @@ impl Probation {
         Self {
             host: hello.host,
             least_serial,
-            asked: Endorsement { nonce, challenge },
+            asked: Endorsement {
+                nonce,
+                challenge,
+                signs_heads: false,
+            },
+            signs_heads: hello.signs_heads,
         }
     }
 
@@ -38,8 +45,15 @@ impl Probation {
             _ => return Ok(false),
         };
         let current = signed.filter(|it| it.by.is_none_or(|by| by.serial >= self.least_serial));
-        if current.is_some_and(|it| it.verify(self.host).is_ok_and(|it| it == self.asked)) {
-            return Ok(true);
+        let word = current.and_then(|it| it.verify(self.host).ok());
+        let asked = (self.asked.nonce, &self.asked.challenge);
+        if let Some(word) = word.filter(|it| (it.nonce, &it.challenge) == asked) {
+            return match word.signs_heads && !self.signs_heads {
+                true => Err(io::Error::other(
+                    "this relay says that the host is older than it is; its operator must upgrade it",
+                )),
+                false => Ok(true),
+            };
         }
         let why = problem.map_or("its answer is not the host's".into(), |it| it.message);
         Err(io::Error::other(format!(

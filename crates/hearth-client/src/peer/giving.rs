@@ -366,6 +366,7 @@ impl<S: Site> Access<'_, S> {
                 keys,
                 newest,
                 bodies: 0,
+                nonce: None,
             })
             .await
             .ok()?;

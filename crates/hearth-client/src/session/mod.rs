@@ -1,6 +1,8 @@
 //! What all parts of a client share: the time, the connection, and the ways out.
 
+mod confirming;
 mod line;
+mod nonces;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,7 +12,9 @@ use hearth_core::wire::{Call, ClientMessage, Hello, Pass, Problem, ProblemCode, 
 use hearth_core::{Device, GroupId, Invalid, PublicKey, Seq};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
+pub(crate) use self::confirming::ProvenHeads;
 use self::line::ViewLine;
+use self::nonces::Nonces;
 use crate::link::Link;
 use crate::outbox::Outbox;
 use crate::signers::Signers;
@@ -45,6 +49,9 @@ pub(crate) struct Session {
     pub(crate) hello: Option<Hello>,
     /// Whether a reply has shown that the host has no seals, which its greeting does not show.
     pub(crate) host_lacks_seals: bool,
+    /// Whether any greeting has said that the host signs heads. No later one can take that back.
+    pub(crate) host_signs_heads: bool,
+    pub(crate) nonces: Nonces,
     pub(crate) link: Link,
     /// What comes from the server in use.
     pub(crate) flow: Flow,
@@ -75,6 +82,8 @@ impl Session {
             signers: Signers::new(config.serial, config.grace),
             hello: None,
             host_lacks_seals: false,
+            host_signs_heads: false,
+            nonces: Nonces::new(),
             link: Link::new(servers, config.first_server, &mut rng),
             flow: Flow::default(),
             outbox: Outbox::new(config),
@@ -126,6 +135,7 @@ impl Session {
         if busy_ms.is_some() {
             self.link.was_busy(self.now_ms);
         }
+        self.nonces.end_call(token);
         self.views.ended(self.now_ms, token, since_ms, busy_ms);
         Some(asker)
     }
@@ -187,11 +197,13 @@ impl Session {
     pub(crate) fn switch(&mut self, hello: Option<Hello>) {
         self.flow.rest();
         self.views.restart();
+        self.nonces.restart();
         self.poll_awaited_ms = 0;
         self.uplink = Uplink::new(hello.as_ref().is_some_and(|hello| hello.pieces));
         match &hello {
             Some(hello) => {
                 self.host = Some(hello.host);
+                self.host_signs_heads |= hello.signs_heads;
                 if let Some(warrant) = hello.warrant.filter(|it| it.verify(hello.host).is_ok()) {
                     // A server that has yet to hear of a new key is judged by what it signs.
                     self.signers.admit(self.now_ms, warrant.serial).ok();

@@ -43,6 +43,25 @@ fn freshness_counts_from_when_the_probe_was_sent() {
 }
 
 #[test]
+fn a_view_that_waits_long_for_its_turn_comes_fresh_and_is_asked_for_once() {
+    let mut world = World::online();
+    world.health[0] = Health::Crowded;
+    let following = Following {
+        frames: false,
+        ..Following::default()
+    };
+    world.client.follow(world.host.group, following);
+    world.run(41_000);
+    world.health[0] = Health::Up;
+    assert!(world.until(|world| world.status().fresh) < 10);
+    let is_call = |it: &&ClientMessage| matches!(it, ClientMessage::Call(_));
+    assert_eq!(world.sent.iter().filter(is_call).count(), 1);
+    // Its freshness counts from the last renewal, a second before it came.
+    world.health = [Health::Dead; 3];
+    assert!((8_900..=9_000).contains(&world.until(|world| !world.status().fresh)));
+}
+
+#[test]
 fn a_view_is_stale_the_moment_it_wakes() {
     let mut world = fresh();
     world.client.set_time(world.now_ms + 3_600_000);

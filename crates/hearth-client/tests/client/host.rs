@@ -6,14 +6,14 @@ use std::collections::{BTreeMap, HashMap};
 use hearth_core::format::trust::Trust;
 use hearth_core::log::frame::{Outgoing, follows};
 use hearth_core::proof::state::{self, Leaf, Nodes, Place};
-use hearth_core::proof::{LogTree, newest_pages, sign_view};
+use hearth_core::proof::{ConfirmedHeads, LogTree, newest_pages, sign_view};
 use hearth_core::rules::{
     Decided, Ledger, Made, MemoryLedger, RULES_VERSION, Terms, Upgrades, admit,
 };
 use hearth_core::wire::call::{
     self, Bodies, Body, EncodedPage, GetPages, GetView, Log, Pages, PlacedBody,
 };
-use hearth_core::wire::{Call, PostView, Problem, ProblemCode, Reply, Submission};
+use hearth_core::wire::{Call, HeadProof, PostView, Problem, ProblemCode, Reply, Submission};
 use hearth_core::*;
 
 pub(crate) fn key(name: &str) -> SecretKey {
@@ -314,7 +314,14 @@ impl Host {
         let page = |&key| ledger.pages.get(&key).cloned().unwrap_or(Page::empty(key));
         let pages: Vec<_> = keys.iter().map(page).collect();
         let pages = keys.into_iter().zip(&pages);
-        let mut view = sign_view(self.group, self.epoch, &log_of(ledger), pages, &self.key);
+        let mut view = sign_view(
+            self.group,
+            self.epoch,
+            &log_of(ledger),
+            pages,
+            ask.nonce,
+            &self.key,
+        );
         for &channel in &ask.newest {
             for index in (0..count(ledger, channel)).rev().take(ask.bodies as usize) {
                 let at = PostAt { channel, index };
@@ -328,6 +335,16 @@ impl Host {
         }
         view.stale = false;
         view
+    }
+
+    /// The host's word on its head, for a question with a nonce.
+    pub(crate) fn prove_head(&self, nonce: Option<Hash>) -> Option<Box<HeadProof>> {
+        let head = [(self.group, self.head(), [0; 8])].into_iter();
+        let heads = match &self.signing {
+            Some(key) => ConfirmedHeads::sign(nonce?, self.epoch, head, key),
+            None => ConfirmedHeads::sign(nonce?, self.epoch, head, &self.key),
+        };
+        HeadProof::of(Vec::new(), heads.as_slice(), &[self.group])
     }
 
     pub(crate) fn checkpoint(&self) -> Option<Signed<Checkpoint>> {

@@ -4,6 +4,7 @@ mod bodies;
 mod compact;
 mod freshness;
 mod host;
+mod lies;
 mod light;
 mod link;
 mod offered;

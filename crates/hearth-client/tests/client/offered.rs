@@ -26,6 +26,7 @@ fn view_of(host: &mut Host) -> call::View {
         keys: vec![PageKey::Core],
         newest: vec![0],
         bodies: 0,
+        nonce: None,
     };
     match host.reply(&Call::GetView(ask)) {
         Reply::GetView(view) => *view,

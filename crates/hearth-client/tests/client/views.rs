@@ -300,7 +300,7 @@ fn a_server_is_believed_under_a_replaced_key_for_a_minute_and_no_longer() {
         world.run(1000);
         world.status().seq == world.host.head()
     };
-    assert!([1, 2, 1].iter().all(|it| is_believed(&mut world, *it)));
+    assert!([1, 2, 1, 2].iter().all(|it| is_believed(&mut world, *it)));
     world.run(60_000);
     assert_eq!((faults(&world), world.client.serial()), (0, 2));
     assert!(!is_believed(&mut world, 1) && faults(&world) > 0);

@@ -33,6 +33,8 @@ pub(crate) enum Health {
     Stranded,
     /// The same, of yet another group.
     Split,
+    /// Keeps views waiting for their turn.
+    Crowded,
     /// Confirms no head, and says that the whole host is late.
     Late,
 }
@@ -42,7 +44,7 @@ struct Line {
     greeted: bool,
     /// Each message with the time that it arrives, in microseconds.
     inbox: VecDeque<(u64, ClientMessage)>,
-    /// The submissions that wait for their turn.
+    /// The submissions and views that wait for their turn.
     queued: Vec<ClientMessage>,
     pieces: Vec<u8>,
     /// What is followed; `after` is the cursor.
@@ -76,6 +78,8 @@ pub(crate) struct World {
     pub(crate) pieces: bool,
     /// Whether servers give summaries.
     pub(crate) polls: bool,
+    /// Whether servers say that the host signs heads.
+    pub(crate) signs_heads: bool,
     /// Whether servers say that they are failing a crowd.
     pub(crate) swamped: bool,
     /// Whether servers send compact frames to those who ask.
@@ -140,6 +144,7 @@ impl World {
             uplink_free_us: 0,
             pieces: true,
             polls: false,
+            signs_heads: true,
             swamped: false,
             compact: true,
             compact_frames: 0,
@@ -425,6 +430,7 @@ impl World {
                 pieces: self.pieces,
                 polls: self.polls,
                 lookups: false,
+                signs_heads: self.signs_heads,
                 lag_ms: None,
                 swamped: self.swamped,
                 rules: Some(host.rules),
@@ -442,7 +448,7 @@ impl World {
         };
         let now_us = self.now_ms * 1000;
         let confirms = !matches!(health, Health::CutOff | Health::Late);
-        if health != Health::Queueing {
+        if !matches!(health, Health::Queueing | Health::Crowded) {
             (line.queued.drain(..).rev()).for_each(|it| line.inbox.push_front((0, it)));
         }
         while let Some((_, message)) = line.inbox.pop_front_if(|(at_us, _)| *at_us <= now_us) {
@@ -479,7 +485,12 @@ impl World {
                     (line.follow, line.feed) = (Some(follow), Some(Rc::new(feed.into())));
                 }
                 ClientMessage::Unfollow(_) => line.follow = None,
-                ClientMessage::Probe(Probe { group, token, .. }) if confirms => {
+                ClientMessage::Probe(Probe {
+                    group,
+                    token,
+                    nonce,
+                    ..
+                }) if confirms => {
                     let other = ServerMessage::Unserved(Unserved {
                         group: GroupId([7; 20]),
                     });
@@ -493,6 +504,7 @@ impl World {
                         token,
                         epoch: host.epoch,
                         seq: host.head(),
+                        proof: host.prove_head(nonce),
                     }));
                 }
                 ClientMessage::Poll(poll) => {
@@ -510,7 +522,18 @@ impl World {
                         heads: Vec::from_iter(head.filter(|_| confirms)),
                         unconfirmed: Vec::from_iter(followed.filter(|_| !confirms)),
                         summaries: summaries.filter(|_| confirms).collect(),
+                        proof: host.prove_head(poll.nonce.filter(|_| confirms && head.is_some())),
                     }));
+                }
+                ClientMessage::Call(_) if health == Health::Crowded => line.queued.push(message),
+                ClientMessage::Renew(Renew { nonce }) => {
+                    for waiting in &mut line.queued {
+                        if let ClientMessage::Call(request) = waiting
+                            && let Call::GetView(get) = &mut request.call
+                        {
+                            get.nonce = Some(nonce);
+                        }
+                    }
                 }
                 ClientMessage::Call(request) => said.push(ServerMessage::Reply(Response {
                     token: request.token,

@@ -34,6 +34,9 @@ pub struct ViewHeader {
     pub log_root: Hash,
     /// The hash of each page's path and hash, in their order.
     pub pages: Hash,
+    /// A nonce of the reader's. A majority confirmed the replica after it had come.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nonce: Option<Hash>,
 }
 
 impl Signable for ViewHeader {
@@ -52,13 +55,14 @@ pub fn newest_pages(channel: ChannelNo, count: u32) -> impl Iterator<Item = Page
     [PageKey::Count(channel)].into_iter().chain(rows)
 }
 
-/// Signs as many of `pages` as a reply holds. They are as of the end of `log`. The reply has no
-/// bodies, and is stale until the caller says otherwise.
+/// Signs as many of `pages` as a reply holds. They are as of the end of `log`, which a majority must have
+/// confirmed since any `nonce` came. The reply has no bodies, and is stale until the caller says otherwise.
 pub fn sign_view<'a>(
     group: GroupId,
     epoch: u32,
     log: &LogTree,
     pages: impl Iterator<Item = (PageKey, &'a Page)>,
+    nonce: Option<Hash>,
     host: &impl Signer,
 ) -> View {
     let mut size_bytes = 0;
@@ -76,6 +80,7 @@ pub fn sign_view<'a>(
         seq: log.seq(),
         log_root: log.root(),
         pages: hash_of(&pages),
+        nonce,
     };
     View {
         seq: log.seq(),

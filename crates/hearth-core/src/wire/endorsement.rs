@@ -14,11 +14,15 @@ pub const ENDORSES_SINCE_RULES: u16 = 6;
 
 /// What a node signs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Endorsement {
     /// The client's own random choice.
     pub nonce: Hash,
     /// The greeting's challenge, which names the server that gave it out.
     pub challenge: Blob,
+    /// That the host signs heads. The node fills it in, so that no relay can pass the host off as one that does not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub signs_heads: bool,
 }
 
 impl Signable for Endorsement {

@@ -76,6 +76,8 @@ messages! {
         Poll(super::Poll) = "#poll",
         /// Makes a call.
         Call(Box<Request>) = "#call",
+        /// Gives the views that still wait for their turn a newer nonce.
+        Renew(super::Renew) = "#renew",
         /// Offers to supply these members' bodies while the connection lasts.
         Hold(Hold) = "#hold",
         /// Answers a `#want`.
@@ -188,6 +190,9 @@ pub struct Hello {
     /// Whether the server takes `findPosts` and `getSummaries`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lookups: bool,
+    /// Whether the host signs the heads that a reader asks for with a nonce.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub signs_heads: bool,
     /// The version of the rules that the host decides by, if the server knows it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rules: Option<u16>,
@@ -394,6 +399,9 @@ pub struct Probe {
     /// The last entry that the reader has. A group's backlog slows down while many are behind.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seq: Option<Seq>,
+    /// Asks for a head that the host has signed since it saw this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nonce: Option<crate::Hash>,
 }
 
 /// A number that was the group's head, or past it, at some moment after the probe arrived.
@@ -407,6 +415,9 @@ pub struct Head {
     pub epoch: u32,
     /// The head.
     pub seq: Seq,
+    /// The host's word for it, if the probe had a nonce.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Box<super::HeadProof>>,
 }
 
 /// Why a group is no longer sent.

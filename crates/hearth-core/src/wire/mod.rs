@@ -5,6 +5,7 @@
 
 mod attest;
 pub mod call;
+mod confirmation;
 mod endorsement;
 mod identity;
 mod keep;
@@ -17,6 +18,7 @@ mod problem;
 mod submit;
 
 pub use self::call::{Call, Reply};
+pub use self::confirmation::{Confirmation, HeadProof, Renew, SignedHeads};
 pub use self::endorsement::{ENDORSES_SINCE_RULES, Endorse, Endorsed, Endorsement};
 pub use self::identity::{
     ANY_PROXY, Approach, CHALLENGE_BYTES, Identity, RevokedRelays, SESSION_LABEL, early_session,

@@ -65,6 +65,7 @@ impl Service for [Puppet; 2] {
             pieces: false,
             polls: false,
             lookups: false,
+            signs_heads: false,
             lag_ms: None,
             swamped: false,
             rules: Some(hearth_core::rules::RULES_VERSION),

@@ -1,4 +1,4 @@
-//! Whether this process is failing a crowd's polls, or putting off its views.
+//! Whether this process is failing a crowd's polls, probes or views.
 //!
 //! A client whose polls confirm nothing greets another server, and moves there. If the whole host is late, every
 //! client would, and their moves would keep it late. So a server that is failing a crowd itself says so in its
@@ -18,7 +18,7 @@ const SPAN: Duration = Duration::from_secs(20);
 pub(crate) struct Shortfall(Mutex<VecDeque<Instant>>);
 
 impl Shortfall {
-    /// A client has had no whole and timely answer for longer than one poll, or a view of its was put off.
+    /// A client has had no whole and timely answer for longer than one poll, or has waited as long for a head or a view.
     pub(crate) fn note(&self, now: Instant) {
         let mut failures = self.0.lock();
         if failures.len() == CROWD {

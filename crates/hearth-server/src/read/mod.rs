@@ -81,6 +81,7 @@ impl Reads {
             pieces: true,
             polls: true,
             lookups: true,
+            signs_heads: true,
             lag_ms: None,
             swamped: false,
             rules: Some(hearth_core::rules::RULES_VERSION),

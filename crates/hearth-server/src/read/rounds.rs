@@ -10,26 +10,29 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-/// Rounds of one question, whose answer is a `T`. Clones share the rounds.
+/// Rounds of one question, whose answer is a `T`, and to which each asker may bring an `I`. Clones share the rounds.
 #[derive(Clone)]
-pub(crate) struct Rounds<T> {
-    state: Arc<Mutex<State<T>>>,
+pub(crate) struct Rounds<T, I = ()> {
+    state: Arc<Mutex<State<T, I>>>,
     /// Where they run, whichever thread asks.
     runtime: Handle,
 }
 
-struct State<T> {
+struct State<T, I> {
     /// Whether a task is running rounds. It ends when nobody waits.
     running: bool,
     /// Those who wait for a round that has not started.
     next: Option<watch::Sender<Option<T>>>,
+    /// What they have brought.
+    brought: Vec<I>,
 }
 
-impl<T: Clone + Send + Sync + 'static> Rounds<T> {
+impl<T: Clone + Send + Sync + 'static, I: Clone + Send + 'static> Rounds<T, I> {
     pub(crate) fn new(runtime: Handle) -> Self {
         let state = Arc::new(Mutex::new(State {
             running: false,
             next: None,
+            brought: Vec::new(),
         }));
         Self { state, runtime }
     }
@@ -40,8 +43,21 @@ impl<T: Clone + Send + Sync + 'static> Rounds<T> {
     where
         F: Future<Output = (Option<T>, Duration)> + Send + 'static,
     {
+        self.join_with(None, move |_| ask()).await
+    }
+
+    /// The same, where `ask` is given the items that its round's askers have brought.
+    pub(crate) async fn join_with<F>(
+        &self,
+        item: Option<I>,
+        ask: impl Fn(Vec<I>) -> F + Send + 'static,
+    ) -> Option<T>
+    where
+        F: Future<Output = (Option<T>, Duration)> + Send + 'static,
+    {
         let mut answer = {
             let mut state = self.state.lock();
+            state.brought.extend(item);
             if !std::mem::replace(&mut state.running, true) {
                 self.runtime.spawn(self.clone().run(ask));
             }
@@ -52,9 +68,9 @@ impl<T: Clone + Send + Sync + 'static> Rounds<T> {
         answer.clone()
     }
 
-    async fn run<F: Future<Output = (Option<T>, Duration)>>(self, ask: impl Fn() -> F) {
-        while let Some(askers) = self.start_round() {
-            let (answer, rest) = ask().await;
+    async fn run<F: Future<Output = (Option<T>, Duration)>>(self, ask: impl Fn(Vec<I>) -> F) {
+        while let Some((askers, items)) = self.start_round() {
+            let (answer, rest) = ask(items).await;
             askers.send_replace(answer);
             drop(askers);
             if !rest.is_zero() {
@@ -63,10 +79,10 @@ impl<T: Clone + Send + Sync + 'static> Rounds<T> {
         }
     }
 
-    fn start_round(&self) -> Option<watch::Sender<Option<T>>> {
+    fn start_round(&self) -> Option<(watch::Sender<Option<T>>, Vec<I>)> {
         let mut state = self.state.lock();
         state.running = state.next.is_some();
-        state.next.take()
+        Some((state.next.take()?, std::mem::take(&mut state.brought)))
     }
 }
 
@@ -83,7 +99,7 @@ mod tests {
     #[tokio::test]
     async fn those_who_come_during_a_round_share_the_next_one() {
         let (started, gate) = (Arc::new(AtomicU32::new(0)), Arc::new(Semaphore::new(0)));
-        let rounds = Rounds::new(Handle::current());
+        let rounds = Rounds::<u32>::new(Handle::current());
         let ask = || {
             let (rounds, started, gate) = (rounds.clone(), started.clone(), gate.clone());
             let round = move || {

@@ -16,11 +16,13 @@ const LATE: Duration = Duration::from_millis(700);
 /// A client that has waited this long counts towards the server's being swamped, once in each such span.
 const FAILED: Duration = Duration::from_secs(3);
 
-/// How long one connection has waited for a head.
+/// How long one connection has waited for a head, or for a view.
 #[derive(Default)]
 pub(super) struct Lateness {
     /// When the first probe came that no head has followed.
     probed: Option<Instant>,
+    /// Since when it has had no reply, while a view may be among its unanswered calls.
+    viewed: Option<Instant>,
     /// When its wait last counted.
     counted: Option<Instant>,
 }
@@ -32,7 +34,18 @@ impl Lateness {
 
     /// A head was sent, or the probes no longer need one.
     pub(super) fn end_wait(&mut self) {
-        (self.probed, self.counted) = (None, None);
+        self.probed = None;
+    }
+
+    pub(super) fn note_view(&mut self) {
+        self.viewed.get_or_insert_with(Instant::now);
+    }
+
+    pub(super) fn note_reply(&mut self, are_calls_left: bool) {
+        self.viewed = self
+            .viewed
+            .filter(|_| are_calls_left)
+            .map(|_| Instant::now());
     }
 }
 
@@ -40,8 +53,13 @@ impl Session {
     /// The client has shown that it is waiting. Says `#late` if this connection's heads are overdue, or a crowd's.
     pub(super) fn excuse_lateness(&mut self) {
         let (now, source) = (Instant::now(), &self.caller.reads.source);
-        let Lateness { probed, counted } = &mut self.lateness;
-        if counted.or(*probed).is_some_and(|at| now - at >= FAILED) {
+        let Lateness {
+            probed,
+            viewed,
+            counted,
+        } = &mut self.lateness;
+        let since = probed.iter().chain(&*viewed).min().copied();
+        if since.is_some() && since.max(*counted).is_some_and(|at| now - at >= FAILED) {
             *counted = Some(now);
             self.feeds.shortfall.note(now);
         }

@@ -12,12 +12,13 @@ use futures_util::{SinkExt, StreamExt};
 use hearth_client::silence::Ear;
 use hearth_client::{WebSocket, count};
 use hearth_core::log::seen::Seen;
+use hearth_core::proof::ConfirmedHeads;
 use hearth_core::wire::{
     Audience, Beat, Call, Carried, CatchUp, ClientMessage, Endorse, Endorsement, Follow, GroupHead,
-    Head, Hello, Locate, Located, Pass, Poll, Probe, Problem, ProblemCode, Reply, Request,
-    ServerMessage, Unfollow, WatchRevoked,
+    Head, HeadProof, Hello, Locate, Located, Pass, Poll, Probe, Problem, ProblemCode, Reply,
+    Request, ServerMessage, Unfollow, WatchRevoked,
 };
-use hearth_core::{Frame, GroupId, Seq, Signed, limits};
+use hearth_core::{Frame, GroupId, Hash, Seq, Signed, limits};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -248,12 +249,18 @@ impl Link {
 
     /// Probes a followed group. An upstream that does not answer within `wait` may be cut off from
     /// the majority, so the group's subscription ends, and its pump tries another.
-    pub(crate) async fn probe(&self, group: GroupId, wait: Duration) -> Option<Confirmed> {
+    pub(crate) async fn probe(
+        &self,
+        group: GroupId,
+        nonce: Option<Hash>,
+        wait: Duration,
+    ) -> Option<(Confirmed, Vec<ConfirmedHeads>)> {
         let probe = |token| {
             ClientMessage::Probe(Probe {
                 group,
                 token,
                 seq: None,
+                nonce,
             })
         };
         let frames = self.waiting.lock().frames;
@@ -264,20 +271,26 @@ impl Link {
             Err(_) => None,
         };
         let mut waiting = self.waiting.lock();
-        let Some(ServerMessage::Head(head)) = answer else {
+        let Some(ServerMessage::Head(mut head)) = answer else {
             count!("upstream_probes_given_up");
             waiting.groups.remove(&group);
             return None;
         };
-        let (epoch, seq) = (head.epoch, head.seq);
+        let (epoch, seq, proof) = (head.epoch, head.seq, head.proof.take());
         // The pump watches the epoch. If it is busy, the frames that it has tell it the same.
         let pump = waiting.groups.get(&group)?;
         pump.try_send(ServerMessage::Head(head)).ok();
-        Some(Confirmed { epoch, seq })
+        drop(waiting);
+        Some((Confirmed { epoch, seq }, parts_of(proof)))
     }
 
-    /// The heads of followed groups, as far as a majority confirms them after this call.
-    pub(crate) async fn poll(&self, groups: &[GroupId]) -> Option<Vec<Option<Confirmed>>> {
+    /// The heads of followed groups, as far as a majority confirms them after this call, and the host's word
+    /// on them if there is a `nonce`.
+    pub(crate) async fn poll(
+        &self,
+        groups: &[GroupId],
+        nonce: Option<Hash>,
+    ) -> Option<(Vec<Option<Confirmed>>, Vec<ConfirmedHeads>)> {
         let _polling = self.polling.lock().await;
         let (summaries, awake) = Default::default();
         let poll = |token| {
@@ -285,11 +298,13 @@ impl Link {
                 token,
                 summaries,
                 awake,
+                nonce,
             })
         };
         let ServerMessage::Heads(answer) = self.ask(poll, None).await? else {
             return None;
         };
+        let signed = parts_of(answer.proof);
         let (unconfirmed, waiting) = (HashSet::from_iter(answer.unconfirmed), self.waiting.lock());
         let head = |group| {
             let (since, head) = *waiting.listed.get(group)?;
@@ -299,7 +314,7 @@ impl Link {
         drop(waiting);
         let (mut excuses, each) = (self.vigil.excuses.lock(), groups.iter().zip(&heads));
         (each.filter(|it| it.1.is_some())).for_each(|(group, _)| excuses.served(group));
-        Some(heads)
+        Some((heads, signed))
     }
 
     /// Follows all of `group`, with bodies.
@@ -359,6 +374,12 @@ impl Link {
             None => answer.await.ok(),
         }
     }
+}
+
+/// The readers check them. One that is malformed is left out, so their views turn stale.
+fn parts_of(proof: Option<Box<HeadProof>>) -> Vec<ConfirmedHeads> {
+    let parts = proof.and_then(|it| ConfirmedHeads::unverified(*it).ok());
+    parts.unwrap_or_default()
 }
 
 /// Forgets a question when its asker stops waiting.
@@ -556,6 +577,7 @@ async fn deliver(
                     token,
                     epoch,
                     seq,
+                    proof: None,
                 });
                 (waiting_now.groups.get(&group)).and_then(|pump| pump.try_send(head).ok());
             }

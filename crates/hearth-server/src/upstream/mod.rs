@@ -22,7 +22,7 @@ use hearth_client::{Address, Network, WebSocket};
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::{Call, Hello, Problem, ProblemCode, Reply, ServerMessage};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 use tokio_websockets::Message;
 
@@ -32,7 +32,7 @@ pub(crate) use self::link::{Link, Subscription};
 pub(crate) use self::routes::Routes;
 use self::vigil::Vigil;
 use crate::pass::{Asker, Passes};
-use crate::turns::{Kind, patiently};
+use crate::turns::{Kind, Line, stopping};
 
 /// A group's head, at or past what a majority had when it was asked for.
 #[derive(Clone, Copy, Debug)]
@@ -277,17 +277,27 @@ impl Upstream {
         Arc::strong_count(&self.viewers).saturating_sub(VIEWS_AT_ONCE)
     }
 
+    /// Waits until `call` may be made, if it is for a view. That is under way until the turn is dropped.
+    pub(crate) async fn turn_for(
+        &self,
+        call: &Call,
+        line: Line<'_>,
+    ) -> Result<Option<(Arc<()>, SemaphorePermit<'_>)>, Problem> {
+        if !matches!(call, Call::GetView(_)) {
+            return Ok(None);
+        }
+        let viewer = self.viewers.clone();
+        let turn = async { self.views.acquire().await.map_err(stopping) };
+        Ok(Some((viewer, line.patiently(turn).await?)))
+    }
+
     /// Makes a call for `asker`, whose access the server that answers will judge.
     pub(crate) async fn call(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
-        let (lane, _turn) = match Kind::of(&call, matches!(asker, Asker::Operator)) {
-            Kind::View => {
-                let viewer = self.viewers.clone();
-                let turn = async { Ok(self.views.acquire().await.ok()) };
-                (Lane::Views, Some((viewer, patiently(turn).await?)))
-            }
-            Kind::Bodies => (Lane::Bodies, None),
-            Kind::Check => (Lane::Checks, None),
-            Kind::Quick | Kind::Chore | Kind::Other => (Lane::Calls, None),
+        let lane = match Kind::of(&call, matches!(asker, Asker::Operator)) {
+            Kind::View => Lane::Views,
+            Kind::Bodies => Lane::Bodies,
+            Kind::Check => Lane::Checks,
+            Kind::Quick | Kind::Chore | Kind::Other => Lane::Calls,
         };
         self.link(lane).await?.call(call, asker).await
     }

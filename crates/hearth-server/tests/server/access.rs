@@ -108,6 +108,7 @@ async fn only_members_read_a_private_group() {
             keys: Vec::new(),
             newest: vec![0],
             bodies: 1,
+            nonce: None,
         };
         let view = member.client.call(get.clone(), Some(&paths.owner)).await;
         assert_eq!(&view.unwrap().bodies[0].bytes[..], b"secret");

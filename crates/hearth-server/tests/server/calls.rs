@@ -122,6 +122,7 @@ async fn a_view_is_as_of_the_head_and_brings_the_bodies_that_may_be_shown() {
         keys: vec![PageKey::Core],
         newest: vec![0],
         bodies: 2,
+        nonce: None,
     };
     let view = client.call(get, None).await.unwrap();
     let proven = check_view(&view, group.id, client.hello.host).unwrap();

@@ -187,7 +187,12 @@ async fn a_relay_whose_readers_are_behind_tells_one_and_an_idle_relay_outdoes_it
     let (group, token, seq) = (group.id, 1, Some(1));
     let lagging = eventually("a reader is told", async || {
         for Reader { client, .. } in &mut readers {
-            let probe = hearth_core::wire::Probe { group, token, seq };
+            let probe = hearth_core::wire::Probe {
+                group,
+                token,
+                seq,
+                nonce: None,
+            };
             client.send(ClientMessage::Probe(probe)).await;
             for message in [client.until_pong().await, client.until_pong().await].concat() {
                 if let ServerMessage::Lagging(lagging) = message {

@@ -200,6 +200,7 @@ async fn a_post_is_committed_before_its_block_is_found_lost(nodes: usize) {
                 keys: keys.clone(),
                 newest: newest.clone(),
                 bodies: 0,
+                nonce: None,
             };
             assert_eq!(reader.call(view, None).await.is_ok(), is_readable);
             let pages = reader

@@ -37,6 +37,7 @@ async fn flood_with_polls(through_relay: bool, name: fn(GroupId) -> GroupId) {
             token,
             summaries: (0..1_000).map(wish).collect(),
             awake: None,
+            nonce: None,
         };
         stranger.send(ClientMessage::Poll(poll)).await;
     }

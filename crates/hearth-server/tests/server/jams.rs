@@ -5,17 +5,18 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::{join_all, select_all};
 use futures_util::stream::FuturesUnordered;
-use hearth_core::Seq;
-use hearth_core::wire::call::{GetMembers, GetOwnPosts, GetView};
-use hearth_core::wire::{Call, ClientMessage, Request};
+use hearth_core::wire::call::{GetMembers, GetOwnPosts, GetView, Method};
+use hearth_core::wire::{Beat, Call, ClientMessage, Renew, Request, ServerMessage};
+use hearth_core::{Hash, Seq};
 use hearth_server::relay::Relay;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::feeds::founded;
+use crate::heads::view_of;
 use crate::reader::{Reader, after, connect};
 use crate::sieve::sieve;
-use crate::support::{Client, Cluster, Group, Member};
+use crate::support::{Client, Cluster, Group, Member, eventually};
 
 /// A relay has so many quick calls upstream at once, and as many checks of access.
 const PLACES: usize = 256;
@@ -72,6 +73,7 @@ impl Jam {
             keys: Vec::new(),
             newest: vec![0],
             bodies: 0,
+            nonce: None,
         };
         let mut client = connect(self.relay.address()).await;
         client.call(view, Some(&self.owner)).await.is_ok()
@@ -131,13 +133,62 @@ async fn a_crowds_sweeps_wait_at_the_relay_and_not_at_the_node() {
 }
 
 #[tokio::test]
-async fn a_relay_that_puts_off_a_crowds_views_says_that_it_is_swamped() {
+async fn a_relay_that_keeps_a_crowds_views_waiting_says_that_it_is_swamped() {
     let jam = Jam::of(|it| matches!(it.call, Call::GetView(_))).await;
     assert!(!connect(jam.relay.address()).await.hello.swamped);
-    let crowd = FuturesUnordered::from_iter((0..300).map(|_| jam.gives_a_view()));
-    let given: Vec<_> = crowd.take(300 - VIEW_PLACES).collect().await;
-    assert!(!given.contains(&true));
-    assert!(connect(jam.relay.address()).await.hello.swamped);
+    let mut crowd = jam.crowd(300).await;
+    for client in &mut crowd {
+        client
+            .ask([view_of(jam.group, Hash([1; 32])).into_call()])
+            .await;
+    }
+    eventually("it is swamped", async || {
+        for client in &mut crowd {
+            client.send(ClientMessage::Ping(Beat { token: 0 })).await;
+        }
+        connect(jam.relay.address())
+            .await
+            .hello
+            .swamped
+            .then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_view_that_waits_at_a_relay_is_signed_with_the_newest_nonce_of_its_client() {
+    let (cluster, _, _, group) = founded(1).await;
+    let (count, mut held) = watch::channel(0);
+    let blocker = view_of(group, Hash([0; 32])).into_call();
+    let is_blocker = {
+        let blocker = blocker.clone();
+        move |it: &ClientMessage| {
+            let is_held = matches!(it, ClientMessage::Call(it) if it.call == blocker);
+            count.send_modify(|it| *it += usize::from(is_held));
+            is_held
+        }
+    };
+    let relay = cluster.relay(&[sieve(cluster.address(1), is_blocker).await]);
+    let mut ahead = connect(relay.address()).await;
+    ahead.ask(vec![blocker; VIEW_PLACES]).await;
+    held.wait_for(|it| *it == VIEW_PLACES).await.unwrap();
+
+    let (mut client, nonce) = (connect(relay.address()).await, Hash([2; 32]));
+    client
+        .ask([view_of(group, Hash([1; 32])).into_call()])
+        .await;
+    client.send(ClientMessage::Renew(Renew { nonce })).await;
+    client.send(ClientMessage::Ping(Beat { token: 0 })).await;
+    assert!(matches!(
+        client.receive().await,
+        Some(ServerMessage::Pong(_))
+    ));
+    drop(ahead);
+    let Some(ServerMessage::Reply(response)) = client.receive().await else {
+        panic!("no reply");
+    };
+    let header = GetView::output(response.reply).unwrap().header;
+    assert_eq!(header.verify(client.hello.host).unwrap().nonce, Some(nonce));
 }
 
 #[tokio::test]

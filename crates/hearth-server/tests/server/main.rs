@@ -23,6 +23,7 @@ mod giving_up;
 mod guests;
 mod handover;
 mod handshakes;
+mod heads;
 mod inheriting;
 mod jams;
 mod joining;

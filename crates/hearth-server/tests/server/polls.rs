@@ -19,6 +19,7 @@ impl Client {
             token,
             summaries,
             awake: None,
+            nonce: None,
         }))
         .await;
         loop {
@@ -37,6 +38,7 @@ impl Client {
             token,
             summaries,
             awake,
+            nonce: None,
         }))
         .await;
         loop {
@@ -186,8 +188,12 @@ async fn a_group_that_rests_gets_its_frames_with_each_poll_until_it_is_probed() 
         assert!(!it.client.rest().await.1, "a frame woke it");
         it.client.until_frame(seq).await;
         let (group, token, seq) = (group.id, 2, None);
-        (it.client
-            .send(ClientMessage::Probe(Probe { group, token, seq })))
+        (it.client.send(ClientMessage::Probe(Probe {
+            group,
+            token,
+            seq,
+            nonce: None,
+        })))
         .await;
     });
     join_all(stories).await;

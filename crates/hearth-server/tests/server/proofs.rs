@@ -17,6 +17,7 @@ async fn view_of(cluster: &Cluster, node: usize, group: Group) -> View {
         keys: Vec::new(),
         newest: vec![0],
         bodies: 10,
+        nonce: None,
     };
     cluster.connect(node).await.call(get, None).await.unwrap()
 }

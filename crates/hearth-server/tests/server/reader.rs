@@ -219,6 +219,7 @@ impl Reader {
             group,
             token,
             seq: None,
+            nonce: None,
         });
         self.client.send(probe).await;
     }

@@ -176,6 +176,7 @@ async fn many_readers_cost_the_node_one_copy_and_few_probes() {
                 seq: None,
                 group: group.id,
                 token,
+                nonce: None,
             };
             let probe = tokio_websockets::Message::binary(ClientMessage::Probe(probe).encode());
             futures_util::SinkExt::feed(&mut reader.client.socket, probe)

@@ -133,6 +133,7 @@ async fn replies_that_wait_for_a_stalled_reader_lose_their_retracted_bodies_and_
             keys: Vec::new(),
             newest: vec![0],
             bodies: 8,
+            nonce: None,
         };
         let calls = [
             bodies.into_call(),

@@ -320,6 +320,20 @@ async fn a_client_that_hears_only_the_thief_of_a_revoked_relays_credentials_send
 }
 
 #[tokio::test]
+async fn a_relay_cannot_pass_the_host_off_as_one_that_signs_no_heads() {
+    let (cluster, front) = (Cluster::start(1).await, Front::new().await);
+    let relay = cluster.operator();
+    let hello = front.as_relay(&relay, cluster.greeting_naming(&relay).await);
+    for signs_heads in [true, false] {
+        let hello = Hello {
+            signs_heads,
+            ..hello.clone()
+        };
+        assert_eq!(front.greet_with(&cluster, hello).await.is_ok(), signs_heads);
+    }
+}
+
+#[tokio::test]
 async fn a_relay_is_endorsed_only_while_it_reaches_a_majority() {
     let mut cluster = Cluster::start(3).await;
     let near = cluster.relay(&[cluster.address(3), cluster.address(1)]);
@@ -329,7 +343,15 @@ async fn a_relay_is_endorsed_only_while_it_reaches_a_majority() {
             Hash([1; 32]),
             connect(relay.address()).await.hello.challenge,
         );
-        let answer = endorsed(relay.address(), Endorsement { nonce, challenge }).await;
+        let answer = endorsed(
+            relay.address(),
+            Endorsement {
+                nonce,
+                challenge,
+                signs_heads: false,
+            },
+        )
+        .await;
         matches!(answer, ServerMessage::Endorsed(it) if it.signed.is_some() == wanted).then_some(())
     };
     cluster.kill(3);

@@ -171,7 +171,7 @@ impl Front {
             Call::GetView(get) => {
                 let head = reader.view(&get.keys, &get.newest).ok()?;
                 let pages = head.pages.iter().map(|(key, page)| (*key, &**page));
-                let view = sign_view(get.group, EPOCH, &head.log, pages, &host.key);
+                let view = sign_view(get.group, EPOCH, &head.log, pages, None, &host.key);
                 Reply::GetView(Box::new(Some(view).filter(|view| view.seq > 0)?))
             }
             Call::GetLog(get) => {
@@ -234,6 +234,7 @@ impl Front {
                     token: probe,
                     epoch: EPOCH,
                     seq,
+                    proof: None,
                 }));
             }
         }

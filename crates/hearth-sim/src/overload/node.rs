@@ -262,6 +262,7 @@ fn head(probe: &Probe, seq: Seq) -> ServerMessage {
         token: probe.token,
         epoch: EPOCH,
         seq,
+        proof: None,
     })
 }
 

@@ -106,6 +106,7 @@ async fn serve(listener: TcpListener, mut feed: Vec<Vec<u8>>) -> Option<EditId> 
         pieces: true,
         polls: false,
         lookups: false,
+        signs_heads: false,
         lag_ms: None,
         swamped: false,
         identity: None,
@@ -126,6 +127,7 @@ async fn serve(listener: TcpListener, mut feed: Vec<Vec<u8>>) -> Option<EditId> 
                         token,
                         epoch,
                         seq,
+                        proof: None,
                     })
                     .encode(),
                 );
