@@ -7,7 +7,7 @@ use hearth_client::peer::Stamp;
 use hearth_core::{Did, EditId, GroupId, Reason};
 use rusqlite::{Connection, Row};
 
-use super::{edits, execute, rows, settings};
+use super::{edits, execute, rows, settings, textless};
 use crate::Error;
 
 /// Run at every start.
@@ -96,7 +96,7 @@ pub(super) fn forget(db: &Connection) -> Result<(), Error> {
 
 /// A member's pending edits to a group, as a fellow member sees them. One that is
 /// [returning](super::returning) is left out, since a carrier would send it with no attestation. So is one
-/// that is [textless](super::textless).
+/// that is [textless](super::textless), unless a retraction goes with it, for whose verdict the carrier waits.
 pub(crate) fn queued(db: &Connection, author: &Did, group: GroupId) -> Result<Vec<Stamp>, Error> {
     let sql = "SELECT id, withdraws, NOT withdraws AND EXISTS (SELECT 1 FROM records AS r
                    WHERE r.post = edits.post AND r.owner = author AND r.grp = edits.grp AND NOT uncached)
@@ -104,8 +104,8 @@ pub(crate) fn queued(db: &Connection, author: &Did, group: GroupId) -> Result<Ve
                    AND place NOT IN (SELECT place FROM returns)";
     let stamps = rows(db, sql, (author.as_str(), group.0), |row| {
         let stamp = stamp(row, &[Stamp::WITHDRAWS, Stamp::BODY])?;
-        let waits = stamp.marks == 0 && edits::get(db, stamp.id)?.is_some_and(|it| it.is_textless);
-        Ok((!waits).then_some(stamp))
+        let stays = stamp.marks == 0 && textless::bars_carriers(db, stamp.id)?;
+        Ok((!stays).then_some(stamp))
     })?;
     Ok(stamps.into_iter().flatten().collect())
 }

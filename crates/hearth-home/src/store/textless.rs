@@ -1,11 +1,11 @@
 //! The posts and revisions whose texts were erased for another key's retraction, which the host has not obeyed.
 //!
 //! That key may prove to be revoked, and then nothing bars such an edit. A post would be saved with no text,
-//! and a revision would have the host erase the version that it has kept. So it is sent neither to the host
-//! nor by a carrier, until a retraction holds, its text is back, or it has been abandoned.
+//! and a revision would have the host erase the version that it has kept. So it is not sent until a retraction
+//! holds, its text is back, or it has been abandoned. A carrier that has the retraction too keeps the same rule.
 
 use hearth_core::wire::call::BodyRef;
-use hearth_core::{Action, PublicKey};
+use hearth_core::{Action, EditId, PublicKey};
 use rusqlite::Connection;
 
 use super::edits::{self, Fate, Stored};
@@ -44,6 +44,19 @@ pub(super) fn waits(db: &Connection, text: &Stored) -> Result<bool, Error> {
         && !erasers(db, text)?.is_empty()
         && !returning::holds(db, text.id())?
         && !abandonments(db, text)?.iter().any(is_decided))
+}
+
+/// Whether an edit must not be sent now, and no retraction that a carrier is offered would tell it so.
+pub(super) fn bars_carriers(db: &Connection, id: EditId) -> Result<bool, Error> {
+    let Some(text) = edits::get(db, id)?.filter(|it| it.is_textless) else {
+        return Ok(false);
+    };
+    for it in erasers(db, &text)? {
+        if it.fate == Fate::Pending && !returning::holds(db, it.id())? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Whether an edit waits only for the retractions of revoked keys, and has yet to be abandoned.

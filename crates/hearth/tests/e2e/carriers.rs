@@ -315,3 +315,30 @@ fn a_peer_brings_the_texts_of_every_channel() {
         read.column("posts", "text") == ["the bridge is out"]
     });
 }
+
+#[test]
+fn a_carrier_saves_a_post_behind_a_draft_that_another_device_has_retracted() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let phone = dev.add_paired(&a, "phone");
+    for name in ["home-a", "home-b", "phone"] {
+        dev.go_offline(name);
+    }
+    let sync = || {
+        eventually("they have synced", || {
+            phone.run(&["peer", "sync"]).code == 0
+        })
+    };
+    let draft = &a.queue(&["post", group, "general", "a draft"]).text("uri");
+    a.queue(&["post", group, "general", "kept"]);
+    sync();
+    phone.queue(&["retract", draft]);
+    sync();
+    dev.kill("phone");
+    a.meet_once(&b);
+    dev.kill("home-a");
+
+    dev.go_online("home-b");
+    eventually("the post is saved", || b.texts(group) == ["kept"]);
+}

@@ -294,31 +294,13 @@ mod tests {
             Device::root(SecretKey::from_seed(&[1; 32])),
         );
         let (client, mut cargo) = (&mut Client::new(1, Config::default()), Cargo::default());
-        let take = |client: &mut Client, cargo: &mut Cargo, action| {
-            let draft = client
-                .draft(&ann, Some(group), Writing::new(action, 1))
-                .unwrap()
-                .draft;
-            let parcel = Parcel {
-                run: ann.seal(Some(group), [&draft].into_iter()),
-                verdict: None,
-                receipt: None,
-                body: None,
-                is_public: true,
-                from: ann.author,
-                since: 0,
-                serial: 0,
-            };
-            cargo.restore(parcel).unwrap();
-            draft.id
-        };
         let failure = &Reply::Problem(ProblemCode::Unavailable.because("no majority"));
-        let edit = take(client, &mut cargo, Action::Leave {});
+        let edit = take(&ann, client, &mut cargo, Action::Leave {});
         let hold = cargo.holds.get_mut(&group).unwrap();
         hold.looked_up(client, group, vec![edit], failure);
         assert_eq!(client.pending(), 1);
 
-        let abandonment = take(client, &mut cargo, Action::Abandon { edit });
+        let abandonment = take(&ann, client, &mut cargo, Action::Abandon { edit });
         let hold = cargo.holds.get_mut(&group).unwrap();
         hold.recall_vetoed(client, group);
         hold.looked_up(client, group, vec![abandonment, edit], failure);
@@ -326,5 +308,58 @@ mod tests {
         hold.decide(abandonment, Verdict::Saved(3));
         hold.looked_up(client, group, vec![edit], failure);
         assert!(hold.trips.sent.keys().eq([&edit]));
+    }
+
+    #[test]
+    fn a_text_that_another_key_has_retracted_is_sent_only_once_that_retraction_holds() {
+        let (group, ann) = (
+            GroupId([1; 20]),
+            Device::root(SecretKey::from_seed(&[1; 32])),
+        );
+        let failure = &Reply::Problem(ProblemCode::Unavailable.because("no majority"));
+        let (reason, cause) = (hearth_core::Reason::KeyRevoked, None);
+        let void = Verdict::Rejected(hearth_core::Rejection { reason, cause });
+        for (verdict, is_sent) in [(Verdict::Saved(3), true), (void, false)] {
+            let (client, cargo) = (
+                &mut Client::new(1, Config::default()),
+                &mut Cargo::default(),
+            );
+            let (post, content) = (EditId([2; 28]), hearth_core::Content::of(b"a text"));
+            let revision = Action::Revise {
+                post,
+                replaces: post,
+                content,
+            };
+            let revision = take(&ann, client, cargo, revision);
+            let retraction = take(&ann, client, cargo, Action::Retract { post });
+            let hold = cargo.holds.get_mut(&group).unwrap();
+            hold.parcels.get_mut(&retraction).unwrap().key =
+                SecretKey::from_seed(&[2; 32]).public();
+            hold.looked_up(client, group, vec![retraction, revision], failure);
+            assert!(hold.trips.sent.keys().eq([&retraction]));
+            hold.decide(retraction, verdict);
+            hold.looked_up(client, group, vec![revision], failure);
+            assert_eq!(hold.trips.sent.contains_key(&revision), is_sent);
+            assert_eq!(hold.parcels.contains_key(&revision), is_sent);
+        }
+    }
+
+    /// Puts an edit of Ann's in the cargo, with no text.
+    fn take(ann: &Device, client: &mut Client, cargo: &mut Cargo, action: Action) -> EditId {
+        let group = Some(GroupId([1; 20]));
+        let draft = client.draft(ann, group, Writing::new(action, 1));
+        let draft = draft.unwrap().draft;
+        let parcel = Parcel {
+            run: ann.seal(group, [&draft].into_iter()),
+            verdict: None,
+            receipt: None,
+            body: None,
+            is_public: true,
+            from: ann.author,
+            since: 0,
+            serial: 0,
+        };
+        cargo.restore(parcel).unwrap();
+        draft.id
     }
 }

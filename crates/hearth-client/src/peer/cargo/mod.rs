@@ -404,6 +404,7 @@ impl Hold {
         self.trips.plan(id, held, 0);
         self.trips.unannounced.extend(held.kept());
         self.changed.insert(id);
+        self.drop_erased_in_vain(id);
     }
 
     fn prove(&mut self, receipt: &Receipt, signed: Signed<Receipt>) {
