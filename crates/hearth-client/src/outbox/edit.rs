@@ -21,6 +21,10 @@ pub struct Writing {
     pub chained: bool,
     /// An edit with a verdict, which it names as its `after` in place of any pending one.
     pub after: Option<EditId>,
+    /// Whether a text is chained behind this device's pending texts, where it could have passed them. Set it if
+    /// someone else may deliver those. The host takes a device to have heard of a failed ban once it has rejected a
+    /// text for it, and from then on guards only what is chained to that text.
+    pub follows_texts: bool,
     /// Whether it is bulk work, which may wait behind live edits.
     pub backlog: bool,
     /// Drawn from the client's seed if absent.
@@ -40,6 +44,7 @@ impl Writing {
             uncached: false,
             chained: true,
             after: None,
+            follows_texts: false,
             backlog: false,
             nonce: None,
             resends: None,

@@ -155,6 +155,11 @@ impl Outbox {
         }
         let mut backlog = writing.backlog;
         if let Some(group) = group.filter(|_| writing.chained) {
+            if writing.follows_texts && edit.action.content().is_some() {
+                let pair = (group, device.author);
+                self.replan(pair);
+                edit.after = self.orders.get(&pair).and_then(|it| it.last_own_text());
+            }
             (edit.after, backlog) =
                 self.place(now_ms, own_lane(device, group), &edit, backlog, core);
             edit.after = writing.after.or(edit.after);
@@ -177,7 +182,7 @@ impl Outbox {
         Ok((queued, edit))
     }
 
-    /// The `after` for a new edit, and whether it is backlog.
+    /// The `after` for a new edit, and whether it is backlog. Any `after` that it has already is in that chain.
     #[expect(clippy::indexing_slicing, reason = "the lane is listed")]
     fn place(
         &mut self,
@@ -205,7 +210,7 @@ impl Outbox {
             Some(number) => self.lanes[number].place(order, &needs, class, backlog, offline),
             None => (None, backlog),
         };
-        (needs.after(tail), backlog)
+        (order.chain_through(edit.after, needs.after(tail)), backlog)
     }
 
     /// Queues an edit that may have come from the caller's disk, so it is checked again.

@@ -451,17 +451,6 @@ fn so_is_one_that_is_queued_behind_such_a_text_whose_verdict_only_a_carrier_has_
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn so_is_one_that_begins_a_new_chain_before_its_device_has_heard() {
-    let mut s = Stage::new();
-    let (closing, post) = (set_public(&s, false), s.post());
-    assert_eq!(s.ask("ann", closing), rejected(Reason::NotPermitted, None));
-    let [carried, next] = [(); 2].map(|()| ask_later(&mut s, "ann/phone", post.clone()));
-    assert_eq!(carried, rejected(Reason::DependencyRejected, None));
-    assert_eq!(next, carried, "known issue");
-}
-
-#[test]
 fn taking_back_ones_own_needless_restriction_lifts_nobody_elses() {
     let mut s = Stage::new();
     let (post, member) = (s.save("ann", s.post()), did("bob"));

@@ -478,6 +478,7 @@ mod tests {
             let mut link = Link::new(host.clone(), host.network().unwrap(), Default::default());
             let device = Device::root(SecretKey::from_seed(&[1; 32]));
             let writing = Writing {
+                follows_texts: false,
                 action: Action::Leave {},
                 created_us: now_us(),
                 body: None,

@@ -88,6 +88,8 @@ pub(crate) struct Link {
     pub(crate) view_room: hearth_client::home::Room,
     /// Whether this server listens for peers, or dials any of another member's.
     pub(crate) has_peers: bool,
+    /// Whether it is known to have no peer at all, so that nobody else can deliver its members' edits.
+    pub(crate) is_isolated: bool,
     /// Whether posts have been listed to be offered again since the last round began.
     pub(crate) has_new_offers: bool,
     /// The members who have had a new edit or verdict since peers last looked.
@@ -140,6 +142,7 @@ impl Link {
             view_room: hearth_client::home::Room::HOME,
             cargo: Cargo::new(quota),
             has_peers: false,
+            is_isolated: false,
             has_new_offers: false,
             stirred: HashSet::new(),
         }

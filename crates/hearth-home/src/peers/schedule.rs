@@ -145,7 +145,9 @@ impl Home {
             let contacts = contacts.inspect_err(|error| tracing::error!("{error}"));
             if let Ok(contacts) = &contacts {
                 let dials = contacts.iter().any(|it| it.kind != PeerKind::Own);
-                self.link.lock().has_peers = dials || self.peers.args.peer_listen.is_some();
+                let mut link = self.link.lock();
+                link.has_peers = dials || self.peers.args.peer_listen.is_some();
+                link.is_isolated = !link.has_peers && contacts.is_empty();
             }
             let mut schedule = self.peers.schedule.lock();
             schedule

@@ -74,6 +74,7 @@ impl Home {
             writing.created_us = link.date_after_loss(writing.created_us);
             if let Some(group) = group.filter(|_| writing.action.content().is_some()) {
                 writing.after = link.guarding.take_unnamed((group, device.author));
+                writing.follows_texts = !link.is_isolated;
             }
             let core = group.and_then(|it| link.client().view(it)?.core());
             let is_public = core.is_some_and(|it| it.profile.public);
@@ -125,5 +126,42 @@ impl Link {
             self.erase(edit.stored.group, uri);
         }
         self.send(&edit.stored, edit.record.clone(), edit.backlog)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{Content, EditId};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_text_passes_no_pending_text_that_a_peer_may_deliver() {
+        let folder = tempfile::tempdir().unwrap();
+        let home = Home::unconnected(folder.path()).await;
+        let member = home.member(None).await.unwrap();
+        for is_isolated in [true, false] {
+            home.link.lock().is_isolated = is_isolated;
+            let group = Some(GroupId([u8::from(is_isolated); 20]));
+            let write = async |action, backlog| {
+                let asked = Writing {
+                    backlog,
+                    ..writing(action)
+                };
+                let edit = home.prepare(&member.device, group, asked).unwrap();
+                let link = (edit.stored.id(), edit.stored.edit.after);
+                home.accept(vec![edit]).await.unwrap();
+                link
+            };
+            let post = || Action::Post {
+                channel: EditId([1; 28]),
+                content: Content::of(b"a text"),
+                parent: None,
+            };
+            let (live, _) = write(Action::SetName { name: "A".into() }, false).await;
+            let (queued, _) = write(post(), true).await;
+            let (_, after) = write(post(), false).await;
+            assert_eq!(after, Some(if is_isolated { live } else { queued }));
+        }
     }
 }

@@ -567,13 +567,36 @@ impl Order {
         }
     }
 
+    /// This device's newest text that a new one may be chained to.
+    pub(super) fn last_own_text(&self) -> Option<EditId> {
+        let newest_first = self.entries.range(FIRST_NEW..).rev().map(|it| it.1);
+        let texts = newest_first.filter(|it| it.is_own && it.mark.has_body);
+        texts.map(|it| it.id).find(|it| self.may_follow(it))
+    }
+
+    /// `best` if its chain passes through the edit that is `needed`, and otherwise that edit.
+    pub(super) fn chain_through(
+        &self,
+        needed: Option<EditId>,
+        best: Option<EditId>,
+    ) -> Option<EditId> {
+        let mut chain = std::iter::successors(best, |id| self.get(id)?.mark.after);
+        match needed {
+            Some(needed) if !chain.any(|it| it == needed) => Some(needed),
+            _ => best,
+        }
+    }
+
     /// What a new edit would need.
     pub(super) fn needs_of(&self, edit: &Edit) -> Needs<'_> {
         let mark = Mark::of(edit, self.author);
+        let mut places = self.needs(self.next, &mark, None).0;
+        let link = mark.after.filter(|_| mark.has_body);
+        places.extend(link.and_then(|it| self.before(self.next, &it)));
         Needs {
             order: self,
             rank: mark.rank,
-            places: self.needs(self.next, &mark, None).0,
+            places,
             doubted: self.doubted_post(&mark),
         }
     }
