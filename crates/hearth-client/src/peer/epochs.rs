@@ -4,7 +4,6 @@
 //! chose. The host's receipts then show which of the member's edits, and which closings, have survived.
 //! What has not must wait until the server reaches the host, since a carrier brings no proof.
 
-use hearth_core::rules::RULES_VERSION;
 use hearth_core::{GroupId, Verdict};
 
 use super::access::Access;
@@ -28,7 +27,6 @@ impl<L: Line> Session<L> {
             public: false,
             marks: true,
             epoch: None,
-            rules: RULES_VERSION,
         };
         let Batch { epoch, .. } = self.ask(question).await?;
         for &group in &access.shared {

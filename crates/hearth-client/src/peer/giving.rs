@@ -71,7 +71,6 @@ impl<L: Line> Session<L> {
                     public,
                     marks,
                     epoch,
-                    rules,
                     ..
                 } => {
                     // After a loss its view may never catch up with this one, so the edits go, bare.
@@ -81,7 +80,6 @@ impl<L: Line> Session<L> {
                             .with(|client, _| client.known_epoch().or(Some(1)));
                     let offer = access.offered(&mut offered, group, clearance).await?;
                     let mut batch = access.items(offer, &ids).await?;
-                    batch.items.retain(|it| it.action_beyond(rules).is_none());
                     if is_ahead {
                         // A listener's own turn is still to come, and may bring it to that epoch.
                         let may_catch_up = !self.dialled && access.chosen;

@@ -1,7 +1,6 @@
 //! An edit as it passes between peers, and the check that nobody made it up.
 
 use foldhash::HashSet;
-use hearth_core::rules::RULES_VERSION;
 use hearth_core::{
     Action, Attestation, Blob, Claim, Content, Did, EditId, Grounds, GroupId, Invalid, PostUri,
     PublicKey, Record, Run, Signature, Signed, Verdict,
@@ -54,14 +53,6 @@ pub struct Item {
 }
 
 impl Item {
-    /// Its action, if a peer with these `rules` cannot read that, and would take it for a forgery.
-    pub(super) fn action_beyond(&self, rules: u16) -> Option<Action> {
-        let mut run = (rules < RULES_VERSION)
-            .then(|| Run::open(&self.run))?
-            .ok()?;
-        Some(run.edits.pop()?.1.action).filter(|it| it.least_rules() > rules)
-    }
-
     /// The bytes of its run, its body, its parts and its attestations.
     pub fn bytes(&self) -> usize {
         let bodies = self.body.iter().chain(&self.parts);

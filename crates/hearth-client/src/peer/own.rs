@@ -7,11 +7,10 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use hearth_core::rules::{Exclusion, RULES_VERSION};
 use hearth_core::{Blob, EditId, Invalid};
 
 use super::session::Question;
-use super::{Batch, Failure, Genuine, Index, Item, Line, Session, Site, Stamp};
+use super::{Failure, Genuine, Index, Line, Session, Site, Stamp};
 
 /// Enough to list eight million edits. What is left is found by the next session.
 const ROUNDS: usize = 1024;
@@ -96,7 +95,6 @@ impl<L: Line> Session<L> {
                     public: false,
                     marks: true,
                     epoch: None,
-                    rules: RULES_VERSION,
                 };
                 let (edits, epoch) = self.fetch(&mut ids, question).await?;
                 if edits.iter().any(|it| it.author != archive.device().author) {
@@ -115,24 +113,6 @@ impl<L: Line> Session<L> {
         self.send(&Question::Done { taken, left: 0 }).await
     }
 
-    /// Leaves out what a device with these `rules` cannot read. Without a pending change to private it would send
-    /// the texts behind that, so then it is given nothing more.
-    async fn give_readable(&mut self, mut batch: Batch, rules: u16) -> Result<(), Failure> {
-        let is_needed = |item: &Item| {
-            item.verdict.is_none()
-                && item
-                    .action_beyond(rules)
-                    .is_some_and(|it| Exclusion::of(&it).is_some())
-        };
-        if batch.items.iter().any(is_needed) {
-            let why = "a change to private is pending, which an earlier release cannot read";
-            self.refuse(why).await?;
-            return Err(Failure::Refused(why.into()));
-        }
-        batch.items.retain(|it| it.action_beyond(rules).is_none());
-        self.send(&batch).await
-    }
-
     async fn give_own(&mut self, archive: &impl Archive) -> Result<(), Failure> {
         let index = archive.index().await?;
         while let Some(question) = self.question().await? {
@@ -145,12 +125,8 @@ impl<L: Line> Session<L> {
                     group: None,
                     ids,
                     bare,
-                    rules,
                     ..
-                } => {
-                    self.give_readable(archive.items(ids, bare).await?, rules)
-                        .await?
-                }
+                } => self.send(&archive.items(ids, bare).await?).await?,
                 _ => return Err(Invalid::Shape("it asked about a group too early").into()),
             }
         }

@@ -1,6 +1,7 @@
 //! One conversation: who the peer is, and the questions that either side may ask.
 
 use hearth_core::format::run::grant_claim;
+use hearth_core::rules::RULES_VERSION;
 use hearth_core::{
     Blob, ChannelNo, Claim, Device, Did, EditId, FORMAT_VERSION, GroupId, Hash, Invalid, PostAt,
     PublicKey, Seq, Signature, cbor, limits,
@@ -20,15 +21,25 @@ const OWN_BYTES: usize = 32 << 20;
 /// The characters of a peer's refusal that are kept.
 const REFUSAL_CHARS: usize = 300;
 
-/// What the dialler says first.
+/// What the dialler says first. `rules` is the newest version of the rules that it knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
 pub enum Knock {
     /// It wants to sync with the member whom this device key signs for.
-    Sync { v: u8, key: PublicKey },
+    Sync {
+        v: u8,
+        key: PublicKey,
+        #[serde(default)]
+        rules: u16,
+    },
     /// It has a pairing code.
-    Pair { v: u8, proof: Hash },
+    Pair {
+        v: u8,
+        proof: Hash,
+        #[serde(default)]
+        rules: u16,
+    },
 }
 
 /// Every message.
@@ -46,6 +57,8 @@ struct Greeting {
     key: PublicKey,
     grant: Option<Signature>,
     sig: Signature,
+    #[serde(default)]
+    rules: u16,
 }
 
 /// What the side whose turn it is asks. Without `group`, it is about the member's own edits.
@@ -71,9 +84,6 @@ pub(super) enum Question {
         /// The newest epoch that it knows of.
         #[serde(default)]
         epoch: Option<u32>,
-        /// The newest rules whose edits it can read.
-        #[serde(default = "unstated_rules")]
-        rules: u16,
     },
     /// For the host's receipts.
     Verdicts { group: GroupId, ids: Vec<EditId> },
@@ -94,11 +104,6 @@ pub(super) enum Question {
     },
     /// The turn is over. `taken` edits are on the taker's disk, and it had no room for `left`.
     Done { taken: u64, left: u64 },
-}
-
-/// The last release that did not state its rules had these.
-fn unstated_rules() -> u16 {
-    5
 }
 
 /// The other side, as its signature shows.
@@ -166,8 +171,8 @@ impl<L: Line> Session<L> {
 
     /// Asks for the member whom `key` signs for, and makes sure that it is they who answer.
     pub async fn knock(&mut self, device: &Device, key: PublicKey) -> Result<Peer, Failure> {
-        let v = FORMAT_VERSION;
-        self.send(&Knock::Sync { v, key }).await?;
+        let (v, rules) = (FORMAT_VERSION, RULES_VERSION);
+        self.send(&Knock::Sync { v, key, rules }).await?;
         let peer = self.greeted().await?;
         if peer.key != key {
             return Err(Invalid::Mismatch("its key").into());
@@ -179,12 +184,24 @@ impl<L: Line> Session<L> {
     /// What the dialler wants.
     pub async fn knocked(&mut self) -> Result<Knock, Failure> {
         let knock = self.receive().await?;
-        let (Knock::Sync { v, .. } | Knock::Pair { v, .. }) = knock;
+        let (Knock::Sync { v, rules, .. } | Knock::Pair { v, rules, .. }) = knock;
         if let Err(invalid) = Invalid::known_version(v) {
             self.refuse(&invalid.to_string()).await?;
             return Err(invalid.into());
         }
+        self.refuse_if_older(rules).await?;
         Ok(knock)
+    }
+
+    /// An older server cannot read every edit, and keeps fewer of the rules for carrying and resending them.
+    async fn refuse_if_older(&mut self, rules: u16) -> Result<(), Failure> {
+        if rules >= RULES_VERSION {
+            return Ok(());
+        }
+        self.refuse("your personal server runs an older release of Hearth; upgrade it")
+            .await?;
+        let why = "it runs an older release of Hearth, and must be upgraded";
+        Err(std::io::Error::new(std::io::ErrorKind::Unsupported, why).into())
     }
 
     /// Shows who this side is.
@@ -198,6 +215,7 @@ impl<L: Line> Session<L> {
             key,
             grant,
             sig,
+            rules: RULES_VERSION,
         })
         .await
     }
@@ -209,7 +227,9 @@ impl<L: Line> Session<L> {
             key,
             grant,
             sig,
+            rules,
         } = self.receive().await?;
+        self.refuse_if_older(rules).await?;
         let message = self.proof(author.as_str().as_bytes(), false);
         let mut claims =
             grant_claim(&author, key, grant)?
@@ -357,5 +377,42 @@ impl<L: Line> Session<L> {
         genuine.retain(|it| asked.contains(&it.id));
         *ids = &ids[answered..];
         Ok((genuine, epoch))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use super::*;
+
+    /// A line on which one message has come.
+    struct Heard(Vec<u8>, Vec<Vec<u8>>);
+
+    impl Line for Heard {
+        fn binding(&self) -> Hash {
+            Hash::of(&[])
+        }
+
+        async fn send(&mut self, message: Vec<u8>) -> io::Result<()> {
+            self.1.push(message);
+            Ok(())
+        }
+
+        async fn receive(&mut self, _: usize) -> io::Result<Vec<u8>> {
+            Ok(self.0.clone())
+        }
+    }
+
+    #[tokio::test]
+    async fn a_peer_of_an_older_release_is_refused() {
+        for rules in [0, RULES_VERSION - 1, RULES_VERSION, RULES_VERSION + 1] {
+            let (v, proof) = (FORMAT_VERSION, Hash::of(&[]));
+            let knock = cbor::encode(&Message::Ok(Knock::Pair { v, proof, rules }));
+            let mut session = Session::new(Heard(knock, Vec::new()), false);
+            let is_older = rules < RULES_VERSION;
+            assert_eq!(session.knocked().await.is_err(), is_older);
+            assert_eq!(session.line.1.len(), usize::from(is_older));
+        }
     }
 }

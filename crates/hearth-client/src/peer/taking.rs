@@ -1,7 +1,6 @@
 //! A side's turn to take from a fellow member's server. It believes only signatures: the author's
 //! on an edit, and the host's on a frame or a verdict. A body must match its hash.
 
-use hearth_core::rules::RULES_VERSION;
 use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::Body;
 use hearth_core::{
@@ -166,7 +165,6 @@ impl<L: Line> Session<L> {
                 public,
                 marks: true,
                 epoch: site.with(|client, _| client.known_epoch()),
-                rules: RULES_VERSION,
             };
             let (mut edits, epoch) = self.fetch(&mut ids, question).await?;
             edits.retain(|edit| edit.group == group);

@@ -2,7 +2,7 @@
 //! bodies, and the host signs each range of it. Where the member may no longer read the log, the host
 //! searches it for their posts, and signs what it finds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -17,8 +17,6 @@ use crate::members::Member;
 /// The entries in one question, and the questions that are out at once.
 const STRETCH: Seq = 8192;
 const STRETCHES: usize = 4;
-/// How many of the newest entries are searched for nonces, whatever any clock says.
-const NEWEST: Seq = 2048;
 /// How long the host may take to begin one: megabytes, behind as many others.
 const LOG_PATIENCE: Duration = Duration::from_secs(15);
 
@@ -30,10 +28,6 @@ pub(super) struct Traces {
     /// The device keys that signed for them.
     pub(super) devices: BTreeSet<PublicKey>,
     pub(super) revoked: BTreeSet<PublicKey>,
-    /// Their saved edits, by nonce.
-    nonces: BTreeMap<[u8; 8], EditId>,
-    /// The time of the first entry that was looked at.
-    first_ms: Option<u64>,
     /// The entries that were looked at: those after `began`, up to `reached`.
     pub(super) began: Seq,
     pub(super) reached: Seq,
@@ -89,28 +83,8 @@ impl Home {
         }
     }
 
-    /// A member's edits that are saved after an entry, by nonce. The search goes back from `head`, and may
-    /// leave out those from before `since_ms`.
-    pub(crate) async fn own_nonces(
-        &self,
-        member: &Member,
-        group: GroupId,
-        Range { start, end: head }: Range<Seq>,
-        since_ms: u64,
-    ) -> Result<BTreeMap<[u8; 8], EditId>, Problem> {
-        let mut traces = Traces::after(head.saturating_sub(NEWEST));
-        self.search(member, group, true, &mut traces).await?;
-        while traces.began > start && traces.first_ms.is_none_or(|it| it >= since_ms) {
-            let stretch = start.max(traces.began.saturating_sub(STRETCH))..traces.began;
-            let mut earlier = self.search_stretch(member, group, true, stretch).await?;
-            earlier.add(traces);
-            traces = earlier;
-        }
-        Ok(traces.nonces)
-    }
-
     /// Adds what a group's log shows of a member after the entry that `traces` have reached. Devices
-    /// and nonces are found only with `evidence`. It fails unless it reaches a confirmed head, but what it
+    /// are found only with `evidence`. It fails unless it reaches a confirmed head, but what it
     /// found until then, or until it is dropped, is sound.
     pub(super) async fn search(
         &self,
@@ -168,13 +142,11 @@ impl Home {
                     return Err(Invalid::Mismatch("the range of a frame").into());
                 }
                 let entries = frame.entries(&header, None)?;
-                traces.first_ms = (traces.first_ms).or(entries.first().map(|it| it.entry.time_ms));
                 let own = entries.iter().filter(|found| found.entry.author == did);
-                let saved = BTreeSet::from_iter(own.clone().map(|found| found.entry.id));
                 own.for_each(|found| traces.add_entry(&found.entry));
                 log.evidence
                     .iter()
-                    .try_for_each(|run| traces.add_run(&did, run, &saved))?;
+                    .try_for_each(|run| traces.add_run(&did, run))?;
                 traces.reached = header.last;
                 Ok::<_, Problem>(traces)
             });
@@ -201,8 +173,6 @@ impl Traces {
         self.retracted.extend(later.retracted);
         self.devices.extend(later.devices);
         self.revoked.extend(later.revoked);
-        self.nonces.extend(later.nonces);
-        self.first_ms = self.first_ms.or(later.first_ms);
         self.reached = later.reached;
     }
 
@@ -215,21 +185,12 @@ impl Traces {
         };
     }
 
-    /// A run may also hold edits that were rejected, and so are not among the `saved`.
-    fn add_run(
-        &mut self,
-        member: &Did,
-        bytes: &Blob,
-        saved: &BTreeSet<EditId>,
-    ) -> Result<(), Invalid> {
+    fn add_run(&mut self, member: &Did, bytes: &Blob) -> Result<(), Invalid> {
         let run: Run = cbor::decode(bytes)?;
         if run.author != *member {
             return Ok(());
         }
         let open = Run::open(bytes)?;
-        let edits = open.edits.iter().filter(|(id, _)| saved.contains(id));
-        self.nonces
-            .extend(edits.map(|(id, edit)| (edit.nonce.0, *id)));
         if run.grant.is_some() && !self.devices.contains(&run.key) {
             open.verify()?;
             self.devices.insert(run.key);

@@ -226,7 +226,8 @@ impl Home {
     ) -> Result<(Session<TlsLine>, Arc<Member>, Peer), Failure> {
         let mut session = self.dial(endpoint, false).await?;
         let (v, proof) = (FORMAT_VERSION, session.proof(&secret.0, true));
-        session.send(&Knock::Pair { v, proof }).await?;
+        let rules = hearth_core::rules::RULES_VERSION;
+        session.send(&Knock::Pair { v, proof, rules }).await?;
         let (proof, host): (Hash, Host) = session.receive().await?;
         if proof != session.proof(&secret.0, false) {
             return Err(Invalid::Mismatch("its proof of the code").into());

@@ -8,7 +8,7 @@ use hearth_client::View;
 use hearth_client::home::Lookup;
 use hearth_core::log::entry::Posted;
 use hearth_core::page::PAGE_ROWS;
-use hearth_core::wire::call::{FoundPost, GetLog, GetOwnPosts, GetVerdicts, Method, Verdicts};
+use hearth_core::wire::call::{FoundPost, GetLog, GetVerdicts, Method, Verdicts};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{
     Cid, Did, EditId, Effect, Entry, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict,
@@ -311,44 +311,7 @@ impl Home {
             .find(|it| it.seq == seq)
     }
 
-    /// The member's post that began with this record, among all that the host has saved after an entry.
-    pub(crate) async fn own_post_with(
-        &self,
-        visit: Visit<'_>,
-        cid: Cid,
-        mut after: Seq,
-    ) -> Result<Option<PostUri>, Problem> {
-        let Visit { member, group, .. } = visit;
-        loop {
-            let request = GetOwnPosts {
-                versions: true,
-                ..GetOwnPosts::after(group, after)
-            };
-            let list = match self.own_posts(member, request).await {
-                Err(problem) if problem.error == ProblemCode::NotFound => return Ok(None),
-                listed => listed?,
-            };
-            for listed in list.posts {
-                let (owner, post) = (member.did, listed.id);
-                let first = match listed.version.filter(|it| it.edit == post) {
-                    Some(version) => Some(version.cid),
-                    None => {
-                        (self.entry_of(visit, post).await).and_then(|it| Some(it.content()?.1.cid))
-                    }
-                };
-                let unread = || ProblemCode::Unavailable.because("an entry cannot be read");
-                if first.ok_or_else(unread)? == cid {
-                    return Ok(Some(PostUri { owner, post }));
-                }
-            }
-            if !list.more {
-                return Ok(None);
-            }
-            after = list.last;
-        }
-    }
-
-    /// The same among the pages that are held.
+    /// The member's post that began with this record, among the pages that are held.
     pub(crate) fn held_post_with(&self, visit: Visit<'_>, cid: Cid) -> Option<PostUri> {
         let (mut link, owner) = (self.link.lock(), visit.member.did);
         let view = visit.view(&mut link).ok()?.0;

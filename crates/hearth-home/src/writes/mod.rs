@@ -7,7 +7,6 @@ mod access;
 mod audience;
 mod changes;
 mod confirming;
-mod copies;
 mod files;
 mod guesses;
 mod holdups;

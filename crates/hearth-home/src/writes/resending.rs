@@ -24,7 +24,7 @@ use crate::api::{Resend, Written};
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
-use crate::store::resends;
+use crate::store::{resends, web};
 use crate::views::CONFIRM_PATIENCE;
 
 /// For how long, and how often, a host that cannot confirm its answer is asked whether it has a post.
@@ -61,7 +61,6 @@ impl Home {
         {
             self.check_undelivered(member, stored.group, post).await?;
         }
-        self.check_log_for_copy(member, &stored).await?;
         let _turn = self.turn(member).await;
         let has_agreed = request.yes;
         let again = self.again_with(member, request, fetched).await?;
@@ -330,7 +329,11 @@ impl Home {
         let visit = self.visit(member, stored.group, REFRESH_PATIENCE).await?;
         let cid = Content::of(&record.bytes).cid;
         if let Some(post) = self.held_post_with(visit, cid) {
-            self.refuse_second_copy(stored, post).await?;
+            let (did, id) = (stored.author, stored.id());
+            self.db.write(move |db| web::dismiss(db, &did, id)).await?;
+            return Err(Error::Invalid(format!(
+                "this post was sent again already, on another of your devices, and is saved as {post}"
+            )));
         }
         let core = self.outlook(member, stored.group).await?;
         if core.is_some_and(|it| {

@@ -2,12 +2,11 @@
 
 use std::fs;
 
-use hearth_core::{Action, Content};
 use hearth_home::api::{DecideRetractions, ListRetractions};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, NODES, REJECTED, Writer, eventually};
+use crate::harness::{Cli, Dev, Fields, NODES, REJECTED, eventually};
 
 /// Makes edits of `b`'s that a timeout rejects, and then lifts it.
 fn rejected<const N: usize>(a: &Cli, b: &Cli, group: &str, commands: [&[&str]; N]) -> [Value; N] {
@@ -220,67 +219,17 @@ fn a_device_that_has_not_heard_of_a_resend_finds_it_in_the_group() {
     refuses(&laptop, &post, "sent again already");
 }
 
-/// Gives a device that has not heard of the copy, and the rejected post.
-fn with_an_earlier_releases_copy() -> (Dev, Cli, Value) {
+#[test]
+fn a_member_with_two_devices_can_queue_a_copy_while_the_host_has_no_majority() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
     let group = &a.found_with(&[&b]);
-    a.ok(&["channel", "create", group, "side"]);
-    let [post] = rejected(&a, &b, group, [&["post", group, "side", "only once"]]);
-    let cid = b.ok(&["records", "--group", group])["records"][0]["cid"].to_string();
-    let (cid, size) = (serde_json::from_str(&cid).unwrap(), 50);
-    let mut writer = Writer::new(&dev, &a, group);
-    // Such a copy has the same record, and does not name the first sending.
-    let copy = Action::Post {
-        channel: writer.channel,
-        content: Content { cid, size },
-        parent: None,
-    };
-    writer.write(&b.root(), copy);
-    let other = writer.join();
-    writer.flush();
-    (0..1000).for_each(|_| _ = writer.post(&other, "chatter", None));
-    writer.flush();
-    let laptop = dev.add_paired(&b, "laptop");
-    laptop.fresh(&["group", "show", group]);
-    (dev, laptop, post)
-}
-
-#[test]
-fn so_it_does_far_back_in_another_channel_where_an_earlier_release_has_put_it() {
-    let (_dev, laptop, post) = with_an_earlier_releases_copy();
-    refuses(&laptop, &post, "sent again already");
-}
-
-#[test]
-fn so_it_does_far_back_for_an_edit_that_is_no_post() {
-    let mut dev = Dev::start();
-    let (a, b) = dev.members();
-    let group = &a.found_with(&[&b]);
-    let [edit] = rejected(&a, &b, group, [&["name", group, "Once"]]);
-    let (mut writer, name) = (Writer::new(&dev, &a, group), "Once".into());
-    writer.write_old_copy(
-        &b.root(),
-        edit.text("id").parse().unwrap(),
-        Action::SetName { name },
-    );
-    let other = writer.join();
-    writer.flush();
-    (0..2100).for_each(|_| _ = writer.post(&other, "chatter", None));
-    writer.flush();
-    let laptop = dev.add_paired(&b, "laptop");
-    laptop.fresh(&["group", "show", group]);
-    refuses(&laptop, &edit, "sent again already");
-}
-
-#[test]
-#[should_panic = "known issue"]
-fn and_if_it_sends_the_post_again_offline() {
-    let (mut dev, laptop, post) = with_an_earlier_releases_copy();
-    dev.go_offline("laptop");
-    let again = laptop.queue(&["resend", &post.text("id")]);
-    dev.go_online("laptop");
-    assert_ne!(laptop.verdict(&again)["status"], "saved", "known issue");
+    let [post] = rejected(&a, &b, group, [&["post", group, "general", "only once"]]);
+    dev.add_paired(&b, "laptop");
+    NODES[1..].iter().for_each(|it| dev.kill(it));
+    let copy = b.queue(&["resend", &post.text("id")]);
+    NODES[1..].iter().for_each(|it| dev.restart(it));
+    assert_eq!(b.verdict(&copy)["status"], "saved");
 }
 
 #[test]

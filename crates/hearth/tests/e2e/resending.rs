@@ -251,8 +251,9 @@ fn a_device_that_has_not_synced_does_not_send_a_revision_again_twice() {
     dev.kill("laptop");
     dev.restart("home-b");
     b.fresh(&["group", "show", group]);
-    let refusal = b.fails(&["resend", &old.text("id")]);
-    assert!(refusal.contains(&copy.text("id")), "{refusal}");
+    let second = b.expect(REJECTED, &["resend", &old.text("id")]);
+    assert_eq!(second["reason"], "no_change");
+    assert_eq!(second["cause"], copy["seq"]);
     b.ok(&["resend", &unsent.text("id")]);
     assert_eq!(a.texts(group), ["meet at 6", "bring cake"]);
 }

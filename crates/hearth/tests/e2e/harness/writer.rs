@@ -50,16 +50,6 @@ impl Writer {
         self.queue(member, action, None)
     }
 
-    /// Queues a copy as an earlier release makes it, which does not name its first sending.
-    pub(crate) fn write_old_copy(&mut self, member: &Device, first: EditId, action: Action) {
-        let writing = Writing {
-            nonce: Some(hearth_core::Nonce::of_copies(first)),
-            ..Writing::new(action, first.created_us() + 1)
-        };
-        let client = self.connection.client();
-        client.write(member, Some(self.group), writing).unwrap();
-    }
-
     /// Queues a post.
     pub(crate) fn post(&mut self, member: &Device, text: &str, parent: Option<EditId>) -> EditId {
         let body = record(text);
