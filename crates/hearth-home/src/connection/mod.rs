@@ -6,6 +6,7 @@
 
 mod addresses;
 mod events;
+pub(crate) mod patience;
 mod saving;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -259,6 +260,7 @@ impl Home {
         deadline: Instant,
         mut look: impl FnMut(&mut Link) -> Option<T>,
     ) -> Option<T> {
+        let deadline = patience::capped(deadline);
         loop {
             let changed = self.changed.notified();
             if let Some(found) = look(&mut self.link.lock()) {
@@ -313,7 +315,11 @@ impl Home {
             link.calls.insert(token, sender);
             token
         };
-        let reply = self.unless_silent(patience, reply).await;
+        let reply = self.unless_silent(patience, reply);
+        let reply = match patience::deadline() {
+            Some(deadline) => timeout_at(deadline, reply).await.ok().flatten(),
+            None => reply.await,
+        };
         self.link.lock().calls.remove(&token);
         match reply {
             Some(Ok(reply)) => M::output(reply),

@@ -160,12 +160,13 @@ impl Home {
         let host = self.link.lock().host().key;
         let checked = tokio::task::spawn_blocking(move || Checked::of(did, host, items)).await;
         let checked = checked.map_err(std::io::Error::other)??;
-        let _turn = self.turn(member).await;
+        let turn = self.turn(member).await;
         self.link.lock().assume_epoch(checked.epoch);
         self.save(false).await?;
         let edits = checked.edits.iter().map(|it| &it.stored);
         let open = self.link.lock().open_in_import(edits);
         let (checked, imported) = self.take_in(did, checked, &open, false).await?;
+        drop(turn);
         // Where the member stands is for the host to say, not the file.
         let groups = (checked.memberships.iter().map(|it| it.group))
             .filter(|&group| !self.link.lock().has_forgotten(group, &did));

@@ -21,8 +21,8 @@ use crate::store::forgotten::{self, NO_SUCH_GROUP};
 impl Home {
     pub(crate) async fn forget_group(&self, member: &Member, group: &str) -> Result<Groups, Error> {
         let (group, did) = (self.group_named(member, group).await?, member.did);
-        let _turn = self.turn(member).await;
         self.visit(member, group, CONFIRM_PATIENCE).await?;
+        let _turn = self.turn(member).await;
         let pending = self.db.read(move |db| edits::pending_in(db, &did, group));
         let pending = pending.await?;
         let (seat, is_unknown) = {

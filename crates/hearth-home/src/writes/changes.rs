@@ -14,6 +14,7 @@ use super::texts::{Composed, Matter, with_body};
 use super::{Prepared, REFRESH_PATIENCE, writing};
 use crate::Error;
 use crate::api::{Change, EditState, WriteOnce, Written};
+use crate::connection::patience;
 use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
@@ -49,7 +50,7 @@ impl Home {
         {
             self.heed_link(&link).await?;
         }
-        let mut written = self.write_in_turn(member, request).await?;
+        let mut written = patience::bounded(self.write_in_turn(member, request)).await?;
         if let Some(code) = &written.code {
             written.link = Some(self.invite_link(written.edits[0].group, code).await);
         }

@@ -13,7 +13,7 @@ use hearth_core::wire::call::GetVerdicts;
 use hearth_core::{
     Action, Content, EditId, Effect, GroupId, Nonce, PostUri, Reason, SeenTimeout, Verdict,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::rebasing::{Base, rebase};
 use super::revising::Fetched;
@@ -21,14 +21,14 @@ use super::texts::{Composed, Matter};
 use super::{Access, Prepared, REFRESH_PATIENCE, audience, writing};
 use crate::Error;
 use crate::api::{Resend, Written};
+use crate::connection::patience;
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::{resends, web};
 use crate::views::CONFIRM_PATIENCE;
 
-/// For how long, and how often, a host that cannot confirm its answer is asked whether it has a post.
-const DELIVERY_PATIENCE: Duration = Duration::from_secs(10);
+/// How often a host that cannot confirm its answer is asked whether it has a post.
 const DELIVERY_PAUSE: Duration = Duration::from_millis(250);
 
 /// What would be sent in place of a rejected edit.
@@ -49,6 +49,10 @@ impl Again {
 
 impl Home {
     pub(crate) async fn resend(&self, member: &Member, request: Resend) -> Result<Written, Error> {
+        patience::bounded(self.send_again(member, request)).await
+    }
+
+    async fn send_again(&self, member: &Member, request: Resend) -> Result<Written, Error> {
         let stored = self.own_edit(member, request.edit).await?;
         let fetched = match stored.edit.action {
             Action::Revise { post, .. } if !stored.stands() => {
@@ -103,7 +107,6 @@ impl Home {
             runs: Vec::new(),
             signed: false,
         };
-        let deadline = Instant::now() + DELIVERY_PATIENCE;
         let reply = loop {
             match self.call(&member.device, question.clone()).await {
                 Ok(reply) if !reply.stale => break reply,
@@ -114,7 +117,7 @@ impl Home {
                         problem.message
                     )));
                 }
-                _ if Instant::now() < deadline && self.link.lock().trouble().is_none() => {
+                _ if patience::has_time() && self.link.lock().trouble().is_none() => {
                     sleep(DELIVERY_PAUSE).await;
                 }
                 _ => {

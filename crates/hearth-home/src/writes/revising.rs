@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use super::REFRESH_PATIENCE;
 use super::texts::{Composed, Matter};
 use crate::Error;
+use crate::connection::patience;
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
@@ -189,7 +190,7 @@ impl Home {
             matter.parts.extend(bytes);
             Ok(())
         };
-        self.fetch_parts(member, all, came).await?;
+        patience::unbounded(self.fetch_parts(member, all, came)).await?;
         Ok(matter)
     }
 }

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::writing;
 use crate::Error;
 use crate::api::File;
-use crate::connection::Link;
+use crate::connection::{Link, patience};
 use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::Stored;
@@ -96,7 +96,7 @@ impl Home {
                 || link.client().view(group).and_then(View::core).is_none();
             is_settled.then_some(())
         };
-        let deadline = Instant::now() + CONFIRM_PATIENCE;
+        let deadline = patience::capped(Instant::now() + CONFIRM_PATIENCE);
         while Instant::now() < deadline {
             self.link.lock().client().prepare_write(group);
             let look = self.until(Instant::now() + LOOK_PERIOD, is_settled);
