@@ -86,7 +86,7 @@ pub(crate) fn run_bytes(run: &Submission) -> usize {
 fn count_retry(why: Wait, has_body: bool) {
     match why {
         Wait::Busy => count!("edit_retries.busy"),
-        Wait::NoMajority | Wait::Text => count!("edit_retries.no_majority"),
+        Wait::NoMajority | Wait::Text | Wait::GivenUp => count!("edit_retries.no_majority"),
         Wait::Waiting | Wait::UnknownGroup => count!("edit_retries.waiting"),
         Wait::Suspended | Wait::SlowMode | Wait::JoinLimit | Wait::Sealed | Wait::OldHost => {
             count!("edit_retries.limited")

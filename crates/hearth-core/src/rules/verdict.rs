@@ -162,7 +162,7 @@ impl Retry {
     }
 }
 
-/// A seal is written as a kind of suspension, and a text's wait as a lack of a majority. A client may pass
+/// A seal is written as a kind of suspension, and a text's wait or a lost shard as a lack of a majority. A client may pass
 /// over a key that it does not know, but would lose all the answers in a message to a `why` that it does not.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -175,6 +175,8 @@ struct WrittenRetry {
     sealed: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     text: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    given_up: bool,
 }
 
 impl From<Retry> for WrittenRetry {
@@ -182,13 +184,14 @@ impl From<Retry> for WrittenRetry {
         Self {
             why: match retry.why {
                 Wait::Sealed => Wait::Suspended,
-                Wait::Text => Wait::NoMajority,
+                Wait::Text | Wait::GivenUp => Wait::NoMajority,
                 why => why,
             },
             delay_ms: retry.delay_ms,
             edit: retry.edit,
             sealed: retry.why == Wait::Sealed,
             text: retry.why == Wait::Text,
+            given_up: retry.why == Wait::GivenUp,
         }
     }
 }
@@ -200,6 +203,8 @@ impl From<WrittenRetry> for Retry {
                 Wait::Sealed
             } else if retry.text {
                 Wait::Text
+            } else if retry.given_up {
+                Wait::GivenUp
             } else {
                 retry.why
             },
@@ -236,4 +241,6 @@ pub enum Wait {
     OldHost,
     /// The edit is in the log, but no majority of the replicas is known to have its text on disk.
     Text,
+    /// The operator has given up the group's shard. It answers again only if its disks return.
+    GivenUp,
 }

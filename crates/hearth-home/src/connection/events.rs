@@ -333,6 +333,13 @@ impl Link {
             Answer::Rejected(rejection) => Verdict::Rejected(rejection),
             Answer::Retry(retry) => {
                 self.retries.insert(id, retry);
+                if retry.why == Wait::GivenUp {
+                    self.given_up.insert(group);
+                    let is_noted = |it: &Note| matches!(*it, Note::GivenUp(of, by) if (of, by) == (group, author));
+                    if !self.notes.last().is_some_and(is_noted) {
+                        self.notes.push(Note::GivenUp(group, author));
+                    }
+                }
                 // A host that has never lost anything has no edit that is lost.
                 if self.host.epoch > Some(1) {
                     self.waits.hear(Instant::now(), (group, author), id, retry);
@@ -341,6 +348,7 @@ impl Link {
             }
         };
         self.retries.remove(&id);
+        self.given_up.remove(&group);
         self.waits.end(Instant::now(), group, id);
         self.returns.decided((group, author), id);
         self.stirred.insert(author);

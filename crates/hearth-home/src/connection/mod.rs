@@ -64,6 +64,8 @@ pub(crate) struct Link {
     pub(crate) groups: HashMap<GroupId, Followed>,
     /// The latest retry of each pending edit that has had one.
     pub(crate) retries: HashMap<EditId, Retry>,
+    /// The groups whose shards the host last said were given up.
+    pub(crate) given_up: HashSet<GroupId>,
     /// The pending edits that change their author's standing, and to what.
     pub(crate) moves: HashMap<EditId, Option<Standing>>,
     /// Those who wait for replies, by token.
@@ -127,6 +129,7 @@ impl Link {
             devices: HashMap::new(),
             groups: HashMap::new(),
             retries: HashMap::new(),
+            given_up: HashSet::new(),
             moves: HashMap::new(),
             calls: HashMap::new(),
             notes: Vec::new(),

@@ -74,6 +74,8 @@ pub(crate) enum Note {
     Listed((GroupId, u32), Seq),
     /// An edit has waited in vain for a lost one.
     Stranded(EditId),
+    /// This group's shard is given up, so the member's pending edits to it are lost.
+    GivenUp(GroupId, Did),
     /// A rejection cannot be taken back to the host.
     Returned(EditId),
     /// A closing is saved in the present epoch, and so need not be recalled.
@@ -414,6 +416,7 @@ impl Batch {
                 &Note::Unlisted(log, seq, due_ms) => closings::see(db, log, seq, due_ms)?,
                 &Note::Listed(log, seq) => closings::hear(db, log, seq)?,
                 Note::Stranded(id) => returning::strand(db, *id)?,
+                Note::GivenUp(group, author) => returning::strand_all(db, *group, author)?,
                 Note::Reported(group, author) => returning::reported(db, *group, author)?,
                 Note::Survived(group, id) => closings::survived(db, *group, *id)?,
                 Note::Returned(id) => returning::remove(db, *id)?,

@@ -94,11 +94,14 @@ pub(crate) fn refusal_to_found(
     member: &Did,
 ) -> Result<Option<String>, Error> {
     let sql = "SELECT id, refusal FROM edits INDEXED BY shaping_edits
-               WHERE shapes AND author = ?1 AND grp = ?2 AND refusal NOT NULL AND NOT EXISTS
+               WHERE shapes AND author = ?1 AND grp = ?2 AND refusal <> ?3 AND NOT EXISTS
                (SELECT 1 FROM memberships WHERE member = ?1 AND grp = ?2 AND standing NOT NULL)";
-    let refused = rows(db, sql, (member.as_str(), group.0), |row| {
-        Ok((EditId(row.get(0)?), row.get(1)?))
-    })?;
+    let refused = rows(
+        db,
+        sql,
+        (member.as_str(), group.0, super::edits::LOST),
+        |row| Ok((EditId(row.get(0)?), row.get(1)?)),
+    )?;
     let founding = refused
         .into_iter()
         .find(|(id, _)| id.founded_group() == group);

@@ -1,7 +1,7 @@
 //! The edits that the host may have lost, and those that wait for one which it did lose.
 
 use hearth_core::rules::Exclusion;
-use hearth_core::{Action, Did, EditId, GroupId, limits};
+use hearth_core::{Action, Class, Did, EditId, GroupId, limits};
 use rusqlite::Connection;
 
 use super::edits::{self, Fate, LOST, Stored};
@@ -83,6 +83,14 @@ pub(crate) fn add(db: &Connection, id: EditId) -> Result<(), Error> {
 pub(crate) fn strand(db: &Connection, id: EditId) -> Result<(), Error> {
     edits::settle(db, id, &Fate::Refused(LOST.into()))?;
     add(db, id)
+}
+
+/// The same for a member's edits to a group whose shard is given up. Withdrawals stay pending, since what
+/// they take back must stay barred here.
+pub(crate) fn strand_all(db: &Connection, group: GroupId, author: &Did) -> Result<(), Error> {
+    let mut pending = edits::pending_in(db, author, group)?;
+    pending.retain(|it| it.edit.action.class() != Class::Withdrawal);
+    pending.iter().try_for_each(|it| strand(db, it.id()))
 }
 
 /// Gives a saved edit and the lost one that it abandons, if it does. That is to be sent once more, since

@@ -2,7 +2,7 @@
 
 use hearth_core::{Class, EditId, Retry, Wait};
 
-use super::outbox::UNCONFIRMED;
+use super::outbox::{GIVEN_UP, UNCONFIRMED};
 use crate::connection::Link;
 use crate::store::edits::Stored;
 
@@ -65,6 +65,7 @@ fn explain(wait: Wait) -> (&'static str, &'static str) {
             "It needs an edit that the host has not had, such as one from another device; if that never comes, abandon it.",
         ),
         Wait::Text => ("text", UNCONFIRMED),
+        Wait::GivenUp => ("no_majority", GIVEN_UP),
         Wait::Busy => (
             "busy",
             "The group server is busy; it is sent again by itself.",

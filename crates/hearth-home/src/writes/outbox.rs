@@ -24,6 +24,9 @@ const WITHHELD: &str = "Its text is withheld, because the host lost data and can
 /// What is said of a post that is in the log, while the host may still lose its text.
 pub(super) const UNCONFIRMED: &str = "The group has it, but has not said that most of its nodes have the text on \
     disk; it is saved when they do.";
+/// What is said of an edit to a group whose shard is given up.
+pub(super) const GIVEN_UP: &str = "The host has lost this group, and its operator has given it up. This is \
+    sent again by itself, in case the group returns.";
 /// What is said of the retraction of a post that is not in its group.
 const NEVER_SAVED: &str = "The post was never saved, and its text is erased.";
 /// A post that a ban hides has no hiding of its own to lift.
@@ -254,10 +257,47 @@ impl Link {
             if is_withheld {
                 (state.why, state.message) = (Some("withheld".into()), Some(WITHHELD.into()));
             }
+        } else if stored.is_stranded() && self.given_up.contains(&stored.group) {
+            state.message = Some(GIVEN_UP.into());
         } else if stored.fate == Fate::Pending {
             let (why, message) = self.why_pending(stored);
             (state.why, state.message) = (Some(why.into()), Some(message));
         }
         state
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{Answer, GroupId, Retry, Wait};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn edits_to_a_shard_that_is_given_up_are_lost_until_they_get_verdicts() {
+        let (folder, group) = (tempfile::tempdir().unwrap(), GroupId([1; 20]));
+        let home = Home::unconnected(folder.path()).await;
+        let member = home.member(None).await.unwrap();
+        let leaving = || home.prepare(&member.device, Some(group), writing(Action::Leave {}));
+        let edits = vec![leaving().unwrap(), leaving().unwrap()];
+        let first = home.accept(edits).await.unwrap()[0].id;
+        let after = async |answer| {
+            home.link.lock().answered(group, member.did, first, answer);
+            home.save(false).await.unwrap();
+            let all = ListOutbox {
+                status: None,
+                limit: None,
+            };
+            let listed = home.outbox(&member, all).await.unwrap().edits;
+            Vec::from_iter(listed.iter().map(|it| it.status))
+        };
+        let retry = Retry {
+            why: Wait::GivenUp,
+            delay_ms: 0,
+            edit: None,
+        };
+        assert_eq!(after(Answer::Retry(retry)).await, [Status::Lost; 2]);
+        assert_eq!(home.link.lock().pending(), 2);
+        assert_eq!(after(Answer::Saved(2)).await, [Status::Saved, Status::Lost]);
     }
 }

@@ -3,10 +3,12 @@
 use std::fs;
 use std::time::Instant;
 
+use hearth_core::Wait;
+use hearth_core::wire::Outcome;
 use serde_json::{Value, json};
 
 use crate::bodies::TEXT;
-use crate::support::{Cluster, Member, eventually, http, verdicts};
+use crate::support::{Cluster, Member, eventually, http};
 
 /// Three nodes with one replica, of which one has just been killed.
 struct Scene {
@@ -186,10 +188,9 @@ async fn a_shard_whose_disk_returns_is_given_up_no_more() {
     .await;
 }
 
-/// A known issue: nobody can tell whether the shard had saved it, and told another of the founder's devices.
+/// It gets no verdict, since the shard may have saved it, and told another of the founder's devices.
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn a_founding_whose_shard_died_before_it_answered_gets_a_verdict_once_that_is_given_up() {
+async fn a_founding_whose_shard_died_before_it_answered_is_told_once_that_is_given_up() {
     let Scene {
         mut cluster,
         keeper,
@@ -215,8 +216,9 @@ async fn a_founding_whose_shard_died_before_it_answered_gets_a_verdict_once_that
         admin.post::<Value>("/give-up", &[shard]).ok()
     })
     .await;
-    assert!(
-        verdicts(&client.submit(&[founding]).await).is_some(),
-        "known issue"
-    );
+    eventually("its sender is told", async || {
+        let outcomes = client.submit(std::slice::from_ref(&founding)).await;
+        matches!(outcomes[..], [Outcome::Retry(it)] if it.why == Wait::GivenUp).then_some(())
+    })
+    .await;
 }

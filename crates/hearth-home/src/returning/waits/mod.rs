@@ -252,7 +252,10 @@ impl Waits {
     /// Takes the host's word that an edit has no verdict for now.
     pub(crate) fn hear(&mut self, now: Instant, pair: Pair, id: EditId, retry: Retry) {
         let waits = matches!(retry.why, Wait::Waiting | Wait::UnknownGroup);
-        let says_nothing = matches!(retry.why, Wait::Busy | Wait::NoMajority | Wait::Text);
+        let says_nothing = matches!(
+            retry.why,
+            Wait::GivenUp | Wait::Busy | Wait::NoMajority | Wait::Text
+        );
         if says_nothing {
             return;
         }
