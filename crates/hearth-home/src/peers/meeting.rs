@@ -198,6 +198,10 @@ impl Resident {
                 finished.map_err(io::Error::from)?;
             }
             if was_unmet {
+                let proved = db.write(move |db| unmet::reopen_proved(db, &did)).await;
+                for group in proved.map_err(io::Error::from)? {
+                    self.home.link.lock().resume_return(group, did);
+                }
                 let met = self.home.owe_offers(move |db| unmet::meet(db, peer));
                 met.await.map_err(io::Error::from)?;
             }

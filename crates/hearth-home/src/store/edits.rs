@@ -11,6 +11,7 @@ use hearth_core::{
 };
 use rusqlite::{Connection, Params, Row};
 
+use super::unmet::doubts;
 use super::{damaged, did, execute, guards, records, rows};
 use crate::Error;
 use crate::api::Status;
@@ -44,12 +45,15 @@ const HOLDING: [Reason; 3] = [
     Reason::AlreadyRetracted,
 ];
 
-/// Whether the edit's body is withheld, for a [closing](super::closings) or a [device](super::unmet).
+/// Whether the edit's body is withheld, for a [closing](super::closings) or a [device](super::unmet), and
+/// whether its rejection is in doubt.
 const WITHHELD: &str = concat!(
     "EXISTS (SELECT 1 FROM closings
     WHERE closings.grp = edits.grp AND unrecalled) OR edits.post NOT NULL AND ",
     super::unmet::waits!("edits.author", "edits.post"),
-    " AS is_withheld"
+    " AS is_withheld, ",
+    doubts!(),
+    " AS is_doubted"
 );
 
 /// The edit that was [sent in place](super::resends) of a failed one, preferably one that stands.
@@ -63,10 +67,14 @@ const RESENT: &str = "CASE WHEN seq IS NULL AND NOT pending THEN (
     ORDER BY again.seq IS NULL AND NOT again.pending, again.id LIMIT 1) END AS resent";
 
 /// The places of the edits that the member `?1` is told are pending.
-pub(super) const TOLD_PENDING: &str = "
+pub(super) const TOLD_PENDING: &str = concat!(
+    "
     SELECT place FROM edits INDEXED BY pending_edits WHERE pending AND author = ?1
     UNION ALL SELECT place FROM edits INDEXED BY unconfirmed_edits
-    WHERE unconfirmed AND seq IS NOT NULL AND author = ?1";
+    WHERE unconfirmed AND seq IS NOT NULL AND author = ?1
+    UNION ALL SELECT place FROM edits INDEXED BY doubted_edits WHERE doubted AND author = ?1 AND ",
+    doubts!()
+);
 
 const UNSAVED_RETRACTIONS: &str =
     "WHERE author = ? AND withdraws AND post IS NOT NULL AND seq IS NULL ORDER BY place";
@@ -130,6 +138,8 @@ pub(crate) struct Stored {
     pub(crate) guards: Vec<EditId>,
     /// Whether it has a number, but its text is [unconfirmed](super::unconfirmed).
     pub(crate) awaits_text: bool,
+    /// Whether it is rejected, but a paired device [may overrule that](super::unmet).
+    pub(crate) is_doubted: bool,
     /// Whether it must not be sent, since its text was [erased on a doubtful word](super::textless).
     pub(crate) is_textless: bool,
 }
@@ -156,6 +166,7 @@ impl Stored {
             unchaining: None,
             guards: Vec::new(),
             awaits_text: false,
+            is_doubted: false,
             is_textless: false,
         })
     }
@@ -352,6 +363,7 @@ fn set_fate(db: &Connection, id: EditId, fate: &Fate, hearsay: bool) -> Result<(
     };
     if let Some(&why) = rejection {
         guards::note(db, id, Verdict::Rejected(why))?;
+        super::unmet::doubt_rejection(db, id)?;
     }
     let reason = rejection.map(|rejection| rejection.reason as u8);
     let cause = rejection.and_then(|rejection| rejection.cause);
@@ -381,8 +393,12 @@ pub(crate) fn get(db: &Connection, id: EditId) -> Result<Option<Stored>, Error> 
 
 /// Whether this is an edit of the member's that they are told is pending.
 pub(crate) fn is_pending(db: &Connection, author: &Did, id: EditId) -> Result<bool, Error> {
-    let sql = "SELECT 1 FROM edits WHERE id = ? AND author = ?
-               AND (pending OR unconfirmed AND seq IS NOT NULL)";
+    let sql = concat!(
+        "SELECT 1 FROM edits WHERE id = ? AND author = ?
+               AND (pending OR unconfirmed AND seq IS NOT NULL OR ",
+        doubts!(),
+        ")"
+    );
     Ok(db.prepare_cached(sql)?.exists((id.0, author.as_str()))?)
 }
 
@@ -446,7 +462,10 @@ pub(crate) fn newest(
         Some(Status::Pending) => &format!("AND place IN ({TOLD_PENDING})"),
         Some(Status::Saved) => "AND seq IS NOT NULL AND NOT unconfirmed",
         Some(Status::Lost) => "AND seq IS NULL AND refusal IS ?2",
-        Some(Status::Rejected) => "AND seq IS NULL AND NOT pending AND refusal IS NOT ?2",
+        Some(Status::Rejected) => concat!(
+            "AND seq IS NULL AND NOT pending AND refusal IS NOT ?2 AND NOT ",
+            doubts!()
+        ),
     };
     let index = match status {
         None | Some(Status::Saved | Status::Pending) => "edits_by_author",
@@ -657,6 +676,7 @@ fn stored(row: &Row) -> Result<Stored, Error> {
     let stored = Stored::open(row.get::<_, Vec<u8>>(0)?.into(), fate(row)?).map_err(damaged)?;
     Ok(Stored {
         withheld: row.get("is_withheld")?,
+        is_doubted: row.get("is_doubted")?,
         is_private: row.get("private")?,
         guards: guards::read(row)?,
         awaits_text: stored.seq().is_some() && row.get("unconfirmed")?,

@@ -113,7 +113,8 @@ const UNERASED: &str = "NOT EXISTS (SELECT 1 FROM retracted AS it
 fn rejected() -> String {
     format!(
         "INDEXED BY rejected_edits WHERE author = ?1 AND coalesce(reason, refusal) IS NOT NULL
-         AND seq IS NULL AND NOT dismissed AND NOT withdraws AND {UNERASED}"
+         AND seq IS NULL AND NOT dismissed AND NOT withdraws AND {UNERASED} AND NOT {}",
+        super::unmet::doubts!()
     )
 }
 

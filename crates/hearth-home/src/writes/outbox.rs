@@ -24,6 +24,9 @@ const WITHHELD: &str = "Its text is withheld, because the host lost data and can
 /// What is said of a post that is in the log, while the host may still lose its text.
 pub(super) const UNCONFIRMED: &str = "The group has it, but has not said that most of its nodes have the text on \
     disk; it is saved when they do.";
+/// What is said of a rejection that a paired device may overrule.
+const DOUBTED: &str = "The host lost data, and this device cannot tell whether this was saved before. It \
+    knows once it has synced with each paired device, which `hearth peer remove` gives up on.";
 /// What is said of an edit to a group whose shard is given up.
 pub(super) const GIVEN_UP: &str = "The host has lost this group, and its operator has given it up. This is \
     sent again by itself, in case the group returns.";
@@ -192,6 +195,10 @@ impl EditState {
             _ if stored.awaits_text => {
                 (state.status, state.seq) = (Status::Pending, None);
                 (state.why, state.message) = (Some("text".into()), Some(UNCONFIRMED.into()));
+            }
+            _ if stored.is_doubted => {
+                state.status = Status::Pending;
+                (state.why, state.message) = (Some("unknown".into()), Some(DOUBTED.into()));
             }
             Fate::Decided(Verdict::Saved(_)) => state.status = Status::Saved,
             Fate::Decided(Verdict::Rejected(rejection)) => {

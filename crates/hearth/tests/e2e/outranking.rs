@@ -66,7 +66,6 @@ fn a_proof_counts_though_another_device_has_brought_its_edit_back_as_a_new_one()
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_device_that_lacks_the_proof_of_a_saved_post_never_lists_it_as_rejected() {
     let mut dev = Dev::start();
     let (owner, member) = dev.members();
@@ -88,7 +87,16 @@ fn a_device_that_lacks_the_proof_of_a_saved_post_never_lists_it_as_rejected() {
     dev.waive_seal(group);
     owner.verdict(&owner.queue(&["ban", group, &did]));
     dev.restart("phone");
-    assert_ne!(phone.verdict(&post)["status"], "rejected", "known issue");
+    let status = || {
+        let edit = phone.edit(&post);
+        assert_ne!(edit["status"], "rejected");
+        edit
+    };
+    eventually("it has had the rejection", || status()["why"] == "unknown");
+    dev.restart("home-b");
+    eventually("the proof has had it saved", || {
+        status()["status"] == "saved"
+    });
 }
 
 #[test]
@@ -170,7 +178,9 @@ fn a_revoked_device_learns_that_a_proof_has_overruled_the_rejection_of_its_copy(
     dev.waive_seal(group);
     dev.restart_offline("home-a");
     dev.go_online("home-a");
-    assert_eq!(old.verdict(&post)["reason"], "not_member");
+    eventually("its copy is rejected", || {
+        old.edit(&post)["why"] == "unknown"
+    });
     dev.restart("new");
     eventually("the old device hears of it", || {
         old.edit(&post)["status"] == "saved"

@@ -120,6 +120,8 @@ const FORMATS: &[(u32, &[&str])] = &[
         &[
             // What members want to be told of in each channel.
             include_str!("13-notify-levels.sql"),
+            // Rejections that a paired device may overrule.
+            include_str!("13-doubted.sql"),
         ],
     ),
 ];
