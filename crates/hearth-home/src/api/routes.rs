@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::{Body, Bytes};
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
@@ -11,6 +10,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
+use axum::{Extension, Router};
 use futures_util::{FutureExt, StreamExt};
 use hearth_core::Hash;
 use serde::Serialize;
@@ -26,6 +26,10 @@ use crate::web::Way;
 /// The hash of the member's token that a request came with.
 #[derive(Clone, Copy)]
 struct AppToken(Hash);
+
+/// Marks a request for a method that exists.
+#[derive(Clone, Copy)]
+struct KnownMethod;
 
 /// Every method, behind the credential `token`. A browser's session opens some of them.
 pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
@@ -120,14 +124,18 @@ pub(crate) fn router(home: Arc<Home>, token: String) -> Router {
             .member(|home, me, it: ListWithdrawals| async move { home.withdrawals(&me, it) })
             .view(|home, me, it: ListPins| async move { home.pins(&me, it).await })
             .view(|home, me, it: Read| async move { home.read(&me, it).await });
-    let unknown = async || Error::NotFound("there is no such method; use a matching hearth".into());
     (routes.0.route(&path::<Follow>(), post(follow)))
-        .fallback(unknown)
+        .fallback(async || no_such_method())
         .layer(middleware::from_fn_with_state(
             (home.clone(), digest(token.as_bytes())),
             authorize,
         ))
+        .route_layer(Extension(KnownMethod))
         .with_state(home)
+}
+
+fn no_such_method() -> Error {
+    Error::NotFound("there is no such method; check its name, and this server's release".into())
 }
 
 struct Routes(Router<Arc<Home>>);
@@ -276,6 +284,9 @@ async fn identify(home: &Home, head: &mut Parts) -> Result<(), Error> {
     let did = if let Some(member) = home.caller(token, method).await? {
         member.did
     } else if let Some(did) = home.app_member(hash).await? {
+        if head.extensions.get::<KnownMethod>().is_none() {
+            return Err(no_such_method());
+        }
         if !APP_METHODS.contains(&method) {
             return Err(Error::Forbidden(
                 "a member's token cannot do this; use the command line".into(),

@@ -151,3 +151,25 @@ fn the_local_api_refuses_a_field_that_it_does_not_know() {
         );
     }
 }
+
+#[test]
+fn a_bots_token_is_told_an_unknown_method_from_one_that_it_may_not_call() {
+    let mut dev = Dev::empty();
+    let ann = dev.add_home("ann");
+    let request = hearth_home::api::CreateToken { name: "bot".into() };
+    let token = ann.api().call(&request).unwrap().token;
+    let contact = std::fs::read(ann.home.join("api.json")).unwrap();
+    let address = serde_json::from_slice::<Value>(&contact)
+        .unwrap()
+        .text("address");
+    let status = |method: &str| {
+        let call = agent().post(format!("http://{address}/api/{method}"));
+        let call = call.header("authorization", format!("Bearer {token}"));
+        let call = call.config().http_status_as_error(false).build();
+        call.send("{}").unwrap().status().as_u16()
+    };
+    assert_eq!(
+        ["whoami", "create-token", "who-am-i"].map(status),
+        [200, 403, 404]
+    );
+}
