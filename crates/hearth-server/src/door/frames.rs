@@ -106,6 +106,13 @@ impl Unsealed {
 }
 
 impl Cleared<Frame> {
+    /// Takes out every body.
+    pub(crate) fn drop_bodies(&mut self) {
+        for section in &mut self.0.sections {
+            section.bodies = Section::pack_bodies(Vec::new());
+        }
+    }
+
     /// Takes out the body of entry `seq`.
     pub(crate) fn drop_body(&mut self, channel: ChannelNo, seq: Seq) {
         let mut sections = self.0.sections.iter_mut();

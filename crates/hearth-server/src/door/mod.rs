@@ -11,7 +11,7 @@
 //! | May this asker have a reply? | [`access`], after the bodies are attached |
 //! | May this follower have a frame? | [`Exclusions`], which gives the [`Admitted`] that sending takes |
 //! | May a relay let this member in? | The [`Roster`], by the same rule of [`access`] |
-//! | What may a server with no replica pass on? | What its [`upstream`]'s door has cleared, and [`attachments`] whose record that has |
+//! | What may a server with no replica pass on? | What its [`upstream`]'s door has cleared, [`texts`] that no entry has withdrawn since, and [`attachments`] whose record that has |
 //!
 //! Safety: a door is opened after the posts or entries were read, so it knows all that they do. It
 //! is never kept across a wait. Whoever waits for a body opens another, and all is judged again.
@@ -24,6 +24,7 @@ mod replies;
 mod roster;
 mod rule;
 mod shown;
+mod texts;
 pub(crate) mod upstream;
 mod withdrawal;
 
@@ -48,6 +49,7 @@ pub(crate) use self::replies::{Answer, Draft};
 pub(crate) use self::roster::Roster;
 pub(crate) use self::rule::{Refusal, Version};
 pub(crate) use self::shown::Shown;
+pub(crate) use self::texts::{Need, Text, Texts};
 pub(crate) use self::withdrawal::Withdrawal;
 
 /// One request is given bodies until they reach this size.

@@ -1,11 +1,10 @@
 //! Gives a reply its bodies, and then judges its asker.
 
-use foldhash::HashSet;
 use hearth_core::wire::call::{
-    Absence, Bodies, Body, BodyRef, GetParts, Groups, Keeping, Part, PlacedBody,
+    Absence, Body, BodyRef, GetParts, Groups, Keeping, Part, PlacedBody,
 };
 use hearth_core::wire::{Call, PostStatus, Problem, Reply};
-use hearth_core::{Blob, Cid, PostAt, limits};
+use hearth_core::{Blob, PostAt, limits};
 
 use super::rule::Taker;
 use super::{Cleared, Door, Fetched, REQUEST_BYTES, Refusal, Shown, Version, access, within};
@@ -212,31 +211,6 @@ impl Cleared<Reply> {
         Self(Reply::ListGroups(groups.into()))
     }
 
-    /// What a reply to several readers' `getBodies` says of one reader's `refs`.
-    pub(crate) fn narrowed(&self, refs: &[BodyRef]) -> Self {
-        let Reply::GetBodies(all) = &self.0 else {
-            return self.clone();
-        };
-        let (refs, posts): (HashSet<_>, HashSet<_>) = refs.iter().map(|it| (*it, it.uri)).unzip();
-        let is_asked = |Body { uri, bytes, .. }: &&Body| {
-            posts.contains(uri)
-                && refs.contains(&BodyRef {
-                    uri: *uri,
-                    cid: Cid::of(bytes),
-                })
-        };
-        Self(Reply::GetBodies(Box::new(Bodies {
-            bodies: all.bodies.iter().filter(is_asked).cloned().collect(),
-            absent: Vec::from_iter(
-                all.absent
-                    .iter()
-                    .copied()
-                    .filter(|it| refs.contains(&it.body)),
-            ),
-            ..**all
-        })))
-    }
-
     /// Fills in the reply to `keepTexts`, which tells only of the asker's own texts.
     pub(crate) fn with_kept(mut self, texts: Vec<Keeping>) -> Self {
         if let Reply::KeepTexts(kept) = &mut self.0 {
@@ -273,6 +247,7 @@ impl Cleared<Reply> {
 
 #[cfg(test)]
 mod tests {
+    use hearth_core::wire::call::Bodies;
     use hearth_core::{Did, EditId, PostUri, PublicKey};
 
     use super::*;

@@ -1,6 +1,6 @@
 //! The entries that take back bodies which have been through the door.
 //!
-//! A frame is cleared once, and then shared by readers for up to half a minute, on relays too. So
+//! A frame is cleared once, and then shared by readers for up to half a minute, and on relays for ten. So
 //! whoever keeps one hears of each later entry, and takes out what that entry withdraws.
 
 use hearth_core::page::SealStep;

@@ -10,6 +10,7 @@ use hearth_core::{Did, PublicKey, Seq};
 use tokio::sync::watch;
 
 use super::{Feed, State};
+use crate::door::Admitted;
 use crate::node::RevokedList;
 
 /// What a follower has found of its reader's access.
@@ -36,6 +37,16 @@ impl Clearance {
     pub(crate) async fn holds(&mut self, feed: &Feed) -> Option<()> {
         self.until_settled(feed).await?;
         (!self.is_shut_out(feed)).then_some(())
+    }
+
+    /// How far the reader may read at this moment, unless that is in doubt.
+    pub(super) fn admitted(&self, feed: &Feed) -> Option<Admitted> {
+        let checked = (*self.checked.borrow()).filter(|_| !self.is_shut_out(feed))?;
+        let State::Open(open) = &*feed.state.read() else {
+            return None;
+        };
+        let member = self.device.as_ref().map(|(did, _)| did);
+        open.buffer.exclusions().admit(checked, member).ok()
     }
 
     /// Whether the reader is shut out by a revocation that its follower will not come upon in `feed`.

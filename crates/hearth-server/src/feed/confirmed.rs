@@ -1,10 +1,18 @@
-//! The last head that a feed's present supplier has confirmed.
+//! The last head that a feed's present supplier has confirmed, and waiting for the next.
 
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
+use super::{Feed, REACH_WAIT};
+use crate::read::Reads;
 use crate::upstream::Confirmed;
+
+/// For how long rounds that fail are tried again. To turn to the nodes at once would add to their work when they are late.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// The head, and when it was asked for.
 #[derive(Default)]
@@ -30,5 +38,36 @@ impl LastConfirmed {
 
     pub(super) fn forget(&self) {
         *self.0.lock() = None;
+    }
+}
+
+/// Ends at once if someone is looking at the group, and else never.
+pub(super) async fn hurried_if(is_watched: bool) {
+    if !is_watched {
+        std::future::pending().await
+    }
+}
+
+impl Feed {
+    /// Waits until the feed has reached a head that a majority confirmed after this call.
+    /// The next round of polls brings that, or a probe once it is `hurried`.
+    pub(super) async fn catch_up_with_host(
+        self: &Arc<Self>,
+        reads: &Reads,
+        hurried: impl Future<Output = ()>,
+    ) -> Option<()> {
+        let (came, hurried) = (Instant::now(), hurried.shared());
+        while came.elapsed() < PATIENCE {
+            let confirmed = tokio::select! {
+                biased;
+                () = hurried.clone() => self.probe_since(came).await,
+                head = self.polls.confirm(self, &reads.runtime) => head,
+            };
+            if let Some(head) = confirmed {
+                timeout(REACH_WAIT, self.reach(head.seq)).await.ok()?;
+                return self.is_of(head.epoch).then_some(());
+            }
+        }
+        None
     }
 }

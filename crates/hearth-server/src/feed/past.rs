@@ -19,14 +19,18 @@ use hearth_core::wire::{CatchUp, Problem};
 use hearth_core::{ChannelNo, Did, EditId, Entry, Frame, Seq};
 use parking_lot::Mutex;
 
-use super::buffer::KEEP_AT_MOST;
+use super::keeping::KEEP_AT_MOST;
 use super::shared::SharedFrame;
 use crate::door::{Cleared, Withdrawal};
 
 /// How long a frame is shared. A body that was missing from it may have come by then.
 const STAY: Duration = Duration::from_secs(2);
-/// One frame is kept for every so many readers, up to a limit.
+/// The same for a short one at a relay. After its start, all who connect lack the same few entries of each group.
+const RELAY_STAY: Duration = Duration::from_secs(20);
+const SHORT_BYTES: usize = 32 << 10;
+/// One frame is kept for every so many readers, within limits.
 const READERS_PER_FRAME: usize = 4;
+const LEAST_FRAMES: usize = 2;
 const MOST_FRAMES: usize = 64;
 /// The withdrawals that are listed for a frame which nobody takes.
 const MOST_WITHDRAWALS: usize = 4096;
@@ -68,9 +72,14 @@ struct Read {
 
 impl Past {
     /// Takes entries that the feed is about to pass on, and lets go of old frames.
-    pub(super) fn note<'a>(&self, entries: impl Iterator<Item = &'a Entry>, now: Instant) {
+    pub(super) fn note<'a>(
+        &self,
+        entries: impl Iterator<Item = &'a Entry>,
+        is_relay: bool,
+        now: Instant,
+    ) {
         let Spans { head, spans, held } = &mut *self.0.lock();
-        spans.retain(|span| now.saturating_duration_since(span.began) < STAY);
+        spans.retain(|span| now.saturating_duration_since(span.began) < span.stay(is_relay));
         held.retain(|span| span.strong_count() > 0);
         let mut new = Vec::new();
         for entry in entries {
@@ -101,7 +110,7 @@ impl Past {
     where
         F: Future<Output = Result<Cleared<Frame>, Problem>> + Send + 'static,
     {
-        let most_frames = (readers / READERS_PER_FRAME).min(MOST_FRAMES);
+        let most_frames = (readers / READERS_PER_FRAME).clamp(LEAST_FRAMES, MOST_FRAMES);
         loop {
             let span = {
                 let Spans { head, spans, held } = &mut *self.0.lock();
@@ -151,6 +160,13 @@ impl Span {
             began: Instant::now(),
             read: open.boxed().shared(),
             withdrawn: Mutex::default(),
+        }
+    }
+
+    fn stay(&self, is_relay: bool) -> Duration {
+        match self.read.peek() {
+            Some(Ok(read)) if is_relay && read.frame.size_bytes <= SHORT_BYTES => RELAY_STAY,
+            _ => STAY,
         }
     }
 
@@ -225,8 +241,11 @@ mod tests {
     async fn a_retraction_reaches_a_frame_that_is_being_read_or_is_kept() {
         let log = Log::default();
         let retract = |of| {
-            log.0
-                .note([&entry(11, retraction(of))].into_iter(), Instant::now())
+            log.0.note(
+                [&entry(11, retraction(of))].into_iter(),
+                false,
+                Instant::now(),
+            )
         };
         let (first, ()) = tokio::join!(log.bodies(0, 10), async { retract(2) });
         assert_eq!(first, [1, 3]);

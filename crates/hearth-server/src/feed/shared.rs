@@ -142,6 +142,7 @@ struct Forms {
     cast: Option<Cast>,
     messages: Vec<Kept>,
     kept_bytes: usize,
+    is_retired: bool,
 }
 
 struct Kept {
@@ -153,7 +154,7 @@ struct Kept {
 
 impl Forms {
     fn keep(&mut self, filter: Filter, encoded: Encoded, frame_bytes: usize) {
-        if self.kept_bytes < KEPT_COPIES * frame_bytes {
+        if !self.is_retired && self.kept_bytes < KEPT_COPIES * frame_bytes {
             self.kept_bytes += encoded.size_bytes();
             self.messages.push(Kept {
                 filter,
@@ -175,6 +176,7 @@ impl SharedFrame {
                 cast,
                 messages: Vec::new(),
                 kept_bytes: 0,
+                is_retired: false,
             }),
         }
     }
@@ -215,8 +217,23 @@ impl SharedFrame {
 
     /// Takes out the body of entry `seq`, and forgets every message that held it.
     pub(super) fn drop_body(&self, channel: ChannelNo, seq: Seq) {
+        self.change(|frame| frame.drop_body(channel, seq));
+    }
+
+    /// The same for every body.
+    pub(super) fn drop_bodies(&self) {
+        self.change(Cleared::drop_bodies);
+    }
+
+    /// Few will want it from now on, so it keeps no messages.
+    pub(super) fn retire(&self) {
         let forms = &mut *self.forms.lock();
-        forms.frame.drop_body(channel, seq);
+        (forms.messages, forms.is_retired) = (Vec::new(), true);
+    }
+
+    fn change(&self, take_out: impl FnOnce(&mut Cleared<Frame>)) {
+        let forms = &mut *self.forms.lock();
+        take_out(&mut forms.frame);
         forms.messages.retain(|kept| !kept.filter.bodies);
         forms.kept_bytes = forms
             .messages

@@ -125,6 +125,10 @@ impl Link {
         })
     }
 
+    pub(crate) fn is_to_node(&self) -> bool {
+        self.node.is_some()
+    }
+
     pub(super) fn is_open(&self) -> bool {
         !self.outgoing.is_closed()
     }

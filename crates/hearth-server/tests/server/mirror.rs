@@ -1,9 +1,10 @@
 //! What a relay answers by itself, and that nobody gets past a closing by asking a relay that has yet to hear of it.
 
-use hearth_core::wire::call::{FindPosts, GetMembers, GetSummary, SummaryFor};
+use hearth_core::wire::call::{BodyRef, FindPosts, GetBodies, GetMembers, GetSummary, SummaryFor};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{
-    Action, Closes, Closings, EditId, FORMAT_VERSION, NamedClosing, Seq, Signed, Standing,
+    Action, Cid, Closes, Closings, EditId, FORMAT_VERSION, NamedClosing, PostUri, Seq, Signed,
+    Standing,
 };
 use hearth_server::relay::Relay;
 use tokio::time::timeout;
@@ -291,4 +292,46 @@ async fn without_a_majority_a_relay_lets_in_no_member_whom_it_has_mirrored() {
         assert_eq!(reader.cursor, 0);
     };
     futures_util::future::join_all(clients.into_iter().map(refused)).await;
+}
+
+#[tokio::test]
+async fn a_relay_fetches_a_text_once_and_gives_it_to_nobody_after_its_retraction_or_their_ban() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    writer.close(&owner, group).await;
+    let (member, mut refs) = (writer.join(group).await, Vec::new());
+    for body in [&b"first text"[..], b"second text"] {
+        let (post, _) = writer.post(&owner, group, body).await;
+        let (owner, cid) = (owner.device.author, Cid::of(body));
+        let uri = PostUri { owner, post };
+        refs.push(BodyRef { uri, cid });
+    }
+    let mut it = Mirrored::of(cluster, writer, owner, group).await;
+    let mut reader = Reader::as_member(it.relays[0].address(), after(group, 6), &member).await;
+    reader.head().await;
+    let mut fetch = async |refs: &[BodyRef]| {
+        let (group, refs, hidden) = (group.id, refs.to_vec(), false);
+        let get = GetBodies {
+            group,
+            refs,
+            hidden,
+        };
+        let found = reader.client.call(get, Some(&member)).await?;
+        Ok::<_, Problem>((found.bodies.len(), found.absent.len()))
+    };
+    assert_eq!(fetch(&refs).await, Ok((2, 0)));
+
+    // Neither text gets through any more.
+    it.wire.trap.send_replace(Some(b" text"));
+    assert_eq!(fetch(&refs).await, Ok((2, 0)));
+    let post = refs[0].uri.post;
+    (it.writer.act(&it.owner, group, Action::Retract { post })).await;
+    assert_eq!(fetch(&refs).await, Ok((1, 1)));
+
+    it.wire.trap.send_replace(None);
+    let (member, on) = (member.device.author, true);
+    (it.writer.act(&it.owner, group, Action::Ban { member, on })).await;
+    assert_eq!(
+        fetch(&refs).await.unwrap_err().error,
+        ProblemCode::Forbidden
+    );
 }

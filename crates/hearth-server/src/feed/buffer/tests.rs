@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::door::{Admitted, Doubt};
+use crate::feed::keeping::KEEP_QUIET;
 use crate::feed::shared::Filter;
 
 const BODY: &[u8] = b"hello";
@@ -262,4 +263,23 @@ fn a_revision_takes_the_earlier_version_out_of_a_waiting_frame() {
     push(&mut buffer, &log, 3..=3).unwrap();
     let bodies = buffer.frames.iter().flat_map(|it| bodies_of(&it.frame));
     assert_eq!(Vec::from_iter(bodies), [2, 3]);
+}
+
+#[test]
+fn a_relay_keeps_a_quiet_groups_frames_and_their_texts_only_while_it_would_hear_of_their_end() {
+    let (mut buffer, start) = (Buffer::new(0, true, None), Instant::now());
+    (buffer.keeping.is_relay, buffer.keeping.unbroken_since) = (true, Some(start));
+    let log = [post(), post(), retraction(1)];
+    push(&mut buffer, &log, 1..=2).unwrap();
+    buffer.trim(usize::MAX, start + KEEP_QUIET / 2);
+    assert_eq!(bodies_after(&buffer, 0), [1, 2]);
+    push(&mut buffer, &log, 3..=3).unwrap();
+    assert_eq!(bodies_after(&buffer, 0), [2]);
+
+    // A purge may have fallen between two subscriptions.
+    buffer.keeping.unbroken_since = Some(start + KEEP_QUIET / 2);
+    buffer.trim(usize::MAX, start + KEEP_QUIET / 2);
+    assert_eq!((bodies_after(&buffer, 0), buffer.base()), (vec![], 0));
+    buffer.trim(usize::MAX, Instant::now() + KEEP_QUIET);
+    assert_eq!((buffer.size_bytes(), buffer.bodies.len()), (0, 0));
 }

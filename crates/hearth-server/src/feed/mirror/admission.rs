@@ -4,23 +4,17 @@
 //! they asked. The feed then has every ban, revocation and seal that was acknowledged before.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use futures_util::FutureExt;
 use hearth_client::count;
 use hearth_core::wire::call::{GetMembers, Method};
 use hearth_core::wire::{Pass, Problem};
 use hearth_core::{Seq, limits};
-use tokio::time::timeout;
 
 use crate::door::{Admitted, access};
-use crate::feed::{Feed, REACH_WAIT, State};
+use crate::feed::{Feed, State};
 use crate::pass::Asker;
 use crate::read::{Caller, Reads};
 use crate::turns::Line;
-
-/// For how long rounds that fail are tried again. To turn to the nodes at once would add to their work when they are late.
-const PATIENCE: Duration = Duration::from_secs(3);
 
 impl Feed {
     /// The number as of which the holder of `pass` may read, by the mirror or else by a node. The next round of
@@ -89,27 +83,6 @@ impl Feed {
         let admitted = self.admit_member(caller, pass)?;
         caller.note_admitted(self.group, pass.key);
         Some(admitted)
-    }
-
-    /// Waits until the feed has reached a head that a majority confirmed after this call.
-    async fn catch_up_with_host(
-        self: &Arc<Self>,
-        reads: &Reads,
-        hurried: impl Future<Output = ()>,
-    ) -> Option<()> {
-        let (came, hurried) = (Instant::now(), hurried.shared());
-        while came.elapsed() < PATIENCE {
-            let confirmed = tokio::select! {
-                biased;
-                () = hurried.clone() => self.probe_since(came).await,
-                head = self.polls.confirm(self, &reads.runtime) => head,
-            };
-            if let Some(head) = confirmed {
-                timeout(REACH_WAIT, self.reach(head.seq)).await.ok()?;
-                return self.is_of(head.epoch).then_some(());
-            }
-        }
-        None
     }
 
     fn admit_member(&self, caller: &Caller, pass: &Pass) -> Option<Admitted> {

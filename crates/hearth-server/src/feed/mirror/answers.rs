@@ -9,7 +9,8 @@ use hearth_core::wire::call::{FindPosts, FoundPosts, GetSummary, Members};
 use hearth_core::wire::{Call, Pass, Problem, Reply};
 
 use crate::door::Cleared;
-use crate::feed::Feed;
+use crate::feed::confirmed::hurried_if;
+use crate::feed::{Feed, REACH_WAIT};
 use crate::read::Caller;
 
 impl Feed {
@@ -46,11 +47,7 @@ impl Feed {
         pass: &Pass,
         is_watched: bool,
     ) -> Option<Cleared<Reply>> {
-        let hurried = async {
-            if !is_watched {
-                pending().await
-            }
-        };
+        let hurried = hurried_if(is_watched);
         let admitted = self.let_member_in(caller, pass, hurried).await?;
         let row = self.mirror.roster.read().row(&pass.author)?.clone();
         (row.since <= admitted.until()).then_some(())?;
@@ -73,7 +70,7 @@ impl Feed {
         let posts = find.ids.iter().map(known).collect::<Option<_>>()?;
         // A post is noted just before the head reaches it, and the digest is never behind that.
         let noted = self.digest.read().as_ref()?.head();
-        tokio::time::timeout(crate::feed::REACH_WAIT, self.reach(noted))
+        tokio::time::timeout(REACH_WAIT, self.reach(noted))
             .await
             .ok()?;
         let admitted = self.let_in_again(caller, pass, ready(())).await?;

@@ -1,0 +1,131 @@
+//! Fetching each body once for all the readers of a feed who lack it.
+//!
+//! Bodies that are wanted within a moment of each other travel in one call, and what comes is kept among the
+//! feed's [`Texts`]. A reader is answered only once the feed has reached a head that was confirmed after that. So
+//! nobody gets a text whose retraction was acknowledged before they asked, or that they may no longer read.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use hearth_client::count;
+use hearth_core::limits;
+use hearth_core::wire::call::{BodyRef, GetBodies, Method};
+use hearth_core::wire::{Problem, Reply};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::confirmed::hurried_if;
+use super::{Clearance, Feed, REACH_WAIT};
+use crate::door::{Cleared, Need, Text, Texts};
+use crate::pass::Asker;
+use crate::read::Reads;
+use crate::turns::Line;
+
+/// How long a call waits for others to join it.
+const GATHER: Duration = Duration::from_millis(10);
+/// A reader at whose view nobody is looking is told of a search that failed so lately, and causes no other.
+const TOLERANCE: Duration = Duration::from_secs(30);
+
+/// It gives a call's outcome, once that has been noted.
+type Call = watch::Receiver<Option<Result<(), Problem>>>;
+
+#[derive(Default)]
+pub(super) struct Fetching {
+    pub(super) texts: Texts<Call>,
+    /// The calls that have yet to leave, with all that each will ask for.
+    gathering: Vec<(Call, Vec<BodyRef>)>,
+}
+
+impl Feed {
+    /// The reply to a follower who asks for `refs`, or `None` if they must ask by themselves.
+    pub(crate) async fn bodies(
+        self: &Arc<Self>,
+        reads: &Arc<Reads>,
+        mut clearance: Clearance,
+        refs: &[BodyRef],
+        is_watched: bool,
+    ) -> Option<Result<Cleared<Reply>, Problem>> {
+        let is_shared = self.readers.load(Relaxed) > 1 && refs.len() <= limits::CALL_ITEMS;
+        (is_shared && clearance.was_given()).then_some(())?;
+        let need = Need {
+            since: Instant::now(),
+            tolerance: if is_watched {
+                Duration::ZERO
+            } else {
+                TOLERANCE
+            },
+        };
+        // The first call may have left before this reader asked.
+        for _ in 0..2 {
+            let texts = self.want(reads, refs, need);
+            for text in &texts {
+                let mut call = text.call.clone();
+                if let Some(Err(problem)) = call.wait_for(Option::is_some).await.ok()?.clone() {
+                    return Some(Err(problem));
+                }
+            }
+            self.catch_up_with_host(reads, hurried_if(is_watched))
+                .await?;
+            timeout(REACH_WAIT, clearance.holds(self)).await.ok()??;
+            if let Some(reply) = Cleared::of_texts(&texts, need, clearance.admitted(self)?) {
+                count!("mirrored.bodies", refs.len());
+                return Some(Ok(reply));
+            }
+        }
+        None
+    }
+
+    /// Each body's listing. Those that have none of use go with the next call.
+    fn want(
+        self: &Arc<Self>,
+        reads: &Arc<Reads>,
+        refs: &[BodyRef],
+        need: Need,
+    ) -> Vec<Arc<Text<Call>>> {
+        let Fetching { texts, gathering } = &mut *self.fetching.lock();
+        let text_of = |wanted: &BodyRef| {
+            texts.get(wanted, need).unwrap_or_else(|| {
+                let (call, mut refs) = (gathering.pop_if(|it| it.1.len() < limits::CALL_ITEMS))
+                    .unwrap_or_else(|| {
+                        let outcome = watch::Sender::new(None);
+                        let call = outcome.subscribe();
+                        (reads.runtime).spawn(self.clone().fetch(reads.clone(), outcome));
+                        (call, Vec::new())
+                    });
+                refs.push(*wanted);
+                gathering.push((call.clone(), refs));
+                texts.list(*wanted, call)
+            })
+        };
+        refs.iter().map(text_of).collect()
+    }
+
+    async fn fetch(
+        self: Arc<Self>,
+        reads: Arc<Reads>,
+        outcome: watch::Sender<Option<Result<(), Problem>>>,
+    ) {
+        sleep(GATHER).await;
+        let own = outcome.subscribe();
+        let is_own = |call: &Call| call.same_channel(&own);
+        let taken = (self
+            .fetching
+            .lock()
+            .gathering
+            .extract_if(.., |it| is_own(&it.0)))
+        .next();
+        let (refs, asked) = (taken.map(|it| it.1).unwrap_or_default(), Instant::now());
+        count!("body_calls.made");
+        let get = GetBodies {
+            group: self.group,
+            refs: refs.clone(),
+            hidden: false,
+        };
+        let reply = (reads.source)
+            .call(get.into_call(), &Asker::Operator, Line::Bodies)
+            .await;
+        (self.fetching.lock().texts).hear(&refs, is_own, asked, reply.as_ref().ok());
+        outcome.send_replace(Some(reply.map(drop)));
+    }
+}
