@@ -57,6 +57,11 @@ impl Client {
         self.followers.get(&group).is_some_and(|it| it.has_untold())
     }
 
+    /// The last entry of a group that may have been passed over for a member who is held only now.
+    pub(crate) fn told_until(&self, group: GroupId) -> Option<hearth_core::Seq> {
+        Some(self.followers.get(&group)?.told_until())
+    }
+
     /// How many posts a channel is known to have, even if its group is set aside.
     pub fn count(&self, group: GroupId, channel: ChannelNo) -> Option<u32> {
         self.followers.get(&group)?.count(channel)

@@ -206,6 +206,11 @@ impl Follower {
         (self.summaries.as_ref()).is_some_and(|it| it.mark < it.skipped)
     }
 
+    /// The last entry that the view or a signed summary has covered.
+    pub(crate) fn told_until(&self) -> Seq {
+        (self.summaries.as_ref()).map_or(self.view.seq, |it| it.signed.max(self.view.seq))
+    }
+
     /// How many posts a channel has, by the view or else by the summaries.
     pub(crate) fn count(&self, channel: ChannelNo) -> Option<u32> {
         let held = self

@@ -16,6 +16,8 @@ pub struct Seat {
     pub admission: Admission,
     /// What the last sweep of their records covered.
     pub swept: Option<Swept>,
+    /// Since when the view would tell of their retractions, if they had no post then. It is not stored.
+    pub postless: Option<Swept>,
     /// How far a sweep has come that is not over.
     pub sweeping: Option<Sweep>,
     /// Whether the host refused this member's pass.
@@ -67,9 +69,7 @@ impl Seat {
 
     /// Whether any retraction of the member's posts from the entry `oldest` on is sure to be known.
     pub fn is_swept(&self, view: Option<&View>, oldest: Seq) -> bool {
-        self.swept.zip(view).is_some_and(|(swept, view)| {
-            swept.after < oldest.max(1) && view.has_heard_since(Some(swept.through))
-        })
+        (self.swept.zip(view)).is_some_and(|(swept, view)| swept.covers(view, oldest))
     }
 }
 

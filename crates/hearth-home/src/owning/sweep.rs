@@ -238,6 +238,10 @@ impl Home {
             self.save(false).await?;
         }
         let Some(oldest) = oldest else {
+            let mut link = self.link.lock();
+            let mut noted = link.seat(group, &owner).copied().unwrap_or_default();
+            noted.note_no_posts(link.client(), group);
+            (link.seat(group, &owner).into_iter()).for_each(|seat| *seat = noted);
             return Ok(());
         };
         let (sweep, has_skipped) = {

@@ -102,7 +102,7 @@ impl Resident {
             // A real server was there when the history was made, and swept then.
             self.seat(group, did).swept = match self.sweep(client, group, did) {
                 Some(sweep) => sweep.swept(),
-                None => seat.swept,
+                None => self.seat(group, did).swept,
             };
         } else if !seat.is_swept(client.view(group), oldest) {
             self.questions.due.insert((group, did));
@@ -110,9 +110,16 @@ impl Resident {
     }
 
     fn sweep(&mut self, client: &Client, group: GroupId, did: Did) -> Option<Sweep> {
-        let oldest = self.shared.records.borrow().oldest_post(group, did)?;
-        let seat = *self.seat(group, did);
-        Sweep::begin(&seat, client.view(group), oldest)
+        let oldest = self.shared.records.borrow().oldest_post(group, did);
+        let seat = self.seat(group, did);
+        if oldest.is_none() {
+            seat.note_no_posts(client, group);
+        }
+        let sweep = Sweep::begin(seat, client.view(group), oldest?)?;
+        if sweep.cursor().is_none() {
+            seat.swept = sweep.swept();
+        }
+        sweep.unfinished()
     }
 
     /// Does what a real server does to make an edit, though the edit does not wait for that here.
