@@ -375,6 +375,9 @@ pub struct Located {
     /// The one that leads its shard, if the server knows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leader: Option<u16>,
+    /// That shard, which never changes. The answer holds for all its groups.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard: Option<u32>,
 }
 
 /// A message of a client that writes or holds bodies through a relay, or one for it.
