@@ -34,7 +34,7 @@ use crate::api::{self, Service};
 use crate::credentials::{self, Credentials};
 
 /// The version of the links. Nodes of different ones do not link.
-pub(super) const VERSION: u8 = 7;
+pub(super) const VERSION: u8 = 8;
 const GREETING: [u8; 7] = greeting(VERSION);
 /// In place of a lane: any node may open such a connection to any other, when it needs one.
 const READS: u8 = 2;

@@ -9,7 +9,7 @@ work=$PWD/target/released-rules
 mkdir -p "$work"
 HISTORIES=$work cargo test --quiet --locked --workspace --test machine -- --ignored write_the_histories >&2
 
-for release in 1:c46a7bf 2:56c5a26 4:981eb36 5:1f6e2472; do
+for release in 1:c46a7bf 2:56c5a26 4:981eb36 5:1f6e2472 6:9996345b; do
   rules=${release%:*} tree=$work/${release#*:}
   core=$tree/crates/hearth-core
   example=$core/examples/replay
@@ -23,6 +23,7 @@ for release in 1:c46a7bf 2:56c5a26 4:981eb36 5:1f6e2472; do
   case $rules in
     1) terms='Run::open(run).unwrap(), now_ms' && sed -i '/in &ledger.memos/,+2d' "$example/fingerprint.rs" ;;
     2) terms='Run::open_admitted(run).unwrap(), rules::Terms { rules, now_ms }' ;;
+    4 | 5) terms= && sed -i 's/rules, founds/founds/' "$example/admit.rs" ;;
     *) terms= ;;
   esac
   [ -z "$terms" ] || cat >"$example/admit.rs" <<RUST

@@ -264,7 +264,7 @@ fn ensure_replaceable(path: &Path, host: PublicKey, serial: u32) -> Result<()> {
 #[test]
 fn what_an_earlier_release_sends_is_saved_as_that_release_would_save_it() {
     let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("../hearth/tests/stored");
-    for release in ["0.1.0", "56c5a26", "981eb36", "0.2.0"] {
+    for release in ["0.1.0", "56c5a26", "981eb36", "0.2.0", "9996345b"] {
         let sent = fs::read(stored.join(release).join("cluster.backup")).unwrap();
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("backup");

@@ -272,7 +272,9 @@ fn the_devices_that_a_releases_groups_revoked_are_listed_for_the_whole_host() {
         let path = dev.process(NODE).dir.join("data/revoked-devices");
         dev.start_node();
         let list = fs::read_to_string(path).unwrap();
-        let line = list.strip_suffix("whole").expect("the search is noted");
+        // A list that has its checksums already is kept as it is, with the note wherever it stood.
+        let (before, after) = list.split_once("whole").expect("the search is noted");
+        let line = [before, after].concat();
         let (listed, _checksum) = line.rsplit_once(' ').unwrap();
         let revoked = dev.entries(&expected.public).into_iter();
         let revoked = Vec::from_iter(revoked.filter_map(|entry| match entry.effect {
