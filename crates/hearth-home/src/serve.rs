@@ -167,6 +167,7 @@ impl HomeArgs {
             ended = tokio::spawn(home.clone().keep_confirming()) => ended?,
             ended = tokio::spawn(home.clone().keep_offering()) => ended?,
             ended = tokio::spawn(home.clone().keep_checking_guesses()) => ended?,
+            ended = tokio::spawn(home.clone().keep_merging()) => ended?,
             ended = tokio::spawn(home.clone().keep_notifying()) => ended?,
             ended = tokio::spawn(home.clone().keep_syncing()) => ended?,
             ended = tokio::spawn(home.clone().keep_answering(door)) => ended?,

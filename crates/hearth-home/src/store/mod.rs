@@ -45,6 +45,7 @@ pub(crate) mod sweeps;
 mod tests;
 pub(crate) mod textless;
 pub(crate) mod unconfirmed;
+pub(crate) mod unmerged;
 pub(crate) mod unmet;
 pub(crate) mod uploads;
 pub(crate) mod views;

@@ -3,7 +3,7 @@
 use hearth_core::{Action, Did, EditId, GroupId, Hash, PostUri};
 use rusqlite::Connection;
 
-use super::edits::{self, Stored};
+use super::edits::{self, Stored, TOLD_PENDING};
 use super::{did, execute, rows};
 use crate::Error;
 
@@ -171,6 +171,20 @@ pub(crate) fn pending_acts(
     let sql = "WHERE post IS NOT id AND place IN (SELECT place FROM edits INDEXED BY pending_edits
                WHERE pending AND author = ? AND grp = ? ORDER BY place DESC LIMIT 500) ORDER BY place";
     edits::select(db, sql, (author.as_str(), group.0))
+}
+
+/// How many of a member's edits in a group are pending, up to `most`.
+pub(crate) fn count_pending_in(
+    db: &Connection,
+    author: &Did,
+    group: GroupId,
+    most: usize,
+) -> Result<usize, Error> {
+    let sql = format!(
+        "SELECT count(*) FROM (SELECT 1 FROM ({TOLD_PENDING}) CROSS JOIN edits USING (place) WHERE grp = ?2 LIMIT ?3)"
+    );
+    let mut count = db.prepare_cached(&sql)?;
+    Ok(count.query_row((author.as_str(), group.0, most), |row| row.get(0))?)
 }
 
 /// Whether an edit is one that the member has dealt with.

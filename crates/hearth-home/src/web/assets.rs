@@ -24,7 +24,7 @@ pub(super) fn router() -> Router {
             "app/session.js" "app/socket.js" "app/steady.js" "app/times.js" "app/tray.js"
             "app/order.js" "app/silence.js" "app/turns.js" "app/verdicts.js" "app/courier.js"
             "app/entry.js" "app/join.js" "app/passkeys.js" "app/phrase.js" "app/signing.js"
-            "app/presses.js" "app/push.js" "app/farewells.js" "app/reading.js" "notifier.js";
+            "app/presses.js" "app/push.js" "app/farewells.js" "app/reading.js" "app/returning.js" "notifier.js";
     };
     let serve = |router: Router, (path, kind, text): (&str, &'static str, &'static str)| {
         let path = match path {

@@ -48,6 +48,19 @@ impl Home {
             },
         ) = (member.did, request);
         Invalid::within("a reason's length", reason.chars().count(), REASON_LETTERS)?;
+        if reason.trim().is_empty() {
+            return Err(Error::Invalid("Say what is wrong with the post.".into()));
+        }
+        let standing = self
+            .link
+            .lock()
+            .seat(group, &reporter)
+            .and_then(|it| it.standing);
+        if standing == Some(Standing::Banned) {
+            return Err(Error::Forbidden(
+                "You are banned from this group, and cannot report its posts.".into(),
+            ));
+        }
         let at =
             (self.link.lock().view_for(group, &reporter)).and_then(|view| place_in(view, post));
         let at = at.ok_or_else(|| {

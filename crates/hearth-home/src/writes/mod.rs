@@ -12,6 +12,7 @@ mod guesses;
 mod holdups;
 mod invite;
 mod invite_link;
+mod merging;
 mod offering;
 mod once;
 mod outbox;

@@ -41,6 +41,9 @@ const EXPOSED: &str = "An edit that this one builds on was rejected. You wrote i
 /// The same if it had none, so that the host may have added one.
 const MAYBE_EXPOSED: &str = "An edit that this one builds on was rejected. That may be a ban, a removal \
     or a change to private that you made on another device.";
+/// What is said of a change to private that has lost a conflict.
+const NOT_SHUT: &str = "Someone else changed the profile first, so this shut nobody out. It is sent again by \
+    itself, unless you both changed the same thing.";
 /// What is said of a copy that changes nothing.
 const SENT_ALREADY: &str = "This is already so. If another of your devices has sent it again too, only \
     the first copy is saved.";
@@ -209,6 +212,9 @@ impl EditState {
                     (_, Reason::DependencyRejected) if !stored.guards.is_empty() => EXPOSED,
                     (Action::Post { .. } | Action::Revise { .. }, Reason::DependencyRejected) => {
                         MAYBE_EXPOSED
+                    }
+                    (action, Reason::Conflict) if super::merging::shuts_strangers_out(action) => {
+                        NOT_SHUT
                     }
                     (Action::RequestJoin {}, Reason::NotPermitted) => {
                         "This group takes no requests; try to join it, or use an invite."

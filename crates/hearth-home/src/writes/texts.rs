@@ -6,9 +6,7 @@ use hearth_client::{View, Writing};
 use hearth_core::page::Core;
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::{Body, GetGroup};
-use hearth_core::{
-    Action, Attachment, Blob, Content, EditId, GroupId, Invalid, Record, Salt, limits, text,
-};
+use hearth_core::{Action, Attachment, Blob, Content, EditId, GroupId, Record, Salt, limits, text};
 use rusqlite::Connection;
 use tokio::time::Instant;
 
@@ -191,8 +189,19 @@ pub(super) fn with_body(
     action: impl FnOnce(Content) -> Action,
 ) -> Result<Writing, Error> {
     let body = Blob::of(record);
-    Invalid::within("the post's size in bytes", body.len(), limits::BODY_BYTES)
-        .map_err(|large| Error::Invalid(format!("{large}; shorten it, or split it in two")))?;
+    if let Some(over_bytes @ 1..) = body.len().checked_sub(limits::BODY_BYTES) {
+        let fits = record.text.len().saturating_sub(over_bytes);
+        let over = record
+            .text
+            .char_indices()
+            .filter(|(at, it)| at + it.len_utf8() > fits)
+            .count();
+        return Err(Error::Invalid(format!(
+            "This post is too long, so shorten it by {over} of its characters or split it in two. It is past \
+             the limit of {} bytes.",
+            limits::BODY_BYTES
+        )));
+    }
     Ok(Writing {
         uncached,
         body: Some(body.clone()),

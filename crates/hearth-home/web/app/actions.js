@@ -188,7 +188,7 @@ async function carryOut(requests, dialog, held, press) {
     if (isTaken && "clear" in does && isAsSent()) fields.forEach(discard);
     // A dialog with a typed name waits for the verdict, so that a rejected one can be put right.
     const waits = source instanceof HTMLFormElement && dialog && one("input:not([type])", dialog);
-    if (isTaken && !waits && isOpen() && isAsSent()) adjust({ dialog: "" });
+    if (isTaken && !waits && !("stays" in does) && isOpen() && isAsSent()) adjust({ dialog: "" });
     ask();
     await Promise.all(made.map(async (it) => Object.assign(it, await verdictsOn(it.edits))));
     const [{ output = {}, edits }, { words, tone }] = [made[0], sumUp(made)];

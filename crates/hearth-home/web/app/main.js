@@ -15,6 +15,7 @@ import { silenceNotices } from "./notices.js";
 import { settleAt, watchPlace } from "./place.js";
 import { handlePush, showPush } from "./push.js";
 import { handleReading, noteReading } from "./reading.js";
+import { showSpot } from "./returning.js";
 import { handleScrolling, keepingPlace } from "./scrolling.js";
 import { handleSending } from "./sending.js";
 import { signIn } from "./session.js";
@@ -50,6 +51,7 @@ function show({ title, address, html }, isLatest) {
   if (!isLatest) return;
   showSearch();
   offerCursor();
+  showSpot();
   showDialog();
   showStrays();
   showOffers();

@@ -1,5 +1,7 @@
 // Where the member is. The server's `Place` says what each key means.
 
+import { returnTo, spotNow } from "./returning.js";
+
 /** The keys that stay out of the address, and so out of the browser's history. */
 let passing = new URLSearchParams();
 /** The place whose page is shown. It lags while the server has yet to answer. */
@@ -8,9 +10,14 @@ let [moved, left] = [() => {}, () => {}];
 /**
  * The passing keys of the newest entries of the history, by each one's state. They are in memory only,
  * since a browser writes its history to disk.
- * @type {Map<string, URLSearchParams>}
+ * Each also has where it was scrolled to.
+ * @type {Map<string, { keys: URLSearchParams, spot?: import("./returning.js").Spot }>}
  */
 const remembered = new Map();
+/** The state of the entry that the member is at. The browser has changed its own before it tells of a move. */
+let entry = "";
+/** Whether that entry has been doubled for a picture, so that Back closes the picture and stays on the page. */
+let isDoubled = false;
 const REMEMBERED = 100;
 /** The keys that say what a list shows. */
 const LISTING = ["q", "from", "further"];
@@ -31,13 +38,24 @@ export function adjust(changes) {
   }
   if (passing.toString() === before) return;
   remember();
+  if (passing.get("dialog") === "image" && !isDoubled) {
+    history.pushState(entry, "");
+    isDoubled = true;
+  }
   moved();
 }
 
 function remember() {
   if (!history.state) history.replaceState(crypto.randomUUID(), "");
-  remembered.set(history.state, passing);
-  for (const entry of [...remembered.keys()].slice(0, -REMEMBERED)) remembered.delete(entry);
+  entry = history.state;
+  remembered.set(entry, { ...remembered.get(entry), keys: passing });
+  for (const old of [...remembered.keys()].slice(0, -REMEMBERED)) remembered.delete(old);
+}
+
+/** @param {string} address That of the entry which the member is leaving. */
+function rememberSpot(address) {
+  const left = remembered.get(entry);
+  if (left && shown.address === address) left.spot = spotNow();
 }
 
 /**
@@ -53,16 +71,25 @@ function carried(...addresses) {
 
 /** The same after Back or Forward, which show a list as it was left. */
 function recalled() {
-  if (!place().has("page")) return carried(shown.address, location.hash);
-  const keys = [...(remembered.get(history.state) ?? [])];
-  return new URLSearchParams(keys.filter(([key]) => LISTING.includes(key)));
+  const { keys = [], spot } = remembered.get(history.state) ?? {};
+  const channelAt = (/** @type {string} */ address) =>
+    new URLSearchParams(address.slice(1)).get("channel");
+  const stays = !place().has("page") && channelAt(shown.address) === channelAt(location.hash);
+  returnTo(stays ? undefined : spot);
+  if (stays) return carried(shown.address, location.hash);
+  return new URLSearchParams([...keys].filter(([key]) => LISTING.includes(key)));
 }
 
 /** @param {string} address A link's `#…`. */
 export function go(address) {
+  remember();
+  rememberSpot(location.hash);
+  returnTo(undefined);
   passing = carried(location.hash, address);
   if (address !== location.hash) {
-    history.pushState(null, "", address);
+    history[isDoubled ? "replaceState" : "pushState"](null, "", address);
+    isDoubled = false;
+    remember();
     left();
   }
   moved();
@@ -91,6 +118,7 @@ export function stay(isInDialog) {
   if (!isInDialog) kept.delete("dialog");
   if (isShown() && dialogOf(kept) === dialogOf(passing)) return false;
   history.replaceState(null, "", shown.address);
+  returnTo(undefined);
   passing = kept;
   return true;
 }
@@ -119,6 +147,10 @@ export function watchPlace(onMove, onLeave) {
   [moved, left] = [onMove, onLeave];
   addEventListener("popstate", () => {
     if (new URLSearchParams(location.hash.slice(1)).has("key")) return location.reload();
+    const leavesDouble = isDoubled && history.state === entry;
+    isDoubled = false;
+    if (leavesDouble) return passing.has("dialog") ? adjust({ dialog: "" }) : history.back();
+    rememberSpot(shown.address);
     passing = recalled();
     remember();
     left();

@@ -38,6 +38,18 @@ export function toNewest(inside) {
 }
 
 /**
+ * @param {HTMLElement} post
+ * @param {number} offsetPx How far below its timeline's top edge it is put.
+ */
+export function scrollToPost(post, offsetPx) {
+  const timeline = /** @type {HTMLElement} */ (post.closest(".timeline"));
+  timeline.scrollTop +=
+    post.getBoundingClientRect().top - timeline.getBoundingClientRect().top - offsetPx;
+  detached.add(timeline);
+  placed.set(timeline, timeline.scrollTop);
+}
+
+/**
  * The post that the reader is at: of those in sight, the one that they were led to, or else the last.
  * @param {ParentNode} pane
  */

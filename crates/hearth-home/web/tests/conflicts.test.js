@@ -84,6 +84,7 @@ test("a post that was meant for a private group is published only after a questi
     await birch.press("Settings");
     await birch.page.getByLabel("Anyone can find it").uncheck();
     await birch.page.getByLabel("Joining takes no invite").uncheck();
+    await birch.fill("About", "Clay");
     await birch.press("Save the profile");
     await birch.sees(/^Pending/);
     await birch.enter(group);
@@ -99,9 +100,29 @@ test("a post that was meant for a private group is published only after a questi
   assert.deepEqual((await dev.a.run("read", group)).posts, []);
 
   await sendAgain(birch, "Make the group private");
+  await birch.sees("“About” was changed elsewhere");
+  await birch.page.locator("#confirm-yes").click();
   await eventually("it is private", async () => !(await dev.a.run("group", "show", group)).public);
   await sendAgain(birch, "between us");
   await ash.sees("between us");
+});
+
+test("making a group private offline applies beside another's change to its About", async () => {
+  const scene = await withDeputy();
+  const { group, birch } = scene;
+  await apart(scene, async () => {
+    await birch.press("Settings");
+    await birch.page.getByLabel("Anyone can find it").uncheck();
+    await birch.page.getByLabel("Joining takes no invite").uncheck();
+    await birch.press("Save the profile");
+    await birch.sees(/^Pending/);
+    await dev.a.run("group", "set", group, "--about", "Glass");
+  });
+  const show = () => dev.a.run("group", "show", group);
+  await eventually("it is private", async () => !(await show()).public);
+  const { about, open } = await show();
+  assert.deepEqual([about, open], ["Glass", false]);
+  await birch.page.locator("#rejected").waitFor({ state: "detached" });
 });
 
 test("a name, limits and a timeout replace another moderator's only after a question", async () => {

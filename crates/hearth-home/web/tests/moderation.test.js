@@ -67,7 +67,9 @@ test("a role lets its holder hide a post, and the audit log tells of it", async 
   await ash.finish("Save the role");
   await ash.sees("Rank 5 · Hide");
   await choose(ash, "Birch");
-  await ash.finish("Warden");
+  await ash.press("Warden");
+  await ash.dialog.locator("[aria-pressed=true]").waitFor();
+  await ash.finish("Close");
   await birch.finish("Hide it");
   await birch.loses("off topic");
   await birch.use("Hidden by a moderator", "More");

@@ -83,6 +83,11 @@ for (const [screen, options] of Object.entries(SCREENS)) {
     await lookAndClose("member", "Hand over the group");
     await tab.press("Channel settings");
     await lookAndClose("channel-settings", "Slow mode");
+    await tab.press("Notifications");
+    await lookAndClose("notify", "All posts");
+    await tab.box.fill("Firing on Saturday, @");
+    await look("mention", "everyone");
+    await tab.box.fill("");
     if (screen === "phone") await tab.press("Menu");
     await look("menu", "Audit log");
     await tab.press("Keyboard");

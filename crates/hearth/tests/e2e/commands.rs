@@ -279,7 +279,7 @@ fn mistakes_are_refused_with_their_cause_and_fix() {
     for (args, expected) in [
         (&["post", group, "nope", "hi"][..], "channel list"),
         (&["post", "Nope", "general", "hi"], "group list"),
-        (&["post", group, "general", long], "limit is 65536; shorten"),
+        (&["post", group, "general", long], "limit of 65536 bytes"),
         (&["read", nowhere, "general"], "check the id"),
         (&["retract", lost], "--group"),
         (

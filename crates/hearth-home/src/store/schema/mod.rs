@@ -122,6 +122,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("13-notify-levels.sql"),
             // Rejections that a paired device may overrule.
             include_str!("13-doubted.sql"),
+            // Changes to private that have lost a conflict.
+            include_str!("13-closings-to-merge.sql"),
         ],
     ),
 ];

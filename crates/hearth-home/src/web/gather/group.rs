@@ -284,6 +284,18 @@ impl Group<'_> {
         self.look.name_in(self.id, did)
     }
 
+    /// Whether the member is known to have no name here, and has none on its way.
+    pub(in crate::web) fn is_nameless(&self) -> bool {
+        let did = &self.look.me.did;
+        let has_none =
+            self.view(|view| Some(view.page(PageKey::names(did)).ok()?.name(did).is_none()));
+        has_none == Some(true)
+            && !self
+                .ahead
+                .iter()
+                .any(|it| matches!(it.action, Action::SetName { .. }))
+    }
+
     /// Whether the member ranks above someone, and so can moderate them.
     pub(in crate::web) fn outranks(&self, (number, row): &Seated) -> bool {
         self.is_above(self.core.rank(*number, &row.roles))

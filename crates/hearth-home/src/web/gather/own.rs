@@ -337,6 +337,13 @@ fn elsewhere(action: &Action, core: Option<&Core>) -> Vec<(EditId, String)> {
 }
 
 impl Group<'_> {
+    /// How many of the member's edits here are pending. Counting may stop at [`LISTED`].
+    pub(in crate::web) async fn count_pending(&self) -> Result<usize, Error> {
+        let (did, group) = (self.look.me.did, self.id);
+        let count = move |db: &_| web::count_pending_in(db, &did, group, LISTED);
+        self.look.home.db.read(count).await
+    }
+
     /// The text of the last revision of a post that is pending, or saved past the view.
     pub(in crate::web) async fn unshown_version(
         &self,

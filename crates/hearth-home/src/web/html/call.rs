@@ -23,6 +23,7 @@ pub(in crate::web) struct Call {
     says: Option<&'static str>,
     quiet: bool,
     clear: bool,
+    stays: bool,
     pressed: Option<bool>,
 }
 
@@ -116,6 +117,14 @@ impl Call {
         }
     }
 
+    /// Leaves the button's dialog open, since it is one of several that may be pressed.
+    pub(in crate::web) fn stays(self) -> Self {
+        Self {
+            stays: true,
+            ..self
+        }
+    }
+
     /// Makes the button one that is on or off.
     pub(in crate::web) fn pressed(self, on: bool) -> Self {
         let pressed = Some(on);
@@ -127,7 +136,7 @@ impl Call {
             button class=(class) type="button" data-call=(self.method) data-input=(self.input)
                 data-confirm=[self.confirm] data-then=[self.then] data-reveal=[self.reveal]
                 data-save=[self.save] data-quiet[self.quiet] data-weigh[self.weigh]
-                data-resends=[self.resends] aria-pressed=[self.pressed] { (label) }
+                data-resends=[self.resends] data-stays[self.stays] aria-pressed=[self.pressed] { (label) }
         }
     }
 

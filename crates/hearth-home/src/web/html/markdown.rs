@@ -224,11 +224,15 @@ fn element<'a>(
             if let CodeBlockKind::Fenced(first_line) = kind
                 && !first_line.is_empty()
             {
-                before = vec![
-                    Event::Start(Tag::Paragraph),
-                    text(&first_line),
-                    Event::End(TagEnd::Paragraph),
-                ];
+                // One word there names the language. Anything more was meant to be read.
+                let is_name = first_line
+                    .chars()
+                    .all(|it| it.is_ascii_alphanumeric() || "+#-".contains(it));
+                let opening = match is_name {
+                    true => Event::Html("<p class=\"language\">".into()),
+                    false => Event::Start(Tag::Paragraph),
+                };
+                before = vec![opening, text(&first_line), Event::End(TagEnd::Paragraph)];
             }
             Tag::CodeBlock(CodeBlockKind::Indented)
         }

@@ -70,9 +70,8 @@ pub(super) fn mark(group: &Group, action: &Action) -> Markup {
     }
 }
 
-/// How many of the member's acts in a group are pending, for the bar of each of its pages.
-pub(in crate::web) fn tally(group: &Group) -> Markup {
-    let count = group.ahead.iter().filter(|it| it.is_pending).count();
+/// How many of the member's edits in a group are pending, for the bar of each of its pages.
+pub(in crate::web) fn tally(count: usize) -> Markup {
     html! {
         @if count > 0 {
             a.tally.tag.pending.unhurried href=(Place::page(None, Page::Outbox).href()) {

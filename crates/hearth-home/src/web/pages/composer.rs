@@ -30,6 +30,12 @@ pub(super) fn composer(group: &Group, channel: &Channel, parent: Option<PostUri>
             } @else if channel.slow > 0 && !exempt {
                 small { "Slow mode: one post every " (channel.slow) " s. Others wait their turn." }
             }
+            @if parent.is_none() && group.is_nameless() {
+                small #nameless {
+                    "Others here see you only as " (Group::tag(&group.look.me.did)) ". "
+                    button.replies type="button" data-adjust="dialog=name" { "Choose a name" }
+                }
+            }
             (form(group, channel, parent))
         };
     };

@@ -9,6 +9,7 @@ use crate::api::{
     AddGuardedPeer, Change, DecideRetractions, Devices, Export, FindDevices, GroupSummary,
     PeerKind, PeerList, RemovePeer, Resend, RetractAll, RevokeDevice, SyncPeers,
 };
+use crate::store::rooms;
 use crate::web::gather::{Look, OwnEdit, Query};
 use crate::web::html::{Call, PUNCTUATION, card, counted, field, search_box, time, unsent};
 use crate::web::place::{Page, Place};
@@ -19,6 +20,9 @@ pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pan
     let (known, others, (disowned, count)) =
         tokio::try_join!(home.devices(me), home.list_peers(me), look.disowned())?;
     let only_here = home.phrase_state(me).await?.only_here;
+    // Someone who signed up from a link cannot run commands here.
+    let did = me.did;
+    let has_shell = home.db.read(move |db| rooms::of(db, &did)).await?.is_none();
     let records = html! {
         p { "You are " code #did { (me.did) } }
         @if only_here { p { "If this computer is lost, so is your identity. Run " code { "hearth key phrase" } " and write the words down." } }
@@ -32,7 +36,7 @@ pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pan
         (card("Records", records))
         @if count > 0 { div #disowned { (card("Retractions by a revoked device", retractions(&disowned, count, groups))) } }
         (account::cards(look).await?)
-        (card("Devices", devices(&known, home.identity(me).root_key_here)))
+        (card("Devices", devices(&known, home.identity(me).root_key_here, has_shell)))
         (card("Peers", peers(&others, home.peer_address(me).ok().map(|it| it.address))))
         (card("Retract everything", retract_all(groups)))
     };
@@ -84,7 +88,7 @@ fn retractions(listed: &[OwnEdit], count: usize, groups: &[GroupSummary]) -> Mar
     }
 }
 
-fn devices(known: &Devices, root_key_here: bool) -> Markup {
+fn devices(known: &Devices, root_key_here: bool, has_shell: bool) -> Markup {
     html! {
         div {
             @for device in &known.devices {
@@ -100,7 +104,7 @@ fn devices(known: &Devices, root_key_here: bool) -> Markup {
                 }
             }
         }
-        @if known.devices.iter().any(|device| device.revoked) {
+        @if has_shell && known.devices.iter().any(|device| device.revoked) {
             p {
                 "A revocation from here reaches only this server's host. On every other host the device can still act as you, until you run "
                 code { "hearth device revoke KEY" } " on a personal server of yours for that host."
@@ -110,8 +114,10 @@ fn devices(known: &Devices, root_key_here: bool) -> Markup {
             (Call::of(&FindDevices {}).button("button", "Look for lost devices"))
         }
         small {
-            "To add a device, run " code { "hearth pair" } "."
-            @if !root_key_here { " Revoking one takes your recovery phrase, which belongs on the command line too." }
+            @if has_shell {
+                "To add a device, run " code { "hearth pair" } "."
+                @if !root_key_here { " Revoking one takes your recovery phrase, which belongs on the command line too." }
+            } @else { "A device is a server that can act as you. To use another phone or computer, see “Signing in”, above." }
         }
     }
 }

@@ -99,6 +99,10 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
     let menu = menu::menu(look, &place, &followed, group.as_ref()).await?;
     let dialog = dialogs::dialog(look, group.as_ref()).await?;
     let retracted = look.retracted_of_kept().await?;
+    let pending = match &group {
+        Some(group) => group.count_pending().await?,
+        None => 0,
+    };
     let body = html! {
         (menu.markup)
         main.pane #main {
@@ -106,7 +110,7 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
                 button.tool.open-menu type="button" aria-label="Menu" data-adjust="menu=true" { (icon("menu")) }
                 (icon(pane.symbol)) h1.clip.grow { bdi { (pane.title) } }
                 @if look.is_loading() { small #partial .unhurried { "Loading…" } }
-                @if let Some(group) = &group { (unsent::tally(group)) }
+                (unsent::tally(pending))
                 (pane.tools)
             }
             @if let Some(group) = &group { (stale_banner(group)) (seal::banner(group)) }

@@ -6,7 +6,7 @@ use maud::{Markup, html};
 use super::{Pane, pager};
 use crate::Error;
 use crate::api::Change;
-use crate::web::gather::{Group, Shown};
+use crate::web::gather::{Body, Group, Shown};
 use crate::web::html::post::excerpt;
 use crate::web::html::{Call, card, empty};
 
@@ -40,11 +40,21 @@ pub(super) async fn pane(group: &Group<'_>) -> Result<Pane, Error> {
         .collect();
     places.truncate(group.room_at(places.iter().copied()));
     let next = skip.saturating_add(places.len());
-    let shown = group.posts_at(places.iter().copied()).await?;
-    let whole = skip == 0 && shown.len() == places.len();
+    let all = group.posts_at(places.iter().copied()).await?;
+    let missing = places.len() - all.len();
+    let (retracted, shown): (Vec<_>, Vec<_>) =
+        all.into_iter().partition(|it| it.body == Body::Retracted);
+    let whole = skip == 0 && missing == 0;
     let posts = html! {
         div { @for (at, post) in shown.iter().enumerate() { (excerpt(group, post, buttons(group, &list.name, &shown, at, whole))) } }
-        @if shown.len() < places.len() { p.muted { (places.len() - shown.len()) " more are not on your server yet." } }
+        @if missing > 0 { p.muted { (missing) " more are not on your server yet." } }
+        // A list has only so many places, and a retraction frees none.
+        @if let Some(first) = retracted.first().filter(|_| group.may(Permission::Pin)) {
+            small id={ "place-" (first.post.uri.post) } {
+                "Places taken by retracted posts: " (retracted.len()) " "
+                (Call::write(group.id, Change::Unpin { list: list.name.clone(), post: first.post.uri }).quiet().button("replies", "Free one"))
+            }
+        } @else if shown.is_empty() && missing == 0 { p.muted { "These posts were retracted." } }
     };
     let content = html! {
         @if lists.len() > 1 {

@@ -37,6 +37,8 @@ export async function furnish() {
   for (const name of ["pottery", "boats", "notices"])
     await ash.run("channel", "create", group, name);
   await ash.run("channel", "limit", group, "notices", "--read-only", "true");
+  await ash.run("channel", "notify", group, "notices", "muted");
+  await ash.run("channel", "notify", group, "pottery", "all");
   await ash.run("role", "create", group, "Warden", "--permissions", "hide,pin,remove");
   await ash.run("role", "give", group, "Warden", (await cedar.run("whoami")).did);
   await ash.run("group", "door", group, "--approval", "true");
@@ -74,6 +76,7 @@ export async function furnish() {
   await cedar.run("react", answer, "☕");
   await ash.run("pin", plan);
   await cedar.run("post", group, "pottery", "New celadon tests are out.");
+  await post(cedar, "```toml\ncone = 6\n```");
   await birch.run("post", group, "boats", "@Ash the dinghy floats!");
   return { group, root: 1 };
 }

@@ -5,7 +5,9 @@ use hearth_core::{Action, Permission, RoleSpec, limits};
 use maud::{Markup, html};
 
 use super::{Content, submit};
+use crate::Error;
 use crate::api::Change;
+use crate::store::sign_ups;
 use crate::web::gather::Group;
 use crate::web::html::{Call, check, choice, field};
 
@@ -161,7 +163,15 @@ pub(super) fn role(group: &Group) -> Content {
     (title.into(), call.form("stack", fields))
 }
 
-pub(super) fn invite(group: &Group) -> Content {
+pub(super) async fn invite(group: &Group<'_>) -> Result<Content, Error> {
+    let id = group.id;
+    let terms = group.look.home.db.read(move |db| sign_ups::terms(db, id));
+    let how = match terms.await?.is_some_and(|it| it.people > 0) {
+        true => "Whoever opens this link in a browser can join. It is shown only once.",
+        false => {
+            "Whoever has a personal server can join with this link, by pasting it under “Add a group”. It is shown only once."
+        }
+    };
     let fields = html! {
         div.row.fields {
             (field("For how many people", html! { input type="number" name="change/create_invite/uses" min="1" max=(u32::MAX) required value="1"; }))
@@ -176,6 +186,8 @@ pub(super) fn invite(group: &Group) -> Content {
             lasts_ms: 0,
         },
     );
-    let call = call.reveal("Whoever has this link can join, by opening it or by pasting it under “Add a group”. It is shown only once.");
-    ("Invite people".into(), call.form("stack", fields))
+    Ok((
+        "Invite people".into(),
+        call.reveal(how).form("stack", fields),
+    ))
 }

@@ -68,7 +68,7 @@ fn roles(group: &Group, (_, row): &Seated) -> Markup {
                 @for (number, role) in (0..).zip(&group.core.roles).filter(|(_, it)| group.may_wield(&it.spec)) {
                     @let has = ahead(role.id).unwrap_or(row.roles.contains(&number));
                     (Call::write(group.id, Change::AssignRole { role: role.id.to_string(), member: row.did, on: !has })
-                        .pressed(has).button("button small", html! { (icon(if has { "check" } else { "plus" })) (role.spec.name) }))
+                        .pressed(has).stays().button("button small", html! { (icon(if has { "check" } else { "plus" })) (role.spec.name) }))
                 }
             }
         }

@@ -55,7 +55,7 @@ pub(super) async fn dialog(look: &Look<'_>, group: Option<&Group<'_>>) -> Result
         (Some(Dialog::Channel), Some(group)) => Some(manage::channel(group)),
         (Some(Dialog::Notify), Some(group)) => notify::dialog(group),
         (Some(Dialog::Role), Some(group)) => Some(manage::role(group)),
-        (Some(Dialog::Invite), Some(group)) => Some(manage::invite(group)),
+        (Some(Dialog::Invite), Some(group)) => Some(manage::invite(group).await?),
     };
     Ok(html! {
         @if let (Some(kind), Some((title, content))) = (place.dialog, content) {

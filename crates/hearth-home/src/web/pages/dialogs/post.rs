@@ -1,6 +1,6 @@
 //! The dialogs about one post.
 
-use hearth_core::{Action, EditId, PageKey, Permission, PostAt, limits};
+use hearth_core::{Action, EditId, PageKey, Permission, PostAt, Standing, limits};
 use maud::{Markup, html};
 
 use super::{Content, submit};
@@ -147,7 +147,7 @@ async fn menu(group: &Group<'_>, shown: &Shown) -> Result<Content, Error> {
                     .button("item", html! { (icon("shield")) @if hidden { "Show it again" } @else { "Hide it" } }))
             }
             @if group.may(Permission::Hide) && shown.stands() { (clearings(group, shown)) }
-            @if !own && shown.stands() {
+            @if !own && shown.stands() && group.standing != Some(Standing::Banned) {
                 button.item type="button" data-adjust="dialog=report" { (icon("alert")) "Report it" }
             }
             @if own && (shown.stands() || hidden) {
