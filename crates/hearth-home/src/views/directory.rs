@@ -23,7 +23,7 @@ pub(crate) struct Listed {
     pub(crate) number: MemberNo,
     pub(crate) info: MemberInfo,
     /// Their name and then their tag, [folded](text::fold).
-    pub(crate) words: String,
+    words: String,
 }
 
 /// The words of a query, folded and without quotation marks.
@@ -49,6 +49,11 @@ impl Directory {
 }
 
 impl Listed {
+    /// What they are shown as, folded: their name, or else their tag.
+    pub(crate) fn shown(&self) -> &str {
+        self.words.rsplit_once(' ').map_or(&self.words, |it| it.0)
+    }
+
     fn new((number, info): (MemberNo, MemberInfo)) -> Self {
         let (did, name) = (info.did.as_str(), info.name.as_deref().unwrap_or_default());
         let tag = did

@@ -52,6 +52,11 @@ impl Home {
         if !(has_lost && shuts_strangers_out(&stored.edit.action)) {
             return Ok(());
         }
+        if stored.is_doubted {
+            return Err(Error::Unavailable(
+                "a paired device may show that it was saved".into(),
+            ));
+        }
         let member = self.member(Some(stored.author.as_str())).await?;
         // A copy that is built on an old view would only lose again.
         if !self

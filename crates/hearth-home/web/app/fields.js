@@ -14,6 +14,8 @@ const rejected = new WeakMap();
 
 /** The field that has taken each one's place while its change was on its way. @type {WeakMap<Field, Field>} */
 const heirs = new WeakMap();
+/** That change, which is no news when the server comes to show it. @type {WeakMap<Field, string>} */
+const awaited = new WeakMap();
 
 /** @param {ParentNode} within */
 export function fieldsOf(within) {
@@ -65,6 +67,7 @@ export function handOver(values) {
     for (const [field, value] of values) {
       for (let heir = heirs.get(field); heir; heir = heirs.get(heir)) {
         if (sent.get(heir)?.to === value) sent.delete(heir);
+        awaited.set(heir, value);
       }
       if (sent.get(field)?.to !== value) continue;
       sent.delete(field);
@@ -133,7 +136,7 @@ export function keepingChange(field, redraw) {
   if (chosen && chosen.parentNode !== field) field.append(chosen);
   hold(field, value);
   const isTakenBack = before === rejected.get(field);
-  const isNews = !isTakenBack && ![before, from, to].includes(served(field));
+  const isNews = !isTakenBack && ![before, from, to, awaited.get(field)].includes(served(field));
   if (isNews && (!chosen || field.querySelector("[selected]"))) overtaken.add(field);
 }
 

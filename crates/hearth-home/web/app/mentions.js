@@ -24,6 +24,8 @@ export function handleMentions() {
     const first = review(box);
     if (!first && event.key === "Escape") endOffers();
     if (!first || event.isComposing || !["Tab", "Enter", "Escape"].includes(event.key)) return;
+    // A name that is typed in full needs no completing, whether or not the server's offers have come.
+    if (event.key === "Enter" && isWhole(box)) return;
     event.preventDefault();
     if (event.key === "Escape") endOffers();
     else take(first);
@@ -37,6 +39,13 @@ export function handleMentions() {
 function review(box) {
   if (box === completing) offer(box);
   return one(".offers button", box.closest("form") ?? box);
+}
+
+/** @param {HTMLElement} box */
+function isWhole(box) {
+  const start = box instanceof HTMLTextAreaElement ? typed(box) : undefined;
+  const offers = all(".offers button", box.closest("form") ?? box);
+  return offers.some((it) => LETTERS.compare(it.textContent, start ?? "") === 0);
 }
 
 /** Adds what a new page has to offer. */

@@ -136,6 +136,10 @@ test("a search and a mention find a late member of a large group by any word of 
   assert.deepEqual(await offers.allTextContents(), ["Zoë van Quill", "Quartet"]);
   await ash.box.press("Tab");
   assert.equal(await ash.box.inputValue(), "hello @Zoë van Quill ");
+  await ash.box.pressSequentially("and @everyone");
+  await offers.getByText("everyone").waitFor();
+  await ash.box.press("Enter");
+  await ash.until("and @everyone", "saved");
 
   const birch = await signIn(dev.b);
   await birch.enter(group);

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { intercept } from "./harness/calls.js";
+import { awaitVerdicts, intercept } from "./harness/calls.js";
 import { eventually } from "./harness/dev.js";
 import { dev, signIn, together } from "./harness/scene.js";
 
@@ -13,7 +13,7 @@ test("going public is confirmed and audited, and an open form does not repeat it
   const { group, ash } = await together("--open");
   /** @type {import("./harness/calls.js").Call[]} */
   const writes = [];
-  await intercept(ash, (call) => call.method === "write" && writes.push(call));
+  await awaitVerdicts(ash, (call) => call.method === "write" && writes.push(call));
   await ash.press("Settings");
   const isPublic = ash.page.getByLabel("Anyone can find it");
   await isPublic.check();
@@ -112,6 +112,7 @@ test("the group that is chosen for retract-all stays chosen, and is named", asyn
     groups.push(group);
   }
   const tab = await signIn(home);
+  await awaitVerdicts(tab);
   await tab.press("My data");
   const where = tab.page.getByLabel("Where");
   await where.waitFor();

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { awaitVerdicts } from "./harness/calls.js";
 import { eventually } from "./harness/dev.js";
 import { dev, together } from "./harness/scene.js";
 
@@ -15,6 +16,7 @@ test("sending again from the top keeps the order of writing, and a retracted pos
   for (const text of ["older", "newer"]) await assert.rejects(dev.b.run("revise", uri, text));
   await dev.b.postAll(group, ["one", "two", "regret"]).catch(() => {});
   await dev.a.run("timeout", group, did, "0");
+  await awaitVerdicts(birch);
   await birch.go("page=records");
   await birch.page.locator(".line", { hasText: "regret" }).getByText("Retract").click();
   await birch.page.locator("#confirm-yes").click();
@@ -68,6 +70,7 @@ test("an About outlasts another page, a timeout and a conflict", async () => {
   await dev.a.run("role", "give", group, "Deputy", did);
   const about = birch.page.getByLabel("About");
   const shown = () => dev.a.run("group", "show", group);
+  await awaitVerdicts(birch);
   await birch.press("Settings");
   await about.fill("Wood");
   await birch.press("Audit log");

@@ -198,6 +198,8 @@ test("the posts that were scrolled through stay read, and the rest stay unread",
   await tab.enter(group);
   await tab.press("First unread");
   await tab.page.locator(".spotlight").waitFor();
+  await tab.post("post 59.").waitFor();
+  await tab.loses("Loading…");
   await tab.post("post 59.").evaluate(async (post) => {
     const timeline = /** @type {Element} */ (post.closest(".timeline"));
     const below = () =>

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { awaitVerdicts } from "./harness/calls.js";
 import { eventually } from "./harness/dev.js";
 import { dev, signIn, together } from "./harness/scene.js";
 
@@ -25,6 +26,7 @@ test("a pasted id leads to asking, and a request can be withdrawn or overtaken",
 test("joining or pinning twice raises no alarm, and a pinned post says so", async () => {
   const { group, ash } = await together();
   await dev.a.run("pin", (await dev.a.run("post", group, "general", "the rules")).uri);
+  await awaitVerdicts(ash);
   await ash.press("Add a group");
   await ash.fill("Invite link, or a group's id", (await dev.a.run("invite", "create", group)).link);
   await ash.press("Join");

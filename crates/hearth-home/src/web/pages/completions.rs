@@ -16,9 +16,9 @@ pub(super) fn list(group: &Group) -> Markup {
     let (start, directory) = (text::fold(typed), group.directory().and_then(Result::ok));
     let found = directory.iter().flat_map(|it| it.find(typed));
     let found =
-        found.filter(|it| it.info.standing == Standing::Active && begins_word(&it.words, &start));
+        found.filter(|it| it.info.standing == Standing::Active && begins_word(it.shown(), &start));
     let mut found = Vec::from_iter(found);
-    found.sort_by_key(|it| !it.words.starts_with(&start));
+    found.sort_by_key(|it| !it.shown().starts_with(&start));
     let names = (found.iter().take(OFFERED))
         .map(|it| it.info.name.as_deref().unwrap_or(Group::tag(&it.info.did)));
     let crowds = [EVERYONE]

@@ -11,8 +11,9 @@
  * Reloads a tab, and from then on shows `handle` each call before the page has its reply.
  * @param {import("./tab.js").Tab} tab
  * @param {(call: Call) => unknown} handle If it gives "lose", the connection ends in the reply's place.
+ * @param {(piece: Buffer) => Buffer} amend It may change each piece of a call's input.
  */
-export async function intercept({ page }, handle) {
+export async function intercept({ page }, handle, amend = (piece) => piece) {
   await page.routeWebSocket("**/calls", (near) => {
     const far = near.connectToServer();
     /** @type {Map<number, { method: string, pieces: [Buffer[], Buffer[]] }>} */
@@ -23,7 +24,7 @@ export async function intercept({ page }, handle) {
     near.onMessage((message) => {
       const heading = typeof message === "string" ? JSON.parse(message) : void note(0, message);
       if (heading?.method) made.set(heading.id, { method: heading.method, pieces: [[], []] });
-      far.send(message);
+      far.send(typeof message === "string" ? message : amend(message));
     });
     far.onMessage(async (message) => {
       const ending = typeof message === "string" ? JSON.parse(message) : void note(1, message);
@@ -40,18 +41,14 @@ export async function intercept({ page }, handle) {
 }
 
 /**
- * Reloads a tab, whose presses from then on wait for a verdict even on a loaded machine.
+ * Reloads a tab, whose presses from then on wait for a verdict even on a loaded machine. Any test that
+ * reads a verdict from a toast needs this.
  * @param {import("./tab.js").Tab} tab
+ * @param {(call: Call) => unknown} handle As for `intercept`.
  */
-export async function awaitVerdicts({ page }) {
-  await page.routeWebSocket("**/calls", (near) => {
-    const far = near.connectToServer();
-    near.onMessage((message) => {
-      if (typeof message === "string") return far.send(message);
-      const longer = message.toString("latin1").replace(/"wait_ms":\d+/, '"wait_ms":30000');
-      far.send(Buffer.from(longer, "latin1"));
-    });
+export function awaitVerdicts(tab, handle = () => {}) {
+  return intercept(tab, handle, (piece) => {
+    const longer = piece.toString("latin1").replace(/"wait_ms":\d+/, '"wait_ms":30000');
+    return Buffer.from(longer, "latin1");
   });
-  await page.reload();
-  await page.locator("#main").waitFor();
 }
