@@ -95,11 +95,13 @@ impl Home {
             is_settled.then_some(())
         };
         let deadline = patience::capped(Instant::now() + CONFIRM_PATIENCE);
-        while Instant::now() < deadline {
+        loop {
             self.link.lock().client().prepare_write(group);
             let look = self.until(Instant::now() + LOOK_PERIOD, is_settled);
             if look.await.is_some() {
                 return;
+            } else if Instant::now() >= deadline {
+                break;
             }
         }
         if let Some(followed) = self.link.lock().followed(group) {
