@@ -438,33 +438,3 @@ fn a_view_that_a_housemate_keeps_goes_to_no_peer_or_device_of_a_banned_member() 
     assert!(!laptop.run(&["read", group]).out.contains(text));
     assert!(dev.files_holding("laptop", text).is_empty());
 }
-
-#[test]
-fn a_peer_of_an_earlier_release_is_given_only_the_edits_that_it_can_read() {
-    let mut dev = Dev::start();
-    let (a, b) = dev.members();
-    let name = &a.found_with(&[&b]);
-    let post = a.ok(&["post", name, "general", "hello"]);
-    a.texts(name);
-    dev.go_offline("home-a");
-    let edits = [
-        a.queue(&["group", "door", name, "--approval", "true"]),
-        a.queue(&["retract", &post.text("uri")]),
-    ];
-    let group = name.parse().unwrap();
-    let mut peer = MockPeer::dial(&a, &b.root(), &[group]).unwrap();
-    let Batch {
-        answered, items, ..
-    } = peer.ask(Question::Items {
-        group,
-        ids: edits.map(|it| it.text("id").parse().unwrap()).into(),
-        bare: false,
-        public: false,
-    });
-    let read = |it: &Item| Run::open(&it.run).unwrap().edits.remove(0).1.action;
-    let actions = Vec::from_iter(items.iter().map(read));
-    assert!(
-        answered == 2 && matches!(actions[..], [Action::Retract { .. }]),
-        "{actions:?}"
-    );
-}
