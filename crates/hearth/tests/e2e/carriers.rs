@@ -322,6 +322,8 @@ fn a_carrier_saves_a_post_behind_a_draft_that_another_device_has_retracted() {
     let (a, b) = dev.members();
     let group = &b.found_with(&[&a]);
     let phone = dev.add_paired(&a, "phone");
+    // A server that is killed keeps only the view that it has shown.
+    [&a, &b].iter().for_each(|it| drop(it.texts(group)));
     for name in ["home-a", "home-b", "phone"] {
         dev.go_offline(name);
     }
@@ -333,12 +335,16 @@ fn a_carrier_saves_a_post_behind_a_draft_that_another_device_has_retracted() {
     let draft = &a.queue(&["post", group, "general", "a draft"]).text("uri");
     a.queue(&["post", group, "general", "kept"]);
     sync();
-    phone.queue(&["retract", draft]);
-    sync();
+    let retraction = phone.queue(&["retract", draft]);
+    eventually("the author's server has the retraction", || {
+        sync();
+        a.fates().iter().any(|it| it[0] == retraction["id"])
+    });
     dev.kill("phone");
-    a.meet_once(&b);
+    assert_eq!(a.meet_once(&b)["given"], 3);
     dev.kill("home-a");
 
     dev.go_online("home-b");
-    eventually("the post is saved", || b.texts(group) == ["kept"]);
+    eventually("nothing is left to carry", || b.carrying() == 0);
+    eventually("the post can be read", || b.texts(group) == ["kept"]);
 }
