@@ -479,7 +479,11 @@ fn a_witness_brings_back_a_retraction_that_overtook_its_post() {
     dev.lose_all_since_the_backup();
 
     dev.restart("home-a");
-    a.verdict(&post);
+    // A rejection is listed as unknown while the phone is away.
+    eventually("the host has decided the post", || {
+        let edit = a.edit(&post);
+        edit["status"] != "pending" || edit["why"] == "unknown"
+    });
     let newcomer = dev.add_home("newcomer");
     eventually("the post is rejected or retracted", || {
         newcomer.texts(group).iter().all(|it| it == "(retracted)")
