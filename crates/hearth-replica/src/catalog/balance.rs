@@ -59,6 +59,20 @@ pub struct Progress {
     pub uncopied: Vec<NodeId>,
 }
 
+impl Progress {
+    /// Whether `nodes` have every saved body of a shard with this many replicas. One is only sure to be in a
+    /// majority of the filled caches.
+    fn is_cached_on(&self, nodes: &[NodeId], replicas: usize) -> bool {
+        self.filled.iter().filter(|it| nodes.contains(it)).count() * 2 > replicas
+    }
+
+    /// Whether `lender` may have the only copy of a body, when the shard is `placed` on these nodes.
+    pub fn needs(&self, lender: NodeId, placed: &[NodeId]) -> bool {
+        self.uncopied.contains(&lender)
+            && !(placed.len() > 1 && self.is_cached_on(placed, placed.len()))
+    }
+}
+
 /// How a cluster stands.
 #[derive(Clone, Debug, Default)]
 pub struct Outlook {
@@ -270,19 +284,11 @@ impl<'a> Board<'a> {
             let is_gone = |node: NodeId| self.is_away_for(node, CALL_OFF_S) || self.is_dead(node);
             let is_restarting = |node: &NodeId| self.is_away_for(*node, 0) && !is_gone(*node);
             let is_done = progress.settled && !placed.iter().any(is_restarting);
-            // A saved body is only sure to be in a majority of the filled caches.
-            let has_cache = |nodes: &[NodeId]| {
-                let filled = progress.filled.iter().filter(|it| nodes.contains(it));
-                filled.count() * 2 > placed.len()
-            };
             // Only the operator gives up what may be the only cache.
-            let is_needed = |node: &NodeId| {
-                progress.uncopied.contains(node) && !(placed.len() > 1 && has_cache(placed))
-            };
-            lenders.retain(|it| is_needed(it) || !is_done && !is_gone(*it));
+            lenders.retain(|it| progress.needs(*it, placed) || !is_done && !is_gone(*it));
             let voters = || placed.iter().filter(|it| progress.voters.contains(it));
             lenders.extend(voters().filter(|it| !is_gone(**it)));
-            if !has_cache(&[nodes, &lenders].concat()) {
+            if !progress.is_cached_on(&[nodes, &lenders].concat(), placed.len()) {
                 lenders.extend(voters().filter(|it| is_gone(**it)));
             }
         } else if self.outlook.is_lost(self.catalog, shard) {

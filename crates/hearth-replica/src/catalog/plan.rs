@@ -39,6 +39,18 @@ pub enum PlanError {
     Shards(u16),
 }
 
+/// The zones without which one of these shards has no majority.
+pub(super) fn vital_zones<'a, 'b>(
+    nodes: &'a BTreeMap<NodeId, NodeInfo>,
+    placements: impl Iterator<Item = &'b Placement>,
+) -> BTreeSet<&'a str> {
+    let vital = |placement: &Placement| {
+        let zones = || (placement.nodes.iter()).filter_map(|it| Some(&nodes.get(it)?.zone[..]));
+        zones().find(|zone| 2 * zones().filter(|it| it == zone).count() > placement.nodes.len())
+    };
+    placements.filter_map(vital).collect()
+}
+
 impl Plan {
     /// The usual number of shards for so many nodes. Ten times as many nodes could each lead one.
     pub fn usual_shards(nodes: usize) -> u16 {
@@ -53,11 +65,7 @@ impl Plan {
         reason = "the places come from the same list"
     )]
     pub fn vital_zones(&self) -> BTreeSet<&str> {
-        let vital = |placement: Placement| {
-            let zones = || placement.nodes.iter().map(|it| &self.nodes[it].zone[..]);
-            zones().find(|zone| 2 * zones().filter(|it| it == zone).count() > self.replicas)
-        };
-        self.placements().into_values().filter_map(vital).collect()
+        vital_zones(&self.nodes, self.placements().values())
     }
 
     /// Checks the plan's numbers.

@@ -1,5 +1,6 @@
 //! Which nodes a cluster has, and the changes that an operator can make to that.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -105,6 +106,12 @@ impl Catalog {
     pub fn with_duty(&self, duty: Duty) -> impl Iterator<Item = NodeId> {
         let all = self.duties.iter();
         all.filter_map(move |(node, has)| (*has == duty).then_some(*node))
+    }
+
+    /// The zones without which some shard has no majority. Nodes that have no zone share the empty one.
+    pub fn vital_zones(&self) -> BTreeSet<&str> {
+        let living = (self.placements.iter()).filter(|(shard, _)| !self.given_up.contains(shard));
+        super::plan::vital_zones(&self.nodes, living.map(|it| it.1))
     }
 
     /// The highest number that a node has ever had.

@@ -100,6 +100,25 @@ impl Consensus {
         self.awaited().into_values().flatten().collect()
     }
 
+    /// Those of them that are running, on empty folders.
+    pub fn awaited_empty_nodes(&self) -> BTreeSet<NodeId> {
+        let nodes = self.awaited_nodes().into_iter();
+        nodes.filter(|it| self.host.is_present(*it)).collect()
+    }
+
+    /// Whether the disk is in doubt for no reason but a reboot.
+    pub fn has_only_rebooted(&self) -> bool {
+        let catalog = self.replicas.get(&ShardId::CATALOG);
+        self.host.vouched && !self.host.is_copy && catalog.is_some_and(Replica::has_former_place)
+    }
+
+    /// Stores that the node has been told again all orders and revocations that it may have forgotten. That
+    /// outlasts a restart of the process. Every new doubt about the disk ends it, by changing the identity.
+    pub fn note_retold(&mut self) {
+        self.record.retold_as = self.replicas.get(&ShardId::CATALOG).map(Replica::id);
+        self.host.writer.put(key::NODE, &self.record);
+    }
+
     /// Takes the operator's word that these shards may go on without hearing from these nodes. It
     /// lapses within seconds for a shard that cannot.
     pub fn excuse(&mut self, absent: &BTreeMap<ShardId, BTreeSet<NodeId>>) {

@@ -10,9 +10,13 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use hearth_core::Hash;
 use hearth_store::disk::{self, Disk, RealDisk};
+use parking_lot::Mutex;
 use rustix::process::geteuid;
 
 use crate::Config;
@@ -23,6 +27,8 @@ const MEMORY: &str = "/dev/shm";
 const TMPFS_MAGIC: i128 = 0x0102_1994;
 /// The room that is taken for the live one at the start, so that no later write lacks it.
 const LIVE_BYTES: usize = 4096;
+/// How often the node looks whether the live one has been deleted.
+const LOOK_PERIOD: Duration = Duration::from_secs(1);
 
 pub(super) fn folders(config: &Config, node: &Credentials) -> io::Result<Vec<Arc<dyn Disk>>> {
     // What is in the temporary folder is thrown away, and should leave nothing behind.
@@ -55,15 +61,94 @@ fn apart_from(data: &Path, node: &Credentials) -> Option<PathBuf> {
 
 /// The live one. A node that cannot have it takes every start for a reboot.
 pub(super) fn live(config: &Config, node: &Credentials) -> Option<Box<dyn disk::File>> {
-    let complain = |error: &io::Error| {
-        tracing::warn!(
-            "cannot keep last-run in {MEMORY} ({error}), so every start counts as a reboot, and \
-             waits while another node is away"
-        );
-    };
     let prefix = format!("{}-{}-", node.cluster(), node.id);
-    let file = open_live(&config.credentials, &prefix).inspect_err(complain);
-    Some(Box::new(file.ok()?))
+    let credentials = config.credentials.clone();
+    let live = Live::keep(move || open_live(&credentials, &prefix)).inspect_err(complain);
+    Some(Box::new(live.ok()?))
+}
+
+/// The live one, which is written again if it is deleted, as systemd does when the user logs out.
+/// No write comes between the copy and the switch to it, so the copy never lags.
+struct Live {
+    file: Arc<Mutex<File>>,
+    /// Dropping it has the keeper look once more, and end.
+    stop: Option<mpsc::Sender<()>>,
+    keeper: Option<JoinHandle<()>>,
+}
+
+impl Live {
+    fn keep(open: impl Fn() -> io::Result<File> + Send + 'static) -> io::Result<Self> {
+        let (file, (stop, stopped)) = (Arc::new(Mutex::new(open()?)), mpsc::channel());
+        let kept = file.clone();
+        let restore = move || {
+            let mut file = kept.lock();
+            if file.metadata()?.nlink() == 0 {
+                let (mut bytes, copy) = ([0; LIVE_BYTES], open()?);
+                file.read_exact_at(&mut bytes, 0)?;
+                copy.write_all_at(&bytes, 0)?;
+                *file = copy;
+                tracing::warn!("last-run was deleted from {MEMORY}, and has been written again");
+            }
+            io::Result::Ok(())
+        };
+        let keep = move || {
+            let (mut runs, mut has_failed) = (true, false);
+            while runs {
+                runs = stopped.recv_timeout(LOOK_PERIOD) == Err(RecvTimeoutError::Timeout);
+                let restored = restore();
+                if let (Err(error), false) = (&restored, has_failed) {
+                    complain(error);
+                }
+                has_failed = restored.is_err();
+            }
+        };
+        let keeper = thread::Builder::new().name("last-run".into()).spawn(keep)?;
+        Ok(Self {
+            file,
+            stop: Some(stop),
+            keeper: Some(keeper),
+        })
+    }
+}
+
+impl Drop for Live {
+    fn drop(&mut self) {
+        self.stop = None;
+        self.keeper.take().map(JoinHandle::join);
+    }
+}
+
+impl disk::File for Live {
+    fn size_bytes(&self) -> io::Result<u64> {
+        disk::File::size_bytes(&*self.file.lock())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.lock().read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.lock().write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, size_bytes: u64) -> io::Result<()> {
+        self.file.lock().set_len(size_bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.lock().sync_data()
+    }
+
+    fn fingerprint(&self) -> io::Result<u128> {
+        disk::File::fingerprint(&*self.file.lock())
+    }
+}
+
+fn complain(error: &io::Error) {
+    tracing::warn!(
+        "cannot keep last-run in {MEMORY} ({error}), so every start counts as a reboot, and waits \
+         while another node is away"
+    );
 }
 
 /// Each file has a link beside it to its node's credentials, which shows when it is no longer needed.

@@ -121,7 +121,7 @@ pub struct Status {
     pub ready: bool,
     /// Each replica on this node.
     pub replicas: BTreeMap<ShardId, ReplicaStatus>,
-    /// The absent nodes without which it does not vote, since it has rebooted.
+    /// The nodes without which it does not vote or count in leases, since its disk may have gone back in time.
     pub awaits: BTreeSet<NodeId>,
 }
 
@@ -287,7 +287,9 @@ impl Node {
     pub async fn status(&self) -> Status {
         let (sender, status) = oneshot::channel();
         self.tell(Input::Status(sender));
-        status.await.unwrap_or_default()
+        let mut status = status.await.unwrap_or_default();
+        status.awaits.extend(self.awaited_tellers());
+        status
     }
 
     /// Stops the node, for an error that it cannot go on after.

@@ -1,7 +1,9 @@
 //! The operator's word that shards may go on from rebooted nodes, without the nodes that are away.
 //!
 //! A node cannot tell a reboot from an old image of its machine. If it is one, an absent node may have
-//! the only copy of edits that the two had saved.
+//! the only copy of edits that the two had saved, or of a revocation that they had acknowledged.
+//!
+//! A wait has ended only once a node says that it serves. Silence is no success.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,6 +14,7 @@ use axum::Json;
 use axum::extract::State;
 use clap::Args;
 use futures_util::future::join_all;
+use hearth_client::now_ms;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -25,54 +28,112 @@ const RESUME_WAIT: Duration = Duration::from_secs(20);
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(200);
 
-/// Shards that take no writes, each with the absent nodes that it waits for.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Waits(Vec<(ShardId, BTreeSet<NodeId>)>);
+/// What waits, each with the absent nodes that it waits for.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Waits {
+    /// Shards that take no writes.
+    shards: BTreeMap<ShardId, BTreeSet<NodeId>>,
+    /// Nodes that count in no lease.
+    nodes: BTreeMap<NodeId, BTreeSet<NodeId>>,
+}
 
 impl Waits {
-    fn nodes(&self) -> String {
-        list(BTreeSet::from_iter(self.0.iter().flat_map(|it| &it.1)))
+    fn is_empty(&self) -> bool {
+        self.shards.is_empty() && self.nodes.is_empty()
     }
 
-    fn shards(&self) -> String {
-        list(self.0.iter().map(|it| it.0))
+    fn absent(&self) -> String {
+        let all = self.shards.values().chain(self.nodes.values());
+        list(BTreeSet::from_iter(all.flatten()))
+    }
+
+    fn waiting(&self) -> String {
+        let shards = format!("these shards: {}", list(self.shards.keys()));
+        let nodes = format!("these nodes: {}", list(self.nodes.keys()));
+        match (self.shards.is_empty(), self.nodes.is_empty()) {
+            (true, _) => nodes,
+            (_, true) => shards,
+            _ => format!("{shards}; and {nodes}"),
+        }
+    }
+
+    /// Those of these waits that no reply shows to have ended, and those that the replies name.
+    fn left_after(mut self, replies: Vec<(NodeId, Standing)>) -> Self {
+        for (node, reply) in &replies {
+            self.shards.retain(|it, _| !reply.served.contains(it));
+            self.nodes.retain(|it, _| it != node || !reply.has_lease);
+        }
+        for (_, Standing { waits, .. }) in replies {
+            self.nodes.extend(waits.nodes);
+            for (shard, nodes) in waits.shards {
+                self.shards.entry(shard).or_default().extend(nodes);
+            }
+        }
+        self
     }
 }
 
-/// Ends these waits, if there are any. The reply has those that the node has now.
+/// Ends these waits, if there are any.
 #[derive(Serialize, Deserialize)]
 struct Excuse(Waits);
 
 impl Request for Excuse {
     const NAME: &str = "excuse";
-    type Reply = Waits;
+    type Reply = Standing;
+}
+
+/// How a node stands after that.
+#[derive(Default, Serialize, Deserialize)]
+struct Standing {
+    waits: Waits,
+    /// Those of the excused shards that it leads, and takes writes for.
+    served: Vec<ShardId>,
+    /// Whether it has a lease from the main side of any split.
+    has_lease: bool,
 }
 
 /// Has this node take the word from others.
 pub(crate) fn listen(node: &Arc<Node>) {
     let this = node.clone();
-    (node.peers()).on_request(move |_, Excuse(waits)| {
-        let left = this.with_consensus(|consensus| {
-            consensus.excuse(&waits.0.into_iter().collect());
-            Waits(consensus.awaited().into_iter().collect())
-        });
-        async { left.await.unwrap_or_default() }
-    });
+    (node.peers()).on_request(move |_, Excuse(waits)| excuse(this.clone(), waits));
 }
 
-async fn ask_all(node: &Node, request: &Excuse) -> Waits {
-    let ask = |peer| timeout(ANSWER_WAIT, node.peers().ask(peer, request));
-    let replies = join_all(node.all_known().into_iter().map(ask)).await;
-    let mut all = BTreeMap::<_, BTreeSet<_>>::new();
-    for (shard, nodes) in replies.into_iter().flatten().flatten().flat_map(|it| it.0) {
-        all.entry(shard).or_default().extend(nodes);
+async fn excuse(node: Arc<Node>, Waits { shards, nodes }: Waits) -> Standing {
+    let (me, mut standing) = (node.id(), Standing::default());
+    if let Some(absent) = nodes.get(&me) {
+        node.excuse_tellers(absent).await;
     }
-    Waits(all.into_iter().collect())
+    for &shard in shards.keys() {
+        let leads = node.route(shard).leader == Some(me);
+        if leads && node.catch_up(shard, now_ms(), Duration::ZERO).await {
+            standing.served.push(shard);
+        }
+    }
+    let left = node.with_consensus(move |consensus| {
+        consensus.excuse(&shards);
+        consensus.awaited()
+    });
+    standing.waits.shards = left.await.unwrap_or_default();
+    let tellers = node.awaited_tellers();
+    (standing.waits.nodes).extend((!tellers.is_empty()).then_some((me, tellers)));
+    standing.has_lease = node.catch_up_with_orders(Duration::ZERO).await;
+    standing
+}
+
+/// Gives the word for `waits` to every node, and says what still waits.
+async fn ask_all(node: &Node, waits: &Waits) -> Waits {
+    let request = &Excuse(waits.clone());
+    let ask = async |peer| {
+        let reply = timeout(ANSWER_WAIT, node.peers().ask(peer, request)).await;
+        Some((peer, reply.ok()?.ok()?))
+    };
+    let replies = join_all(node.all_known().into_iter().map(ask)).await;
+    (waits.clone()).left_after(replies.into_iter().flatten().collect())
 }
 
 /// The waits of every node that is reached.
 pub(crate) async fn waits(State(Admin { node, .. }): State<Admin>) -> Json<Waits> {
-    Json(ask_all(&node, &Excuse(Waits::default())).await)
+    Json(ask_all(&node, &Waits::default()).await)
 }
 
 /// Gives the word to every node, and answers with the waits that it did not end.
@@ -80,16 +141,15 @@ pub(crate) async fn spread(
     State(Admin { node, .. }): State<Admin>,
     Json(waits): Json<Waits>,
 ) -> Json<Waits> {
-    let (nodes, shards) = (waits.nodes(), waits.shards());
     tracing::warn!(
-        nodes,
-        shards,
+        absent = waits.absent(),
+        waiting = waits.waiting(),
         "the operator lets shards go on without nodes that are away"
     );
-    let (request, deadline) = (Excuse(waits), Instant::now() + RESUME_WAIT);
+    let deadline = Instant::now() + RESUME_WAIT;
     loop {
-        let left = ask_all(&node, &request).await;
-        if left.0.is_empty() || Instant::now() >= deadline {
+        let left = ask_all(&node, &waits).await;
+        if left.is_empty() || Instant::now() >= deadline {
             return Json(left);
         }
         sleep(PAUSE).await;
@@ -110,29 +170,52 @@ impl GoOnArgs {
     pub(crate) fn run(self) -> Result<()> {
         let client = self.node.client()?;
         let waits: Waits = client.get("/go-on")?;
-        if waits.0.is_empty() {
-            println!("No node that was reached waits for another after a reboot.");
+        if waits.is_empty() {
+            println!("Nothing was changed, since no node that was reached waits for another.");
             return Ok(());
         }
-        let (nodes, shards) = (waits.nodes(), waits.shards());
+        let (absent, waiting) = (waits.absent(), waits.waiting());
         ensure!(
             self.accept_loss,
-            "after a reboot, these shards wait: {shards}. The safe remedy is to start these nodes: \
-             {nodes}, each on its own data folder.\nIf no running node's machine or disk was put back from an image, going on \
+            "a reboot has stopped {waiting}. The safe remedy is to start these nodes: {absent}, each \
+             on its own data folder.\nIf no running node's machine or disk was put back from an image, going on \
              without them loses nothing. If one was, every edit that it has since saved with them \
-             alone is lost, their numbers are given again, and the host halts when that comes out.\n\
+             alone is lost, their numbers are given again, and the host halts when that comes out. \
+             A device that only they know to be revoked works again until one of them is back.\n\
              To go on, add --accept-loss. If in doubt, use `hearth cluster recover`, after which \
              members bring lost edits back"
         );
         let left: Waits = client.post("/go-on", &waits)?;
         ensure!(
-            left.0.is_empty(),
-            "these shards still wait: {}. Each needs a majority of its nodes, running on folders that \
-             have lost nothing. Start these nodes: {}; or else use `hearth cluster recover`",
-            left.shards(),
-            left.nodes()
+            left.is_empty(),
+            "the wait has not ended for {}. Going on needs a majority of the nodes, running on folders \
+             that have lost nothing. Start these nodes: {}; or else use `hearth cluster recover`",
+            left.waiting(),
+            left.absent()
         );
-        println!("Every shard that waited goes on, without these nodes: {nodes}.");
+        println!("Every shard and node that waited goes on, without these nodes: {absent}.");
         Ok(())
     }
+}
+
+#[test]
+fn a_wait_has_ended_only_if_a_node_says_that_it_serves() {
+    let (shard, node, absent) = (ShardId(0), NodeId(1), BTreeSet::from([NodeId(3)]));
+    let waits = Waits {
+        shards: [(shard, absent.clone())].into(),
+        nodes: [(node, absent)].into(),
+    };
+    let left = |replies| {
+        let left = waits.clone().left_after(replies);
+        (left.shards.len(), left.nodes.len())
+    };
+    let serving = || Standing {
+        waits: Waits::default(),
+        served: vec![shard],
+        has_lease: true,
+    };
+    assert_eq!(left(Vec::new()), (1, 1));
+    assert_eq!(left(vec![(node, Standing::default())]), (1, 1));
+    assert_eq!(left(vec![(NodeId(2), serving())]), (0, 1));
+    assert_eq!(left(vec![(node, serving())]), (0, 0));
 }

@@ -564,7 +564,9 @@ async fn a_dead_node_with_the_only_copies_is_removed_only_once_they_are_given_up
     })
     .await;
     // The copying may have ended just before the node did.
-    assert!(first().await["lends"] == 1 || cluster.copies_on(2, TEXT) == POSTS);
+    let lender = first().await;
+    let is_needed = lender["lends"] == 1 && lender["hasOnlyCopies"] == true;
+    assert!(is_needed || cluster.copies_on(2, TEXT) == POSTS);
     eventually("it is removed", async || {
         admin.post::<()>("/cluster/forsake", &1).unwrap();
         (first().await["node"] != 1).then_some(())

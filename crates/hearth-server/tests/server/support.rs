@@ -106,6 +106,17 @@ impl Cluster {
         self.servers.remove(&node).unwrap();
     }
 
+    /// Takes away a stopped node's note in memory, as a reboot does.
+    pub(crate) fn empty_memory(&self, node: usize) {
+        let credentials = self.configs[&node].credentials.canonicalize().unwrap();
+        let folder = format!("/dev/shm/hearth-{}", rustix::process::geteuid().as_raw());
+        for link in std::fs::read_dir(folder).into_iter().flatten().flatten() {
+            if link.path().read_link().is_ok_and(|it| it == credentials) {
+                std::fs::remove_file(link.path().with_extension("")).unwrap();
+            }
+        }
+    }
+
     pub(crate) fn running(&self) -> Vec<usize> {
         self.servers.keys().copied().collect()
     }

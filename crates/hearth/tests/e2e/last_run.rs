@@ -130,6 +130,24 @@ fn after_a_power_cut_all_nodes_go_on_by_themselves_and_a_majority_on_the_operato
     assert_eq!(member.texts(group), ["one", "two"]);
 }
 
+#[test]
+fn a_restart_is_no_reboot_though_the_note_in_memory_was_deleted_under_the_node() {
+    let mut dev = Dev::start();
+    let (member, _) = dev.members();
+    let group = &member.found_with(&[]);
+    dev.kill("node-3");
+    member.post(group, "one");
+    dev.empty_memory("node-2");
+    dev.stop("node-2");
+    dev.restart("node-2");
+    member.post(group, "two");
+    dev.empty_memory("node-1");
+    until_logged(&dev, "node-1", "has been written again");
+    dev.kill("node-1");
+    dev.restart("node-1");
+    member.post(group, "three");
+}
+
 fn put_back_in_place(image: &Path, folder: &Path) {
     let copied = Command::new("cp")
         .arg("-R")

@@ -8,6 +8,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use hearth_server::Config;
+use hearth_server::ops::cluster::Layout;
 use hearth_server::relay::RelayCredentials;
 use serde_json::Value;
 
@@ -15,14 +16,27 @@ use crate::harness::{Dev, HEARTH, NODES, eventually};
 
 /// Runs `hearth server --check`, and returns all that it printed.
 fn check(file: &[u8], variables: &[(&str, &str)], flags: &[&str]) -> String {
-    let config = tempfile::NamedTempFile::new().unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let node = "127.0.0.1:7700,127.0.0.1:7701,127.0.0.1:7702".parse();
+    let written = Layout::new(vec![node.unwrap()]).write(folder.path());
+    let config = written.unwrap().remove(0);
     fs::write(&config, file).unwrap();
     let mut command = Command::new(HEARTH);
     command.args(["server", "--check"]).args(flags);
-    command.env("HEARTH_CONFIG", config.path());
+    command.env("HEARTH_CONFIG", config);
     let output = command.envs(variables.iter().copied()).output().unwrap();
     assert_eq!(output.status.success(), output.stderr.is_empty());
     String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+#[test]
+fn settings_that_lead_to_no_credentials_fail_the_check() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = folder.path().join("config.toml");
+    fs::write(&config, "").unwrap();
+    let mut command = Command::new(HEARTH);
+    command.args(["server", "--check", "--config"]).arg(config);
+    assert_eq!(command.output().unwrap().status.code(), Some(1));
 }
 
 #[test]

@@ -196,6 +196,12 @@ impl Replica {
         (self.possible_members()).any(|members| self.former.iter().any(|id| members.votes(*id)))
     }
 
+    /// The same for an identity that need not have voted.
+    pub(in crate::consensus) fn has_former_place(&self) -> bool {
+        let mut ids = self.possible_members().flat_map(Members::all);
+        ids.any(|id| self.former.contains(&id))
+    }
+
     /// The nodes that keep this replica from having that vote back, since they are absent or empty.
     pub(in crate::consensus) fn awaited(&self, host: &Host) -> BTreeSet<NodeId> {
         let waits = self.vacant_ms(host) >= SURVEY_MS && self.has_former_vote();

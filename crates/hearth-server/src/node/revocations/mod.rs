@@ -11,6 +11,7 @@
 
 mod lease;
 mod list;
+mod retelling;
 mod screening;
 mod sharing;
 

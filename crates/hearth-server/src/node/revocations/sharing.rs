@@ -32,7 +32,7 @@ use crate::node::orders::Halts;
 use crate::node::{Lane, Message, Node};
 
 /// How often a node looks for a peer to ask, and how soon it repeats a question.
-const TICK_MS: u64 = 100;
+pub(super) const TICK_MS: u64 = 100;
 /// A node that has not run for this long was frozen.
 const FREEZE_MS: u64 = 1000;
 /// How often it asks a fellow that has answered in this spell, and one other node.
@@ -44,7 +44,7 @@ const READ_PAUSE: Duration = Duration::from_millis(2);
 #[derive(Default)]
 pub(super) struct Hearing {
     /// When it began to answer questions. An earlier process may have answered any until then.
-    started_ms: AtomicU64,
+    pub(super) started_ms: AtomicU64,
     /// When it was last seen to run.
     ran_ms: AtomicU64,
     freezes: AtomicU64,
@@ -53,7 +53,14 @@ pub(super) struct Hearing {
     peers: Mutex<HashMap<NodeId, Heard>>,
     /// The length of each peer's list that is still arriving.
     arriving: RwLock<HashMap<NodeId, usize>>,
-    words: RwLock<Words>,
+    pub(super) words: RwLock<Words>,
+}
+
+impl Hearing {
+    /// Whether `peer` has told all that it has, at some time since this process started.
+    pub(super) fn has_told(&self, peer: NodeId) -> bool {
+        self.peers.lock().get(&peer).is_some_and(|it| it.told > 0)
+    }
 }
 
 #[derive(Default)]
@@ -147,7 +154,7 @@ impl Node {
     }
 
     /// If this fails, so does the next checkpoint, which says why.
-    async fn store_revoked(&self) -> bool {
+    pub(super) async fn store_revoked(&self) -> bool {
         let list = self.revocations.clone();
         list.is_stored() || matches!(spawn_blocking(move || list.store()).await, Ok(Ok(())))
     }
@@ -379,22 +386,6 @@ impl Node {
             }
         }
     }
-
-    /// A node has all that it may have forgotten once the main side has told it, or else every other node.
-    fn note_if_retold(&self) {
-        let (hearing, me) = (&self.revocations.hearing, self.id());
-        // Without the catalog it cannot know who the others are.
-        if hearing.words.read().remembers() || !self.catalog().is_founded() {
-            return;
-        }
-        let all = Vec::from_iter(self.all_known());
-        let has_told = |node| hearing.peers.lock().get(node).is_some_and(|it| it.told > 0);
-        let have_all_told = all.iter().all(|it| *it == me || has_told(it));
-        let mut words = hearing.words.write();
-        words.is_retold = have_all_told
-            || words.until_ms(me, ShardId::CATALOG, &[]) > 0
-            || words.of_majority_ms(me, &all) > 0;
-    }
 }
 
 /// Has the node answer the others, and ask them for what it has missed.
@@ -411,6 +402,7 @@ pub(super) fn start(node: &Arc<Node>) {
     });
     tokio::spawn(keep_asking(node.clone()));
     tokio::spawn(keep_storing(node.clone()));
+    tokio::spawn(node.clone().await_retelling());
 }
 
 async fn keep_asking(node: Arc<Node>) {
@@ -418,7 +410,6 @@ async fn keep_asking(node: Arc<Node>) {
     // Each node begins its turns at another place.
     for tick in u64::from(node.id().0) * TICKS.. {
         sleep(Duration::from_millis(TICK_MS)).await;
-        node.note_if_retold();
         node.ask_around((tick % TICKS == 0).then_some(tick / TICKS));
     }
 }

@@ -8,7 +8,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use hearth_core::wire::ProblemCode;
 use hearth_replica::catalog::{
-    Amendment, Catalog, Change, Duty, Health, NodeInfo, Policy, is_at_rest,
+    Amendment, Catalog, Change, Duty, Health, NodeInfo, Placement, Policy, is_at_rest,
 };
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,9 @@ pub(crate) struct Overview {
     /// Whether a client has proved that the host has lost saved edits.
     #[serde(default)]
     pub(in crate::ops) halted: bool,
+    /// The zones whose loss would stop some shard, if any node has a zone.
+    #[serde(default)]
+    pub(in crate::ops) vital_zones: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,13 +75,19 @@ pub(in crate::ops) struct Member {
     /// The absent nodes without which it does not vote, since it has rebooted.
     #[serde(default)]
     pub(in crate::ops) awaits: BTreeSet<NodeId>,
+    /// Whether it is awaited though it runs, since its data folder is empty.
+    #[serde(default)]
+    pub(in crate::ops) empty: bool,
     /// The shards that it has or is getting.
     pub(in crate::ops) shards: usize,
     /// How many of those it keeps only until their bodies are copied.
     #[serde(default)]
     pub(in crate::ops) lends: usize,
+    /// Whether it may have the only copy of some of those bodies.
+    #[serde(default)]
+    pub(in crate::ops) has_only_copies: bool,
     pub(in crate::ops) leads: usize,
-    /// Their edits a second, over the last minutes.
+    /// The edits a second that it has decided in the last few seconds, or 0 if it is away.
     pub(in crate::ops) load: u64,
 }
 
@@ -123,6 +132,8 @@ pub(crate) async fn overview(State(Admin { node, steward, .. }): State<Admin>) -
     let voters_up = (outlook.shards.values()).map(|it| it.voters.iter().filter(is_up).count());
     let nodes = catalog.nodes().keys();
     let last_node = (node.orders.removed().into_iter()).fold(census.last_node, Ord::max);
+    let has_zones = catalog.nodes().values().any(|it| !it.zone.is_empty());
+    let vital_zones = catalog.vital_zones().into_iter().filter(|_| has_zones);
     Json(Overview {
         node: node.id(),
         nodes: nodes.map(|node| member(&census, *node)).collect(),
@@ -137,6 +148,7 @@ pub(crate) async fn overview(State(Admin { node, steward, .. }): State<Admin>) -
         short: voters_up.filter(|up| *up < policy.replicas).count(),
         lacks_proof_key: node.credentials.keyring.file().lacks_proof_keys(),
         halted: catalog.is_halted(),
+        vital_zones: vital_zones.map(String::from).collect(),
         at_rest: is_at_rest(catalog, outlook, |shard| {
             Some(census.leaders.get(&shard)?.1)
         }),
@@ -157,7 +169,11 @@ fn member(census: &Census, node: NodeId) -> Member {
             && (has_bodies || !outlook.is_lost(catalog, **shard));
         placement.nodes.contains(&node) || votes(*shard) || lends
     });
-    let loads = held.clone().filter_map(|it| outlook.loads.get(it.0));
+    let lent = (held.clone()).filter(|it| catalog.lenders(*it.0).contains(&node));
+    let is_needed = |(shard, placement): (&ShardId, &Placement)| match outlook.shards.get(shard) {
+        Some(progress) => progress.needs(node, &placement.nodes),
+        None => placement.nodes.len() == 1 || outlook.is_lost(catalog, *shard),
+    };
     Member {
         node,
         info: catalog.nodes()[&node].clone(),
@@ -171,13 +187,12 @@ fn member(census: &Census, node: NodeId) -> Member {
         erasing: census.erasing.get(&node).cloned().unwrap_or_default(),
         stands_in: catalog.has_only_copies() && outlook.stand_ins.contains(&node),
         awaits: census.awaits.get(&node).cloned().unwrap_or_default(),
-        lends: held
-            .clone()
-            .filter(|it| catalog.lenders(*it.0).contains(&node))
-            .count(),
+        empty: census.empty.contains(&node),
+        has_only_copies: lent.clone().any(is_needed),
+        lends: lent.count(),
         shards: held.count(),
         leads: census.leaders.values().filter(|it| it.1 == node).count(),
-        load: loads.sum(),
+        load: census.rates.get(&node).copied().unwrap_or(0),
     }
 }
 

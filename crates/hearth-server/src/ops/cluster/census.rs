@@ -49,6 +49,10 @@ pub(super) struct Answer {
     erasing: Erasing,
     /// The absent nodes without which it does not vote.
     awaits: BTreeSet<NodeId>,
+    /// Those of them that run on empty folders.
+    empty: BTreeSet<NodeId>,
+    /// The edits a second that it decides now.
+    rate: u64,
     /// The shards that wait because no majority has the same results.
     disputed: Vec<ShardId>,
     led: Vec<Led>,
@@ -85,6 +89,9 @@ pub(super) struct Census {
     pub(super) outlook: Outlook,
     pub(super) erasing: BTreeMap<NodeId, Erasing>,
     pub(super) awaits: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    /// The awaited nodes that run on empty folders.
+    pub(super) empty: BTreeSet<NodeId>,
+    pub(super) rates: BTreeMap<NodeId, u64>,
     pub(super) disputed: BTreeSet<ShardId>,
     /// Each shard's term and leader.
     pub(super) leaders: BTreeMap<ShardId, (u64, NodeId)>,
@@ -130,6 +137,7 @@ impl Steward {
         stranded.retain(|it| node.route(*it).leader.is_none() && self.bodies.has_any(*it));
         let folder = node.with_consensus(|it| it.folder()).await;
         let is_held_up = node.with_consensus(|it| it.is_held_up()).await;
+        let empty = node.with_consensus(|it| it.awaited_empty_nodes()).await;
         let nodes = catalog.nodes().keys().copied();
         let is_unlinked =
             |it: &NodeId| self.away_s(*it) >= CALL_OFF_S && !node.peers().linked().contains(it);
@@ -140,6 +148,8 @@ impl Steward {
             has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
             erasing: self.bodies.erasing(),
             awaits: status.awaits,
+            empty: empty.unwrap_or_default(),
+            rate: self.meter.rate(),
             disputed,
             led: led.collect(),
             moves: moves_in(&catalog),
@@ -217,6 +227,8 @@ impl Steward {
             outlook: Outlook::default(),
             erasing: BTreeMap::new(),
             awaits: BTreeMap::new(),
+            empty: BTreeSet::new(),
+            rates: BTreeMap::new(),
             disputed: BTreeSet::new(),
             leaders: BTreeMap::new(),
             stranded,
@@ -277,6 +289,8 @@ impl Census {
     fn add(&mut self, node: NodeId, answer: Answer) -> Health {
         self.erasing.insert(node, answer.erasing);
         self.awaits.insert(node, answer.awaits);
+        self.empty.extend(answer.empty);
+        self.rates.insert(node, answer.rate);
         self.disputed.extend(answer.disputed);
         for led in answer.led {
             let is_newest = (self.leaders.get(&led.shard)).is_none_or(|it| it.0 < led.term);

@@ -18,6 +18,8 @@ const WINDOW_S: u64 = 30;
 const WINDOWS: usize = 10;
 /// How many seconds a shard's heat is taken over.
 const HEAT_S: usize = 15;
+/// The same for the rate that the operator is shown.
+const RATE_S: usize = 5;
 /// A surge is at least this many edits a second, and this many times the usual number.
 const SURGE: (u64, u64) = (10_000, 3);
 /// It is taken to last this much longer.
@@ -40,6 +42,8 @@ struct Past {
     surge_until_s: u64,
     /// Each shard's live edits in each of the last seconds.
     live: VecDeque<Vec<u64>>,
+    /// All edits in each of the last seconds.
+    totals: [u64; RATE_S],
 }
 
 impl Observer for Meter {
@@ -98,10 +102,16 @@ impl Meter {
             *window += edits;
             total += edits;
         }
+        past.totals[past.seconds as usize % RATE_S] = total;
         let usual: u64 = past.loads.iter().map(|(_, load)| load).sum();
         if total >= SURGE.0.max(SURGE.1 * usual) {
             past.surge_until_s = past.seconds + SURGE_ENDS_S;
         }
+    }
+
+    /// The edits a second that all replicas here have decided in the last few seconds.
+    pub(super) fn rate(&self) -> u64 {
+        (self.past.lock().totals.iter().sum::<u64>()).div_ceil(RATE_S as u64)
     }
 
     /// The live edits a second of each shard that has any now.
@@ -136,5 +146,17 @@ mod tests {
         assert_eq!(run(90, 50_000), (vec![(ShardId(7), 100)], true));
         assert_eq!(run(10, 100), (vec![(ShardId(7), 100)], false));
         assert_eq!(run(300, 50_000), (vec![(ShardId(7), 50_000)], false));
+    }
+
+    #[test]
+    fn the_rate_follows_a_load_within_seconds() {
+        let meter = Meter::new();
+        for (seconds, edits) in [(RATE_S, 200), (300, 200), (RATE_S, 0)] {
+            for _ in 0..seconds {
+                meter.edits[7].store(edits, Ordering::Relaxed);
+                meter.end_second();
+            }
+            assert_eq!(meter.rate(), edits);
+        }
     }
 }

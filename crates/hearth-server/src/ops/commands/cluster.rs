@@ -373,9 +373,9 @@ impl Emptying {
             let mut news = format!("Node {node} has {shards} shard(s) left. {others}");
             match (was_away && member.lends > 0, without_texts) {
                 (true, true) => admin.post::<()>("/cluster/forsake", &node)?,
-                (true, false) => news += ONLY_COPIES,
+                (true, false) if member.has_only_copies => news += ONLY_COPIES,
                 (false, _) if shards == 0 && !was_away => news += " It has yet to erase its texts.",
-                (false, _) => {}
+                _ => {}
             }
             for warning in member.erasing.warnings() {
                 news += &format!("\nNode {node} {warning}");
@@ -422,6 +422,7 @@ fn state(member: &Member) -> String {
         None if member.full => "low on disk".into(),
         None if member.stalled => "disk stalled".into(),
         None if member.stands_in => "awaits its own disk".into(),
+        None if member.empty => "empty folder".into(),
         None => "up".into(),
     };
     match member.duty {
@@ -430,6 +431,21 @@ fn state(member: &Member) -> String {
         Duty::Draining => health + ", draining",
         Duty::Leaving | Duty::Removed => health + ", leaving",
     }
+}
+
+/// Whom `member` waits for, and why any of those that are running will not do.
+fn wait_of(member: &Member, overview: &Overview) -> String {
+    let (node, absent) = (member.node, crate::ops::list(&member.awaits));
+    let awaited = (overview.nodes.iter()).filter(|it| member.awaits.contains(&it.node));
+    let running = awaited.filter(|it| it.away_s.is_none());
+    let reasons = String::from_iter(running.map(|Member { node, empty, .. }| match empty {
+        true => format!(" Node {node} runs on an empty data folder, so it counts as away."),
+        false => format!(" Node {node} runs, but has not been heard there."),
+    }));
+    format!(
+        "Node {node} has rebooted or lost data, and holds up writes until these nodes are back: \
+         {absent}.{reasons} If they cannot be started on their own data folders, see `hearth cluster go-on`."
+    )
 }
 
 #[expect(clippy::indexing_slicing, reason = "the array has a fixed length")]
@@ -479,14 +495,19 @@ fn show(overview: &Overview, out: &mut impl Write) -> Result<()> {
              until `hearth cluster recover`."
         )?;
     }
+    for zone in &overview.vital_zones {
+        let nodes = match zone.is_empty() {
+            true => "the nodes with no zone".into(),
+            false => format!("the zone {zone:?}"),
+        };
+        writeln!(
+            out,
+            "Losing {nodes} would stop some shards. With three replicas in three zones, any one can be lost."
+        )?;
+    }
     for member in &overview.nodes {
         if !member.awaits.is_empty() {
-            let (node, absent) = (member.node, crate::ops::list(&member.awaits));
-            writeln!(
-                out,
-                "Node {node} has rebooted, and does not vote until these nodes are back: {absent}. \
-                 If they cannot be started, see `hearth cluster go-on`."
-            )?;
+            writeln!(out, "{}", wait_of(member, overview))?;
         }
         for warning in member.erasing.warnings() {
             writeln!(out, "Node {} {warning}", member.node)?;

@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::relay::RelayArgs;
 use crate::api::sound_certificate;
+use crate::credentials::Credentials;
 use crate::node::upgrade;
 use crate::ops::cluster::{Addresses, Layout};
 use crate::ops::commands::overrides::Overrides;
@@ -69,7 +70,7 @@ pub struct ServerArgs {
     /// The node's configuration, as written by `hearth cluster init`.
     #[arg(long, value_name = "FILE", env = "HEARTH_CONFIG")]
     config: PathBuf,
-    /// Prints the settings that would be used, if they and the certificate are sound, and does not start.
+    /// Prints the settings that would be used, if they, the credentials and the certificate are sound, and does not start.
     /// It fails if the node would have to wait for others to be upgraded.
     #[arg(long)]
     check: bool,
@@ -87,6 +88,7 @@ impl ServerArgs {
         if self.check {
             config.check()?;
             config.tls.as_ref().map(sound_certificate).transpose()?;
+            Credentials::load(&config.credentials)?;
             runtime.block_on(upgrade::check(&config))?;
             print!("{}", toml::to_string_pretty(&config)?);
             return super::output::finish();

@@ -1,0 +1,110 @@
+//! A node that may have forgotten a revocation waits for those that could know of it, and says so.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use serde_json::{Value, json};
+use tokio::task::spawn_blocking;
+
+use crate::support::*;
+
+/// Five nodes, of which two voters of the catalog are dead. The group has all its replicas on the others.
+struct Scene {
+    cluster: Cluster,
+    owner: Member,
+    group: Group,
+    dead: Vec<usize>,
+    /// One of the group's replicas.
+    node: usize,
+}
+
+fn replicas(shard: &Value) -> BTreeSet<usize> {
+    serde_json::from_value(shard["replicas"].clone()).unwrap()
+}
+
+impl Scene {
+    async fn start() -> Self {
+        let mut cluster = Cluster::start_with(5, |layout| layout.shards = 10).await;
+        let is_at_rest = async || cluster.admin(1, "/cluster").await["atRest"] == true;
+        eventually("it is at rest", async || is_at_rest().await.then_some(())).await;
+        let shards = cluster.admin(1, "/status").await["shards"].take();
+        let voters = replicas(shards.as_array().unwrap().last().unwrap());
+        let (mut client, owner) = (cluster.connect(1).await, Member::new());
+        let (group, holders) = eventually("a group is apart from the catalog", async || {
+            let group = client.found(&owner).await;
+            let holders = replicas(&cluster.admin(1, &format!("/groups/{}", group.id)).await);
+            ((&voters - &holders).len() == 2).then_some((group, holders))
+        })
+        .await;
+        for &node in &holders {
+            let mut client = cluster.connect(node).await;
+            client.save(&owner.posts(group, 1)).await;
+        }
+        let dead = Vec::from_iter(&voters - &holders);
+        dead.iter().for_each(|it| cluster.kill(*it));
+        Self {
+            node: (&holders - &voters).pop_last().unwrap(),
+            cluster,
+            owner,
+            group,
+            dead,
+        }
+    }
+
+    fn reboot(&mut self) {
+        self.cluster.kill(self.node);
+        self.cluster.empty_memory(self.node);
+        self.cluster.start_node(self.node);
+    }
+
+    async fn until_the_wait_is_named(&self) {
+        eventually("the wait is named", async || {
+            let overview = self.cluster.admin(self.node, "/cluster").await;
+            (overview["nodes"][self.node - 1]["awaits"] == json!(self.dead)).then_some(())
+        })
+        .await;
+    }
+
+    /// Gives the operator's word, and says whether all that waited goes on.
+    async fn go_on(&self) -> bool {
+        let admin = self.cluster.admin_client(self.node);
+        let go_on = move || admin.post("/go-on", &admin.get::<Value>("/go-on")?);
+        let left: Value = spawn_blocking(go_on).await.unwrap().unwrap();
+        left == json!({"shards": {}, "nodes": {}})
+    }
+
+    async fn save(&self) {
+        let mut client = self.cluster.connect(self.node).await;
+        client.save(&self.owner.posts(self.group, 1)).await;
+    }
+}
+
+#[tokio::test]
+async fn the_operators_word_ends_a_wait_for_a_lease_and_outlasts_a_restart_but_no_reboot() {
+    let mut scene = Scene::start().await;
+    scene.reboot();
+    scene.until_the_wait_is_named().await;
+    assert!(scene.go_on().await);
+    scene.save().await;
+    scene.cluster.stop(scene.node);
+    scene.cluster.start_node(scene.node);
+    scene.save().await;
+    scene.reboot();
+    scene.until_the_wait_is_named().await;
+}
+
+#[tokio::test]
+async fn the_operators_word_does_nothing_for_a_folder_that_is_a_copy() {
+    let mut scene = Scene::start().await;
+    scene.cluster.kill(scene.node);
+    let data = scene.cluster.configs[&scene.node].data.clone();
+    let original = data.with_file_name("original");
+    fs::rename(&data, &original).unwrap();
+    let mut copy = std::process::Command::new("cp");
+    let copied = copy.arg("-a").arg(original).arg(data).status();
+    assert!(copied.unwrap().success());
+    scene.cluster.start_node(scene.node);
+    scene.until_the_wait_is_named().await;
+    assert!(!scene.go_on().await);
+    scene.until_the_wait_is_named().await;
+}
