@@ -21,3 +21,5 @@ Two thin lines were tried with a release build and the kernel's shaping.
 - **A leader at 30 kB/s,** with eight writers at another node. With runs of 1 or 5 posts it kept its shard for all 45 s, and the slowest run took 1.8 s. With runs of 50 it gave way within 9 s.
 - **An emptied node at 2 Mbit/s.** It began its shard's snapshot of 4.1 MB only once, but was ready only after 99 s, with 40,000 short texts to copy. Its line carried 14 MB in and 13 MB out.
   With 10.3 MB and 100,000 posts whose texts no node had, it was not ready after 120 s, and had sent 19 MB. What it sends is [requests for texts](questions-outweigh-texts.md).
+
+Once, on a loaded machine, `status` took 1.7 s. Neither that nor the paired device's 40 s has been seen again, so they are no longer listed as known issues.

@@ -83,8 +83,9 @@ pub use self::event::{Applied, Event, Hints, Reload};
 pub use self::follow::{Following, Start, Status, Unattended, Window};
 pub use self::link::{Output, Socket};
 pub use self::net::{
-    Address, Connection, Dial, Network, Probation, Stream, SystemRoots, Tcp, Vetting, Watched,
-    WebSocket, addresses_of, certificates_in, first_to_answer, now_ms, tls_provider,
+    Address, Connection, Dial, Network, Patience, Probation, Stream, SystemRoots, Tcp, Vetting,
+    Watched, WebSocket, addresses_at, addresses_of, certificates_in, connect, first_to_answer,
+    now_ms, tls_provider,
 };
 pub use self::outbox::{FAILED_GUARDS, Queued, UNGUARDED, Writing};
 pub use self::signers::{GRACE_MS, Grace};

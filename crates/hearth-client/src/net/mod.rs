@@ -4,11 +4,12 @@ mod address;
 mod buffered;
 mod ciphers;
 mod connection;
+mod dial;
+mod names;
 mod network;
 pub(crate) mod peer;
 mod pem;
 mod probation;
-mod race;
 mod roots;
 mod vetting;
 
@@ -17,10 +18,11 @@ use rustix::time::{ClockId, clock_gettime};
 pub use self::address::Address;
 pub use self::ciphers::tls_provider;
 pub use self::connection::Connection;
+pub use self::dial::{Patience, connect, first_to_answer};
+pub use self::names::{addresses_at, addresses_of};
 pub use self::network::{Dial, Network, Stream, Tcp, Watched, WebSocket};
 pub use self::pem::certificates_in;
 pub use self::probation::Probation;
-pub use self::race::{addresses_of, first_to_answer};
 pub use self::roots::SystemRoots;
 pub use self::vetting::Vetting;
 

@@ -1,7 +1,7 @@
 //! From an address to an open WebSocket: a stream, then TLS, then the upgrade.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -12,7 +12,7 @@ use hearth_core::{Blob, Hash, limits, wire};
 use parking_lot::RwLock;
 use rand::seq::SliceRandom;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::pki_types::ServerName;
@@ -21,7 +21,7 @@ use tokio_websockets::{ClientBuilder, Limits, WebSocketStream};
 
 use super::buffered::Buffered;
 use super::roots::SystemRoots;
-use super::{Address, Probation, Vetting, addresses_of, first_to_answer};
+use super::{Address, Probation, Vetting, addresses_at, connect, first_to_answer};
 use crate::silence::Ear;
 
 /// The most servers that are learned from a host.
@@ -53,20 +53,8 @@ pub struct Tcp {
 impl Tcp {
     /// Connects to the first of the host's addresses that answers.
     pub async fn connect(self, address: &Address) -> io::Result<TcpStream> {
-        let peers = addresses_of((&*address.host, address.port)).await?;
-        first_to_answer(peers.into_iter().map(|peer| self.connect_to(peer))).await
-    }
-
-    async fn connect_to(self, peer: SocketAddr) -> io::Result<TcpStream> {
-        let socket = match peer {
-            SocketAddr::V4(_) => TcpSocket::new_v4(),
-            SocketAddr::V6(_) => TcpSocket::new_v6(),
-        }?;
-        if let Some(source) = self.source {
-            socket.bind((source, 0).into())?;
-        }
-        socket.set_nodelay(true)?;
-        socket.connect(peer).await
+        let peers = addresses_at(&address.host, address.port).await?;
+        first_to_answer(peers.into_iter().map(|peer| connect(peer, self.source))).await
     }
 }
 
@@ -77,11 +65,10 @@ impl Dial for Tcp {
     }
 
     fn resolve(&self, address: &Address) -> BoxFuture<'static, io::Result<Vec<Address>>> {
-        let name = (address.host.clone(), address.port);
-        Box::pin(async {
-            Ok(Vec::from_iter(
-                addresses_of(name).await?.into_iter().map(Into::into),
-            ))
+        let Address { host, port, .. } = address.clone();
+        Box::pin(async move {
+            let found = addresses_at(&host, port).await?;
+            Ok(found.into_iter().map(Into::into).collect())
         })
     }
 }
@@ -301,11 +288,13 @@ async fn shake_hands<S: Stream>(
     reason = "the default provider has the default versions"
 )]
 fn connector(roots: RootCertStore) -> TlsConnector {
-    let config = ClientConfig::builder_with_provider(super::tls_provider().into())
+    let mut config = ClientConfig::builder_with_provider(super::tls_provider().into())
         .with_safe_default_protocol_versions()
         .expect("the default provider has the default versions")
         .with_root_certificates(roots)
         .with_no_client_auth();
+    // Without it, the secret that names a session of TLS 1.2 need not be unique (RFC 7627).
+    config.require_ems = true;
     Arc::new(config).into()
 }
 

@@ -24,7 +24,7 @@ use tokio_rustls::rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::first_to_answer;
+use super::{connect, first_to_answer};
 use crate::peer::Line;
 use crate::silence::{Ear, Heard};
 
@@ -84,7 +84,7 @@ impl Tls {
     }
 
     async fn dial_one(&self, address: SocketAddr) -> io::Result<TlsLine> {
-        let stream = timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await??;
+        let stream = timeout(CONNECT_PATIENCE, connect(address, None)).await??;
         let (stream, ear) = prepare(stream)?;
         let stream = self.connector.connect(address.ip().into(), stream).await?;
         let (_, tls) = stream.get_ref();

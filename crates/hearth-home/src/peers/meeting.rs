@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,14 +95,12 @@ impl Home {
         endpoint: &Endpoint,
         guarded: bool,
     ) -> io::Result<Session<TlsLine>> {
-        let found = tokio::net::lookup_host((&*endpoint.host, endpoint.port)).await?;
-        let addresses: Vec<SocketAddr> = found.take(ADDRESSES).collect();
-        if guarded && !addresses.iter().all(|it| self.peers.fence().admits(*it)) {
-            return Err(io::Error::other(
-                "it is published or was added in a browser, and is not on the open internet, so it \
-                 is never dialled",
-            ));
-        }
+        let Endpoint { host, port, .. } = endpoint;
+        let mut addresses = match guarded {
+            true => self.peers.fence().addresses_at(host, *port).await?,
+            false => hearth_client::addresses_at(host, *port).await?,
+        };
+        addresses.truncate(ADDRESSES);
         Ok(Session::new(self.peers.tls.dial(addresses).await?, true))
     }
 

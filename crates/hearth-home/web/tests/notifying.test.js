@@ -104,7 +104,7 @@ test("each browser's service is retried, left alone or given up by its own answe
     await tab.sees("Stop notifying me here");
     return Object.assign(service, { tab, status, headers: { "retry-after": "5" } });
   };
-  const [sound, busy, shut] = [await subscribed(201), await subscribed(429), await subscribed(403)];
+  const [sound, busy, shut] = [await subscribed(201), await subscribed(429), await subscribed(400)];
   await send(wren, "@Olive hello");
   const notice = await busy.next();
   busy.status = 201;

@@ -127,6 +127,8 @@ pub struct Catalog {
     /// The epoch since which every recovery has spared bodies, and the last in which one emptied each shard.
     /// Format 6 ends before it.
     sparing: Option<(u64, BTreeMap<ShardId, u64>)>,
+    /// The addresses that each node has left. Format 7 ends before it.
+    former_addresses: BTreeMap<NodeId, Vec<String>>,
 }
 
 impl Catalog {

@@ -45,7 +45,7 @@ pub(super) fn vital_zones<'a, 'b>(
     placements: impl Iterator<Item = &'b Placement>,
 ) -> BTreeSet<&'a str> {
     let vital = |placement: &Placement| {
-        let zones = || (placement.nodes.iter()).filter_map(|it| Some(&nodes.get(it)?.zone[..]));
+        let zones = || (placement.nodes.iter()).filter_map(|it| Some(nodes.get(it)?.zone.as_str()));
         zones().find(|zone| 2 * zones().filter(|it| it == zone).count() > placement.nodes.len())
     };
     placements.filter_map(vital).collect()
@@ -59,11 +59,6 @@ impl Plan {
     }
 
     /// The zones that hold a majority of some shard's replicas.
-    #[expect(
-        clippy::indexing_slicing,
-        clippy::string_slice,
-        reason = "the places come from the same list"
-    )]
     pub fn vital_zones(&self) -> BTreeSet<&str> {
         vital_zones(&self.nodes, self.placements().values())
     }

@@ -11,6 +11,8 @@ use super::Catalog;
 pub const MAX_NODES: usize = 256;
 /// The longest address, zone or URL.
 const TEXT_BYTES: usize = 255;
+/// The most former addresses that are kept for a node.
+const FORMER_ADDRESSES: usize = 32;
 
 /// A node's number. It comes from the node's credentials, and so outlives its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,6 +71,8 @@ pub enum Amendment {
     Assign(NodeId, Duty),
     /// Changes the policy.
     Adopt(Policy),
+    /// The same as `Describe`, and notes the node's [former address](Catalog::former_addresses).
+    Relocate(NodeId, NodeInfo),
 }
 
 /// Why an amendment cannot be made.
@@ -108,6 +112,11 @@ impl Catalog {
         all.filter_map(move |(node, has)| (*has == duty).then_some(*node))
     }
 
+    /// The addresses that `node` has left, oldest first.
+    pub fn former_addresses(&self, node: NodeId) -> &[String] {
+        self.former_addresses.get(&node).map_or(&[], Vec::as_slice)
+    }
+
     /// The zones without which some shard has no majority. Nodes that have no zone share the empty one.
     pub fn vital_zones(&self) -> BTreeSet<&str> {
         let living = (self.placements.iter()).filter(|(shard, _)| !self.given_up.contains(shard));
@@ -122,9 +131,9 @@ impl Catalog {
     /// Whether things already are as `amendment` would make them.
     pub fn shows(&self, amendment: &Amendment) -> bool {
         match amendment {
-            Amendment::Admit(node, info) | Amendment::Describe(node, info) => {
-                self.nodes.get(node) == Some(info)
-            }
+            Amendment::Admit(node, info)
+            | Amendment::Describe(node, info)
+            | Amendment::Relocate(node, info) => self.nodes.get(node) == Some(info),
             Amendment::Assign(node, duty) => self.duty(*node) == Some(*duty),
             Amendment::Adopt(policy) => self.policy == *policy,
         }
@@ -139,12 +148,16 @@ impl Catalog {
                 refuse_if(self.nodes.len() >= MAX_NODES, Objection::Full)?;
                 self.check_info(node, info)
             }
-            Amendment::Describe(node, _) | Amendment::Assign(node, _)
+            Amendment::Describe(node, _)
+            | Amendment::Relocate(node, _)
+            | Amendment::Assign(node, _)
                 if !self.nodes.contains_key(&node) =>
             {
                 Err(Objection::Unknown(node))
             }
-            Amendment::Describe(node, ref info) => self.check_info(node, info),
+            Amendment::Describe(node, ref info) | Amendment::Relocate(node, ref info) => {
+                self.check_info(node, info)
+            }
             Amendment::Assign(_, Duty::Serving) => Ok(()),
             Amendment::Assign(node, Duty::Draining | Duty::Leaving) => {
                 let held = self.placements.values().map(|it| it.nodes.len()).max();
@@ -183,10 +196,23 @@ impl Catalog {
                 self.nodes.insert(node, info);
                 self.duties.entry(node).or_default();
             }
+            Amendment::Relocate(node, info) => {
+                let (present, former) = (
+                    info.address.clone(),
+                    self.former_addresses.entry(node).or_default(),
+                );
+                former.extend(self.nodes.insert(node, info).map(|it| it.address));
+                former.retain(|it| *it != present);
+                // The first is the one most likely to stand in other nodes' settings.
+                if former.len() > FORMER_ADDRESSES {
+                    former.remove(1);
+                }
+            }
             Amendment::Assign(node, duty) => {
                 self.duties.insert(node, duty);
                 if duty == Duty::Removed {
                     self.nodes.remove(&node);
+                    self.former_addresses.remove(&node);
                 }
             }
             Amendment::Adopt(policy) => self.policy = policy,

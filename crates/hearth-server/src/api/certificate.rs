@@ -47,10 +47,12 @@ pub(super) fn server_config(tls: &Tls) -> Result<ServerConfig> {
     }
     let shown = Arc::new(Shown(RwLock::new(certified.into())));
     tokio::spawn(keep_renewing(tls.clone(), Arc::downgrade(&shown), hangups));
-    let config = ServerConfig::builder_with_provider(credentials::provider())
+    let mut config = ServerConfig::builder_with_provider(credentials::provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_cert_resolver(shown);
+    // A greeting vouches for the session's secret, which in TLS 1.2 is unique only with this (RFC 7627).
+    config.require_ems = true;
     Ok(config)
 }
 

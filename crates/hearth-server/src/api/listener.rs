@@ -271,7 +271,7 @@ fn upgrade(mut request: Request, service: Arc<dyn Service>) -> Result<Response, 
     Ok(accepted)
 }
 
-pub(crate) fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
     match address {
         SocketAddr::V4(_) => TcpSocket::new_v4(),
         SocketAddr::V6(_) => TcpSocket::new_v6(),

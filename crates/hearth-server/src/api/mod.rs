@@ -25,7 +25,7 @@ pub use certificate::Tls;
 pub(crate) use certificate::sound_certificate;
 use hearth_core::wire::{Approach, ClientMessage, Hello, Problem};
 pub use listener::Listener;
-pub(crate) use listener::{accept, bind, proxy_urls, serve_stream, socket_for};
+pub(crate) use listener::{accept, bind, proxy_urls, serve_stream};
 pub use outflow::Account;
 pub(crate) use outflow::guarded;
 pub use outgoing::Outgoing;

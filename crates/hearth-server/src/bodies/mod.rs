@@ -32,6 +32,7 @@ mod keeping;
 mod leaving;
 mod lending;
 mod marks;
+mod memory;
 mod mend;
 mod moves;
 mod needless;

@@ -5,10 +5,10 @@
 //!
 //! A cache that has room looks for what was evicted, here or elsewhere: on the other replicas, and with the owners.
 
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use hearth_core::{EditId, GroupId, PageKey};
 use hearth_replica::ShardId;
@@ -16,7 +16,7 @@ use hearth_store::bodies::{BodyCache, Usage};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
-use super::Bodies;
+use super::{Bodies, memory};
 use crate::Config;
 
 /// Where the texts and the attachments are in the data folder.
@@ -52,7 +52,7 @@ impl Limits {
     pub(super) fn of(config: &Config) -> Self {
         Self {
             set_mib: [config.body_cache_mib, config.attachment_cache_mib],
-            bodies: memory_bytes() / MEMORY_BYTES_PER_BODY,
+            bodies: memory::limit_bytes() / MEMORY_BYTES_PER_BODY,
         }
     }
 
@@ -79,20 +79,6 @@ impl Limits {
             (set.into_iter().chain(by_memory)).fold(by_disk[cache].max(LEAST_BYTES), u64::min)
         })
     }
-}
-
-/// The machine's memory, or its container's if that is less.
-fn memory_bytes() -> u64 {
-    let number = |path, place| {
-        let text = fs::read_to_string(path).ok()?;
-        text.split_whitespace().nth(place)?.parse::<u64>().ok()
-    };
-    let machine = number("/proc/meminfo", 1).map(|kib| kib << 10);
-    let container = number("/sys/fs/cgroup/memory.max", 0);
-    machine
-        .into_iter()
-        .chain(container)
-        .fold(u64::MAX, u64::min)
 }
 
 impl Bodies {

@@ -15,12 +15,13 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_client::{addresses_of, count, first_to_answer};
+use hearth_client::{Patience, addresses_of, connect, count, first_to_answer};
 use hearth_core::backoff::Backoff;
+use hearth_core::cbor;
 use hearth_replica::{NodeId, ShardId};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -40,16 +41,19 @@ const GREETING: [u8; 7] = greeting(VERSION);
 const READS: u8 = 2;
 /// In place of a lane: a node that has only a token.
 const JOIN: u8 = 3;
-/// In place of a lane: a node that waits to be dialled, and gives its address.
+/// In place of a lane: a node that waits to be dialled, and gives its addresses.
 const KNOCK: u8 = 4;
 /// In place of a lane: a removed node that has erased its secrets.
 const ERASED: u8 = 5;
 const KNOCK_PERIOD: Duration = Duration::from_secs(3);
-const MAX_ADDRESS_BYTES: u64 = 512;
+const MAX_KNOCK_BYTES: u64 = 16 << 10;
 /// The listener's last word in a handshake.
 const WELCOME: u8 = 1;
 const REMOVED: u8 = 2;
-pub(super) const HANDSHAKE_WAIT: Duration = Duration::from_secs(3);
+/// How long a dial may take at first.
+const DIAL_WAIT: Duration = Duration::from_secs(3);
+/// How long a handshake may take where there is no second try. A listener cannot learn who needs longer.
+pub(super) const HANDSHAKE_WAIT: Duration = Duration::from_secs(10);
 /// Callers past this many, not yet known to be nodes, are hung up on.
 pub(super) const HANDSHAKES: usize = 256;
 /// The pause between two dials. It doubles after so many failures, and so stays a small part of the outage.
@@ -100,7 +104,7 @@ impl Dialer {
 
     /// Tells every other node that this one, which was removed, has erased its secrets.
     pub(crate) async fn say_erased(&self) {
-        let say = |peer| timeout(HANDSHAKE_WAIT, self.dial(peer, ERASED));
+        let say = |peer| timeout(DIAL_WAIT, self.dial(peer, ERASED));
         let others = self
             .node
             .addresses()
@@ -110,14 +114,17 @@ impl Dialer {
     }
 
     async fn dial(&self, peer: NodeId, lane: u8) -> io::Result<Stream> {
-        let name = self.node.directory.borrow().addresses.get(&peer).cloned();
+        let name = self.node.address_of(peer);
         let call = Call {
             credentials: &self.node.credentials,
             source: self.source,
             peer,
             opening: opening(VERSION, lane, self.node.id()),
         };
-        let (stream, word) = call.to(name.unwrap_or_default()).await?;
+        let (stream, word) = tokio::select! {
+            called = call.to(name.as_deref().unwrap_or_default()) => called?,
+            () = self.node.move_of(peer, &name) => return Err(io::Error::other("its address has changed")),
+        };
         if word == REMOVED {
             self.node.stop_as_removed();
             return Err(io::ErrorKind::PermissionDenied.into());
@@ -136,20 +143,16 @@ struct Call<'a> {
 
 impl Call<'_> {
     /// Gives the connection, and the listener's last word.
-    async fn to(&self, name: String) -> io::Result<(Stream, u8)> {
+    async fn to(&self, name: &str) -> io::Result<(Stream, u8)> {
         let mut found = addresses_of(name).await?;
         found.sort_by_key(|address| address.is_ipv4() != self.source.is_ipv4());
         first_to_answer(found.into_iter().map(|it| self.at(it))).await
     }
 
     async fn at(&self, address: SocketAddr) -> io::Result<(Stream, u8)> {
-        let socket = api::socket_for(address)?;
-        let can_reach = address.ip().is_loopback() || !self.source.is_loopback();
-        if address.is_ipv4() == self.source.is_ipv4() && can_reach {
-            socket.bind(SocketAddr::new(self.source, 0))?;
-        }
-        let mut stream = TcpSocket::connect(socket, address).await?;
-        stream.set_nodelay(true)?;
+        let can_reach = address.is_ipv4() == self.source.is_ipv4()
+            && (address.ip().is_loopback() || !self.source.is_loopback());
+        let mut stream = connect(address, can_reach.then_some(self.source)).await?;
         stream.write_all(&self.opening).await?;
         let connector = &self.credentials.connector;
         let connecting = connector.connect(credentials::name_of(self.peer), buffered(stream));
@@ -174,7 +177,7 @@ pub(super) async fn speaks(
         peer,
         opening,
     };
-    call.to(name.into()).await.is_ok()
+    call.to(name).await.is_ok()
 }
 
 /// The node that is calling, if it wants a link in an earlier version.
@@ -269,11 +272,10 @@ impl Mesh {
 
     async fn keep_dialling(self: Arc<Self>, peer: NodeId, lane: Lane) {
         let (mut last_failure, mut failures) = (None, 0_u32);
-        let sign_of_life = self.sign_of_life(peer);
+        let (sign_of_life, patience) = (self.sign_of_life(peer), Patience::new(DIAL_WAIT));
         while !self.node.is_removed(peer) {
             let (began, has_shown_itself) = (Instant::now(), sign_of_life.notified());
-            let dialled = timeout(HANDSHAKE_WAIT, self.dialer.dial(peer, lane as u8)).await;
-            match dialled.unwrap_or_else(|late| Err(late.into())) {
+            match patience.within(self.dialer.dial(peer, lane as u8)).await {
                 Ok(stream) => {
                     self.serve(peer, lane, stream).await;
                     failures = 0;
@@ -297,15 +299,16 @@ impl Mesh {
     }
 
     async fn keep_knocking(self: Arc<Self>, peer: NodeId) {
+        let patience = Patience::new(DIAL_WAIT);
         while !self.node.is_removed(peer) {
             if !self.node.peers.is_linked(peer) {
-                let own = self.node.catalog().nodes().get(&self.node.id()).cloned();
+                let own = cbor::encode(&self.node.own_addresses());
                 let knock = async {
                     let mut stream = self.dialer.dial(peer, KNOCK).await?;
-                    (stream.write_all(own.unwrap_or_default().address.as_bytes())).await?;
+                    stream.write_all(&own).await?;
                     stream.shutdown().await
                 };
-                drop(timeout(HANDSHAKE_WAIT, knock).await);
+                drop(patience.within(knock).await);
             }
             sleep(KNOCK_PERIOD).await;
         }
@@ -345,13 +348,9 @@ impl Mesh {
             }
             KNOCK if greeting == GREETING => {
                 let stream = self.authenticate(peer, stream.into_std()?).await?;
-                let mut address = String::new();
-                (stream.take(MAX_ADDRESS_BYTES).read_to_string(&mut address)).await?;
-                self.node.directory.send_if_modified(|directory| {
-                    let is_news = !address.is_empty() && !directory.addresses.contains_key(&peer);
-                    (directory.addresses).extend(is_news.then_some((peer, address)));
-                    is_news
-                });
+                let mut said = Vec::new();
+                (stream.take(MAX_KNOCK_BYTES).read_to_end(&mut said)).await?;
+                (self.node).hear_knock(peer, cbor::decode(&said).map_err(io::Error::other)?);
                 self.sign_of_life(peer).notify_waiters();
                 return Ok(());
             }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::{SinkExt, StreamExt};
-use hearth_client::{Address, Network, WebSocket};
+use hearth_client::{Address, Network, Patience, WebSocket};
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::{Call, Hello, Problem, ProblemCode, Reply, ServerMessage};
 use parking_lot::Mutex;
@@ -41,7 +41,7 @@ pub(crate) struct Confirmed {
     pub(crate) seq: hearth_core::Seq,
 }
 
-/// How long connecting and the greeting may take.
+/// How long connecting and the greeting may take at first.
 const DIAL_WAIT: Duration = Duration::from_secs(2);
 /// How long a failure to connect is given as the answer, without trying again.
 const REDIAL: Duration = Duration::from_millis(200);
@@ -83,6 +83,7 @@ pub(crate) struct Upstream {
     /// Each view that has one of those turns, or waits for one, holds a clone.
     viewers: Arc<()>,
     vigil: Arc<Vigil>,
+    dial_wait: Patience,
     /// If its last greeting came, the node that this named, or none if it is a relay.
     greeted: Mutex<Option<Option<u16>>>,
 }
@@ -119,6 +120,7 @@ impl Upstream {
             views: Semaphore::new(VIEWS_AT_ONCE),
             viewers: Arc::default(),
             vigil: Arc::default(),
+            dial_wait: Patience::new(DIAL_WAIT),
             greeted: Mutex::new(None),
         })
     }
@@ -175,7 +177,10 @@ impl Upstream {
     /// A new connection, and the greeting that came on it.
     pub(crate) async fn greet(&self) -> Result<(WebSocket, Hello), Problem> {
         hearth_client::count!("upstream_dials");
-        let (mut dial, patience) = (pin!(timeout(DIAL_WAIT, self.dial())), self.vigil.patience());
+        let (mut dial, patience) = (
+            pin!(self.dial_wait.within(self.dial())),
+            self.vigil.patience(),
+        );
         let dialled = match timeout(patience, &mut dial).await {
             Ok(dialled) => dialled,
             Err(_) => {
@@ -186,13 +191,12 @@ impl Upstream {
             }
         };
         *self.greeted.lock() = match &dialled {
-            Ok(Ok((_, hello))) => Some(hello.node),
+            Ok((_, hello)) => Some(hello.node),
             _ => None,
         };
         let cause = match dialled {
-            Ok(Ok(connection)) => return Ok(connection),
-            Ok(Err(error)) => error.to_string(),
-            Err(_) => "it did not answer in time".into(),
+            Ok(connection) => return Ok(connection),
+            Err(error) => error.to_string(),
         };
         let before = self.vigil.faulted.lock().replace(Instant::now());
         self.vigil.shun(UNREACHABLE);

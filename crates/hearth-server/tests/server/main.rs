@@ -13,6 +13,7 @@ mod conditions;
 mod crowds;
 mod cuts;
 mod damage;
+mod dialling;
 mod dropping;
 mod evicting;
 mod feeds;

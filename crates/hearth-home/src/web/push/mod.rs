@@ -4,6 +4,7 @@
 //! leaves nothing to erase. It is encrypted for the browser (`sealing`), and handed to that browser's push
 //! `service`, whose answer says whether to `retry`.
 
+mod dialled;
 mod lookout;
 mod retry;
 mod sealing;

@@ -31,8 +31,9 @@ impl Delivery {
         };
         match status {
             200..300 => Self::Taken,
+            // 401 and 403 speak of our token, as when this machine's clock is wrong (RFC 8292, section 4.2).
             // Microsoft's service throttles with 406.
-            406 | 408 | 425 | 429 | 500.. => {
+            401 | 403 | 406 | 408 | 425 | 429 | 500.. => {
                 Self::PutOff(retry_after.and_then(asked).unwrap_or_default())
             }
             _ => Self::Refused,
@@ -59,7 +60,8 @@ fn a_service_is_left_alone_for_as_long_as_it_asks_and_a_lasting_error_ends_the_t
         assert_eq!(of(429, Some(header)), Delivery::PutOff(asked));
     }
     assert_eq!(of(503, Some("soon")), Delivery::UNANSWERED);
-    for status in [301, 400, 403, 404, 410, 413] {
+    assert_eq!([401, 403].map(|it| of(it, None)), [Delivery::UNANSWERED; 2]);
+    for status in [301, 400, 404, 410, 413] {
         assert_eq!(of(status, None), Delivery::Refused);
     }
     assert_eq!(rest_ms(asked, 0), 300_000);

@@ -1,20 +1,20 @@
 //! Handing a notice to a push service. A member chooses its address, so it is dialled only through the
 //! fence, and no redirect is followed.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::http::Uri;
-use hearth_client::{Address, Dial, SystemRoots};
+use hearth_client::{Address, Dial, SystemRoots, connect, first_to_answer};
 use hearth_core::Invalid;
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 use ureq::Agent;
-use ureq::config::Config;
 use ureq::tls::{Certificate, TlsConfig};
-use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
-use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
+use ureq::unversioned::transport::{Connector, RustlsConnector};
 
+use super::dialled::Dialled;
 use super::retry::Delivery;
 use super::sealing::{Sender, seal};
 use crate::Error;
@@ -78,8 +78,14 @@ pub(super) async fn deliver(
         return Delivery::Refused;
     };
     let authorization = sender.authorization(&origin, home.site.origin(), now_ms());
-    let (endpoint, fence) = (to.endpoint.clone(), home.peers.fence());
-    let turn = UNDER_WAY.acquire().await;
+    let (endpoint, turn) = (to.endpoint.clone(), UNDER_WAY.acquire().await);
+    let dialled = match dial(&origin, &home.peers.fence()).await {
+        Ok(dialled) => dialled,
+        Err(error) => {
+            tracing::warn!("the push service {origin} did not take a notice: {error}");
+            return Delivery::UNANSWERED;
+        }
+    };
     let send = move || {
         let config = Agent::config_builder()
             .proxy(None)
@@ -89,12 +95,16 @@ pub(super) async fn deliver(
             .http_status_as_error(false)
             .timeout_global(Some(PATIENCE))
             .build();
-        let reply = Agent::with_parts(config, DefaultConnector::default(), fence)
-            .post(endpoint)
-            .header("authorization", authorization)
-            .header("content-encoding", "aes128gcm")
-            .header("ttl", KEPT_SECONDS)
-            .send(&body);
+        let reply = Agent::with_parts(
+            config,
+            dialled.clone().chain(RustlsConnector::default()),
+            dialled,
+        )
+        .post(endpoint)
+        .header("authorization", authorization)
+        .header("content-encoding", "aes128gcm")
+        .header("ttl", KEPT_SECONDS)
+        .send(&body);
         drop(turn);
         let delivery = reply.as_ref().map_or(Delivery::UNANSWERED, |reply| {
             let retry_after = reply.headers().get("retry-after");
@@ -112,40 +122,26 @@ pub(super) async fn deliver(
         .unwrap_or(Delivery::UNANSWERED)
 }
 
-impl Resolver for Fence {
-    fn resolve(
-        &self,
-        uri: &Uri,
-        config: &Config,
-        timeout: NextTimeout,
-    ) -> Result<ResolvedSocketAddrs, ureq::Error> {
-        let found = DefaultResolver::default().resolve(uri, config, timeout)?;
-        match found.iter().all(|it| self.admits(*it)) {
-            true => Ok(found),
-            false => Err(ureq::Error::Io(ErrorKind::PermissionDenied.into())),
-        }
-    }
+async fn dial(origin: &str, fence: &Fence) -> io::Result<Dialled> {
+    let Address { host, port, .. } = origin.parse().map_err(io::Error::other)?;
+    let dial = async {
+        let admitted = fence.addresses_at(&host, port).await?;
+        first_to_answer(admitted.into_iter().map(|it| connect(it, None))).await
+    };
+    Dialled::new(timeout(PATIENCE, dial).await??)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn an_address_is_checked_again_when_it_is_dialled() {
+    #[tokio::test]
+    async fn an_address_is_checked_again_when_it_is_dialled() {
         let neighbour = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         neighbour.set_nonblocking(true).unwrap();
-        let config = Agent::config_builder()
-            .proxy(None)
-            .timeout_global(Some(PATIENCE))
-            .build();
-        let agent = Agent::with_parts(config, DefaultConnector::default(), Fence::default());
-        assert!(
-            agent
-                .get(format!("http://{}", neighbour.local_addr().unwrap()))
-                .call()
-                .is_err()
-        );
+        let origin = format!("https://{}", neighbour.local_addr().unwrap());
+        let refusal = dial(&origin, &Fence::default()).await.unwrap_err();
+        assert_eq!(refusal.kind(), ErrorKind::PermissionDenied);
         assert_eq!(
             neighbour.accept().unwrap_err().kind(),
             ErrorKind::WouldBlock

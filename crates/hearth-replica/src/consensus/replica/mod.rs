@@ -235,7 +235,7 @@ impl Replica {
         Self::erase(host, self.shard);
     }
 
-    fn id(&self) -> ReplicaId {
+    pub(super) fn id(&self) -> ReplicaId {
         ReplicaId(self.raft.id)
     }
 

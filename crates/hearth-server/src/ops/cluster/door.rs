@@ -86,7 +86,7 @@ impl Steward {
             let description = |catalog: &Catalog| {
                 let mut info = catalog.nodes().get(&me).cloned().unwrap_or_default();
                 info.address.clone_from(address);
-                Amendment::Describe(me, info)
+                Amendment::Relocate(me, info)
             };
             if let Err(problem) = self.amend(description).await {
                 tracing::warn!(

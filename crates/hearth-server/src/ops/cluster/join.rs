@@ -16,14 +16,13 @@ use std::{fmt, io};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use data_encoding::BASE32_DNSSEC;
-use hearth_client::{addresses_of, first_to_answer};
+use hearth_client::{addresses_of, connect, first_to_answer};
 use hearth_core::{Did, Hash, cbor};
 use hearth_replica::NodeId;
 use hearth_replica::catalog::NodeInfo;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::admin::Overview;
@@ -37,7 +36,7 @@ use crate::{Config, credentials, files, node};
 
 const PREFIX: &str = "hearth1-";
 const MESSAGE_BYTES: u32 = 4 << 20;
-const JOIN_WAIT: Duration = Duration::from_secs(20);
+const JOIN_WAIT: Duration = Duration::from_secs(60);
 
 /// Lets one node join, once, for a short time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -166,7 +165,7 @@ fn claim(token: &Token, folder: &Path) -> Result<(Hash, PathBuf)> {
 async fn apply(token: &Token, claim: Hash, info: NodeInfo) -> Result<Welcome> {
     let (inviter, address) = &token.inviter;
     let greet = |address| async move {
-        let mut stream = TcpStream::connect(address).await?;
+        let mut stream = connect(address, None).await?;
         stream.write_all(&node::join_opening(token.node)).await?;
         let authority: Option<String> = receive(&mut stream).await.map_err(io::Error::other)?;
         Ok((stream, authority))
