@@ -32,9 +32,9 @@ const PAUSE: Duration = Duration::from_millis(200);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Waits {
     /// Shards that take no writes.
-    shards: BTreeMap<ShardId, BTreeSet<NodeId>>,
+    shards: Vec<(ShardId, BTreeSet<NodeId>)>,
     /// Nodes that count in no lease.
-    nodes: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    nodes: Vec<(NodeId, BTreeSet<NodeId>)>,
 }
 
 impl Waits {
@@ -43,13 +43,13 @@ impl Waits {
     }
 
     fn absent(&self) -> String {
-        let all = self.shards.values().chain(self.nodes.values());
+        let all = (self.shards.iter().map(|it| &it.1)).chain(self.nodes.iter().map(|it| &it.1));
         list(BTreeSet::from_iter(all.flatten()))
     }
 
     fn waiting(&self) -> String {
-        let shards = format!("these shards: {}", list(self.shards.keys()));
-        let nodes = format!("these nodes: {}", list(self.nodes.keys()));
+        let shards = format!("these shards: {}", list(self.shards.iter().map(|it| it.0)));
+        let nodes = format!("these nodes: {}", list(self.nodes.iter().map(|it| it.0)));
         match (self.shards.is_empty(), self.nodes.is_empty()) {
             (true, _) => nodes,
             (_, true) => shards,
@@ -60,17 +60,26 @@ impl Waits {
     /// Those of these waits that no reply shows to have ended, and those that the replies name.
     fn left_after(mut self, replies: Vec<(NodeId, Standing)>) -> Self {
         for (node, reply) in &replies {
-            self.shards.retain(|it, _| !reply.served.contains(it));
-            self.nodes.retain(|it, _| it != node || !reply.has_lease);
+            self.shards.retain(|it| !reply.served.contains(&it.0));
+            self.nodes.retain(|it| it.0 != *node || !reply.has_lease);
         }
         for (_, Standing { waits, .. }) in replies {
             self.nodes.extend(waits.nodes);
-            for (shard, nodes) in waits.shards {
-                self.shards.entry(shard).or_default().extend(nodes);
-            }
+            self.shards.extend(waits.shards);
         }
-        self
+        Self {
+            shards: merged(self.shards),
+            nodes: merged(self.nodes),
+        }
     }
+}
+
+fn merged<K: Ord>(waits: Vec<(K, BTreeSet<NodeId>)>) -> Vec<(K, BTreeSet<NodeId>)> {
+    let mut all = BTreeMap::<_, BTreeSet<_>>::new();
+    for (waiter, absent) in waits {
+        all.entry(waiter).or_default().extend(absent);
+    }
+    all.into_iter().collect()
 }
 
 /// Ends these waits, if there are any.
@@ -100,18 +109,18 @@ pub(crate) fn listen(node: &Arc<Node>) {
 
 async fn excuse(node: Arc<Node>, Waits { shards, nodes }: Waits) -> Standing {
     let (me, mut standing) = (node.id(), Standing::default());
-    if let Some(absent) = nodes.get(&me) {
+    if let Some((_, absent)) = nodes.iter().find(|it| it.0 == me) {
         node.excuse_tellers(absent).await;
     }
-    for &shard in shards.keys() {
+    for &(shard, _) in &shards {
         let leads = node.route(shard).leader == Some(me);
         if leads && node.catch_up(shard, now_ms(), Duration::ZERO).await {
             standing.served.push(shard);
         }
     }
     let left = node.with_consensus(move |consensus| {
-        consensus.excuse(&shards);
-        consensus.awaited()
+        consensus.excuse(&shards.into_iter().collect());
+        Vec::from_iter(consensus.awaited())
     });
     standing.waits.shards = left.await.unwrap_or_default();
     let tellers = node.awaited_tellers();

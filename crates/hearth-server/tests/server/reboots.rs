@@ -70,7 +70,7 @@ impl Scene {
         let admin = self.cluster.admin_client(self.node);
         let go_on = move || admin.post("/go-on", &admin.get::<Value>("/go-on")?);
         let left: Value = spawn_blocking(go_on).await.unwrap().unwrap();
-        left == json!({"shards": {}, "nodes": {}})
+        left == json!({"shards": [], "nodes": []})
     }
 
     async fn save(&self) {

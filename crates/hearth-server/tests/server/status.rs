@@ -37,7 +37,7 @@ async fn a_dead_node_whose_shards_have_other_replicas_is_never_said_to_have_the_
         .post::<()>("/cluster/node", &leaving))
     .unwrap();
     eventually("it is removed", async || {
-        let dead = cluster.admin(1, "/cluster").await["nodes"][3].take();
+        let dead = cluster.admin(1, "/cluster").await["nodes"][3].clone();
         assert_ne!(dead["hasOnlyCopies"], true);
         dead.is_null().then_some(())
     })
