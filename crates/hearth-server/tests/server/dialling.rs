@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use hearth_server::Tls;
+use rustls::version::TLS12;
+use rustls::{ClientConfig, ClientConnection, RootCertStore};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
@@ -78,18 +80,22 @@ async fn a_node_links_though_every_handshake_takes_longer_than_its_first_timeout
     until_linked(&cluster, 2, &[1]).await;
 }
 
-/// The first record of TLS 1.2, for ECDSA and AES-128 on P-256.
+/// The first record of a client that speaks only TLS 1.2.
 fn client_hello(has_extended_master_secret: bool) -> Vec<u8> {
-    let sized = |bytes: &[u8]| [&(bytes.len() as u16).to_be_bytes()[..], bytes].concat();
-    let (groups, signatures) = ([0, 10, 0, 4, 0, 2, 0, 23], [0, 13, 0, 4, 0, 2, 4, 3]);
-    let mut extensions = [groups, signatures].concat();
-    if has_extended_master_secret {
-        extensions.extend([0, 23, 0, 0]);
+    const EXTENSION: [u8; 4] = [0, 23, 0, 0];
+    let config = ClientConfig::builder_with_provider(hearth_client::tls_provider().into());
+    let config = config.with_protocol_versions(&[&TLS12]).unwrap();
+    let config = config.with_root_certificates(RootCertStore::empty());
+    let name = "localhost".try_into().unwrap();
+    let client = ClientConnection::new(config.with_no_client_auth().into(), name);
+    let mut hello = Vec::new();
+    client.unwrap().write_tls(&mut hello).unwrap();
+    if !has_extended_master_secret {
+        // This makes it an extension that nobody knows.
+        let place = hello.windows(4).rposition(|it| it == EXTENSION).unwrap();
+        hello[place] = 0x7a;
     }
-    let offer = [0, 0, 2, 0xc0, 0x2b, 1, 0];
-    let hello = [&[3, 3][..], &[7; 32], &offer, &sized(&extensions)].concat();
-    let message = [&[1, 0][..], &sized(&hello)].concat();
-    [&[22, 3, 1][..], &sized(&message)].concat()
+    hello
 }
 
 #[tokio::test]
@@ -107,6 +113,8 @@ async fn tls_without_the_extended_master_secret_is_refused() {
             .await
             .unwrap();
         stream.write_all(&client_hello(is_strong)).await.unwrap();
-        assert_eq!(stream.read_u8().await.ok() == Some(HANDSHAKE), is_strong);
+        let mut answer = [0; 7];
+        stream.read_exact(&mut answer).await.unwrap();
+        assert_eq!(answer[0] == HANDSHAKE, is_strong, "{answer:?}");
     }
 }
