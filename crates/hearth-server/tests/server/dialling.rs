@@ -90,9 +90,10 @@ fn client_hello(has_extended_master_secret: bool) -> Vec<u8> {
     let client = ClientConnection::new(config.with_no_client_auth().into(), name);
     let mut hello = Vec::new();
     client.unwrap().write_tls(&mut hello).unwrap();
-    if !has_extended_master_secret {
-        // This makes it an extension that nobody knows.
-        let place = hello.windows(4).rposition(|it| it == EXTENSION).unwrap();
+    // This makes it an extension that nobody knows. The list of curves can end in the same bytes, and can spare that one.
+    while !has_extended_master_secret
+        && let Some(place) = hello.windows(4).position(|it| it == EXTENSION)
+    {
         hello[place] = 0x7a;
     }
     hello
