@@ -42,3 +42,6 @@ But beside a dead node that is the very wait that the ticket was meant to end. T
 ## Why it was not landed
 
 The argument holds for the log, but not yet for revocations or after an operator's word. A rule that ends a wait and sometimes lets a revoked device back in is worse than the wait.
+
+[`consensus.patch`](experiments/tickets/consensus.patch) has the rule for consensus alone, and two stories for the simulator. One takes an image at each millisecond of a stop and a start. The server never calls it.
+It has not been compiled or run.

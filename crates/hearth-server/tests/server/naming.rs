@@ -100,11 +100,12 @@ async fn a_recovery_finds_by_their_roots_two_histories_that_no_terms_show() {
     // The operator takes those for reboots.
     let waits = eventually("every shard waits", async || {
         let waits: Value = cluster.admin_client(2).get("/go-on").ok()?;
-        (waits.as_array()?.len() == 3).then_some(waits)
+        (waits["shards"].as_array()?.len() == 3).then_some(waits)
     })
     .await;
     let left = cluster.admin_client(2).post("/go-on", &waits);
-    assert_eq!(left.ok(), Some(serde_json::json!([])));
+    let nothing = serde_json::json!({"shards": [], "nodes": []});
+    assert_eq!(left.ok(), Some(nothing));
     for post in groups.into_iter().flat_map(|it| owner.posts(it, 20)) {
         cluster.connect(2).await.save(&[post]).await;
     }
