@@ -392,6 +392,12 @@ impl Client {
         Some(self.followers.get(&group)?.status(self.session.now_ms))
     }
 
+    /// Until when a followed group stays fresh if it hears no more, unless it is stale already.
+    pub fn fresh_until_ms(&self, group: GroupId) -> Option<u64> {
+        let until_ms = self.followers.get(&group)?.fresh_until_ms();
+        (self.session.now_ms < until_ms).then_some(until_ms)
+    }
+
     /// How many entries of its channels a followed group has brought in frames.
     pub fn entries_taken(&self, group: GroupId) -> u64 {
         self.followers.get(&group).map_or(0, |it| it.entries_taken)

@@ -89,7 +89,7 @@ impl Home {
     ) -> Result<impl Stream<Item = Vec<Line>>, Error> {
         let group = self.group_named(&member, &request.group).await?;
         let visit = self.visit(&member, group, CONFIRM_PATIENCE).await?;
-        let (now, epoch, channel, news) = {
+        let (now, epoch, channel, news, began) = {
             let mut link = self.link.lock();
             let (view, now) = visit.view(&mut link)?;
             let core = view.core().expect("a shown view has its core");
@@ -104,6 +104,7 @@ impl Home {
                 view.epoch(),
                 channel,
                 link.followed(group).expect("it has a view").listen(now.seq),
+                look_at(&mut link, group),
             )
         };
         let (rewound, told) = resuming::beginning(&request, now)?;
@@ -147,7 +148,8 @@ impl Home {
                 }
             })
         });
-        Ok(marks::marked(self, first, updates, request.beats))
+        let look = move || look_at(&mut self.link.lock(), group);
+        Ok(marks::marked(look, (first, began), updates, request.beats))
     }
 
     /// For a listener whose lines have waited.
@@ -163,6 +165,16 @@ impl Home {
             None => Withdrawals::unknown(epoch),
         })
     }
+}
+
+/// How a group's view stands, unless it is stale.
+fn look_at(link: &mut Link, group: GroupId) -> Option<marks::Look> {
+    let client = link.client();
+    Some(marks::Look {
+        place: client.view(group)?.place()?,
+        now_ms: hearth_client::now_ms(),
+        fresh_until_ms: client.fresh_until_ms(group)?,
+    })
 }
 
 fn withdrawn_after(link: &mut Link, group: GroupId, place: Place) -> Withdrawals {
