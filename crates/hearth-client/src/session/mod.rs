@@ -24,7 +24,8 @@ use crate::{Config, Event};
 
 /// How long a call waits on a silent line.
 const CALL_MS: u64 = 15_000;
-/// How long it waits for a node that is heard from. A view may stand in line there for most of this.
+/// How long it waits for a node that is heard from. A view may stand in line there for most of this, and so may any
+/// call while the host is late.
 const QUEUED_MS: u64 = 60_000;
 /// How long it waits for a relay that is heard from. The reply may be on its way to the relay, which
 /// refuses the call once its own line is silent.
@@ -188,7 +189,8 @@ impl Session {
     /// The oldest call, and when it fails.
     pub(crate) fn oldest_call(&self) -> Option<(u64, u64)> {
         let (token, (since_ms, _)) = self.calls.first_key_value()?;
-        let is_queued = self.views.awaits(*token) && self.link.is_steady();
+        let is_queued =
+            (self.views.awaits(*token) || self.link.is_late(self.now_ms)) && self.link.is_steady();
         let patience_ms = if is_queued { QUEUED_MS } else { CALL_MS };
         Some((*token, self.wait_ends_ms(*since_ms, patience_ms)))
     }

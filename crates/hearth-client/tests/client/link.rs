@@ -110,6 +110,24 @@ fn a_server_that_has_said_that_the_host_is_late_is_still_left_if_it_fails_or_lie
 }
 
 #[test]
+fn a_call_to_a_late_node_is_not_given_up_while_it_may_still_be_in_line() {
+    let mut world = World::balanced();
+    world.client.connect();
+    world.client.follow(world.host.group, Following::default());
+    world.sync();
+    world.health = [Health::Late; 3];
+    world.meddler = Box::new(|it| !matches!(it, ServerMessage::Reply(_)));
+    let call = Call::GetPages(GetPages {
+        group: world.host.group,
+        keys: Vec::new(),
+        newest: Vec::new(),
+    });
+    world.client.call(call, None);
+    let has_failed = |it: &mut World| it.count(|it| matches!(it, Event::Reply { .. })) > 0;
+    assert_eq!(world.until(has_failed), 60_000);
+}
+
+#[test]
 fn a_frozen_server_is_left_at_once_even_for_a_swamped_one() {
     let mut world = World::online();
     (world.health[0], world.swamped) = (Health::Frozen, true);
