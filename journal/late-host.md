@@ -25,6 +25,9 @@ The word must be given to be had, so every real fault is left as quickly as befo
 
 A false word holds a watcher for 20 s, and a client that watches nothing for one to five minutes. Its views are marked stale meanwhile, and unwatched ones drop their bodies in time.
 
+Bodies were at first held back as soon as a probe had waited a second. The fault test `silence` then found a text that came 7 s late, though its holder could be reached: a short outage had brought the word,
+and the next confirmation came seconds after its end. So they are now held back only while the view is stale, and are due again as soon as it is fresh.
+
 ## What lost
 
 | Option | Why not |

@@ -34,6 +34,21 @@ get now says that the host signs. Without TLS nothing is authenticated, and the 
 
 The client's secret does not come from its seed. That feeds a quick generator whose other draws are public, such as the nonces of edits.
 
+## What it costs
+
+Each figure is the best of 200 on one core of a crowded machine, in the tests' optimised build, with the host's own key and so no warrant.
+
+| Who | Step | µs | Bytes |
+|---|---|---|---|
+| Node | Signing a round of probes | 12 | |
+| Node | Signing a round of 1,000 heads, and encoding them for a relay | 337 and 160 | 38,194 |
+| Relay | A tree of 1,000 nonces; reading 1,000 heads | 251; 342 | |
+| Relay | One client's proof of 4 of those heads | 4.4 | 1,268 |
+| Client | Checking that | 56 | |
+
+By arithmetic, eight relays that each poll 3,000 groups twice a second cost all the nodes together 0.024 cores, whatever the number of clients.
+An idle server with four groups at each of three nodes is sent about 3.5 kB more for each poll, or 500 bytes a second.
+
 ## What lost
 
 | Option | Why not |

@@ -105,12 +105,6 @@ impl Freshness {
         self.fresh_until_ms.saturating_sub(limits::FRESH_MS)
     }
 
-    /// Whether the view is stale, or has waited for a head for so long that it has probed again.
-    pub(super) fn is_overdue(&self, now_ms: u64) -> bool {
-        let has_waited = |probe: &Probe| probe.sent_ms + REPEAT.first_ms <= now_ms;
-        now_ms >= self.fresh_until_ms || self.probes.front().is_some_and(has_waited)
-    }
-
     /// Has a probe sent soon after `at_ms`, but only once the view has reached the last one's head.
     pub(super) fn probe_after(&mut self, at_ms: u64) {
         if !self.is_waiting() {

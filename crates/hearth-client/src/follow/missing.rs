@@ -258,6 +258,16 @@ impl Missing {
         true
     }
 
+    /// The host has caught up, so no body need wait for longer than after a miss.
+    pub(super) fn hasten(&mut self, now_ms: u64) {
+        let latest_ms = now_ms + PAUSE.most_ms;
+        for (due_ms, post) in self.due.split_off(&(latest_ms, EditId([0; _]))) {
+            let wanted = self.by_post.get_mut(&post).filter(|it| !it.is_gone);
+            let due_ms = wanted.map_or(due_ms, |it| *it.due_ms.insert(latest_ms));
+            self.due.insert((due_ms, post));
+        }
+    }
+
     /// The calls so far will get no reply, and another server may have what this one lacked. A body
     /// that is only noticed keeps its time, so that no number of reconnections puts it off.
     pub(super) fn restart(&mut self, now_ms: u64) {

@@ -136,18 +136,34 @@ fn a_frozen_server_is_left_at_once_even_for_a_swamped_one() {
 }
 
 #[test]
-fn a_late_host_is_asked_for_no_body_that_its_frames_lack_until_it_has_caught_up() {
+fn a_view_that_a_late_host_has_left_stale_asks_for_few_bodies_until_it_is_fresh() {
     let mut world = World::following(Host::new(), Following::default());
-    world.health = [Health::Late; 3];
+    (world.health, world.swamped) = ([Health::Late; 3], true);
+    world.host.post("ann", 0, "lacked while the view is fresh");
+    let mut bodies = std::mem::take(&mut world.host.bodies);
+    let calls = |world: &mut World| {
+        let sent = world.sent.drain(..);
+        sent.filter(|it| matches!(it, ClientMessage::Call(_)))
+            .count()
+    };
+    calls(&mut world);
+    world.run(4_500);
+    assert!(calls(&mut world) > 0, "a short delay holds back no body");
+    world.run(8_000);
     world.host.chatter(20);
-    let bodies = std::mem::take(&mut world.host.bodies);
-    world.sent.clear();
-    world.run(15_000);
-    let is_call = |it: &ClientMessage| matches!(it, ClientMessage::Call(_));
-    assert!(!world.sent.iter().any(is_call), "{:?}", world.sent);
+    bodies.extend(world.host.bodies.drain());
+    calls(&mut world);
+    world.run(30_000);
+    assert!(calls(&mut world) <= 3);
+
     (world.health, world.host.bodies) = ([Health::Up; 3], bodies);
-    let has_come = |it: &Event| matches!(it, Event::Bodies { bodies, .. } if bodies.len() == 20);
-    assert!(world.until(|it| it.count(has_come) == 1) < 4_100);
+    world.until(|it| it.status().fresh);
+    world.run(2_100);
+    let came = world.events.iter().map(|it| match it {
+        Event::Bodies { bodies, .. } => bodies.len(),
+        _ => 0,
+    });
+    assert_eq!(came.sum::<usize>(), 21);
 }
 
 #[test]
