@@ -21,7 +21,7 @@ SHIM = r"""
 ssize_t pwrite64(int fd, const void *from, size_t size, off64_t at) {
     char link[40], path[4096] = "";
     sprintf(link, "/proc/self/fd/%d", fd);
-    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/bodies/") && !strstr(path, "/journal/") && !strstr(path, "/staged/"))
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/bodies/") && !strstr(path, "/journal/"))
         while (!access(getenv("HELD"), F_OK)) usleep(10000);
     return syscall(SYS_pwrite64, fd, from, size, at);
 }

@@ -1,45 +1,40 @@
 //! Holding back "saved" until a majority has a run's texts on disk.
 //!
 //! A sender that is told "saved" may never send those texts again. So they stay with their ticket, and
-//! the ticket in its sender's budget, until the replicas have synced them. If too few can, the sender is
-//! told to try those edits again, and is given their stored verdicts once it has worked.
+//! the ticket in its sender's budget, until the replicas have synced them. Nearly always they have said so
+//! by the time of the verdict, and nothing waits. If too few can, the sender is told to try those edits again, and is given their stored verdicts once it has worked.
 //!
 //! A sender who owes the texts is also sent a `#paid`, right behind the verdicts.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use foldhash::HashMap;
 use hearth_client::count;
 use hearth_core::wire::Outcome;
 use hearth_core::wire::call::{Paid, PaidTexts};
 use hearth_core::{Answer, Class, OpenRun, Retry, Seq, Wait};
-use hearth_replica::{NodeId, ShardId};
+use hearth_replica::ShardId;
 use tokio::time::timeout;
 
 use super::Admission;
 use super::announcing::Decided;
 use super::ticket::Ticket;
-use crate::bodies::{Cacheable, Quorum, STAGED_FOR};
+use crate::bodies::{Cacheable, KEPT_FOR, Quorum, Receipt};
 use crate::node::proposal::Intake;
 
-const UNSYNCED: Answer = Answer::Retry(Retry {
-    why: Wait::Text,
-    delay_ms: 500,
-    edit: None,
-});
+const RETRY_MS: u32 = 500;
 /// The longest that texts hold up the answer to a retraction, or to moderation, in the same run.
 pub(super) const URGENT_WAIT: Duration = Duration::from_secs(1);
 
 /// The texts of a run that the replicas are to keep.
 pub(super) struct Shipped {
-    shard: ShardId,
-    epoch: u32,
+    /// It has the shard's voters once its leader has named them.
+    quorum: Quorum,
     texts: Vec<Cacheable>,
-    /// A time before any replica had them.
-    sent: Instant,
+    /// What the replicas have said of them, once they are sent.
+    receipt: Option<Arc<Receipt>>,
     pub(super) has_urgent_edit: bool,
-    /// The shard's voters, once its leader has named them.
-    voters: Vec<NodeId>,
 }
 
 impl Shipped {
@@ -49,24 +44,41 @@ impl Shipped {
         texts: Vec<Cacheable>,
     ) -> Option<Self> {
         (!texts.is_empty()).then(|| Self {
-            shard,
-            epoch,
+            quorum: Quorum {
+                shard,
+                epoch,
+                voters: Vec::new(),
+            },
             texts,
-            sent: Instant::now(),
+            receipt: None,
             has_urgent_edit: (run.edits.iter()).any(|(_, it)| it.action.class() != Class::Ordinary),
-            voters: Vec::new(),
         })
     }
 
-    pub(super) fn has_revision(&self) -> bool {
-        (self.texts.iter()).any(|(_, shown, _)| shown.version != shown.reference.uri.post)
+    /// Their receipt, if any of them is a revision's.
+    pub(super) fn revisions_receipt(&self) -> Option<Arc<Receipt>> {
+        let revises = |(_, shown, _): &Cacheable| shown.version != shown.reference.uri.post;
+        self.texts
+            .iter()
+            .any(revises)
+            .then(|| self.receipt.clone())?
+    }
+
+    /// Gives the tickets of a round the receipts of their shards.
+    pub(super) fn note_sent(
+        round: &mut [(ShardId, Ticket)],
+        receipts: &HashMap<ShardId, Arc<Receipt>>,
+    ) {
+        for shipped in round.iter_mut().filter_map(|it| it.1.shipped.as_mut()) {
+            shipped.receipt = receipts.get(&shipped.quorum.shard).cloned();
+        }
     }
 
     /// Notes a leader's word in the tickets of the batch that it has applied.
     pub(super) fn note(tickets: &mut [Ticket], intake: Option<Intake>) {
         let voters = intake.map(|it| it.voters).unwrap_or_default();
         for shipped in tickets.iter_mut().filter_map(|it| it.shipped.as_mut()) {
-            shipped.voters.clone_from(&voters);
+            shipped.quorum.voters.clone_from(&voters);
         }
     }
 }
@@ -83,14 +95,36 @@ fn saved_as(outcome: &Outcome, place: u8) -> Option<Seq> {
 
 /// Whether the replicas may let go of the text of a revision in the run, which must then not be proposed.
 pub(super) fn has_lapsed(ticket: &Ticket) -> bool {
-    let waits = |it: &&Shipped| it.has_revision() && !it.has_urgent_edit;
-    (ticket.shipped.as_ref().filter(waits)).is_some_and(|it| it.sent.elapsed() >= STAGED_FOR)
+    let shipped = ticket.shipped.as_ref().filter(|it| !it.has_urgent_edit);
+    (shipped.and_then(Shipped::revisions_receipt)).is_some_and(|it| it.sent.elapsed() >= KEPT_FOR)
 }
 
 /// Whether an answer must wait, since the replicas may not have synced a text that it calls saved.
-pub(super) fn must_wait(ticket: &Ticket, outcome: &Outcome) -> bool {
-    let mut texts = ticket.shipped.iter().flat_map(|it| &it.texts);
-    texts.any(|(place, ..)| saved_as(outcome, *place).is_some())
+pub(super) fn must_wait(ticket: &mut Ticket, outcome: &Outcome) -> bool {
+    let Some(mut shipped) = ticket.shipped.take() else {
+        return false;
+    };
+    (shipped.texts).retain(|(place, ..)| saved_as(outcome, *place).is_some());
+    let is_synced = |it: &Arc<Receipt>| it.is_synced_by(&shipped.quorum);
+    if shipped.texts.is_empty() || shipped.receipt.as_ref().is_some_and(is_synced) {
+        note_synced(ticket, &shipped);
+    } else {
+        ticket.shipped = Some(shipped);
+    }
+    ticket.shipped.is_some()
+}
+
+/// Has a sender who owes these texts told that they are safe.
+fn note_synced(ticket: &mut Ticket, shipped: &Shipped) {
+    let first = shipped.texts.first().filter(|_| ticket.submission.owes);
+    ticket.paid = first.map(|(_, first, _)| Paid {
+        epoch: shipped.quorum.epoch,
+        texts: vec![PaidTexts {
+            group: ticket.group,
+            author: first.reference.uri.owner,
+            edits: shipped.texts.iter().map(|it| it.1.version).collect(),
+        }],
+    });
 }
 
 impl Admission {
@@ -98,48 +132,48 @@ impl Admission {
     #[expect(clippy::indexing_slicing, reason = "there is one for each gate")]
     pub(super) async fn secure(self: Arc<Self>, gate: usize, mut decided: Decided) {
         let (ticket, outcome, proof) = &mut decided;
-        if let Some(mut shipped) = ticket.shipped.take() {
-            let (shard, epoch, group) = (shipped.shard, shipped.epoch, ticket.group);
-            let quorum = Quorum {
-                shard,
-                epoch,
-                voters: shipped.voters,
+        if let Some(shipped) = ticket.shipped.take() {
+            count!("runs_waiting_for_texts");
+            let mut why = Wait::Busy;
+            let secured = async {
+                if let Some(receipt) = &shipped.receipt {
+                    match self.bodies.until_synced_by(receipt, &shipped.quorum).await {
+                        Ok(()) => return true,
+                        Err(Wait::Busy) => {}
+                        Err(_) => why = Wait::Text,
+                    }
+                }
+                let numbered = |(place, shown, body): &Cacheable| {
+                    Some((saved_as(outcome, *place)?, *shown, body.clone()))
+                };
+                let texts = shipped.texts.iter().filter_map(numbered).collect();
+                (self.bodies.secure(&shipped.quorum, ticket.group, texts)).await
             };
-            let mut texts = Vec::new();
-            shipped.texts.retain(|(place, shown, body)| {
-                let seq = saved_as(outcome, *place);
-                texts.extend(seq.map(|seq| (seq, *shown, body.clone())));
-                seq.is_some()
-            });
-            let secured = self.bodies.secure(&quorum, group, texts);
             let is_secured = match shipped.has_urgent_edit {
                 true => timeout(URGENT_WAIT, secured).await == Ok(true),
                 false => secured.await,
             };
-            if !is_secured {
-                put_off(outcome, &shipped.texts);
+            if is_secured {
+                note_synced(ticket, &shipped);
+            } else {
+                put_off(outcome, &shipped.texts, why);
                 *proof = None;
-            } else if ticket.submission.owes {
-                ticket.paid = shipped.texts.first().map(|(_, first, _)| {
-                    let texts = vec![PaidTexts {
-                        group,
-                        author: first.reference.uri.owner,
-                        edits: shipped.texts.iter().map(|it| it.1.version).collect(),
-                    }];
-                    Paid { epoch, texts }
-                });
             }
         }
         self.inboxes[gate].add_released(decided);
     }
 }
 
-fn put_off(outcome: &mut Outcome, texts: &[Cacheable]) {
+fn put_off(outcome: &mut Outcome, texts: &[Cacheable], why: Wait) {
     count!("texts_put_off", texts.len());
     if let Outcome::Answers(answers) = outcome {
         for (place, ..) in texts {
             if let Some(answer) = answers.get_mut(usize::from(*place)) {
-                *answer = UNSYNCED;
+                *answer = Answer::Retry(Retry {
+                    why,
+                    delay_ms: RETRY_MS,
+                    edit: None,
+                });
             }
         }
     }

@@ -358,7 +358,7 @@ impl Courier {
         mut outcome: Outcome,
         proof: Option<Box<Proof>>,
     ) {
-        if shipping::must_wait(&ticket, &outcome) {
+        if shipping::must_wait(&mut ticket, &outcome) {
             return self.held.push((ticket, outcome, proof));
         }
         let storm_wait = self.storm_wait().filter(|_| ticket.class == Class::Backlog);

@@ -121,7 +121,9 @@ impl Bodies {
                 marks.placed_at = None;
                 filled.extend((marks.is_filled || marks.was_filled).then_some(ward.shard));
             }
-            self.discard(goes)?;
+            if !self.discard(goes)? {
+                return Err(io::Error::other("the journal cannot be overwritten"));
+            }
             // A replica that is away has nothing of this epoch, so no move need wait for it.
             for shard in filled.into_iter().filter(|it| goes(*it)) {
                 self.open_ward(shard)?.marks.lock().is_filled = true;

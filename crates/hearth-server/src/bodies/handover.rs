@@ -1,6 +1,6 @@
-//! Making sure that a majority has the texts of a saved run on disk, before its sender is told.
+//! Making sure that a majority has the texts of a saved run on disk, if too few have [acknowledged](super::ahead) them.
 //!
-//! Most texts are short and went ahead of their runs, so the replicas need only [sync](super::synced) them.
+//! The replicas may have them all the same, and then need only [sync](super::synced) them.
 //! For the others, the node that took the run asks each replica which it lacks, and sends those. That
 //! question travels behind the long texts that are on their way, so none is sent twice for being slow.
 //!
@@ -30,7 +30,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(20);
 /// How long it waits for the replicas that cannot be given them, which may borrow them from the others.
 const MENDING_WAIT: Duration = Duration::from_secs(2);
 /// Saved texts wait while this much is queued for a link. It is more than undecided ones may fill.
-const QUEUED_BYTES: usize = 2 * super::transit::QUEUED_BYTES;
+const QUEUED_BYTES: usize = 2 * super::ahead::QUEUED_BYTES;
 const PAUSE: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 

@@ -8,7 +8,8 @@ use hearth_replica::machine::Applied;
 use hearth_store::bodies::{Label, Shelf};
 
 use super::marks::GroupMark;
-use super::transit::{Kind, Waiting};
+use super::parcels::Kind;
+use super::transit::Waiting;
 use super::ward::Ward;
 use super::{Bodies, Origin, Shown, parts};
 
@@ -18,6 +19,7 @@ impl Bodies {
         let marks = &mut *ward.marks.lock();
         let mut transit = self.transit.lock();
         let (catalog, has_left) = (self.node.catalog(), self.has_left());
+        let losses = ward.records.losses();
         for (group, entries) in &applied.groups {
             let mark = marks.groups.entry(*group).or_default();
             for entry in entries.entries() {
@@ -35,7 +37,9 @@ impl Bodies {
                 if !has_left && !catalog.orders().purged.contains_key(&post) {
                     match !is_level && may_hold_later(&ward.records, &post, entry.seq) {
                         true => mark.add_hole(entry.seq),
-                        false => self.shelve(ward, (*group, mark), (entry, post), &mut transit),
+                        false => {
+                            self.shelve((ward, losses), (*group, mark), (entry, post), &mut transit)
+                        }
                     }
                 }
                 if entry.seq <= mark.asked_to {
@@ -48,13 +52,13 @@ impl Bodies {
     /// Moves an entry's text from transit to the shelf, or notes a hole. It waits on if that is full.
     fn shelve(
         &self,
-        ward: &Ward,
+        (ward, losses): (&Ward, u64),
         (group, mark): (GroupId, &mut GroupMark),
         (entry, post): (&Entry, EditId),
         transit: &mut Waiting,
     ) {
         let label = Label::new(&group, &entry.author, entry.seq);
-        let taken = transit.take_if(&entry.id, |body| {
+        let taken = transit.shelve((entry.id, entry.seq), losses, |body| {
             self.unwritten.note(body.len());
             match post == entry.id {
                 true => ward.records.store_first(label, &post, body),

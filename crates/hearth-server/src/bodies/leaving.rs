@@ -138,8 +138,8 @@ impl Bodies {
 
     /// Says whether every file could be overwritten.
     fn erase_all(&self) -> io::Result<bool> {
-        self.discard(|_| true)?;
+        let journal = self.discard(|_| true)?;
         let (texts, parts) = (self.cache.settle(), self.parts.settle());
-        Ok(texts? & parts? & self.staging.cache.settle()?)
+        Ok(texts? & parts? & journal)
     }
 }

@@ -69,18 +69,19 @@ impl Bodies {
         node: NodeId,
         request: &R,
     ) -> Option<R::Reply> {
-        let peers = self.node.peers();
-        let silence = async {
-            // On a busy machine or a full line, a node is often quiet for a moment.
-            let mut quiet = 0;
-            while quiet < SILENT_LOOKS {
-                sleep(LOOK_PERIOD).await;
-                quiet = if peers.is_heard(node) { 0 } else { quiet + 1 };
-            }
-        };
         tokio::select! {
-            reply = peers.ask(node, request) => reply.ok(),
-            () = silence, if node != self.node.id() => None,
+            reply = self.node.peers().ask(node, request) => reply.ok(),
+            () = self.until_silent(node) => None,
+        }
+    }
+
+    /// On a busy machine or a full line, a node is often quiet for a moment. This waits for more than that.
+    pub(super) async fn until_silent(&self, node: NodeId) {
+        let mut quiet = 0;
+        while quiet < SILENT_LOOKS {
+            sleep(LOOK_PERIOD).await;
+            let is_heard = node == self.node.id() || self.node.peers().is_heard(node);
+            quiet = if is_heard { 0 } else { quiet + 1 };
         }
     }
 

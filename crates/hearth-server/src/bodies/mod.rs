@@ -2,10 +2,10 @@
 //!
 //! | Step | Where |
 //! |---|---|
-//! | A text goes ahead of its edit to the replicas, and waits there. | [`transit`] |
-//! | A revision's is synced there first, and kept while its edit can be decided. | [`staging`], [`needless`] |
+//! | A text goes ahead of its edit to the replicas, which sync it and say so. | [`parcels`], [`ahead`], [`journal`] |
+//! | It waits there for as long as its edit can be decided. | [`transit`], [`latecomers`], [`needless`] |
 //! | Applying the entry caches it, erases what it outdates, and moves the group's mark. | [`intake`], [`marks`] |
-//! | A majority syncs it before the sender hears "saved". What they lacked is given to them. | [`synced`], [`handover`] |
+//! | If too few have said so, they are asked before the sender hears "saved", and given what they lack. | [`synced`], [`handover`] |
 //! | The shelves are synced, and then the marks are stored. | [`ward`] |
 //! | Entries that the cache has not followed are read from the log and compared with it. | [`sweep`], [`compare`] |
 //! | What is missing is borrowed from the other replicas. | [`mend`], [`lending`] |
@@ -17,6 +17,7 @@
 //! ticket, checks the post's state, and is refused if the post was erased meanwhile. The only way
 //! out is the [`door`](crate::door).
 
+mod ahead;
 mod blank;
 mod caught_up;
 mod compare;
@@ -28,7 +29,9 @@ mod forgone;
 mod handover;
 mod holders;
 mod intake;
+mod journal;
 mod keeping;
+mod latecomers;
 mod leaving;
 mod lending;
 mod marks;
@@ -37,6 +40,7 @@ mod mend;
 mod moves;
 mod needless;
 mod owners;
+mod parcels;
 mod parts;
 mod purge;
 mod receipts;
@@ -44,7 +48,6 @@ mod report;
 mod reshown;
 mod room;
 mod share;
-mod staging;
 mod stalled;
 mod stock;
 mod stopping;
@@ -73,19 +76,19 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
+pub(crate) use self::ahead::{KEPT_FOR, Receipt};
 pub(crate) use self::blank::Blanks;
 use self::caught_up::CaughtUp;
 pub(crate) use self::caught_up::RENEWED_AFTER_MS;
 use self::epoch::CacheEpoch;
 use self::fetch::Flights;
 pub(crate) use self::holders::Holders;
+use self::journal::Journal;
 pub(crate) use self::moves::Inheritance;
+pub(crate) use self::parcels::{Cacheable, Shipment};
 pub(crate) use self::report::Erasing;
-pub(crate) use self::staging::STAGED_FOR;
-use self::staging::{Stage, Staging};
 pub(crate) use self::synced::Quorum;
-pub(crate) use self::transit::{Cacheable, Shipment};
-use self::transit::{Parcels, Transit};
+use self::transit::Transit;
 use self::ward::Ward;
 use crate::Config;
 use crate::door::Shown;
@@ -106,7 +109,9 @@ pub(crate) struct Bodies {
     cache: BodyCache,
     /// The same for the parts of attachments.
     parts: BodyCache,
-    staging: Staging,
+    journal: Arc<Journal>,
+    _writer: journal::Writer,
+    receipts: Arc<ahead::Receipts>,
     /// See [`Erasing`].
     copy_on_write: Option<&'static str>,
     epoch: CacheEpoch,
@@ -151,8 +156,9 @@ impl Bodies {
         let folder = node.data().folder("bodies")?;
         let parts = folder.folder("parts")?;
         let epoch = CacheEpoch::open(folder.clone(), node.epoch(), node.was_only_restarted)?;
-        let transit = Transit::default();
-        let staging = Staging::open(&folder, &transit)?;
+        let (journal, parcels) = Journal::open(&folder)?;
+        let transit = Transit::new(journal.clone(), &parcels);
+        let writer = journal.start(node.peers().clone())?;
         let bodies = Arc::new_cyclic(|this| Self {
             node: node.clone(),
             cache: BodyCache::new(folder).with_file_limit(descriptors / 4),
@@ -161,7 +167,9 @@ impl Bodies {
             left_at: AtomicU64::new(0),
             erasure: Default::default(),
             transit,
-            staging,
+            journal,
+            _writer: writer,
+            receipts: Arc::default(),
             wards: RwLock::default(),
             unwritten: Default::default(),
             borrowing: Semaphore::new(BORROWS),
@@ -193,12 +201,7 @@ impl Bodies {
         tokio::spawn(bodies.clone().keep_erasing_while_stalled());
         tokio::spawn(bodies.clone().keep_letting_go());
         tokio::spawn(bodies.clone().keep_within(room::Limits::of(config)));
-        let this = bodies.clone();
-        node.peers()
-            .on_message(move |_, Parcels::<true>(parcels)| this.transit.receive(parcels));
-        let this = bodies.clone();
-        node.peers()
-            .on_message(move |_, Parcels::<false>(parcels)| this.transit.receive(parcels));
+        bodies.take_texts_ahead();
         let this = bodies.clone();
         node.peers()
             .on_request(move |from, ask| this.clone().answer(from, ask));
@@ -227,12 +230,6 @@ impl Bodies {
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, ask| this.clone().tell_synced(ask));
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |_, Stage::<true>(parcels)| this.clone().take_staged(parcels));
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |_, Stage::<false>(parcels)| this.clone().take_staged(parcels));
         let this = bodies.clone();
         node.peers()
             .on_request(move |_, ask| this.clone().tell_needs(ask));
@@ -324,15 +321,16 @@ impl Bodies {
         (self.shelves(shard)).is_ok_and(|shelves| shelves.iter().all(|it| it.is_indexed()))
     }
 
-    /// Gives up the bodies of some shards, durably, and all that are on their way. The files are overwritten later.
-    fn discard(&self, goes: impl Fn(ShardId) -> bool) -> io::Result<()> {
+    /// Gives up the bodies of some shards, durably, with those that are on their way. The shelves' files are
+    /// overwritten later. Says whether the journal's copies could be.
+    fn discard(&self, goes: impl Fn(ShardId) -> bool) -> io::Result<bool> {
         // A command that is being applied has now put its bodies.
-        *self.transit.lock() = Default::default();
+        let is_erased = self.transit.erase(|it| goes(it.address.shard));
         self.flights.clear();
-        self.staging.cache.discard()?;
         let shards = BTreeSet::from_iter([self.cache.open_all()?, self.parts.open_all()?].concat());
         let mut shards = shards.into_iter().filter(|it| goes(*it));
-        shards.try_for_each(|shard| self.give_up(&*self.open_ward(shard)?))
+        shards.try_for_each(|shard| self.give_up(&*self.open_ward(shard)?))?;
+        Ok(is_erased)
     }
 
     fn fail(&self, error: io::Error) {

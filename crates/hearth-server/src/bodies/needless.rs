@@ -1,15 +1,15 @@
-//! Finding out which [staged](super::staging) texts can go, though this replica has applied no verdict on them.
+//! Finding out which texts in [`transit`](super::transit) can go, though this replica has applied no verdict on them.
 //!
 //! Their runs may never have been proposed. Or this replica's log stands still, or its shard has left the
-//! node. So any replica may answer. While none can, the texts stay.
+//! node. So any replica may answer. While none can, the texts stay, unless the operator has given the shard up.
 //!
-//! Safety: no node proposes a run later than [`STAGED_FOR`] after it sent the texts. A replica that is asked
+//! Safety: no node counts on texts for a run that it proposes later than [`KEPT_FOR`] after it sent them. A replica that is asked
 //! after that has a majority confirm its leader, so that no earlier leader's items can still be committed. It
 //! then applies all of that leader's log, and only then looks for the verdicts.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use hearth_core::rules::Decided;
@@ -19,28 +19,34 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::Bodies;
-use super::staging::{STAGED_FOR, Staged};
+use super::ahead::KEPT_FOR;
+use super::transit::Held;
 use crate::node::Request;
 use crate::turns::Line;
 
 const PERIOD: Duration = Duration::from_secs(1);
-/// A copy is asked about once it has stayed this long.
+/// The most texts of one shard that are asked about at a time.
+const TEXTS: usize = 4096;
+/// A replica that may not come to the verdict by itself asks about a text that has stayed this long.
 const LATE: Duration = Duration::from_secs(3);
 /// What a proposal is given to reach its leader.
 const WAY: Duration = Duration::from_secs(5);
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(20);
 
-/// Asks what has become of some revisions, each with its post.
+/// A text's group, edit and post.
+type Name = (GroupId, EditId, EditId);
+
+/// Asks what has become of some edits, each with its post.
 #[derive(Serialize, Deserialize)]
 pub(super) struct WhatIsNeeded {
     shard: ShardId,
     epoch: u32,
-    revisions: Vec<(GroupId, EditId, EditId)>,
+    texts: Vec<Name>,
 }
 
 impl Request for WhatIsNeeded {
-    const NAME: &'static str = "needed revisions";
+    const NAME: &'static str = "needed texts";
     /// `None` if no majority confirms the answer.
     type Reply = Option<Vec<Need>>;
 }
@@ -60,23 +66,47 @@ impl Bodies {
     pub(super) async fn keep_letting_go(self: Arc<Self>) {
         loop {
             sleep(PERIOD).await;
-            let mut late = BTreeMap::<_, Vec<_>>::new();
-            for (edit, staged) in self.staging.list() {
-                if staged.came.elapsed() >= LATE && self.transit.lock().kind_of(&edit).is_some() {
-                    late.entry(staged.shard).or_default().push((edit, staged));
-                }
-            }
-            join_all(late.iter().map(|(shard, it)| self.let_go(*shard, it))).await;
+            let late = self.list_late().into_iter();
+            join_all(late.map(|(shard, texts)| self.let_go(shard, texts))).await;
         }
     }
 
-    async fn let_go(&self, shard: ShardId, copies: &[(EditId, Staged)]) {
-        let asked = std::time::Instant::now();
-        let name = |(edit, it): &(_, Staged)| (it.group, *edit, it.post);
+    /// The texts to ask about, each with when it came. Those that were asked about longest ago go first.
+    fn list_late(&self) -> BTreeMap<ShardId, Vec<(Name, Instant)>> {
+        let (mut waiting, now) = (self.transit.lock(), Instant::now());
+        let mut late = BTreeMap::<_, (_, Vec<_>)>::new();
+        for (edit, held) in &mut waiting.by_edit {
+            let (shard, age) = (held.address.shard, now - held.came);
+            if age >= LATE && held.kind.is_cached() {
+                let (route, texts) =
+                    (late.entry(shard)).or_insert_with(|| (self.node.route(shard), Vec::new()));
+                let decides = route.answers && route.is_in_step() && !held.was_lost;
+                texts.extend((!decides || age >= KEPT_FOR + WAY).then_some((edit, held)));
+            }
+        }
+        let due = late.into_iter().filter(|(_, (_, texts))| !texts.is_empty());
+        let choose = |(shard, (_, mut texts)): (_, (_, Vec<(&EditId, &mut Held)>))| {
+            texts.sort_unstable_by_key(|it| it.1.asked);
+            let ask = |(edit, held): (&EditId, &mut Held)| {
+                held.asked = now;
+                ((held.address.group, *edit, held.post), held.came)
+            };
+            (shard, texts.into_iter().take(TEXTS).map(ask).collect())
+        };
+        due.map(choose).collect()
+    }
+
+    async fn let_go(&self, shard: ShardId, texts: Vec<(Name, Instant)>) {
+        let asked = Instant::now();
+        // One that was sent again meanwhile may be counted on anew.
+        let forget = |((_, edit, _), came): (Name, Instant)| {
+            self.transit.lock().forget(edit, |it| it.came == came)
+        };
+        let has_lapsed = |came| asked >= came + KEPT_FOR + WAY;
         let question = WhatIsNeeded {
             shard,
             epoch: self.node.epoch(),
-            revisions: copies.iter().map(name).collect(),
+            texts: texts.iter().map(|it| it.0).collect(),
         };
         let (me, leader) = (self.node.id(), self.node.route(shard).leader);
         let mut nodes = self.node.catalog().holders(shard);
@@ -86,18 +116,17 @@ impl Bodies {
             let Some(Some(needs)) = self.ask_fellow(node, &question).await else {
                 continue;
             };
-            for ((edit, staged), need) in copies.iter().zip(needs) {
-                let goes = match need {
-                    Need::Unknown => false,
-                    Need::Undecided => asked >= staged.came + STAGED_FOR + WAY,
-                    Need::Current => !is_holder,
-                    Need::Over => true,
-                };
-                if goes {
-                    self.staging.let_go(&self.transit, *edit, staged);
-                }
-            }
-            return;
+            let goes = |((_, came), need): &((_, Instant), Need)| match need {
+                Need::Unknown => false,
+                Need::Undecided => has_lapsed(*came),
+                Need::Current => !is_holder,
+                Need::Over => true,
+            };
+            let judged = texts.into_iter().zip(needs);
+            return judged.filter(goes).for_each(|(text, _)| forget(text));
+        }
+        if leader.is_none() && self.node.catalog().given_up().contains(&shard) {
+            (texts.into_iter().filter(|it| has_lapsed(it.1))).for_each(forget);
         }
     }
 
@@ -106,7 +135,7 @@ impl Bodies {
         timeout(ANSWER_WAIT, self.apply_all(shard)).await.ok()??;
         let look = move |this: &Self| {
             let need = |it| this.need_of(shard, it).unwrap_or(Need::Unknown);
-            question.revisions.into_iter().map(need).collect()
+            question.texts.into_iter().map(need).collect()
         };
         let needs = self.read(Line::Relays, look).await.ok()?;
         (self.is_in(epoch) && self.node.route(shard).answers).then_some(needs)
@@ -124,11 +153,8 @@ impl Bodies {
         Some(())
     }
 
-    fn need_of(
-        &self,
-        shard: ShardId,
-        (group, edit, post): (GroupId, EditId, EditId),
-    ) -> Option<Need> {
+    /// What this replica's state says of a text.
+    pub(super) fn need_of(&self, shard: ShardId, (group, edit, post): Name) -> Option<Need> {
         let reader = self.node.machine().group(shard, group);
         let verdict = match reader.and_then(|it| it.decided(&[edit])) {
             Ok((_, mut verdicts)) => verdicts.pop()?,

@@ -77,14 +77,14 @@ impl Bodies {
         }
         // A command that is being applied by an older catalog has now put its bodies.
         drop(self.transit.lock());
+        if !has_parts {
+            self.transit.erase(|it| purged.contains_key(&it.post));
+        }
         let erase = [Shelf::erase, super::parts::erase][number];
         for shelf in cache.all()? {
             purged.keys().for_each(|post| erase(&shelf, post));
         }
         cache.settle()?;
-        if !has_parts {
-            (self.staging).erase(&self.transit, |post| purged.contains_key(post))?;
-        }
         (self.purges_done).send_modify(|done| done[number] = purged.len());
         Ok(())
     }

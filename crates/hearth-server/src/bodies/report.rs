@@ -78,7 +78,8 @@ impl Bodies {
     pub(crate) fn erasing(&self) -> Erasing {
         Erasing {
             copy_on_write: self.copy_on_write.map(Into::into),
-            unerased_files: self.usage().iter().map(|it| it.unerased_files).sum(),
+            unerased_files: self.usage().iter().map(|it| it.unerased_files).sum::<u64>()
+                + u64::from(self.journal.is_stuck()),
             is_stuck: self.is_erasure_stuck(),
         }
     }

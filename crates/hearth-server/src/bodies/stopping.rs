@@ -11,12 +11,13 @@ use std::time::Duration;
 use futures_util::future::{OptionFuture, join, join_all};
 use hearth_replica::NodeId;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Bodies;
 use crate::node::Request;
 
-/// How long it waits for its fellows, and then for each of two steps on its disk.
+/// How long it waits for its fellows, and then for each of three steps on its disk.
 const FELLOWS_WAIT: Duration = Duration::from_secs(3);
 const DISK_WAIT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(50);
@@ -49,6 +50,11 @@ impl Bodies {
         }
         let stores = wards.iter().filter(|_| hands_over).map(|it| self.store(it));
         timeout(DISK_WAIT, join_all(stores)).await.ok();
+        if hands_over {
+            let this = self.clone();
+            let empty = spawn_blocking(move || (this.release_shelved(), this.journal.settle()));
+            timeout(DISK_WAIT, empty).await.ok();
+        }
     }
 
     pub(super) async fn answer_last_call(self: Arc<Self>, from: NodeId) -> bool {

@@ -42,7 +42,11 @@ impl Unwritten {
 impl Bodies {
     pub(super) fn start_tending(self: &Arc<Self>) {
         self.repeat(|this| this.tend(&this.cache));
-        self.repeat(Self::tend_staged);
+        self.repeat(|this| this.sync_shelved().map(|()| false));
+        self.repeat(|this| {
+            this.release_shelved();
+            Ok(false)
+        });
         self.repeat(|this| this.tend(&this.parts));
         self.repeat(|this| this.erase_purged(false).map(|()| false));
         self.repeat(|this| this.erase_purged(true).map(|()| false));

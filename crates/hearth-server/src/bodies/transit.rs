@@ -1,281 +1,134 @@
-//! Texts on their way from the node that took an edit to the replicas that will apply it.
+//! The texts that a replica has been sent, from before their edits' verdicts until its cache has synced them.
 //!
-//! A text takes one hop and its entry at least two. Short texts share the link that carries Raft, so
-//! they cost no send of their own and cannot fall behind it. This is only the quick way: a text is
-//! left out if its link or the room here is full, and is [handed over](super::handover) once it is saved.
+//! | A text is | Until |
+//! |---|---|
+//! | Waiting | Its entry or a [late look](super::latecomers) moves it to its shelf, or it is found [needless](super::needless). |
+//! | Shelved | The shelf has synced it, or has erased it. If the shelf may have lost it, it waits again. |
 //!
-//! Nothing that has been let in is pushed out. What no entry takes is looked at again, and cached if
-//! it was saved. The rest is dropped within seconds, but those count only while the replica is in step.
-//! A revision's text is the exception: [staging](super::staging) gives it room, and says when it may go.
+//! Safety: each text that may be cached has a copy in the [`journal`](super::journal) for all that time and
+//! no longer. No clock ends its wait, and none is pushed out for room. Texts that do not fit are refused.
 
 use std::collections::hash_map::Entry;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use hearth_client::count;
-use hearth_core::rules::Decided;
-use hearth_core::wire::AttachedBody;
-use hearth_core::{Action, Blob, Content, Did, EditId, GroupId, OpenRun, PostUri, Record};
-use hearth_replica::{NodeId, ShardId};
+use hearth_core::{Blob, EditId, GroupId, Record, Seq};
+use hearth_replica::ShardId;
+use hearth_store::bodies::Holding;
 use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::{Bodies, Shown};
-use crate::node::{Lane, Message};
+use super::Bodies;
+use super::journal::Journal;
+use super::needless::Need;
+use super::parcels::{Address, Kind, Parcel, unpack};
 
-/// Past this much memory, texts that arrive are left out.
+/// Past this much memory, texts that arrive are refused.
 const TRANSIT_BYTES: usize = 128 << 20;
-/// The second half of that is only for groups that have less than this waiting.
+/// The second half of that is only for groups that have less than this here.
 const LITTLE_BYTES: usize = 1 << 20;
-/// What a text that waits takes beside its bytes.
-const HELD_BYTES: usize = 2 * size_of::<(EditId, Held)>() + size_of::<(Address, Text)>();
-/// No undecided text is sent on a link that has this much queued.
-pub(super) const QUEUED_BYTES: usize = 4 << 20;
-/// A load is light if it is within this size, and this much more for each text.
-const LIGHT_BYTES: (usize, usize) = (8 << 10, 1 << 10);
-/// How often the texts that are still here are reviewed.
-const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+/// The most that is taken for shards with no leader, whose texts may have to wait for hours.
+const LEADERLESS_BYTES: usize = 16 << 20;
+/// What a text takes beside its bytes.
+const HELD_BYTES: usize = 2 * size_of::<(EditId, Held)>();
 /// A text that no entry has taken after this long may have come behind its entry.
-const LATE: Duration = Duration::from_millis(500);
-/// How long an uncached text is there for live readers.
-const STAY: Duration = Duration::from_secs(6);
-/// For how many reviews a text waits for a verdict.
-const REVIEWS: u8 = 6;
-/// How long it waits in all, for a replica that has no leader or takes nothing.
-const LONGEST_STAY: Duration = Duration::from_secs(3600);
+const LATE: Duration = Duration::from_millis(400);
+/// How long a shelf that has lost a text is left in peace.
+const AFTER_LOSS: Duration = Duration::from_secs(3);
 
-/// One run's texts, already checked against their edits.
-#[derive(Serialize, Deserialize)]
-struct Parcel<'a> {
-    address: Address,
-    #[serde(borrow)]
-    texts: Vec<Text<'a>>,
+pub(super) struct Transit {
+    waiting: Mutex<Waiting>,
+    /// The shelved texts that have been looked at. Where both are held, it is taken before `waiting`.
+    unsynced: Mutex<Vec<Shelved>>,
+    pub(super) arrivals: Notify,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Address {
-    shard: ShardId,
-    group: GroupId,
-    owner: Did,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Text<'a> {
-    edit: EditId,
-    /// The post that it revises, unless it is a first version.
-    revises: Option<Box<EditId>>,
-    kind: Kind,
-    #[serde(with = "serde_bytes")]
-    body: &'a [u8],
-}
-
-/// What a replica is to do with a text.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Kind {
-    Plain,
-    /// It pins files, which come by themselves.
-    WithParts,
-    /// Its sender asks that it not be cached. Its owner may yet offer it.
-    Uncached,
-    /// It forbids that itself, for good.
-    Uncacheable,
-}
-
-/// Encoded parcels, back to back. A light load goes with Raft, which a heavy one would hold up.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Parcels<const LIGHT: bool>(pub(super) Blob);
-
-impl<const LIGHT: bool> Message for Parcels<LIGHT> {
-    const NAME: &'static str = if LIGHT { "bodies" } else { "long bodies" };
-    const LANE: Lane = if LIGHT { Lane::Quick } else { Lane::Bulk };
-}
-
-/// A text that the replicas are to keep, with its edit's place in the run.
-pub(crate) type Cacheable = (u8, Shown, Blob);
-
-/// The texts of one round of admission.
-#[derive(Default)]
-pub(crate) struct Shipment {
-    loads: HashMap<ShardId, Load>,
-    /// Those that are to be [staged](super::staging) instead, each in a parcel of its own.
-    pub(crate) revisions: HashMap<ShardId, Load>,
-}
-
-/// Encoded parcels, back to back.
-#[derive(Default)]
-pub(crate) struct Load {
-    parcels: Vec<u8>,
-    count: usize,
-}
-
-/// A parcel with the text of one revision.
-pub(super) struct Revision<'a> {
-    pub(super) shard: ShardId,
-    pub(super) group: GroupId,
-    pub(super) edit: EditId,
-    pub(super) post: EditId,
-    pub(super) parcel: &'a [u8],
-}
-
-/// Takes apart a load of [`Shipment::revisions`].
-pub(super) fn revisions(mut parcels: &[u8]) -> impl Iterator<Item = Revision<'_>> {
-    std::iter::from_fn(move || {
-        let (Parcel { address, texts }, rest) = postcard::take_from_bytes(parcels).ok()?;
-        let text = texts.first()?;
-        Some(Revision {
-            shard: address.shard,
-            group: address.group,
-            edit: text.edit,
-            post: **text.revises.as_ref()?,
-            parcel: parcels.split_off(..parcels.len() - rest.len())?,
-        })
-    })
-}
-
-impl Load {
-    #[expect(clippy::expect_used, reason = "plain data always encodes")]
-    fn add(&mut self, address: Address, texts: Vec<Text>) {
-        self.count += texts.len();
-        postcard::to_io(&Parcel { address, texts }, &mut self.parcels)
-            .expect("memory takes every byte");
-    }
-
-    pub(super) fn is_light(&self) -> bool {
-        self.parcels.len() <= LIGHT_BYTES.0 + self.count * LIGHT_BYTES.1
-    }
-}
-
-impl From<Load> for Blob {
-    fn from(load: Load) -> Self {
-        load.parcels.into()
-    }
-}
-
-/// Edits whose texts wait, by group, each with whether this is its last look.
-type Due = HashMap<(ShardId, GroupId), Vec<(EditId, bool)>>;
-
-#[derive(Default)]
-pub(super) struct Transit(Mutex<Waiting>, Notify);
-
-#[derive(Default)]
 pub(super) struct Waiting {
-    by_edit: HashMap<EditId, Held>,
+    pub(super) by_edit: HashMap<EditId, Held>,
+    shelved: Vec<Shelved>,
     room: Room,
-    reviewed: Option<Instant>,
+    journal: Arc<Journal>,
 }
 
-/// The memory that is in use, in all and by each group.
+/// The memory that is in use.
 #[derive(Default)]
-struct Room(usize, HashMap<GroupId, usize>);
+struct Room {
+    size_bytes: usize,
+    leaderless_bytes: usize,
+    group_bytes: HashMap<GroupId, usize>,
+}
 
-struct Held {
+pub(super) struct Held {
     /// Until it is late, a slice of the message that brought it.
-    body: Bytes,
-    address: Arc<Address>,
-    revises: Option<Box<EditId>>,
-    kind: Kind,
-    came: Instant,
-    /// How many reviews have counted against it.
-    reviews: u8,
+    pub(super) body: Bytes,
+    pub(super) address: Address,
+    pub(super) post: EditId,
+    pub(super) kind: Kind,
+    /// The number of its copy in the journal, if it may be cached.
+    copy: Option<u64>,
+    /// When it was last sent, or found at a start.
+    pub(super) came: Instant,
+    /// When its edit's verdict is next looked for here, and when other replicas were last asked for that.
+    pub(super) look_at: Instant,
+    pub(super) asked: Instant,
+    pub(super) is_late: bool,
+    /// Whether its shelf has lost it.
+    pub(super) was_lost: bool,
+    came_leaderless: bool,
 }
 
-impl Kind {
-    fn of(attached: &AttachedBody) -> Self {
-        if Record::forbids_caching(&attached.bytes) {
-            Self::Uncacheable
-        } else if attached.uncached {
-            Self::Uncached
-        } else if Record::parts_of(&attached.bytes).is_empty() {
-            Self::Plain
-        } else {
-            Self::WithParts
+struct Shelved {
+    edit: EditId,
+    held: Held,
+    seq: Seq,
+    /// The shelf's count of losses before it was put there.
+    losses: u64,
+}
+
+impl Held {
+    fn new(parcel: &Parcel, within: &Bytes, came: Instant) -> Self {
+        Self {
+            body: within.slice_ref(parcel.body),
+            address: parcel.address,
+            post: parcel.revises.unwrap_or(parcel.edit),
+            kind: parcel.kind,
+            copy: None,
+            came,
+            look_at: came + LATE,
+            asked: came,
+            is_late: false,
+            was_lost: false,
+            came_leaderless: false,
         }
     }
 
-    fn is_cached(self) -> bool {
-        matches!(self, Self::Plain | Self::WithParts)
-    }
-}
-
-/// What names a text that came with a genuine run. One that its edit does not pin is ignored, so a
-/// carrier's damage costs the edit nothing.
-fn pinned(run: &OpenRun, attached: &AttachedBody) -> Option<Shown> {
-    let (id, edit) = run.edits.get(usize::from(attached.edit))?;
-    let content = edit
-        .action
-        .content()
-        .filter(|it| it.matches(&attached.bytes))?;
-    let post = match edit.action {
-        Action::Revise { post, .. } => post,
-        _ => *id,
-    };
-    let owner = run.run.author;
-    Some(Shown::record(PostUri { owner, post }, *id, *content))
-}
-
-impl Shipment {
-    /// Adds the texts that came with a genuine run, and gives those that the replicas are to keep.
-    pub(crate) fn add(
-        &mut self,
-        shard: ShardId,
-        run: &OpenRun,
-        bodies: &[AttachedBody],
-    ) -> Vec<Cacheable> {
-        let mut cacheable = Vec::with_capacity(bodies.len());
-        let mut texts = Vec::with_capacity(bodies.len());
-        let (group, owner) = (run.group, run.run.author);
-        let address = Address {
-            shard,
-            group,
-            owner,
-        };
-        for attached in bodies {
-            let Some(shown) = pinned(run, attached) else {
-                continue;
-            };
-            let (edit, post, kind) = (shown.version, shown.reference.uri.post, Kind::of(attached));
-            let text = Text {
-                edit,
-                revises: (post != edit).then(|| Box::new(post)),
-                kind,
-                body: &attached.bytes,
-            };
-            match post != edit && kind.is_cached() {
-                true => self
-                    .revisions
-                    .entry(shard)
-                    .or_default()
-                    .add(address, vec![text]),
-                false => texts.push(text),
-            }
-            let text = || (attached.edit, shown, attached.bytes.clone());
-            cacheable.extend(kind.is_cached().then(text));
-        }
-        if !texts.is_empty() {
-            self.loads.entry(shard).or_default().add(address, texts);
-        }
-        cacheable
+    fn size_bytes(&self) -> usize {
+        HELD_BYTES + self.body.len()
     }
 }
 
 impl Room {
-    fn take(&mut self, held: &Held) -> bool {
-        let own = self.1.get(&held.address.group).copied().unwrap_or(0);
-        let fits =
-            held.is_staged() || self.0 < TRANSIT_BYTES / if own < LITTLE_BYTES { 1 } else { 2 };
-        if fits {
-            self.0 += held.size_bytes();
-            self.1.insert(held.address.group, own + held.size_bytes());
-        }
-        fits
+    fn fits(&self, held: &Held) -> bool {
+        let own = || self.group_bytes.get(&held.address.group).copied();
+        (!held.came_leaderless || self.leaderless_bytes < LEADERLESS_BYTES)
+            && (self.size_bytes < TRANSIT_BYTES / 2
+                || self.size_bytes < TRANSIT_BYTES && own().unwrap_or(0) < LITTLE_BYTES)
+    }
+
+    fn take(&mut self, held: &Held) {
+        self.size_bytes += held.size_bytes();
+        self.leaderless_bytes += usize::from(held.came_leaderless) * held.size_bytes();
+        *self.group_bytes.entry(held.address.group).or_default() += held.size_bytes();
     }
 
     fn free(&mut self, held: &Held) {
-        self.0 -= held.size_bytes();
-        if let Entry::Occupied(mut own) = self.1.entry(held.address.group) {
+        self.size_bytes -= held.size_bytes();
+        self.leaderless_bytes -= usize::from(held.came_leaderless) * held.size_bytes();
+        if let Entry::Occupied(mut own) = self.group_bytes.entry(held.address.group) {
             *own.get_mut() -= held.size_bytes();
             if *own.get() == 0 {
                 own.remove();
@@ -284,52 +137,35 @@ impl Room {
     }
 }
 
-impl Held {
-    fn is_staged(&self) -> bool {
-        self.revises.is_some() && self.kind.is_cached()
-    }
-
-    fn size_bytes(&self) -> usize {
-        HELD_BYTES + self.body.len()
-    }
-}
-
 impl Transit {
-    pub(super) fn lock(&self) -> MutexGuard<'_, Waiting> {
-        self.0.lock()
-    }
-
-    pub(super) fn receive(&self, Blob(parcels): Blob) {
-        let (mut waiting, came, mut rest) = (self.lock(), Instant::now(), &parcels[..]);
-        let Waiting { by_edit, room, .. } = &mut *waiting;
-        while let Ok((Parcel { address, texts }, after)) = postcard::take_from_bytes(rest) {
-            rest = after;
-            let address = Arc::new(address);
-            for text in texts {
-                let held = Held {
-                    body: parcels.slice_ref(text.body),
-                    address: address.clone(),
-                    revises: text.revises,
-                    kind: text.kind,
-                    came,
-                    reviews: 0,
-                };
-                match by_edit.entry(text.edit) {
-                    // The bytes are the same. A copy that may be cached may have been counted on.
-                    Entry::Occupied(mut old) => {
-                        let old = old.get_mut();
-                        (old.came, old.reviews) = (came, 0);
-                        if held.kind.is_cached() {
-                            (old.address, old.kind) = (held.address, held.kind);
-                        }
-                    }
-                    Entry::Vacant(place) if room.take(&held) => _ = place.insert(held),
-                    Entry::Vacant(_) => count!("texts_left_out.room_full"),
+    /// It begins with the `parcels` that were found in the journal.
+    pub(super) fn new(journal: Arc<Journal>, parcels: &[Bytes]) -> Self {
+        let mut waiting = Waiting {
+            by_edit: HashMap::default(),
+            shelved: Vec::new(),
+            room: Room::default(),
+            journal,
+        };
+        for (copy, bytes) in (0..).zip(parcels) {
+            match unpack(bytes).next() {
+                Some((parcel, _)) if !waiting.by_edit.contains_key(&parcel.edit) => {
+                    let mut held = Held::new(&parcel, bytes, Instant::now());
+                    held.copy = Some(copy);
+                    waiting.room.take(&held);
+                    waiting.by_edit.insert(parcel.edit, held);
                 }
+                _ => waiting.journal.erase([copy]),
             }
         }
-        drop(waiting);
-        self.1.notify_waiters();
+        Self {
+            waiting: Mutex::new(waiting),
+            unsynced: Mutex::default(),
+            arrivals: Notify::new(),
+        }
+    }
+
+    pub(super) fn lock(&self) -> MutexGuard<'_, Waiting> {
+        self.waiting.lock()
     }
 
     /// Each edit's text and whether it is uncached. The caller checks the post's state.
@@ -345,33 +181,57 @@ impl Transit {
         edits.map(body).collect()
     }
 
-    /// Lets go of those of these edits' texts that may be cached.
-    pub(super) fn forget(&self, edits: Vec<EditId>) {
-        let mut waiting = self.lock();
-        for edit in edits {
-            waiting.take_if(&edit, |_| true);
-        }
-    }
-
-    /// An edit's text, with what names it.
-    fn text(&self, edit: EditId) -> Option<(Shown, Blob)> {
-        let copy = |it: &Held| {
-            (
-                it.address.owner,
-                it.revises.as_deref().copied(),
-                it.body.clone(),
-            )
-        };
-        let (owner, revises, body) = self.lock().by_edit.get(&edit).map(copy)?;
-        let post = revises.unwrap_or(edit);
-        let shown = Shown::record(PostUri { owner, post }, edit, Content::of(&body));
-        Some((shown, Blob(body)))
+    /// Lets go of some texts wherever they are, and overwrites their copies, durably. Says whether it could.
+    pub(super) fn erase(&self, goes: impl Fn(&Held) -> bool) -> bool {
+        let (mut unsynced, mut waiting) = (self.unsynced.lock(), self.lock());
+        unsynced.append(&mut waiting.shelved);
+        waiting.release(
+            unsynced
+                .extract_if(.., |it| goes(&it.held))
+                .map(|it| it.held),
+        );
+        waiting.forget_all(|_, held| goes(held));
+        let journal = waiting.journal.clone();
+        drop((waiting, unsynced));
+        journal.settle()
     }
 }
 
 impl Waiting {
-    pub(super) fn kind_of(&self, edit: &EditId) -> Option<Kind> {
-        Some(self.by_edit.get(edit)?.kind)
+    /// Takes in the parcels that are `wanted`, and names the shards that a cacheable one did not fit for.
+    fn receive(
+        &mut self,
+        parcels: &Bytes,
+        leaderless: &[ShardId],
+        is_wanted: impl Fn(&Held) -> bool,
+    ) -> Vec<ShardId> {
+        let (came, mut refused, mut replaced) = (Instant::now(), Vec::new(), Vec::new());
+        let mut queue = self.journal.queue();
+        for (parcel, encoded) in unpack(parcels) {
+            let (mut held, shard) = (Held::new(&parcel, parcels, came), parcel.address.shard);
+            let is_cached = held.kind.is_cached();
+            held.came_leaderless = leaderless.contains(&shard);
+            if let Some(old) = self.by_edit.get_mut(&parcel.edit)
+                && (!is_cached || old.kind.is_cached() && old.address == held.address)
+            {
+                // The bytes are the same.
+                old.came = came;
+            } else if !is_wanted(&held) {
+                continue;
+            } else if self.room.fits(&held) && !(is_cached && queue.is_full()) {
+                held.copy = is_cached.then(|| queue.add(parcels.slice_ref(encoded)));
+                self.room.take(&held);
+                replaced.extend(self.by_edit.insert(parcel.edit, held));
+            } else {
+                count!("texts_left_out.room_full");
+                refused.extend((is_cached && !refused.contains(&shard)).then_some(shard));
+            }
+        }
+        drop(queue);
+        if !replaced.is_empty() {
+            self.release(replaced);
+        }
+        refused
     }
 
     /// Whether an edit's text pins files that may be cached, or is not here to say.
@@ -384,206 +244,172 @@ impl Waiting {
         })
     }
 
-    /// Lets go of an edit's text if it may be cached, and `cache` does that. Gives its kind, unless it
-    /// is not here or `cache` has refused it.
-    pub(super) fn take_if(
+    /// Has `cache` put the text of entry `seq` on its shelf, whose count of `losses` was read before, if it
+    /// may be cached. Gives its kind, unless it is not here or `cache` has refused it.
+    pub(super) fn shelve(
         &mut self,
-        edit: &EditId,
+        (edit, seq): (EditId, Seq),
+        losses: u64,
         cache: impl FnOnce(&[u8]) -> bool,
     ) -> Option<Kind> {
-        let Entry::Occupied(held) = self.by_edit.entry(*edit) else {
+        let Entry::Occupied(held) = self.by_edit.entry(edit) else {
             return None;
         };
         let kind = held.get().kind;
         if kind.is_cached() {
-            cache(&held.get().body).then(|| self.room.free(&held.remove()))?;
+            let held = cache(&held.get().body).then(|| held.remove())?;
+            self.shelved.push(Shelved {
+                edit,
+                held,
+                seq,
+                losses,
+            });
         }
         Some(kind)
     }
 
-    /// If a review is due, drops what has stayed too long and gives the edits to look at. Each has a
-    /// look when it is late, and a last one. In between, its entry would find its text here.
-    fn review(&mut self, now: Instant, is_in_step: impl Fn(ShardId) -> bool) -> Due {
-        let mut due = Due::default();
-        if self.reviewed.is_some_and(|at| now - at < REVIEW_PERIOD) {
-            return due;
+    /// Lets go of an edit's text, if it waits and `goes`.
+    pub(super) fn forget(&mut self, edit: EditId, goes: impl FnOnce(&Held) -> bool) {
+        if let Entry::Occupied(held) = self.by_edit.entry(edit)
+            && goes(held.get())
+        {
+            let held = held.remove();
+            self.release([held]);
         }
-        self.reviewed = Some(now);
-        self.by_edit.retain(|edit, held| {
-            let Address { shard, group, .. } = *held.address;
-            let (kind, age) = (held.kind, now - held.came);
-            if !held.is_staged() && age > if kind.is_cached() { LONGEST_STAY } else { STAY } {
-                self.room.free(held);
-                return false;
-            }
-            if age < LATE || held.reviews > 0 && !is_in_step(shard) {
-                held.reviews = held.reviews.min(1);
-                return true;
-            }
-            held.reviews = held.reviews.saturating_add(1);
-            if held.reviews == 1 {
-                // It must not keep the texts that came with it in memory.
-                held.body = Bytes::copy_from_slice(&held.body);
-            }
-            let is_last = held.reviews >= REVIEWS;
-            if kind.is_cached() && (held.reviews == 1 || is_last) {
-                due.entry((shard, group))
-                    .or_default()
-                    .push((*edit, is_last && !held.is_staged()));
-            }
-            true
-        });
-        due
+    }
+
+    /// The same for every text that waits.
+    pub(super) fn forget_all(&mut self, mut goes: impl FnMut(&EditId, &mut Held) -> bool) {
+        let gone = Vec::from_iter(self.by_edit.extract_if(|edit, held| goes(edit, held)));
+        self.release(gone.into_iter().map(|it| it.1));
+    }
+
+    fn release(&mut self, texts: impl IntoIterator<Item = Held>) {
+        let freed = texts.into_iter().inspect(|held| self.room.free(held));
+        self.journal.erase(freed.filter_map(|held| held.copy));
     }
 }
 
 impl Bodies {
     /// Tells of each load of texts that arrives.
     pub(crate) fn arrivals(&self) -> &Notify {
-        &self.transit.1
+        &self.transit.arrivals
     }
 
-    /// Sends texts to their shards' replicas. Call it before forwarding their runs.
-    pub(crate) fn ship(&self, shipment: Shipment) {
-        // Shards with the same replicas share one message.
-        let mut loads = HashMap::<Vec<NodeId>, Load>::default();
-        let catalog = self.node.catalog();
-        for (shard, load) in shipment.loads {
-            let mut replicas = catalog.holders(shard);
-            replicas.sort_unstable();
-            match loads.entry(replicas) {
-                Entry::Vacant(room) => drop(room.insert(load)),
-                Entry::Occupied(all) => {
-                    let all = all.into_mut();
-                    all.parcels.extend(load.parcels);
-                    all.count += load.count;
-                }
-            }
-        }
-        for (replicas, load) in loads {
-            match load.is_light() {
-                true => self.send(replicas, Parcels::<true>(load.into())),
-                false => self.send(replicas, Parcels::<false>(load.into())),
-            }
-        }
+    /// Takes in a load, and names the shards whose texts did not all fit.
+    pub(super) fn receive(&self, parcels: &Bytes, leaderless: &[ShardId]) -> Vec<ShardId> {
+        let mut waiting = self.transit.lock();
+        // A purge or an order to leave that comes after this look finds the texts.
+        let (catalog, has_left) = (self.node.catalog(), self.has_left());
+        let is_wanted = |it: &Held| !has_left && !catalog.orders().purged.contains_key(&it.post);
+        let refused = waiting.receive(parcels, leaderless, is_wanted);
+        drop(waiting);
+        self.transit.arrivals.notify_waiters();
+        refused
     }
 
-    /// Sends parcels to those of `nodes` whose links have room.
-    fn send<const LIGHT: bool>(&self, mut nodes: Vec<NodeId>, parcels: Parcels<LIGHT>) {
-        let (me, peers, lane) = (self.node.id(), self.node.peers(), Parcels::<LIGHT>::LANE);
-        nodes.retain(|node| {
-            peers
-                .queued_bytes(*node, lane)
-                .is_some_and(|it| it < QUEUED_BYTES)
-        });
-        peers.send_to_all(nodes.iter().copied().filter(|node| *node != me), &parcels);
-        if nodes.contains(&me) {
-            self.transit.receive(parcels.0);
+    /// Syncs the shelves that have been given texts, and lets go of those.
+    pub(super) fn sync_shelved(&self) -> io::Result<()> {
+        for ward in self.wards() {
+            ward.records.sync()?;
         }
+        self.release_shelved();
+        Ok(())
     }
 
-    /// Lets go of the texts whose edits have verdicts, caching those that are current.
-    pub(super) fn cache_latecomers(&self) {
-        let is_in_step = |shard| self.node.route(shard).is_in_step();
-        let due = self.transit.lock().review(Instant::now(), is_in_step);
-        self.cache_decided(due);
-    }
-
-    /// The same for a node that is stopping, and so cannot wait for them to be late.
-    pub(super) fn cache_waiting(&self) -> bool {
-        let mut due = Due::default();
-        for (edit, Held { address, kind, .. }) in &self.transit.lock().by_edit {
-            let edits = due.entry((address.shard, address.group)).or_default();
-            edits.extend(kind.is_cached().then_some((*edit, false)));
+    /// Lets go of the shelved texts that their shelves have synced or erased. It waits for no sync of its own,
+    /// so that a slow one holds up no erasure.
+    pub(super) fn release_shelved(&self) {
+        let mut unsynced = self.transit.unsynced.lock();
+        unsynced.append(&mut self.transit.lock().shelved);
+        let wards = self.wards.read().clone();
+        let holding = |it: &Shelved| {
+            let (holding, seq) =
+                (wards.get(&it.held.address.shard)?.records).holding_of(&it.held.post)?;
+            seq.is_none_or(|seq| seq == it.seq).then_some(holding)
+        };
+        let holdings = Vec::from_iter(unsynced.iter().map(holding));
+        // Only now, since a loss is counted once its texts can no longer be found.
+        let (mut losses, mut over, mut lost) = (HashMap::default(), Vec::new(), Vec::new());
+        for (shelved, holding) in std::mem::take(&mut *unsynced).into_iter().zip(holdings) {
+            let Address { shard, group, .. } = shelved.held.address;
+            let count = || wards.get(&shard).map(|it| it.records.settled_losses());
+            let is_over = || {
+                let need = self.need_of(shard, (group, shelved.edit, shelved.held.post));
+                matches!(need, Some(Need::Over))
+            };
+            let mut may_be_lost =
+                || *losses.entry(shard).or_insert_with(count) != Some(shelved.losses);
+            match holding {
+                Some(Holding::Unsynced) => unsynced.push(shelved),
+                None if may_be_lost() && !is_over() => lost.push(shelved),
+                _ => over.push(shelved.held),
+            }
         }
-        self.cache_decided(due)
-    }
-
-    /// A saved text leaves only once it is on the shelf, so that it is always found in one of the two.
-    /// Says whether all the saved ones have.
-    fn cache_decided(&self, due: Due) -> bool {
-        let mut is_whole = true;
-        for ((shard, group), mut due) in due {
-            // A copy of a saved post brings its text again. A later version is as good as that.
-            let shelf = self.wards.read().get(&shard).map(|it| it.records.clone());
-            let is_here =
-                |it: &mut (EditId, _)| shelf.as_ref().is_some_and(|shelf| shelf.has(&it.0));
-            self.transit
-                .forget(Vec::from_iter(due.extract_if(.., is_here).map(|it| it.0)));
-            if due.is_empty() {
-                continue;
-            }
-            let (origin, edits) = (
-                self.origin(shard, group),
-                Vec::from_iter(due.iter().map(|it| it.0)),
-            );
-            let reader = self.node.machine().group(shard, group);
-            let verdicts = reader.and_then(|reader| reader.decided(&edits));
-            let verdicts = verdicts.map_or_else(|_| vec![None; edits.len()], |it| it.1);
-            let (mut saved, mut over) = (Vec::new(), Vec::new());
-            for ((edit, is_last), verdict) in due.into_iter().zip(verdicts) {
-                match verdict {
-                    Some(Decided::Saved { .. }) => saved.extend(self.transit.text(edit)),
-                    verdict => over.extend((verdict.is_some() || is_last).then_some(edit)),
-                }
-            }
-            let is_cached = saved.is_empty() || self.refill(origin, &saved);
-            is_whole &= is_cached;
-            if is_cached {
-                over.extend(saved.iter().map(|(shown, _)| shown.version));
-            }
-            self.transit.forget(over);
+        let mut waiting = self.transit.lock();
+        for Shelved { edit, mut held, .. } in lost {
+            (held.look_at, held.was_lost) = (Instant::now() + AFTER_LOSS, true);
+            // A copy that has come since may not be on the disk.
+            held.came = waiting.by_edit.get(&edit).map_or(held.came, |it| it.came);
+            over.extend(waiting.by_edit.insert(edit, held));
         }
-        is_whole
+        waiting.release(over);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use hearth_core::PublicKey;
+    use hearth_core::{Did, PublicKey};
+    use hearth_store::disk::{Disk, MemoryDisk};
 
+    use super::super::parcels::Load;
     use super::*;
 
+    fn transit() -> Transit {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::default());
+        Transit::new(Journal::open(&disk).unwrap().0, &[])
+    }
+
     /// Has a text of a group arrive, and gives its edit if there was room.
-    fn receive(transit: &Transit, group: u8, body: &[u8]) -> Option<EditId> {
-        let address = Address {
-            shard: ShardId(0),
-            group: GroupId([group; _]),
-            owner: Did::of(&PublicKey([0; _])),
-        };
-        let edit = EditId(rand::random());
-        let texts = vec![Text {
+    fn receive(transit: &Transit, group: u8, has_leader: bool, body: &[u8]) -> Option<EditId> {
+        let (shard, edit, mut load) = (ShardId(0), EditId(rand::random()), Load::default());
+        load.add(&Parcel {
+            address: Address {
+                shard,
+                group: GroupId([group; _]),
+                owner: Did::of(&PublicKey([0; _])),
+            },
             edit,
             revises: None,
             kind: Kind::Plain,
             body,
-        }];
-        let parcel = postcard::to_stdvec(&Parcel { address, texts });
-        transit.receive(parcel.unwrap().into());
-        transit.lock().kind_of(&edit).map(|_| edit)
+        });
+        let leaderless = Vec::from_iter((!has_leader).then_some(shard));
+        let refused = (transit.lock()).receive(&load.parcels.into(), &leaderless, |_| true);
+        // This empties the journal's queue.
+        transit.lock().journal.settle();
+        refused.is_empty().then_some(edit)
     }
 
     #[test]
     fn a_flood_of_undecided_texts_pushes_none_out_and_leaves_other_groups_room() {
-        let transit = Transit::default();
-        let first = receive(&transit, 1, b"first").unwrap();
-        while receive(&transit, 1, &[0; 60_000]).is_some() {}
-        assert!(receive(&transit, 2, b"another group's").is_some());
-        assert_eq!(transit.lock().take_if(&first, |_| false), None);
-        assert_eq!(transit.lock().take_if(&first, |_| true), Some(Kind::Plain));
+        let transit = transit();
+        let first = (receive(&transit, 1, true, b"first").unwrap(), 1);
+        while receive(&transit, 1, true, &[0; 60_000]).is_some() {}
+        assert!(receive(&transit, 2, true, b"another group's").is_some());
+        assert_eq!(transit.lock().shelve(first, 0, |_| false), None);
+        assert_eq!(transit.lock().shelve(first, 0, |_| true), Some(Kind::Plain));
     }
 
     #[test]
-    fn a_text_has_its_last_look_only_once_its_replica_has_been_in_step_for_a_while() {
-        let transit = Transit::default();
-        receive(&transit, 1, b"text");
-        let mut now = Instant::now();
-        let mut is_last = |is_in_step| {
-            now += REVIEW_PERIOD;
-            let due = transit.lock().review(now, |_| is_in_step);
-            due.values().flatten().any(|(_, is_last)| *is_last)
-        };
-        assert!((0..100).all(|_| !is_last(false)));
-        assert!((2..REVIEWS).all(|_| !is_last(true)) && is_last(true));
+    fn the_groups_of_shards_with_no_leader_leave_room_for_a_busy_group() {
+        let transit = transit();
+        for group in 0..200 {
+            while receive(&transit, group, false, &[0; 60_000]).is_some() {}
+        }
+        assert!((0..500).all(|_| receive(&transit, 200, true, &[0; 60_000]).is_some()));
+        assert!(transit.erase(|_| true));
+        let room = &transit.lock().room;
+        assert!(room.size_bytes + room.leaderless_bytes == 0 && room.group_bytes.is_empty());
     }
 }

@@ -18,14 +18,12 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::Bodies;
 use super::marks::{GroupMark, Marks};
 use super::mend::Mended;
 
-/// How often the texts are synced that nobody has asked about.
-const SYNC_PERIOD: Duration = Duration::from_secs(2);
 /// How often the marks are stored. A start sweeps the entries of this long again.
 const STORE_PERIOD: Duration = Duration::from_secs(30);
 
@@ -227,17 +225,11 @@ fn take_earlier_notes(disk: &dyn Disk, shard: ShardId) -> bool {
 impl Bodies {
     pub(super) async fn keep_storing(self: Arc<Self>, ward: Arc<Ward>) {
         // The shards of a node take turns with its disk.
-        let mut sync_in = SYNC_PERIOD.mul_f64(rand::random());
-        let mut stored_at = Instant::now();
+        let mut pause = STORE_PERIOD.mul_f64(rand::random_range(0.9..1.1));
         loop {
-            tokio::time::sleep(sync_in).await;
-            self.sync(&ward, false, ward.records.losses()).await;
-            if stored_at.elapsed() >= STORE_PERIOD {
-                // Attachments may be on another disk, which must not stop the syncing of texts.
-                timeout(SYNC_PERIOD, self.store(&ward)).await.ok();
-                stored_at = Instant::now();
-            }
-            sync_in = SYNC_PERIOD;
+            tokio::time::sleep(pause).await;
+            self.store(&ward).await;
+            pause = STORE_PERIOD;
         }
     }
 

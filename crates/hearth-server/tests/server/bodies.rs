@@ -127,9 +127,19 @@ pub(crate) async fn is_given(
 }
 
 /// How often `text` stands in the files under `path`.
+///
+/// A text is in a node's journal until just after it is in its cache, so those two count as one.
 pub(crate) fn copies(path: &Path, text: &[u8]) -> usize {
+    let journal = path.join("journal");
     match std::fs::read_dir(path) {
-        Ok(files) => files.flatten().map(|file| copies(&file.path(), text)).sum(),
+        Ok(files) => {
+            let others = files
+                .flatten()
+                .map(|it| it.path())
+                .filter(|it| *it != journal);
+            let cached: usize = others.map(|it| copies(&it, text)).sum();
+            cached.max(copies(&journal, text))
+        }
         Err(_) => std::fs::read(path)
             .unwrap_or_default()
             .windows(text.len())
@@ -138,8 +148,14 @@ pub(crate) fn copies(path: &Path, text: &[u8]) -> usize {
     }
 }
 
+/// Waits until the caches hold so many copies, and the journals none.
 pub(crate) async fn until_copies(cluster: &Cluster, text: &[u8], count: usize) {
-    let found = async || (copies(cluster.folder.path(), text) == count).then_some(());
+    let is_journalled =
+        |it: &hearth_server::Config| copies(&it.data.join("bodies/journal"), text) > 0;
+    let found = async || {
+        let is_settled = !cluster.configs.values().any(is_journalled);
+        (is_settled && copies(cluster.folder.path(), text) == count).then_some(())
+    };
     eventually(&format!("the files hold {count} copies"), found).await;
 }
 
@@ -473,13 +489,15 @@ async fn a_body_that_comes_after_its_entry_is_cached() {
 }
 
 #[tokio::test]
-async fn uncached_and_rejected_bodies_never_reach_a_disk() {
+async fn an_uncached_body_never_reaches_a_disk_and_a_rejected_one_leaves_it() {
     let (cluster, mut client, owner, group) = setting().await;
     let (reference, run) = post(&owner, group);
     let seq = client.save(&[attach(run, TEXT, true)]).await[0];
-    client
-        .decide(&[attach(post(&Member::new(), group).1, TEXT, false)])
-        .await;
+    let (_, strangers) = Member::new().edit(group.id, group.post(FILE));
+    client.decide(&[attach(strangers, FILE, false)]).await;
+    client.post(&owner, group, b"behind both").await;
+    assert_eq!(copies(cluster.folder.path(), TEXT), 0);
+    until_copies(&cluster, FILE, 0).await;
     for node in 1..=3 {
         let passed = async || {
             body(&cluster, node, group, seq, reference)

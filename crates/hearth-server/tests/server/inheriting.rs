@@ -256,12 +256,11 @@ async fn a_post_that_is_sent_again_during_a_replay_does_not_overwrite_its_revisi
         .concat();
         cluster.connect(1).await.save(&runs).await;
         let folder = |node, name| cluster.configs[&node].data.join("bodies").join(name);
-        let keeper = (1..=3)
-            .find(|it| copies(&folder(*it, "0"), TEXT) > resent)
-            .unwrap();
-        let staged = folder(keeper, "staged");
+        let has_cached = async || (1..=3).find(|it| copies(&folder(*it, "0"), TEXT) > resent);
+        let keeper = eventually("a cache has the last text", has_cached).await;
+        let journal = folder(keeper, "journal");
         cluster.kill(keeper);
-        fs::remove_dir_all(staged).unwrap();
+        fs::remove_dir_all(journal).unwrap();
         let others = Vec::from_iter((1..=3).filter(|it| *it != keeper));
         others.iter().for_each(|node| cluster.kill(*node));
         // Its replay waits for the others' results, and meanwhile the older text comes.

@@ -24,6 +24,14 @@ pub(crate) async fn save(
     OwnText { edit, seq, revises }
 }
 
+/// Keeps a node whose journal has no file open from making one, until the file that this gives is removed.
+fn block_journal(cluster: &Cluster, node: usize) -> std::path::PathBuf {
+    let journal = cluster.configs[&node].data.join("bodies/journal");
+    std::fs::remove_dir_all(&journal).ok();
+    std::fs::write(&journal, "").unwrap();
+    journal
+}
+
 /// Asks the first node, until it can answer.
 pub(crate) async fn keep(
     cluster: &Cluster,
@@ -144,6 +152,7 @@ async fn a_text_that_only_one_replica_can_write_is_not_saved_and_still_owed() {
     cluster.ready().await;
     let (mut client, owner) = (cluster.connect(3).await, Member::new());
     let group = client.found(&owner).await;
+    (1..=2).for_each(|node| _ = block_journal(&cluster, node));
     // A file cannot be made where a folder is.
     for (node, file) in (1..=2).flat_map(|node| (0..500).map(move |file| (node, file))) {
         std::fs::create_dir_all(cluster.configs[&node].data.join(format!("bodies/0/{file}")))
@@ -233,6 +242,7 @@ async fn a_text_that_only_one_replica_can_write_is_not_called_paid_and_holds_up_
         let path = cluster.configs[&node].data.join(format!("bodies/0/{file}"));
         std::fs::create_dir_all(path).unwrap();
     }
+    (1..=2).for_each(|node| _ = block_journal(&cluster, node));
     let [broken, sound] = groups.map(Option::unwrap);
     let post = save(&mut client, &owner, broken, b"bare", true).await.edit;
     let both = vec![broken.post(TEXT), Action::Retract { post }];
@@ -283,18 +293,19 @@ async fn a_former_member_is_asked_for_a_missing_text_though_no_recent_unhiding_n
     while_supplying(&cluster, 1, &member, TEXT, recalled).await;
 }
 
-/// A lone node saves a post, and can then make no file in some `folders`. It is sent a revision to [`TEXT`],
+/// A lone node saves a post, and can then make no file in its cache, and perhaps no journal. It is sent a revision to [`TEXT`],
 /// crashes, and starts with a sound disk. Gives the text that it then has for the post.
-async fn text_after_a_crash_while_revising(folders: &[&str]) -> Option<Vec<u8>> {
+async fn text_after_a_crash_while_revising(has_journal: bool) -> Option<Vec<u8>> {
     let mut cluster = Cluster::start_with(1, |layout| layout.shards = 1).await;
     let (mut client, owner) = (cluster.connect(1).await, Member::new());
     let group = client.found(&owner).await;
     let (post, _) = client.post(&owner, group, b"as it was").await;
     cluster.stop(1);
     let data = &cluster.configs[&1].data;
-    let names = |folder| (0..500).map(move |file| data.join(format!("bodies/{folder}/{file}")));
-    let blocks = Vec::from_iter(folders.iter().flat_map(names).filter(|it| !it.exists()));
+    let names = (0..500).map(|file| data.join(format!("bodies/0/{file}")));
+    let blocks = Vec::from_iter(names.filter(|it| !it.exists()));
     (blocks.iter()).for_each(|it| std::fs::create_dir_all(it).unwrap());
+    let journal = (!has_journal).then(|| block_journal(&cluster, 1));
     cluster.start_node(1);
     cluster.ready().await;
     let (replaces, content) = (post, Content::of(TEXT));
@@ -307,17 +318,23 @@ async fn text_after_a_crash_while_revising(folders: &[&str]) -> Option<Vec<u8>> 
         },
     );
     let (mut client, runs) = (cluster.connect(1).await, [attach(run, TEXT, false)]);
-    eventually("the text is what holds it up", async || {
-        let retry = match client.submit(&runs).await.pop()? {
-            Outcome::Retry(retry) => retry,
-            Outcome::Answers(all) if let Answer::Retry(retry) = all[0] => retry,
-            other => panic!("it was not put off: {other:?}"),
-        };
-        (retry.why == Wait::Text).then_some(())
-    })
-    .await;
+    if has_journal {
+        client.save(&runs).await;
+        // The cache has had its turn, and has lost the text.
+        let has_failed = async || (cluster.copies_on(1, b"as it was") == 0).then_some(());
+        eventually("the first version is erased", has_failed).await;
+    } else {
+        eventually("the text is what holds it up", async || {
+            let Outcome::Retry(retry) = client.submit(&runs).await.pop()? else {
+                panic!("it was proposed");
+            };
+            (retry.why == Wait::Text).then_some(())
+        })
+        .await;
+    }
     cluster.kill(1);
     (blocks.iter()).for_each(|it| _ = std::fs::remove_dir(it));
+    journal.inspect(|it| std::fs::remove_file(it).unwrap());
     cluster.start_node(1);
     cluster.ready().await;
     let fresh = eventually("a read is fresh", async || {
@@ -330,14 +347,31 @@ async fn text_after_a_crash_while_revising(folders: &[&str]) -> Option<Vec<u8>> 
 
 #[tokio::test]
 async fn a_revision_gets_no_number_while_its_text_cannot_be_synced() {
-    let text = text_after_a_crash_while_revising(&["0", "staged/0"]).await;
+    let text = text_after_a_crash_while_revising(false).await;
     assert_eq!(text.as_deref(), Some(&b"as it was"[..]));
 }
 
 #[tokio::test]
 async fn the_text_of_a_revision_that_has_its_number_outlasts_a_crash_before_it_is_cached() {
-    let text = text_after_a_crash_while_revising(&["0"]).await;
+    let text = text_after_a_crash_while_revising(true).await;
     assert_eq!(text.as_deref(), Some(TEXT));
+}
+
+#[tokio::test]
+async fn a_text_that_its_cache_keeps_losing_leaves_the_journal_once_it_is_retracted() {
+    let cluster = Cluster::start_with(1, |layout| layout.shards = 1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let group = client.found(&owner).await;
+    let bodies = cluster.configs[&1].data.join("bodies");
+    let blocks = Vec::from_iter((0..500).map(|file| bodies.join(format!("0/{file}"))));
+    (blocks.iter()).for_each(|it| std::fs::create_dir_all(it).unwrap());
+    let (post, _) = client.post(&owner, group, TEXT).await;
+    client.post(&owner, group, b"it stands").await;
+    client.act(&owner, group, Action::Retract { post }).await;
+    until_copies(&cluster, TEXT, 0).await;
+    assert_eq!(cluster.copies_on(1, b"it stands"), 1);
+    (blocks.iter()).for_each(|it| std::fs::remove_dir(it).unwrap());
+    until_copies(&cluster, b"it stands", 1).await;
 }
 
 #[tokio::test]

@@ -215,7 +215,6 @@ async fn a_file_outlasts_a_sweep_that_finds_no_text_for_its_posts_revision() {
     for node in 1..=3 {
         fs::remove_dir_all(shelf(&cluster, node)).unwrap();
         fs::remove_dir_all(shelf(&cluster, node).with_file_name("journal")).ok();
-        fs::remove_dir_all(shelf(&cluster, node).with_file_name("staged")).ok();
         cluster.start_node(node);
     }
     // A node is ready only once it has swept every entry.

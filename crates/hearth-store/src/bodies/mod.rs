@@ -23,6 +23,7 @@ mod debts;
 mod evicted;
 mod index;
 mod inventory;
+mod journal;
 mod label;
 mod reading;
 mod remade;
@@ -44,6 +45,7 @@ use hearth_core::EditId;
 use parking_lot::{Mutex, RwLock};
 
 pub use self::inventory::Inventory;
+pub use self::journal::Journal;
 pub use self::label::Label;
 pub use self::shelf::{Extent, Holding, Shelf, Ticket};
 use self::shrink::Plan;

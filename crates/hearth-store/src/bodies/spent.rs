@@ -83,7 +83,7 @@ fn pieces(range: Range<u64>, step: u64) -> impl Iterator<Item = Range<u64>> {
 
 /// A write that needs new room does not reach a block that holds a body: either there is no such
 /// block, or the file system writes elsewhere. So trying again would erase nothing.
-fn unless_full(outcome: io::Result<()>) -> io::Result<()> {
+pub(super) fn unless_full(outcome: io::Result<()>) -> io::Result<()> {
     use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
     outcome.or_else(|error| match error.kind() {
         StorageFull | QuotaExceeded | FileTooLarge => Ok(()),

@@ -61,9 +61,11 @@ pub trait File: Send + Sync {
     fn uncache(&self, _offset: u64, _size_bytes: u64) {}
 }
 
+/// The name of a file while it is [restored](restore).
+pub(crate) const DRAFT: &str = "restoring";
+
 /// Copies an open file that was deleted back to its `name`, durably, and gives the copy.
 pub(crate) fn restore(disk: &dyn Disk, name: &str, file: &dyn File) -> io::Result<Box<dyn File>> {
-    const DRAFT: &str = "restoring";
     const STEP_BYTES: u64 = 1 << 20;
     tracing::error!("the file {name} was deleted while in use; writing it again");
     let size_bytes = file.size_bytes()?;

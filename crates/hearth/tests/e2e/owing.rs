@@ -28,6 +28,9 @@ fn a_text_that_no_disk_took_fails_a_flush_and_is_paid_unasked_after_all_have_cra
     for shelf in &shelves {
         (0..500).for_each(|file| fs::create_dir_all(shelf.join(file.to_string())).unwrap());
     }
+    // Nor can a folder where a file is.
+    let journals = shelves.each_ref().map(|it| it.with_file_name("journal"));
+    journals.iter().for_each(|it| fs::write(it, "").unwrap());
     let post = author.queue(&["post", group, "general", "first thought"]);
     eventually("it says why", || author.edit(&post)["why"] == "text");
     let revision = author.queue(&["revise", &post.text("uri"), "second thought"]);
@@ -39,6 +42,7 @@ fn a_text_that_no_disk_took_fails_a_flush_and_is_paid_unasked_after_all_have_cra
     shelves
         .iter()
         .for_each(|it| fs::remove_dir_all(it).unwrap());
+    journals.iter().for_each(|it| fs::remove_file(it).unwrap());
     NODES.iter().for_each(|node| dev.restart(node));
     dev.restart("home-a");
     eventually("a majority has it", || copies(&dev, "second thought") >= 2);

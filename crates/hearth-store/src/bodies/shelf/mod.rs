@@ -369,11 +369,11 @@ impl Shelf {
         self.state.lock().losses
     }
 
-    /// Whether the [losses](Self::losses) are still `losses`, once the write that is under way has ended.
-    pub fn has_lost_none_since(&self, losses: u64) -> bool {
+    /// The same, once the write that is under way has ended.
+    pub fn settled_losses(&self) -> u64 {
         // Whoever holds it may be about to count a loss.
         let _files = self.files.lock();
-        self.losses() == losses
+        self.losses()
     }
 
     /// Whether a file from before the start was found damaged since the last call.
@@ -423,7 +423,7 @@ impl Shelf {
                 }
             }
         }
-        Ok(self.has_lost_none_since(losses))
+        Ok(self.settled_losses() == losses)
     }
 
     /// Takes every body that was erased so far out of the files, durably. Says whether it could, which

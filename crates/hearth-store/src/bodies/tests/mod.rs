@@ -1,4 +1,5 @@
 mod damage;
+mod journal;
 mod overwriting;
 mod shrinking;
 
