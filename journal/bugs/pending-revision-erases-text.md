@@ -11,11 +11,16 @@
 - **A bug of that fix:** A purged post's revision was written to disk too, which `a_purged_body_leaves_every_node_and_is_never_fetched_again` caught. It is now left out, and a purge erases the copies that are there.
 - **Not chosen:** Holding the whole batch back. One long revision would then delay everyone's edits in its shard.
 
+## A revision that comes without its text
+
+That still left the post blank, and so did a run that also held a retraction, which waits only a second for its texts.
+
+- **Fix:** The node that proposes a run names the revisions whose texts have not come or are not synced. The rules then reject them as usual, but answer `waiting` in place of saving them. A proved return passes as before.
+- **The waiver:** After a disaster an author's server keeps texts back, perhaps for as long as a paired device is away. Its later edits would wait as long. So a device that sends its own revision without the text signs `textless`.
+- **Test:** `a_post_keeps_some_text_while_that_of_its_revision_is_pending`.
+- **Cost:** A carrier is never given a text that forbids caching, so such a revision is saved only when its author reaches the host.
+- **Not chosen:** The retry `text`, which halts a whole queue and reads as `no_majority`. Keeping the old version, whose erasure the author was promised.
+
 ## What is left
 
-A revision that is sent without its text still leaves the post blank: `a_post_keeps_some_text_while_that_of_its_revision_is_pending` is expected to fail.
-
-- **Putting it off would change the protocol, and was not built.** A carrier may send an edit alone and expect a verdict. An edit would also have to say whether its text may be cached, and whether its author still has it.
-- **The old version cannot be shown or kept.** The author may have revised the post to take words back, and was promised their erasure. If the new version forbids caching, its text never comes.
-
-For the same reason a run that also holds a retraction or moderation waits only a second for its texts, and is then proposed without them.
+The flag `uncached` beside a text is not signed, and released programs may rely on it. So a dishonest carrier that has a revision's text can set it, and the post is then blank until its author is back.

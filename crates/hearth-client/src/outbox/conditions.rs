@@ -1,6 +1,6 @@
 //! Gathering the [`Conditions`] of a run as it is sealed.
 
-use hearth_core::{Condition, Conditions, Device, GroupId, limits};
+use hearth_core::{Action, Condition, Conditions, Device, Edit, GroupId, cbor, limits};
 
 use super::edit::{Pending, Topic};
 use super::guards::Guards;
@@ -62,16 +62,25 @@ impl<'a> Gathering<'a> {
     pub(super) fn finish<'e>(
         mut self,
         sealer: Option<&Device>,
-        edits: impl Iterator<Item = &'e Pending>,
+        edits: impl Iterator<Item = &'e Pending> + Clone,
     ) -> Option<Box<Conditions>> {
+        let device = sealer.or(self.held);
+        // An author who keeps a text back, as after a disaster, does not mean the edit to wait for it.
+        self.conditions.textless = device.is_some() && edits.clone().any(is_bare_revision);
         if self.conditions.is_empty() {
             return None;
         }
-        if let Some(device) = sealer.or(self.held) {
+        if let Some(device) = device {
             self.conditions.sign(device, edits.map(|it| &it.draft.id));
         }
         Some(Box::new(self.conditions))
     }
+}
+
+fn is_bare_revision(edit: &Pending) -> bool {
+    let revises = |it: Edit| matches!(it.action, Action::Revise { .. });
+    let is_bare = edit.is_open() && edit.body.is_none() && matches!(edit.topic, Topic::Body(_));
+    is_bare && cbor::decode(&edit.draft.bytes).is_ok_and(revises)
 }
 
 /// Tells of each text among a run's `edits` that has signed guards.

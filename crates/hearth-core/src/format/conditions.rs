@@ -21,6 +21,13 @@ pub struct Conditions {
     /// that edit has [failed to shut out](crate::rules::Exclusion) a reader who is still in.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub guards: Vec<Condition>,
+    /// Whether the run's revisions may be saved without their texts. It counts only if it is signed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub textless: bool,
+    /// The places of the revisions that wait for their texts. The node that proposes the run says this,
+    /// whatever the sender has said, so it is not signed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bare: Vec<u8>,
     /// The author's device that states them, which need not be the one that sealed the run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub by: Option<Box<Voucher>>,
@@ -36,15 +43,15 @@ pub struct Condition {
 }
 
 impl Conditions {
-    /// Whether they ask for nothing.
+    /// Whether their sender asks for nothing.
     pub fn is_empty(&self) -> bool {
-        self.behind.is_empty() && self.guards.is_empty()
+        self.behind.is_empty() && self.guards.is_empty() && !self.textless
     }
 
     /// About how much memory they take.
     pub fn size_bytes(&self) -> usize {
         let by_bytes = self.by.as_deref().map_or(0, size_of_val);
-        size_of_val(&self.behind[..]) + size_of_val(&self.guards[..]) + by_bytes
+        size_of_val(&self.behind[..]) + size_of_val(&self.guards[..]) + self.bare.len() + by_bytes
     }
 
     /// Makes them the word of `device`, for the run of these edits.
@@ -76,6 +83,7 @@ impl Conditions {
                 rows.extend(it.id.0);
             }
         }
+        rows.extend(self.textless.then_some(2));
         Hash::of(&[b"hearth.conditions.1\0", &run_message(edits).0, &rows])
     }
 

@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use super::decide::{Case, Halt, Ruling};
 use super::{Barred, Decided, Ledger, Memo, Signer, guards, resends};
-use crate::{Class, Did, EditId, OpenRun};
+use crate::{Class, Did, EditId, Effect, OpenRun, Wait};
 
 /// The first version of the rules that keeps notes, and heeds conditions and resends.
 pub const ORDER_SINCE_RULES: u16 = 5;
@@ -68,6 +68,20 @@ pub(super) fn has_foreign_conditions<L: Ledger>(
         None => Ok(!run.conditions.is_empty()),
         Some(by) if by.key == run.run.key => Ok(false),
         Some(by) => Ok((ledger.tombstone(&run.run.author, &Barred::Key(by.key))?).is_some()),
+    }
+}
+
+/// Holds back a revision that would be saved though its text has not come, since it would erase the only one.
+pub(super) fn with_text<E>(run: &OpenRun, place: usize, effect: Effect) -> Result<Effect, Halt<E>> {
+    const DELAY_MS: u64 = 2_000;
+    let is_bare = run
+        .conditions
+        .bare
+        .iter()
+        .any(|it| usize::from(*it) == place);
+    match effect {
+        Effect::Revise(_) if is_bare => Err(Halt::Early(Wait::Waiting, DELAY_MS)),
+        effect => Ok(effect),
     }
 }
 

@@ -17,7 +17,7 @@ fn with(written: &Written, behind: &[EditId], guards: &[EditId], by: Option<&str
     let mut conditions = Conditions {
         behind: list(behind),
         guards: list(guards),
-        by: None,
+        ..Conditions::default()
     };
     if let Some(name) = by {
         conditions.sign(&device(name), [&written.id].into_iter());
@@ -297,7 +297,7 @@ fn conditions_are_bounded_and_name_places_in_their_run() {
         Conditions {
             behind,
             guards,
-            by: None,
+            ..Conditions::default()
         }
         .validate(2)
         .is_ok()

@@ -57,11 +57,19 @@ impl Shipped {
 
     /// Their receipt, if any of them is a revision's.
     pub(super) fn revisions_receipt(&self) -> Option<Arc<Receipt>> {
-        let revises = |(_, shown, _): &Cacheable| shown.version != shown.reference.uri.post;
         self.texts
             .iter()
             .any(revises)
             .then(|| self.receipt.clone())?
+    }
+
+    /// Lets a run go on whose texts are not synced, but keeps its revisions from being saved.
+    pub(super) fn mark_revisions_bare(ticket: &mut Ticket) {
+        let texts = ticket.shipped.iter().flat_map(|it| &it.texts);
+        let places = Vec::from_iter(texts.filter(|it| revises(it)).map(|it| it.0));
+        if !places.is_empty() {
+            (ticket.submission.conditions.get_or_insert_default().bare).extend(places);
+        }
     }
 
     /// Gives the tickets of a round the receipts of their shards.
@@ -81,6 +89,10 @@ impl Shipped {
             shipped.quorum.voters.clone_from(&voters);
         }
     }
+}
+
+fn revises((_, shown, _): &Cacheable) -> bool {
+    shown.version != shown.reference.uri.post
 }
 
 /// The number of the edit at `place` in a run, if it is saved.

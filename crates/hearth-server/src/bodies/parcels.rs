@@ -122,14 +122,14 @@ fn pinned(run: &OpenRun, attached: &AttachedBody) -> Option<Shown> {
 }
 
 impl Shipment {
-    /// Adds the texts that came with a genuine run, and gives those that the replicas are to keep.
+    /// Adds the texts that came with a genuine run, and gives those that the replicas are to keep, and the places of all.
     pub(crate) fn add(
         &mut self,
         shard: ShardId,
         run: &OpenRun,
         bodies: &[AttachedBody],
-    ) -> Vec<Cacheable> {
-        let mut cacheable = Vec::with_capacity(bodies.len());
+    ) -> (Vec<Cacheable>, Vec<u8>) {
+        let (mut cacheable, mut places) = (Vec::with_capacity(bodies.len()), Vec::new());
         let address = Address {
             shard,
             group: run.group,
@@ -149,7 +149,8 @@ impl Shipment {
             });
             let text = || (attached.edit, shown, attached.bytes.clone());
             cacheable.extend(kind.is_cached().then(text));
+            places.push(attached.edit);
         }
-        cacheable
+        (cacheable, places)
     }
 }

@@ -413,31 +413,39 @@ async fn runs_keep_their_order_behind_a_revision_and_a_rejected_one_leaves_no_te
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
 async fn a_post_keeps_some_text_while_that_of_its_revision_is_pending() {
     let (cluster, mut client, owner, group) = setting().await;
     let (post, _) = client.post(&owner, group, TEXT).await;
     let (later, _) = client.post(&owner, group, b"regretted").await;
-    let (replaces, content) = (post, Content::of(b"no node is given this"));
-    client
-        .act(
-            &owner,
-            group,
-            Action::Revise {
-                post,
-                replaces,
-                content,
-            },
-        )
+    let revise = |post| Action::Revise {
+        post,
+        replaces: post,
+        content: Content::of(b"corrected"),
+    };
+    let [bare, doomed] = [post, later].map(|it| owner.edit(group.id, revise(it)).1);
+    let mut unsigned = bare.clone();
+    unsigned.conditions.get_or_insert_default().textless = true;
+    let damaged = attach(bare.clone(), b"another text", false);
+    for run in [bare.clone(), unsigned, damaged, doomed.clone()] {
+        eventually("it waits", async || {
+            let Outcome::Answers(all) = client.submit(std::slice::from_ref(&run)).await.pop()?
+            else {
+                return None;
+            };
+            assert_eq!(all[0].verdict(), None);
+            matches!(all[0], Answer::Retry(it) if it.why == Wait::Waiting).then_some(())
+        })
         .await;
+    }
     // A later erasure shows that any of the first post has had its turn.
-    client
-        .act(&owner, group, Action::Retract { post: later })
-        .await;
+    let retraction = Action::Retract { post: later };
+    client.act(&owner, group, retraction).await;
     until_copies(&cluster, b"regretted", 0).await;
-    let holders = (1..=3).filter(|node| cluster.copies_on(*node, TEXT) > 0);
-    assert!(
-        holders.count() >= 2,
-        "known issue: the host has no version of a saved post"
-    );
+    until_copies(&cluster, TEXT, 3).await;
+    assert!(matches!(
+        client.decide(&[doomed]).await[0],
+        hearth_core::Verdict::Rejected(_)
+    ));
+    client.save(&[attach(bare, b"corrected", false)]).await;
+    until_copies(&cluster, TEXT, 0).await;
 }

@@ -175,7 +175,7 @@ async fn a_drain_ends_once_an_absent_replica_is_back_though_new_holes_keep_comin
     holes.abort();
 }
 
-/// A post's first revision, without its text.
+/// A post's first revision, which its author sends without its text.
 fn revision(owner: &Member, group: Group, post: EditId, text: &[u8]) -> Submission {
     let (replaces, content) = (post, Content::of(text));
     let revise = Action::Revise {
@@ -183,7 +183,11 @@ fn revision(owner: &Member, group: Group, post: EditId, text: &[u8]) -> Submissi
         replaces,
         content,
     };
-    owner.edit(group.id, revise).1
+    let (edit, mut run) = owner.edit(group.id, revise);
+    let conditions = run.conditions.get_or_insert_default();
+    conditions.textless = true;
+    conditions.sign(&owner.device, [&edit].into_iter());
+    run
 }
 
 #[tokio::test]

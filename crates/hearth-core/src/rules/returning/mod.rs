@@ -76,7 +76,7 @@ impl<L: Ledger> Case<'_, L> {
             _ => {
                 self.await_conditions(run, place)?;
                 self.not_marked(&edit.action)?;
-                self.decide(edit)
+                (self.decide(edit)).and_then(|effect| super::turns::with_text(run, place, effect))
             }
         }
     }
