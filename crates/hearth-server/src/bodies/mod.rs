@@ -68,8 +68,8 @@ use std::time::Duration;
 
 use hearth_core::GroupId;
 use hearth_core::wire::Problem;
-use hearth_replica::ShardId;
 use hearth_replica::machine::Applied;
+use hearth_replica::{NodeId, ShardId};
 use hearth_store::bodies::{BodyCache, Shelf};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
@@ -94,7 +94,7 @@ use crate::Config;
 use crate::door::Shown;
 use crate::node::orders::IsPurged;
 use crate::node::proposal::Intake;
-use crate::node::{Node, Observer};
+use crate::node::{Node, Observer, Request};
 use crate::turns::{Line, Turns};
 
 /// How often the cache's disk work is done, and late bodies are seen to. A body that is erased
@@ -202,55 +202,49 @@ impl Bodies {
         tokio::spawn(bodies.clone().keep_letting_go());
         tokio::spawn(bodies.clone().keep_within(room::Limits::of(config)));
         bodies.take_texts_ahead();
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |from, ask| this.clone().answer(from, ask));
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |_, borrow| this.clone().lend(borrow));
-        let this = bodies.clone();
-        node.peers().on_request(move |_, ask| ready(this.news(ask)));
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |_, ask| this.clone().take_over(ask));
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |from, stopping::LastCall| this.clone().answer_last_call(from));
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |_, ask| this.clone().has_post(ask));
-        let this = bodies.clone();
-        node.peers().on_request(move |_, vet| this.clone().vet(vet));
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |_, IsPurged| this.clone().is_purged());
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |_, ask| ready(this.list_evicted(ask)));
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |_, ask| this.clone().tell_synced(ask));
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |_, ask| this.clone().tell_needs(ask));
-        detour::serve(node.peers());
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |_, find| this.clone().find_copies(find));
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |_, share| this.clone().take_share(share));
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |_, receipt| this.clone().honour(receipt));
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |_, leave| this.clone().leave(leave));
-        let this = bodies.clone();
-        node.peers()
-            .on_request(move |_, count| this.clone().count(count));
+        bodies.serve_peers();
         bodies.start_tending();
         Ok(bodies)
+    }
+
+    fn serve_peers(self: &Arc<Self>) {
+        self.serve_from(Self::answer);
+        self.serve_from(|this, from, stopping::LastCall| this.answer_last_call(from));
+        self.serve(Self::count);
+        self.serve(Self::find_copies);
+        self.serve(Self::has_post);
+        self.serve(Self::honour);
+        self.serve(Self::leave);
+        self.serve(Self::lend);
+        self.serve(Self::list_outdated);
+        self.serve(Self::take_over);
+        self.serve(Self::take_share);
+        self.serve(Self::tell_needs);
+        self.serve(Self::tell_synced);
+        self.serve(Self::vet);
+        self.serve(|this, IsPurged| this.is_purged());
+        self.serve(|this, ask| ready(this.list_evicted(ask)));
+        self.serve(|this, ask| ready(this.news(ask)));
+        detour::serve(self.node.peers());
+    }
+
+    fn serve<R: Request, F>(
+        self: &Arc<Self>,
+        answer: impl Fn(Arc<Self>, R) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        self.serve_from(move |this, _, request| answer(this, request));
+    }
+
+    fn serve_from<R: Request, F>(
+        self: &Arc<Self>,
+        answer: impl Fn(Arc<Self>, NodeId, R) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let this = self.clone();
+        (self.node.peers()).on_request(move |from, request| answer(this.clone(), from, request));
     }
 
     /// A shard's ward. If its folders cannot be read, the node stops.

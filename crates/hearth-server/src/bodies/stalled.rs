@@ -34,7 +34,7 @@ const ENTRIES: usize = 8192;
 
 /// Asks which posts of some groups have lost a body after these entries.
 #[derive(Serialize, Deserialize)]
-struct WhatIsOutdated {
+pub(super) struct WhatIsOutdated {
     shard: ShardId,
     epoch: u32,
     after: Vec<(GroupId, Seq)>,
@@ -48,7 +48,7 @@ impl Request for WhatIsOutdated {
 
 /// The answer for one group.
 #[derive(Serialize, Deserialize)]
-struct Outdated {
+pub(super) struct Outdated {
     group: GroupId,
     /// The last entry that was read.
     read_to: Seq,
@@ -72,10 +72,7 @@ struct Watch {
 }
 
 impl Bodies {
-    /// It also answers other replicas.
     pub(super) async fn keep_erasing_while_stalled(self: Arc<Self>) {
-        let this = self.clone();
-        (self.node.peers()).on_request(move |_, question| this.clone().list_outdated(question));
         let mut watches = BTreeMap::<ShardId, Watch>::new();
         loop {
             sleep(PERIOD).await;
@@ -197,7 +194,7 @@ impl Bodies {
         Some(())
     }
 
-    async fn list_outdated(
+    pub(super) async fn list_outdated(
         self: Arc<Self>,
         WhatIsOutdated {
             shard,
