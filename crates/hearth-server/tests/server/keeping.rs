@@ -370,7 +370,7 @@ async fn a_text_that_its_cache_keeps_losing_leaves_the_journal_once_it_is_retrac
     client.act(&owner, group, Action::Retract { post }).await;
     until_copies(&cluster, TEXT, 0).await;
     assert_eq!(cluster.copies_on(1, b"it stands"), 1);
-    (blocks.iter()).for_each(|it| std::fs::remove_dir(it).unwrap());
+    (blocks.iter()).for_each(|it| _ = std::fs::remove_dir(it));
     until_copies(&cluster, b"it stands", 1).await;
 }
 

@@ -30,7 +30,13 @@ fn a_text_that_no_disk_took_fails_a_flush_and_is_paid_unasked_after_all_have_cra
     }
     // Nor can a folder where a file is.
     let journals = shelves.each_ref().map(|it| it.with_file_name("journal"));
-    journals.iter().for_each(|it| fs::write(it, "").unwrap());
+    NODES.iter().for_each(|node| dev.stop(node));
+    for journal in &journals {
+        fs::remove_dir_all(journal).ok();
+        fs::write(journal, "").unwrap();
+    }
+    NODES.iter().for_each(|node| dev.restart(node));
+    NODES.iter().for_each(|node| dev.until_ready(node));
     let post = author.queue(&["post", group, "general", "first thought"]);
     eventually("it says why", || author.edit(&post)["why"] == "text");
     let revision = author.queue(&["revise", &post.text("uri"), "second thought"]);
