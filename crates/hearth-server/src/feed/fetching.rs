@@ -107,24 +107,26 @@ impl Feed {
         outcome: watch::Sender<Option<Result<(), Problem>>>,
     ) {
         sleep(GATHER).await;
-        let own = outcome.subscribe();
-        let is_own = |call: &Call| call.same_channel(&own);
-        let taken = (self
+        let is_own = |call: &Call| call.same_channel(&outcome.subscribe());
+        let refs = (self
             .fetching
             .lock()
             .gathering
             .extract_if(.., |it| is_own(&it.0)))
-        .next();
-        let (refs, asked) = (taken.map(|it| it.1).unwrap_or_default(), Instant::now());
+        .next()
+        .map(|it| it.1);
+        let (refs, asked) = (refs.unwrap_or_default(), Instant::now());
         count!("body_calls.made");
         let get = GetBodies {
             group: self.group,
             refs: refs.clone(),
             hidden: false,
         };
-        let reply = (reads.source)
-            .call(get.into_call(), &Asker::Operator, Line::Bodies)
-            .await;
+        let reply = tokio::select! {
+            reply = (reads.source).call(get.into_call(), &Asker::Operator, Line::Bodies) => reply,
+            // All who asked have gone, and their listings with them.
+            () = outcome.closed() => return,
+        };
         (self.fetching.lock().texts).hear(&refs, is_own, asked, reply.as_ref().ok());
         outcome.send_replace(Some(reply.map(drop)));
     }

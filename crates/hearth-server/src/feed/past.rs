@@ -98,6 +98,11 @@ impl Past {
         }
     }
 
+    /// Lets go of every frame that nobody is waiting for.
+    pub(super) fn forget(&self) {
+        self.0.lock().spans.clear();
+    }
+
     /// A frame that holds the entry after `ask.after`, and none past `allowed`. If no other of the
     /// feed's `readers` has asked for one, it is had from `read`.
     pub(super) async fn frame<F>(

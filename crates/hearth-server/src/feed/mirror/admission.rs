@@ -4,6 +4,8 @@
 //! they asked. The feed then has every ban, revocation and seal that was acknowledged before.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::time::Duration;
 
 use hearth_client::count;
 use hearth_core::wire::call::{GetMembers, Method};
@@ -77,8 +79,7 @@ impl Feed {
     ) -> Option<Admitted> {
         self.head()?;
         caller.verify(pass).ok()?;
-        let fetch = || self.fetch_members(&caller.reads);
-        self.mirror.has_members.get_or_try_init(fetch).await.ok()?;
+        self.learn_members(&caller.reads).await?;
         self.catch_up_with_host(&caller.reads, hurried).await?;
         let admitted = self.admit_member(caller, pass)?;
         caller.note_admitted(self.group, pass.key);
@@ -89,7 +90,7 @@ impl Feed {
         let State::Open(open) = &*self.state.read() else {
             return None;
         };
-        let is_sound = self.mirror.has_members.initialized()
+        let is_sound = self.mirror.has_members.load(Acquire)
             && !self.lease.is_over()
             && caller.check_credentials().is_ok();
         let (roster, revoked) = (
@@ -99,7 +100,23 @@ impl Feed {
         (roster.admit(open.buffer.exclusions(), pass, revoked)).filter(|_| is_sound)
     }
 
+    /// Waits until the roster is whole, unless a try to fetch it fails.
+    async fn learn_members(self: &Arc<Self>, reads: &Arc<Reads>) -> Option<()> {
+        if self.mirror.has_members.load(Acquire) {
+            return Some(());
+        }
+        let (feed, reads) = (self.clone(), reads.clone());
+        let round = move || {
+            let (feed, reads) = (feed.clone(), reads.clone());
+            async move { (feed.fetch_members(&reads).await.ok(), Duration::ZERO) }
+        };
+        self.mirror.fetches.join(round).await
+    }
+
     async fn fetch_members(&self, reads: &Reads) -> Result<(), Problem> {
+        if self.mirror.has_members.load(Acquire) {
+            return Ok(());
+        }
         for from in (0..).step_by(limits::CALL_ITEMS) {
             let get = GetMembers {
                 group: self.group,
@@ -120,6 +137,7 @@ impl Feed {
                 break;
             }
         }
+        self.mirror.has_members.store(true, Release);
         Ok(())
     }
 }

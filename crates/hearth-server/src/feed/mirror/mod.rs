@@ -14,25 +14,29 @@ mod answers;
 mod batches;
 mod recent;
 
+use std::sync::atomic::AtomicBool;
+
 use hearth_core::log::seen::Seen;
 use hearth_core::wire::call::FoundPost;
 use hearth_core::{EditId, Effect, Entry, Hash, cbor};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::OnceCell;
+use tokio::runtime::Handle;
 
 use self::recent::Recent;
 use super::Feeds;
 use crate::door::Roster;
+use crate::read::Rounds;
 
 /// How many posts of a summarised group are remembered at least, and how many of any group's headers.
 const POSTS: usize = 128 << 10;
 const HEADERS: usize = 2 << 10;
 
-#[derive(Default)]
 pub(super) struct Mirror {
     roster: RwLock<Roster>,
     /// Set once all the members have been fetched.
-    has_members: OnceCell<()>,
+    has_members: AtomicBool,
+    /// They are fetched by a task of their own, since a reader whose socket is full stands still.
+    fetches: Rounds<()>,
     posts: RwLock<Recent<EditId, FoundPost, POSTS>>,
     /// The headers that the present supplier has sent, or that have been shown to the host since it took over.
     headers: Mutex<Recent<Hash, (), HEADERS>>,
@@ -40,6 +44,17 @@ pub(super) struct Mirror {
 }
 
 impl Mirror {
+    pub(super) fn new(runtime: Handle) -> Self {
+        Self {
+            roster: RwLock::default(),
+            has_members: AtomicBool::new(false),
+            fetches: Rounds::new(runtime),
+            posts: RwLock::default(),
+            headers: Mutex::default(),
+            summaries: Default::default(),
+        }
+    }
+
     /// Takes entries that the feed is about to pass on. Only readers of summaries have no view to find posts in.
     pub(super) fn note<'a>(&self, entries: impl Iterator<Item = &'a Entry>, is_summarised: bool) {
         let (mut roster, mut posts) = (self.roster.write(), self.posts.write());
