@@ -494,6 +494,12 @@ impl Client {
         ticket
     }
 
+    /// The same without asking the host anything, so a group that nobody is looking at waits for its next poll.
+    pub fn sync_unhurried(&mut self, group: GroupId) {
+        let ticket = self.session.token();
+        self.with_follower(group, |it, _| it.expect_head(ticket));
+    }
+
     /// Whether a followed group's view is fresh, and has all that was saved before [`Client::sync`] gave
     /// this ticket. The group need not have been followed then.
     pub fn is_fresh_since(&self, group: GroupId, ticket: u64) -> bool {

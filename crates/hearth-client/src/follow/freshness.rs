@@ -44,6 +44,8 @@ pub(super) struct Freshness {
     pub(super) fresh_by: u64,
     /// The lowest and highest tickets that callers wait for.
     tickets: Option<(u64, u64)>,
+    /// The ticket of a caller who waits for whichever head comes next.
+    pub(super) expected: Option<u64>,
 }
 
 impl Freshness {
@@ -170,7 +172,10 @@ impl Freshness {
         let Probe { token, sent_ms, .. } = *self.probes.get(place)?;
         self.probes.drain(..=place);
         (self.fresh_until_ms, self.fresh_by) = (sent_ms + limits::FRESH_MS, token);
-        let (_, highest) = self.tickets.filter(|(lowest, _)| *lowest <= token)?;
+        let expected = self.expected.take_if(|ticket| *ticket <= token);
+        let Some((_, highest)) = self.tickets.filter(|(lowest, _)| *lowest <= token) else {
+            return expected.map(|_| token);
+        };
         self.tickets = (highest > token).then_some((token + 1, highest));
         Some(token)
     }

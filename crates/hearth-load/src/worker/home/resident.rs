@@ -115,7 +115,7 @@ impl Resident {
         for (&group, followed) in &mut self.groups {
             followed.current = false;
             if client.status(group).is_some_and(|it| it.fresh) {
-                client.sync(group);
+                client.sync_unhurried(group);
             }
         }
         let behind = self.groups.iter().filter(|(_, it)| !it.is_caught_up());
