@@ -31,3 +31,15 @@ The notifier waits four seconds for a post to be read. With every post counting,
 | Reading every row and name into a directory | Chosen. It is the existing `list-members`, 10,000 at a time. |
 
 A tab keeps the directory while a search or a mention is being typed, and reads it again every five seconds. The command line reads it for each call.
+
+## Times
+
+Whole commands, in milliseconds, from three new personal servers on loopback. The build was the tests', the machine was crowded, and the group had 3,001 posts. In the larger group 5,000 members had names.
+
+| Command | 2,000 members: first | again | 20,000 members: first | again |
+|---|---|---|---|---|
+| `members --find` | 80 to 96 | 13 to 21 | 205 to 223 | 33 to 48 |
+| `unread` | 67 to 87 | 15 to 19 | 67 to 90 | 16 to 20 |
+| `channel notify` | 10 to 13 | 8 to 11 | 11 to 16 | 8 to 10 |
+
+So the directory needs no cache that tabs share. A slow link was not tried.

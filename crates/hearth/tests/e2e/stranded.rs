@@ -125,7 +125,10 @@ fn posts_are_not_sent_if_the_lost_change_to_private_before_them_is_rejected() {
     dev.go_offline("home-a");
     let posts = groups.each_ref().map(|(group, moderator)| {
         moderator.ok(&["group", "set", group, "--about", "Menders"]);
-        owner.queue(&["group", "set", group, "--public", "false"]);
+        // Both change the About, so that this stays rejected.
+        owner.queue(&[
+            "group", "set", group, "--public", "false", "--about", "Ours",
+        ]);
         write(&owner, group)
     });
     ["home-b", "late"].iter().for_each(|home| dev.kill(home));
