@@ -193,8 +193,8 @@ async function carryOut(requests, dialog, held, press) {
     await Promise.all(made.map(async (it) => Object.assign(it, await verdictsOn(it.edits))));
     const [{ output = {}, edits }, { words, tone }] = [made[0], sumUp(made)];
     // The group's own page says how to get in.
-    if (edits[0] && isTurnedAway(edits[0]) && (!does.then || isIdle()))
-      return does.then ? go(does.then + edits[0].group) : ask();
+    if (does.then && isIdle() && edits[0] && isTurnedAway(edits[0]))
+      return go(does.then + edits[0].group);
     const gap = gapIn(output);
     const both = [words, gap?.words].filter(Boolean).join("\n");
     if (tone === "rejected") return toast(both, tone);

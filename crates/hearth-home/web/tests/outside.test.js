@@ -32,6 +32,18 @@ test("asking by id leaves nothing rejected", async () => {
   await birch.sees("Nothing is waiting");
 });
 
+test("nor does asking after a join whose verdict no page has waited for", async () => {
+  const { group } = await dev.a.run("group", "create", "Quartet", "--open");
+  await dev.a.run("group", "door", group, "--approval", "true");
+  await dev.b.writeAll(group, [{ join: {} }]);
+  const birch = await signIn(dev.b);
+  await birch.go(`group=${group}`);
+  await birch.press("Ask to join");
+  await birch.sees("A moderator has yet to answer");
+  await birch.press("Outbox");
+  await birch.sees("Nothing is waiting");
+});
+
 test("a group that takes no requests offers none", async () => {
   const { birch, offers } = await paste((await dev.a.run("group", "create", "Staff")).group);
   await birch.sees("Joining takes an invite");

@@ -5,7 +5,7 @@ use maud::{Markup, html};
 
 use super::Pane;
 use crate::Error;
-use crate::api::{Change, ForgetGroup, GroupSummary, Status};
+use crate::api::{Change, ForgetGroup, GroupSummary, Resend, Status};
 use crate::web::gather::{Look, OwnEdit};
 use crate::web::html::{Call, card, icon, unsent};
 use crate::web::place::{Page, Place};
@@ -48,6 +48,10 @@ fn ways_in(
     let join = |label| Call::write(id, Change::Join {}).button("button", label);
     let invite =
         html! { a.button href=(Place::page(None, Page::Groups).href()) { "Use an invite" } };
+    let ask = |call: Call| {
+        let how = "Joining takes an invite, or a moderator's approval.";
+        (how, call.button("button primary", "Ask to join"))
+    };
     let is_request = last.is_some_and(|it| matches!(it.action, Action::RequestJoin {}));
     let state = last.map(|it| &it.state);
     let reason = state.and_then(|it| it.reason.as_deref());
@@ -65,10 +69,13 @@ fn ways_in(
             "It takes no requests.",
             html! { (join("Try to join")) (invite) },
         ),
-        _ if is_request || reason == Some("approval_required") => (
-            "Joining takes an invite, or a moderator's approval.",
-            Call::write(id, Change::RequestJoin {}).button("button primary", "Ask to join"),
-        ),
+        // Such a join is sent again as a request, and then no longer waits in the outbox.
+        (_, Some("approval_required")) if let Some(join) = state => ask(Call::of(&Resend {
+            edit: join.id,
+            channel: None,
+            yes: false,
+        })),
+        _ if is_request => ask(Call::write(id, Change::RequestJoin {})),
         (None, _) => ("", join("Try to join")),
         (Some(_), _) => ("", join("Try to join again")),
     }
