@@ -311,14 +311,13 @@ fn a_group_that_was_founded_after_a_loss_keeps_its_order_across_an_upgrade() {
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn a_lifting_that_nobody_has_a_proof_of_prevails_if_it_is_back_first() {
+fn a_lifting_that_nobody_has_a_proof_of_yields_to_the_proved_limit_if_it_is_back_first() {
     let mut host = Host::new();
     let [mut high, low] = host.slows([600, 5]);
     host.restore();
     host.replay(&low);
     host.take_back(&mut high);
-    assert_eq!(host.slowness(), 5, "known issue");
+    assert_eq!(host.slowness(), 600);
 }
 
 /// In one past the last edit must prevail. In the other it is new, and the stricter must.

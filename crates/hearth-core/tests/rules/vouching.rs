@@ -281,8 +281,7 @@ fn a_post_whose_proof_has_a_replaced_key_returns_after_its_authors_ban() {
 
 /// Her forgery of a post that was never saved would bring the same bytes.
 #[test]
-#[should_panic = "known issue"]
-fn a_banned_members_lost_post_returns_though_a_thief_has_every_secret_behind_its_proof() {
+fn a_banned_members_lost_post_is_rejected_if_a_thief_has_every_secret_behind_its_proof() {
     let mut host = Host::new();
     let post = host.post();
     let mut lost = host.keep("ann", post);
@@ -290,5 +289,5 @@ fn a_banned_members_lost_post_returns_though_a_thief_has_every_secret_behind_its
     host.replace_key();
     host.keep("owner", ban("ann", true));
     let answer = host.vouch("ann", &mut lost);
-    assert!(matches!(answer, Answer::Saved(_)), "known issue");
+    assert!(is_rejected(answer, Reason::Banned));
 }

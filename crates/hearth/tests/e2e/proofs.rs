@@ -427,9 +427,9 @@ fn a_proof_outlasts_a_removal_and_two_restores_once_its_key_is_called_safe() {
 
 /// The thief's forgery of a post that was never saved would bring the same bytes.
 #[test]
-#[should_panic = "known issue"]
-fn a_banned_members_post_from_before_a_thiefs_removal_returns_after_a_restore_from_before_both() {
-    assert!(from_before_a_removal(STOLEN)[0], "known issue");
+fn a_banned_members_post_from_before_a_thiefs_removal_is_rejected_after_a_restore_from_before_both()
+{
+    assert_eq!(from_before_a_removal(STOLEN), [false, false]);
 }
 
 #[test]

@@ -325,14 +325,14 @@ fn a_newcomer_is_shown_no_text_while_all_who_could_bring_its_retraction_back_are
     });
 }
 
+/// Everyone who knows of the retraction is away, and both the member and the operator have given up on them.
 #[test]
-#[should_panic = "known issue"]
-fn nor_once_the_operator_has_stopped_waiting_for_them() {
+fn it_is_shown_once_nobody_waits_for_them_and_until_a_witness_is_back() {
     let (mut dev, ref group, _) = after_a_lost_retraction();
     let newcomer = dev.add_home("newcomer");
-    for _ in 0..100 {
-        assert_ne!(newcomer.texts(group), [TEXT], "known issue");
-    }
+    eventually("the host serves it", || newcomer.texts(group) == [TEXT]);
+    dev.restart("home-b");
+    eventually("it is gone", || newcomer.texts(group) == ["(retracted)"]);
 }
 
 #[test]

@@ -138,9 +138,9 @@ fn a_survivors_text_whose_retraction_nobody_brings_back_is_not_shown_after_the_s
     dev.until_erased("node-1", "regretted");
 }
 
+/// The survivor's disk would be the same if the owner had retracted it.
 #[test]
-#[should_panic = "known issue"]
-fn a_survivors_text_that_nobody_retracted_is_read_while_its_owner_is_away() {
+fn a_survivors_text_that_nobody_retracted_is_blank_until_its_owner_is_back() {
     let mut dev = Dev::start();
     let (a, _) = dev.members();
     let group = &a.found_with(&[]);
@@ -156,10 +156,8 @@ fn a_survivors_text_that_nobody_retracted_is_read_while_its_owner_is_away() {
     eventually("it is recovered", || {
         dev.operate("node-1", &["recover", "--accept-loss"]).code == 0
     });
-    let texts = dev.add_home("cold").texts(group);
-    assert_eq!(texts.len(), 1);
-    assert!(
-        texts == ["never retracted"],
-        "known issue: the post is blank"
-    );
+    let reader = dev.add_home("cold");
+    assert_eq!(reader.texts(group), ["(unavailable)"]);
+    dev.restart("home-a");
+    eventually("it is back", || reader.texts(group) == ["never retracted"]);
 }

@@ -602,12 +602,12 @@ fn but_one_is_saved_that_is_written_on_a_device_that_has() {
     }
 }
 
+/// Neither the host nor the carrier can know of the ban.
 #[test]
-#[should_panic = "known issue"]
-fn nor_can_one_that_reaches_the_host_before_that_device() {
+fn a_post_that_reaches_the_host_before_another_devices_failing_ban_is_saved() {
     let (mut scene, ..) = carried();
     scene.sync();
-    assert!(read_once_delivered(&mut scene).is_empty(), "known issue");
+    assert_eq!(read_once_delivered(&mut scene).len(), 1);
 }
 
 #[test]
