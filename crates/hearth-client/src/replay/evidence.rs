@@ -1,11 +1,12 @@
 //! Finding the signed edit behind each entry.
 
 use foldhash::{HashMap, HashSet};
+use hearth_core::format::run::verify_device;
 use hearth_core::{Blob, Claim, Edit, EditId, Entry, GroupId, Invalid, OpenRun, Precedent, Run};
 use parking_lot::RwLock;
 use rayon::prelude::*;
 
-use super::{Failure, Part};
+use super::{Failure, Part, stubs};
 
 /// Runs whose signatures are checked together.
 const BATCH_RUNS: usize = 256;
@@ -67,22 +68,23 @@ pub(super) fn signed_edits(
 
 /// The runs that can be read, each with whether it is genuine.
 fn open(batch: &[Blob], grants: &Grants) -> Vec<(OpenRun, Result<(), Invalid>)> {
-    let runs: Vec<_> = batch.iter().flat_map(|run| Run::open(run)).collect();
-    let claimed: Result<Vec<_>, _> = runs.iter().map(OpenRun::grant).collect();
+    let runs: Vec<_> = batch.iter().flat_map(stubs::open).collect();
+    let claimed: Result<Vec<_>, _> = runs.iter().map(|(run, _)| run.grant()).collect();
     let all_hold = claimed.is_ok_and(|claimed| {
         let mut new: HashSet<_> = claimed.into_iter().flatten().collect();
         let known = grants.read();
         new.retain(|grant| !known.contains(grant));
         drop(known);
-        let claims: Vec<_> = runs.iter().flat_map(OpenRun::claims).collect();
+        let claims: Vec<_> = runs.iter().flat_map(|(_, claims)| claims.clone()).collect();
         let all_hold = Claim::all_hold(claims.iter().chain(&new), rand::random());
         if all_hold && !new.is_empty() {
             grants.write().extend(new);
         }
         all_hold
     });
-    let judged = runs.into_iter().map(|run| {
-        let genuine = if all_hold { Ok(()) } else { run.verify() };
+    let judged = runs.into_iter().map(|(run, claims)| {
+        let verify = || verify_device(run.grant()?, claims.into_iter());
+        let genuine = if all_hold { Ok(()) } else { verify() };
         (run, genuine)
     });
     judged.collect()

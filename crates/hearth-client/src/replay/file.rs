@@ -6,11 +6,12 @@ use std::io::{self, BufRead, Read, Write};
 use hearth_core::{cbor, limits};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Failure, Heading, Part, Source};
+use super::{Failure, Heading, Part, Source, stubs};
 
 /// The first line is this and the format's number.
 const TITLE: &str = "hearth-export-";
-const FORMAT: u32 = 1;
+/// Format 1 has no [stubs].
+const FORMAT: u32 = 2;
 
 /// A log that [`export`](super::export) wrote.
 pub struct ExportFile<R> {
@@ -25,7 +26,7 @@ impl<R: BufRead> ExportFile<R> {
         input.by_ref().take(32).read_until(b'\n', &mut line)?;
         let line = str::from_utf8(&line).unwrap_or_default();
         match line.strip_prefix(TITLE).map(|rest| rest.trim_end().parse()) {
-            Some(Ok(FORMAT)) => {}
+            Some(Ok(1..=FORMAT)) => {}
             Some(Ok(format)) if format > FORMAT => {
                 return Err(damaged(format!(
                     "a newer version of Hearth wrote it, in format {format}; use that version"
@@ -76,6 +77,8 @@ impl<W: Write> Source for Copying<'_, W> {
         let mut part = self.source.next_part()?;
         if let Some(part) = &mut part {
             (part.frame.sections.iter_mut()).for_each(|section| section.bodies = None);
+            let first = part.frame.header.unverified().map_or(0, |it| it.first);
+            stubs::strip(part).map_err(|invalid| Failure::at(first, invalid))?;
             write_object(&mut self.out, part)?;
         }
         Ok(part)

@@ -12,6 +12,7 @@ mod evidence;
 mod file;
 mod rules;
 mod state;
+mod stubs;
 
 use std::io::{self, Write};
 

@@ -67,6 +67,41 @@ fn an_export_passes_its_audit_and_holds_no_body() {
 }
 
 #[test]
+fn an_export_holds_only_the_id_of_a_rejected_edit_and_passes_its_audit() {
+    let (mut host, mut file) = (Host::new(), Vec::new());
+    let (banned, post) = (device("ann"), host.post("ann", 0, "spam"));
+    let (member, name) = (banned.author, "refused words".into());
+    host.write("owner", Action::Ban { member, on: true });
+    let signed =
+        [Action::SetName { name }, Action::Retract { post }].map(|it| host.sign("ann", it));
+    let drafts = signed.each_ref().map(|(id, alone)| Draft {
+        id: *id,
+        bytes: Run::open(&alone.run).unwrap().run.edits.remove(0),
+    });
+    let [(rejected, mut both), _] = signed;
+    both.run = banned.seal(Some(host.group), drafts.iter());
+    let answers = host.submit(&both);
+    assert!(matches!(
+        answers[..],
+        [Answer::Rejected(_), Answer::Saved(_)]
+    ));
+
+    export(&mut serve(&mut host, |_| {}), &mut file, &mut |_, _| {}).unwrap();
+    assert!(!String::from_utf8_lossy(&file).contains("refused words"));
+    let audit = |file: &[u8]| {
+        check(
+            &mut ExportFile::open(file).unwrap(),
+            Depth::Audit,
+            &mut |_, _| {},
+        )
+    };
+    assert_eq!(audit(&file).unwrap().seq, host.head());
+    let stub = file.windows(28).position(|it| it == rejected.0).unwrap();
+    file[stub + 20] ^= 1;
+    assert!(matches!(audit(&file), Err(Failure::Unsound { seq, .. }) if seq == host.head()));
+}
+
+#[test]
 fn no_damaged_or_shortened_export_passes() {
     let (mut host, mut file) = (Host::new(), Vec::new());
     host.chatter(2);

@@ -133,8 +133,17 @@ impl OpenRun {
     /// revocations. The run is genuine if these hold and so does [`OpenRun::grant`].
     pub fn claims(&self) -> impl Iterator<Item = Claim> + '_ {
         let message = run_message(self.edits.iter().map(|(id, _)| id));
-        let enclosed = self
-            .edits
+        std::iter::once(Claim {
+            key: self.run.key,
+            message,
+            sig: self.run.sig,
+        })
+        .chain(self.enclosed_claims())
+    }
+
+    /// The signatures of its invitations and revocations.
+    pub fn enclosed_claims(&self) -> impl Iterator<Item = Claim> + '_ {
+        self.edits
             .iter()
             .filter_map(|(_, edit)| match &edit.action {
                 Action::Join {
@@ -149,13 +158,7 @@ impl OpenRun {
                     sig: **sig,
                 }),
                 _ => None,
-            });
-        std::iter::once(Claim {
-            key: self.run.key,
-            message,
-            sig: self.run.sig,
-        })
-        .chain(enclosed)
+            })
     }
 
     /// What ties the key to the author. It is the same in all of a device's runs, so a server need
@@ -309,7 +312,8 @@ pub fn grant_claim(
     }
 }
 
-pub(crate) fn verify_device(
+/// Checks a device's grant, if it needs one, and then what it has signed.
+pub fn verify_device(
     grant: Option<Claim>,
     mut claims: impl Iterator<Item = Claim>,
 ) -> Result<(), Invalid> {

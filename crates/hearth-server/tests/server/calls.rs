@@ -319,7 +319,7 @@ async fn no_http_reply_may_be_stored() {
     }
 }
 
-/// So leaving rejected edits out would not keep a banned member's words out of an export.
+/// An author can always retract, and any bytes pass for an id.
 #[tokio::test]
 async fn a_banned_members_retraction_is_saved_and_proved_whatever_bytes_they_put_into_it() {
     let (_cluster, mut client, owner, group) = founded(1).await;
@@ -348,9 +348,9 @@ async fn a_banned_members_retraction_is_saved_and_proved_whatever_bytes_they_put
     hearth_core::Run::open(&runs[0]).unwrap().verify().unwrap();
 }
 
+/// A witness sends such a run again, so only an export leaves the rejected edit out.
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn the_evidence_for_a_log_holds_no_words_that_a_banned_member_was_refused() {
+async fn the_evidence_for_an_entry_is_its_whole_run() {
     let (_cluster, mut client, owner, group) = founded(1).await;
     let banned = client.join(group).await;
     let (post, _) = client.post(&banned, group, b"spam").await;
@@ -369,8 +369,7 @@ async fn the_evidence_for_a_log_holds_no_words_that_a_banned_member_was_refused(
         evidence: true,
     };
     let runs = client.call(get, None).await.unwrap().evidence;
-    assert!(
-        !String::from_utf8_lossy(&runs[0]).contains("refused words"),
-        "known issue: an export would hold them"
-    );
+    let run = hearth_core::Run::open(&runs[0]).unwrap();
+    run.verify().unwrap();
+    assert_eq!(run.edits.len(), 2);
 }
