@@ -222,12 +222,15 @@ def ban_hides(facts: Facts, group: str, member: str) -> bool:
 
 
 def check_invites(facts: Facts) -> Iterator[str]:
-    """No invite that has expired or was revoked lets anyone in."""
+    """No invite that has expired, was revoked or is from before a loss lets anyone in."""
     for join in facts.history:
         if join.action == "join" and join.names and is_by_invite(facts, join):
             invite = facts.edits[join.names[0]]
             if join.made > end_for(facts, invite, facts.first[join.id][0]):
                 yield f"{facts.describe(join)} came after the end of {facts.describe(invite)}"
+            is_older = facts.first.get(invite.id, (inf, 0))[0] < facts.first[join.id][0]
+            if is_older and is_proven(facts, invite):
+                yield f"{facts.describe(join)} came after a loss ended {facts.describe(invite)}"
             for revocation in facts.writes(join.group, f"revoked/{invite.id}"):
                 if join.made > facts.known_from(revocation, facts.first[join.id][0]):
                     yield f"{facts.describe(join)} came after {facts.describe(revocation)}"

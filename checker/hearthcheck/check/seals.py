@@ -13,7 +13,8 @@ from .report import Promise
 def is_hosts(facts: Facts, entry: Entry) -> bool:
     """Whether this is a step that the host takes by itself."""
     is_named = entry.author == did_of(facts.host) and entry.id[8:] == entry.seq.to_bytes(20)
-    return is_named and bool((step_of(entry.effect) or {}).keys() & {"waits", "met"})
+    is_step = bool((step_of(entry.effect) or {}).keys() & {"waits", "met"})
+    return is_named and (is_step or "revokeInvite" in entry.effect)
 
 
 def is_operators(facts: Facts, entry: Entry) -> bool:
@@ -28,6 +29,8 @@ class Seals:
     def __init__(self, facts: Facts, replay: Replay, survived: int | None) -> None:
         """`survived` is the last entry from before the epoch, if there was a disaster."""
         self.facts, self.replay, self.survived = facts, replay, survived
+        self._last_ending = 0
+        """The last entry by which the host ends an invite."""
 
     def plan(self) -> None:
         if self.survived is not None:
@@ -47,9 +50,21 @@ class Seals:
         awaited = {it["did"] for it in waits.get("awaited", []) if is_root(it)}
         what = "the seal waits for the root keys of {}, but {} can close"
         self.facts.expect(Promise.PRIVACY, closers <= awaited, what, awaited, closers)
+        invites = self.replay.state.core["invites"]
+        due = [{"revokeInvite": {"invite": it["id"]}} for it in invites]
+        following = self.facts.log[survived + 1 :][: len(due)]
+        ended = [it.effect for it in following if is_hosts(self.facts, it)]
+        what = "a loss must end every invite by {}, and the log has {}"
+        self.facts.expect(Promise.PRIVACY, ended == due, what, due, ended)
+        self._last_ending = survived + 1 + len(due)
 
     def check_step(self, entry: Entry) -> None:
         """The host seals only after a loss, and gives up only on a device that is revoked."""
+        if "revokeInvite" in entry.effect:
+            is_due = entry.seq <= self._last_ending
+            self.facts.expect(Promise.RULES, is_due, "the host had no ground for {}", entry)
+            self.facts.report.seen["invites ended by a loss"] += 1
+            return
         name, fields = choice(step_of(entry.effect) or {})
         devices = fields["devices"] if name == "met" else []
         bars = {("revokeKey", it["did"], it["key"]) for it in devices}

@@ -11,7 +11,7 @@ use std::convert::Infallible;
 
 use hearth_core::rules::{
     Author, Barred, Decided, Ledger, MemoKey, MemoryLedger, RULES_VERSION, Terms, Tombstone,
-    Upgrades, admit, reset, seal,
+    Upgrades, admit, reset, seal, sequel,
 };
 use hearth_core::{
     Action, Answer, Blob, Checkpoint, Did, EditId, Entry, OpenRun, Page, PageKey, Seq,
@@ -75,7 +75,10 @@ impl Rules {
                 return Err(Failure::at(entry.seq, "it is older than the one before it"));
             }
             let Some(edit) = edit else {
-                self.take_seal_step(entry)?;
+                match entry.seal_step() {
+                    Some(_) => self.take_seal_step(entry)?,
+                    None => self.take_sequel(entry)?,
+                }
                 continue;
             };
             let mut epochs = edit
@@ -157,6 +160,15 @@ impl Rules {
             return Err(Failure::at(entry.seq, "the host may not do that to a seal"));
         }
         let Ok(()) = reset::enter(self, entry.clone());
+        Ok(())
+    }
+
+    /// Takes an entry that has no edit, if it is the sequel that is due.
+    fn take_sequel(&mut self, entry: &Entry) -> Result<(), Failure> {
+        let Ok(due) = sequel::next(self, self.upgrades.rules_at(entry.seq), entry.time_ms);
+        let due = due.filter(|it| it == entry);
+        let due = due.ok_or_else(|| Failure::at(entry.seq, "nothing calls for it"))?;
+        let Ok(()) = reset::enter(self, due);
         Ok(())
     }
 

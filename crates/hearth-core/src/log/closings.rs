@@ -76,6 +76,8 @@ impl Entry {
                 Some(Closes::Profile { open: profile.open })
             }
             Effect::Door { approval: true, .. } => Some(Closes::Door {}),
+            // The host's own has no edit to bring back, and the next seal does the same.
+            Effect::RevokeInvite { .. } if self.is_hosts() => None,
             Effect::RevokeInvite { invite } => Some(Closes::Invite { invite }),
             Effect::RevokeKey { key } => Some(Closes::Key {
                 did: self.author,

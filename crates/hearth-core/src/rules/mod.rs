@@ -22,6 +22,7 @@ mod resends;
 pub mod reset;
 mod returning;
 pub mod seal;
+pub mod sequel;
 mod sight;
 mod spans;
 mod strangers;

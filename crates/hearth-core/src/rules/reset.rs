@@ -104,6 +104,10 @@ impl Entry {
 
     /// Whether this is part of a reset of its group's time.
     pub fn is_reset(&self) -> bool {
-        self.is_hosts() && self.seal_step().is_none()
+        self.is_hosts()
+            && matches!(
+                self.effect,
+                Effect::Door { .. } | Effect::Timeout { .. } | Effect::CreateInvite { .. }
+            )
     }
 }

@@ -4,7 +4,7 @@ use hearth_core::*;
 
 use crate::losses::Host;
 use crate::sealing::{ban, revoke};
-use crate::stage::{device, did, key, profile};
+use crate::stage::{device, did};
 
 #[test]
 #[should_panic = "known issue"]
@@ -58,35 +58,4 @@ fn a_revoked_devices_retraction_returns_though_its_proofs_key_was_stolen() {
     host.replay(&revocation);
     let answer = host.submit(&mut retraction);
     assert!(matches!(answer, Answer::Saved(_)), "known issue");
-}
-
-#[test]
-#[should_panic = "known issue"]
-fn an_invite_whose_use_nobody_brings_back_admits_nobody() {
-    let mut host = Host::new();
-    let shut = Action::SetProfile {
-        replaces: host.core().profile_version.unwrap().id,
-        profile: Profile {
-            open: false,
-            ..profile(true)
-        },
-        saw: None,
-    };
-    host.keep("owner", shut);
-    let (secret, group) = (key("secret"), host.group.unwrap());
-    let invite = Action::CreateInvite {
-        key: secret.public(),
-        uses: 1,
-        expires: limits::TIME_MAX,
-        lasts: None,
-    };
-    let invite = host.keep("owner", invite).written.id;
-    let join = |name| Action::Join {
-        invitation: Some(Invitation::new(invite, &secret, group, &did(name)).into()),
-    };
-    host.back_up();
-    host.keep("cy", join("cy"));
-    host.restore();
-    host.attempt("di", join("di"));
-    assert_eq!(host.standing("di"), None, "known issue");
 }

@@ -6,7 +6,9 @@ use hearth_core::format::admitted::wrap;
 use hearth_core::format::trust::{Spared, SparedKey, Trust};
 use hearth_core::page::{Member, SealStep, Waiver};
 use hearth_core::rules::seal::{self, LineageOf};
-use hearth_core::rules::{Ledger, Memo, MemoryLedger, PastOf, RULES_VERSION, Terms, admit, reset};
+use hearth_core::rules::{
+    Ledger, Memo, MemoryLedger, PastOf, RULES_VERSION, Terms, admit, reset, sequel,
+};
 use hearth_core::*;
 
 use crate::stage::{Stage, Written, device, did, key};
@@ -251,6 +253,7 @@ impl Host {
         let rules = self.rules;
         let Ok(step) = seal::before_run(&mut self.stage.ledger, &run, self.epoch, rules);
         self.take_step(step);
+        self.take_sequels();
         if let Some(seal) = self.core().seal.as_ref().filter(|_| self.waives) {
             let members = seal.awaited.iter().map(|it| Waiver::Member(it.did));
             let waive = members.collect();
@@ -271,6 +274,13 @@ impl Host {
         if let Some(step) = step {
             let Ok(entry) = seal::entry_for(ledger, step, *now_ms);
             let Ok(()) = reset::enter(ledger, entry);
+        }
+    }
+
+    fn take_sequels(&mut self) {
+        let (rules, now_ms) = (self.rules, self.now_ms);
+        while let Ok(Some(entry)) = sequel::next(&mut self.stage.ledger, rules, now_ms) {
+            let Ok(()) = reset::enter(&mut self.stage.ledger, entry);
         }
     }
 
@@ -299,6 +309,10 @@ impl Host {
         let take_hosts = |ledger: &mut MemoryLedger| {
             let rest = self.ledger.entries[ledger.entries.len()..].iter();
             for entry in rest.take_while(|it| it.is_hosts()) {
+                if entry.seal_step().is_none() && !entry.is_reset() {
+                    let Ok(due) = sequel::next(ledger, RULES_VERSION, entry.time_ms);
+                    assert_eq!(due.as_ref(), Some(entry));
+                }
                 let Ok(()) = reset::enter(ledger, entry.clone());
             }
         };

@@ -80,7 +80,7 @@ fn a_removed_member_who_keeps_back_their_join_cannot_use_its_invite_again() {
     host.keep("eve", join.clone());
     let mut removal = host.keep("owner", Action::Remove { member: did("eve") });
     host.restore();
-    assert!(host.take_back(&mut old) && host.take_back(&mut removal));
+    assert!(!host.take_back(&mut old) && host.take_back(&mut removal));
     assert_eq!(
         host.attempt("eve", join),
         rejected(Reason::InviteInvalid, None)
@@ -92,7 +92,12 @@ fn a_removed_member_who_keeps_back_their_join_cannot_use_its_invite_again() {
 
 #[test]
 fn an_invite_and_a_timeout_run_from_their_first_admission() {
+    [6, 7].into_iter().for_each(run_from_their_first_admission);
+}
+
+fn run_from_their_first_admission(rules: u16) {
     let mut host = closed();
+    host.rules = rules;
     let (mut short, mut long) = (invite(&mut host, 1, 500), invite(&mut host, 1, 60_000));
     let timeout = Action::Timeout {
         member: did("ann"),
@@ -116,7 +121,8 @@ fn an_invite_and_a_timeout_run_from_their_first_admission() {
             host.attempt("eve", late),
             rejected(Reason::InviteInvalid, None)
         );
-        host.keep("eve", timely);
+        let answer = host.attempt("eve", timely);
+        assert_eq!(matches!(answer, Answer::Saved(_)), rules == 6);
     }
 }
 

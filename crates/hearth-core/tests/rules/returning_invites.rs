@@ -1,9 +1,9 @@
-//! After a loss, an invite has the uses that it had before.
+//! No invite outlasts a loss. Under version 6 of the rules, it had the uses that it had before.
 
 use hearth_core::*;
 
 use crate::losses::{Host, Kept};
-use crate::sealing::ban;
+use crate::sealing::{ban, is_rejected};
 use crate::stage::{did, key, profile};
 
 fn shut_door(host: &mut Host) -> Kept {
@@ -45,7 +45,7 @@ fn uses(host: &Host) -> Vec<u32> {
 #[test]
 fn a_join_by_an_open_door_takes_no_use_when_it_returns() {
     for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [2, 1, 0]] {
-        let mut host = Host::new();
+        let mut host = Host::under(6);
         let made = invite(&mut host, 1);
         let id = made.written.id;
         let joined = host.keep("dan", join(&host, id, "dan"));
@@ -65,7 +65,7 @@ fn a_join_by_an_open_door_takes_no_use_when_it_returns() {
 #[test]
 fn an_invite_lists_and_has_the_uses_that_are_left_whoever_returns_first() {
     for order in [[0, 1, 2], [1, 0, 2], [1, 2, 0]] {
-        let mut host = Host::new();
+        let mut host = Host::under(6);
         shut_door(&mut host);
         host.back_up();
         let made = invite(&mut host, 3);
@@ -84,26 +84,50 @@ fn an_invite_lists_and_has_the_uses_that_are_left_whoever_returns_first() {
     }
 }
 
-/// The use is counted, but a void entry cannot change the core.
 #[test]
-#[should_panic = "known issue"]
-fn an_invite_lists_the_use_of_a_join_that_returns_after_its_members_ban() {
+fn an_invite_whose_use_nobody_brings_back_admits_nobody() {
+    for (rules, is_backed_up) in [(6, true), (6, false), (7, true), (7, false)] {
+        let mut host = Host::under(rules);
+        shut_door(&mut host);
+        host.back_up();
+        let mut made = invite(&mut host, 1);
+        let id = made.written.id;
+        if is_backed_up {
+            host.back_up();
+        }
+        let mut joined = host.keep("cy", join(&host, id, "cy"));
+        host.restore();
+        host.take_back(&mut made);
+        let answer = host.attempt("di", join(&host, id, "di"));
+        assert_eq!(is_rejected(answer, Reason::InviteInvalid), rules == 7);
+        assert_eq!(uses(&host), [0; 0]);
+        assert!(host.take_back(&mut joined));
+        assert_eq!(host.standing("cy"), Some(Standing::Active));
+    }
+}
+
+#[test]
+fn no_invite_from_before_a_loss_is_listed_and_a_new_one_admits() {
     let mut host = Host::new();
     shut_door(&mut host);
     let id = invite(&mut host, 2).written.id;
+    invite(&mut host, 5);
     host.back_up();
     let mut joined = host.keep("dan", join(&host, id, "dan"));
     let mut banned = host.keep("owner", ban("dan", true));
     host.restore();
     host.take_back(&mut banned);
     host.take_back(&mut joined);
-    assert_eq!(uses(&host), [1], "known issue");
+    assert_eq!(uses(&host), [0; 0]);
+    let id = invite(&mut host, 2).written.id;
+    host.keep("eve", join(&host, id, "eve"));
+    assert_eq!(uses(&host), [1]);
 }
 
 #[test]
 fn an_invite_that_ended_with_its_makers_right_stays_so_whoever_returns_first() {
     for (kind, order) in (0..5).flat_map(|it| [(it, [0, 1]), (it, [1, 0])]) {
-        let mut host = Host::new();
+        let mut host = Host::under(6);
         shut_door(&mut host);
         let spec = RoleSpec {
             name: "greeter".into(),

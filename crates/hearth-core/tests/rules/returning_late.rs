@@ -59,8 +59,8 @@ fn a_timeout_that_a_hand_over_lifted_stays_lifted() {
 }
 
 #[test]
-fn an_invite_waits_for_the_role_that_allowed_it() {
-    let mut host = Host::new();
+fn under_version_6_an_invite_waits_for_the_role_that_allowed_it() {
+    let mut host = Host::under(6);
     let mut promotion = assign(&mut host, "ann", true);
     let mut made = invite(&mut host, "ann");
     host.restore();

@@ -406,8 +406,8 @@ fn a_hiding_follows_a_post_to_a_twin_with_another_text_in_another_channel() {
 }
 
 #[test]
-fn a_seal_knows_a_revoked_invite_by_both_names() {
-    let mut host = Host::new();
+fn under_version_6_a_seal_knows_a_revoked_invite_by_both_names() {
+    let mut host = Host::under(6);
     let mut lost = invite(&mut host, 5, 3_600_000);
     let invite = lost.written.id;
     let revocation = host.keep("mod", Action::RevokeInvite { invite });

@@ -6,8 +6,7 @@
 //! would from its author, so also if the device has been revoked since. An attestation counts only until its
 //! key is replaced, so a witness has its runs attested again under each new key.
 //!
-//! A hand-over is witnessed in the same way, since its author gains by keeping it back. So is a join that has
-//! spent a use of an invite, but only by the owner's server.
+//! A hand-over is witnessed in the same way, since its author gains by keeping it back.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -19,8 +18,8 @@ use hearth_core::backoff::Backoff;
 use hearth_core::wire::call::{GetAttestations, GetLog, GetVerdicts, Log};
 use hearth_core::wire::{ProblemCode, Submission};
 use hearth_core::{
-    Action, Attestation, Blob, Device, EditId, Effect, Grounds, GroupId, Reason, Run, Seq, Signed,
-    Verdict, limits,
+    Action, Attestation, Blob, Device, EditId, Effect, Entry, Grounds, GroupId, Reason, Run, Seq,
+    Signed, Verdict, limits,
 };
 use tokio::time::{Instant, sleep};
 
@@ -46,15 +45,16 @@ impl Link {
     /// Notes the retractions and hand-overs among `entries`, if this server is to witness them.
     pub(crate) fn witness(&mut self, group: GroupId, entries: &[Applied]) -> Option<()> {
         // A resident's own counts too, since another device may have made it, or they may be removed.
-        let wanted = entries.iter().filter(|it| it.entry.effect.is_witnessed());
-        let mut wanted = Vec::from_iter(wanted.map(|it| &it.entry));
-        wanted.first()?;
+        let wanted = entries.iter().map(|it| &it.entry);
+        let is_wanted =
+            |it: &&Entry| matches!(it.effect, Effect::Retract { .. } | Effect::Owner { .. });
+        let seqs = Vec::from_iter(wanted.filter(is_wanted).map(|it| it.seq));
+        seqs.first()?;
         let active = self.connection.peek().view(group)?.core()?.active;
-        if self.is_home_of_owner(group) == Some(false) {
-            let is_drawn = rand::random_range(0..active.max(1)) < WITNESSES;
-            wanted.retain(|it| is_drawn && !matches!(it.effect, Effect::Standing { .. }));
+        let is_drawn = rand::random_range(0..active.max(1)) < WITNESSES;
+        if self.is_home_of_owner(group) != Some(false) || is_drawn {
+            self.take_to_witness(group, seqs);
         }
-        self.take_to_witness(group, wanted.iter().map(|it| it.seq).collect());
         Some(())
     }
 
@@ -75,7 +75,7 @@ struct Seen {
     /// Where it is in its run.
     place: u8,
     id: EditId,
-    /// What it retracts. A hand-over or a join has none.
+    /// What it retracts. A hand-over has none.
     post: Option<EditId>,
 }
 
@@ -85,7 +85,7 @@ impl Seen {
     }
 }
 
-/// A run's edits if all are retractions, and otherwise its hand-overs and joins by invite, if it has any. Any other edit may
+/// A run's edits if all are retractions, and otherwise its hand-overs, if it has any. Any other edit may
 /// have been rejected, and a carrier's copy could be saved.
 fn seen_in(run: &Blob) -> Option<Vec<Seen>> {
     let edits = Run::open(run).ok()?.edits;
@@ -94,7 +94,7 @@ fn seen_in(run: &Blob) -> Option<Vec<Seen>> {
         .filter_map(|(place, &(id, ref edit))| {
             let post = match edit.action {
                 Action::Retract { post } => Some(post),
-                ref other if other.is_witnessed_alone() => None,
+                Action::HandOver { .. } => None,
                 _ => return None,
             };
             Some(Seen { place, id, post })

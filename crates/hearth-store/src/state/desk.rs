@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use hearth_core::page::{Mark, Member, Reactor, SealStep, Wrapper};
-use hearth_core::rules::{Author, Barred, Decided, Ledger, MemoKey, Tombstone, reset, seal};
+use hearth_core::rules::{
+    Author, Barred, Decided, Ledger, MemoKey, Tombstone, reset, seal, sequel,
+};
 use hearth_core::{Blob, Did, EditId, Entry, OpenRun, Page, PageKey, PublicKey, Seq, Signature};
 
 use super::cache::Cache;
@@ -68,6 +70,16 @@ impl Desk<'_> {
         let Some(step) = step else { return Ok(()) };
         let entry = seal::entry_for(self, step, now_ms)?;
         self.enter_as_host(vec![entry])
+    }
+
+    /// Makes the sequels that are due. There are none before a loss.
+    pub(super) fn take_sequels(&mut self, rules: u16, now_ms: u64) -> Result<(), Error> {
+        while self.admission.epoch > 1
+            && let Some(entry) = sequel::next(self, rules, now_ms)?
+        {
+            self.enter_as_host(vec![entry])?;
+        }
+        Ok(())
     }
 
     fn enter_as_host(&mut self, entries: Vec<Entry>) -> Result<(), Error> {

@@ -232,6 +232,7 @@ impl Live {
         let epoch = desk.admission.epoch;
         let step = seal::before_run(&mut desk, run, epoch, terms.rules)?;
         desk.take_step(step, now_ms)?;
+        desk.take_sequels(terms.rules, now_ms)?;
         let first = desk.entries.entries().len();
         let answers = rules::admit(&mut desk, run, terms)?;
         if desk.entries.entries().len() > first {

@@ -49,22 +49,22 @@ fn a_device_reports_to_an_unknown_group_whose_seal_waits_for_any_of_its_members(
 }
 
 #[test]
-fn an_owner_brings_back_the_use_of_an_invite_before_reporting() {
+fn an_invite_admits_nobody_after_a_loss_though_nobody_brings_back_its_use() {
     let mut dev = Dev::start();
     let (owner, joiner) = dev.members();
     let group = &owner.ok(&["group", "create", "Back room"]).text("group");
     let code = &owner.ok(&["invite", "create", group]).text("code");
-    owner.fresh(&["members", group]);
     dev.back_up_host();
+    dev.kill("home-a");
     joiner.ok(&["join", code]);
-    eventually("the owner has its proof", || {
-        !crate::retracted::witnessed_serials(&dev, &owner).is_empty()
-    });
     dev.kill("home-b");
     dev.lose_all_since_the_backup();
+    dev.restart("home-a");
 
     let finder = dev.add_home("finder");
     let join = finder.queue(&["join", code]);
     assert_eq!(finder.verdict(&join)["reason"], "invite_invalid");
+    let code = &owner.ok(&["invite", "create", group]).text("code");
+    finder.ok(&["join", code]);
     assert_eq!(owner.fresh(&["audit", group])["sound"], true);
 }

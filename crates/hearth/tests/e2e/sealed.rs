@@ -323,9 +323,10 @@ fn a_closing_that_is_held_behind_an_edit_which_meets_the_seal_does_not_keep_it()
     dev.go_online("home-a");
 
     eventually("it goes", || dev.seals(group).contains("Nothing is sealed"));
-    for closing in &closings {
-        assert_eq!(owner.verdict(closing)["status"], "saved");
-    }
+    let [of_new, of_old, ban] = closings.map(|it| owner.verdict(&it));
+    assert_eq!([&of_new["status"], &ban["status"]], ["saved"; 2]);
+    // The loss had ended that invite.
+    assert_eq!(of_old["reason"], "invite_invalid");
 }
 
 #[test]

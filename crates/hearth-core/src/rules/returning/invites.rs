@@ -1,4 +1,7 @@
 //! Keeping a lost invite, or a lost use of one, from letting in more people than it did.
+//!
+//! From version 7 of the rules no invite [outlasts a loss](crate::rules::sequel), so this bears only on one that
+//! returns with no proof.
 
 use serde::Serialize;
 

@@ -19,6 +19,7 @@ for release in 1:c46a7bf 2:56c5a26 4:981eb36 5:1f6e2472 6:9996345b; do
   sed -i "s/^version.workspace.*/version = \"0.0.$rules\"/" "$core/Cargo.toml"
   sed -i -E 's/^    (verdicts|authors|tombstones|memos):/    pub \1:/' "$core/src/rules/memory.rs"
   cp "$here/admit.rs" "$here/fingerprint.rs" "$example"
+  ((rules >= 7)) || sed -i 's/, sequel//; /^fn take_sequels/,$d; /take_sequels/d' "$example/admit.rs"
   # Version 2 has no seals, and version 1 has no memos either.
   case $rules in
     1) terms='Run::open(run).unwrap(), now_ms' && sed -i '/in &ledger.memos/,+2d' "$example/fingerprint.rs" ;;

@@ -8,7 +8,7 @@ use crate::rules::decide::{Case, Halt, Ruling, ensure, unless};
 use crate::rules::returning::standing::taking;
 use crate::rules::returning::trail::{Order, Subject};
 use crate::rules::returning::wait;
-use crate::rules::{Ledger, SIGHT_SINCE_RULES};
+use crate::rules::{Ledger, SIGHT_SINCE_RULES, sequel};
 use crate::{Action, Did, Effect, MemberNo, Precedent, Reason, Standing};
 
 impl<L: Ledger> Case<'_, L> {
@@ -54,6 +54,8 @@ impl<L: Ledger> Case<'_, L> {
                 lasts,
             } => {
                 let actor = self.own_number()?;
+                // Any of its uses may have been lost.
+                ensure(self.rules < sequel::SINCE_RULES, Reason::InviteInvalid)?;
                 ensure(self.spent(self.id)? < uses, Reason::InviteInvalid)?;
                 self.still_invites(actor, |case, it| {
                     Ok(case.contest(ranking, it)?.order_of(stamp))

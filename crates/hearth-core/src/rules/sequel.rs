@@ -1,0 +1,44 @@
+//! Entries by which the host finishes what a loss has left half done.
+//!
+//! One edit makes one entry, and that is not always enough. A *sequel* is a further entry with no edit behind it,
+//! which the host makes in the same command. It has an effect that every reader knows, and follows from the
+//! log alone, so an audit works it out again.
+
+use super::{Decided, Ledger, reset, seal};
+use crate::{Did, Effect, Entry, PageKey};
+
+/// The first version of the rules that has sequels.
+pub const SINCE_RULES: u16 = 7;
+
+/// The next entry, if a sequel is due. After a seal's beginning and after each run, [enter](reset::enter)
+/// these until there is none.
+pub fn next<L: Ledger>(ledger: &mut L, rules: u16, now_ms: u64) -> Result<Option<Entry>, L::Error> {
+    let host = ledger.page(PageKey::Core)?.core().and_then(|it| it.host);
+    let Some(host) = host.filter(|_| rules >= SINCE_RULES) else {
+        return Ok(None);
+    };
+    let due = end_an_invite(ledger)?.map(|effect| (Did::of(&host), effect));
+    let seq = ledger.head() + 1;
+    Ok(due.map(|(author, effect)| Entry {
+        seq,
+        time_ms: now_ms,
+        id: reset::id_of(seq, now_ms),
+        author,
+        effect,
+    }))
+}
+
+/// Revokes the oldest invite, if it is from before the seal. Any of its uses may have been lost.
+fn end_an_invite<L: Ledger>(ledger: &mut L) -> Result<Option<Effect>, L::Error> {
+    let core = ledger.page(PageKey::Core)?.core();
+    let oldest = core
+        .filter(|it| it.seal.is_some())
+        .and_then(|it| it.invites.first());
+    let Some(invite) = oldest.map(|it| it.id) else {
+        return Ok(None);
+    };
+    let survived = seal::lineage(ledger)?.latest().map_or(0, |it| it.seq);
+    let is_new =
+        matches!(ledger.decided(&invite)?, Some(Decided::Saved { seq, .. }) if seq > survived);
+    Ok((!is_new).then_some(Effect::RevokeInvite { invite }))
+}
