@@ -4,11 +4,52 @@
 //! which the host makes in the same command. It has an effect that every reader knows, and follows from the
 //! log alone, so an audit works it out again.
 
-use super::{Decided, Ledger, reset, seal};
-use crate::{Did, Effect, Entry, PageKey};
+use serde::{Deserialize, Serialize};
+
+use super::{Decided, Ledger, Made, Memo, reset, seal};
+use crate::{Did, EditId, Effect, Entry, PageKey};
 
 /// The first version of the rules that has sequels.
 pub const SINCE_RULES: u16 = 7;
+
+/// What a returning edit leaves to a sequel.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Rest {
+    /// This member's post has taken its place, and its retraction was back first.
+    Retraction(Did, EditId),
+}
+
+/// Names what the last run has left, oldest first.
+#[derive(Serialize)]
+struct Unfinished;
+
+impl Memo for Unfinished {
+    const KIND: &str = "unfinished";
+    type Value = Vec<Rest>;
+}
+
+impl Rest {
+    /// Has a sequel follow the run that is being admitted.
+    pub(super) fn leave<L: Ledger>(self, ledger: &mut L) -> Result<(), L::Error> {
+        let mut all = Unfinished.get(ledger)?.unwrap_or_default();
+        all.push(self);
+        Unfinished.put(ledger, &all);
+        Ok(())
+    }
+
+    /// The sequel's author and effect, unless it is needless by now.
+    fn finish<L: Ledger>(self, ledger: &mut L) -> Result<Option<(Did, Effect)>, L::Error> {
+        Ok(match self {
+            Self::Retraction(owner, post) => match ledger.decided(&post)? {
+                Some(Decided::Saved {
+                    made: Made::Post(at, _),
+                    ..
+                }) => Some((owner, Effect::Retract { post, at: Some(at) })),
+                _ => None,
+            },
+        })
+    }
+}
 
 /// The next entry, if a sequel is due. After a seal's beginning and after each run, [enter](reset::enter)
 /// these until there is none.
@@ -17,7 +58,13 @@ pub fn next<L: Ledger>(ledger: &mut L, rules: u16, now_ms: u64) -> Result<Option
     let Some(host) = host.filter(|_| rules >= SINCE_RULES) else {
         return Ok(None);
     };
-    let due = end_an_invite(ledger)?.map(|effect| (Did::of(&host), effect));
+    let mut due = end_an_invite(ledger)?.map(|effect| (Did::of(&host), effect));
+    while due.is_none()
+        && let Some([rest, later @ ..]) = Unfinished.get(ledger)?.as_deref()
+    {
+        Unfinished.put(ledger, &later.to_vec());
+        due = rest.finish(ledger)?;
+    }
     let seq = ledger.head() + 1;
     Ok(due.map(|(author, effect)| Entry {
         seq,

@@ -264,6 +264,7 @@ impl Host {
         let is_new = self.head() > head;
         self.evidence
             .extend(is_new.then(|| (written.run.clone(), rules)));
+        self.take_sequels();
         let Ok(step) = seal::after_run(&mut self.stage.ledger, &run, self.epoch, rules, false);
         self.take_step(step);
         answers[0]

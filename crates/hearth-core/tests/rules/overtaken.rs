@@ -45,7 +45,6 @@ fn a_pin_returns_after_its_posts_retraction() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_reply_stays_in_its_thread_though_its_parents_retraction_returns_first() {
     let mut host = Host::new();
     let mut top = host.keep("owner", host.post());
@@ -60,5 +59,12 @@ fn a_reply_stays_in_its_thread_though_its_parents_retraction_returns_first() {
     let Effect::Post(posted) = &host.entry(host.head()).effect else {
         panic!("the reply is void");
     };
-    assert!(posted.parent.is_some(), "known issue");
+    assert_eq!(posted.parent, Some(1));
+    let sequel = host.entry(host.head() - 1);
+    let at = Some(PostAt {
+        index: 1,
+        ..posted.at
+    });
+    assert_eq!(sequel.effect, Effect::Retract { post, at });
+    assert!(sequel.is_hosts() && sequel.author == crate::stage::did("ann"));
 }

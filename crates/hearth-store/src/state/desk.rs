@@ -85,7 +85,12 @@ impl Desk<'_> {
     fn enter_as_host(&mut self, entries: Vec<Entry>) -> Result<(), Error> {
         let host = self.page(PageKey::Core)?.core().and_then(|core| core.host);
         let host = host.expect("a group with an entry has a host");
-        let device = self.device(entries[0].author, host, None)?;
+        // A sequel in a member's name must not give them a device that a seal would wait for.
+        let author = entries[0].author;
+        let device = match self.author_slot(author)?.row.devices.last() {
+            Some(&(_, number)) if author != Did::of(&host) => number,
+            _ => self.device(author, host, None)?,
+        };
         self.group.open.push_hosts(device, &entries);
         (entries.into_iter()).try_for_each(|entry| reset::enter(self, entry))
     }

@@ -238,6 +238,7 @@ impl Live {
         if desk.entries.entries().len() > first {
             desk.keep_evidence(run, first, terms.rules)?;
         }
+        desk.take_sequels(terms.rules, now_ms)?;
         let step = seal::after_run(&mut desk, run, epoch, terms.rules, head == 0)?;
         desk.take_step(step, now_ms)?;
         if group.log.seq() > head {

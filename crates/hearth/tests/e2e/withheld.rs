@@ -60,7 +60,7 @@ fn retracting_everything_covers_a_reply_that_waits_for_a_lost_post() {
     eventually("the seal has gone", || {
         dev.seals(group).contains("Nothing is sealed")
     });
-    assert_eq!(a.texts(group), ["who?"]);
+    assert_eq!(a.texts(group), ["who?", "(retracted)"]);
 }
 
 #[test]
@@ -129,7 +129,7 @@ fn a_reply_returns_once_the_lost_post_that_it_answers_is_dismissed() {
 }
 
 #[test]
-fn a_reply_whose_parent_returns_void_is_stored_as_it_was_signed() {
+fn a_reply_keeps_its_parent_whose_retraction_was_back_first() {
     let mut dev = Dev::start();
     let (owner, author) = dev.members();
     let replier = author.housemate("replier");
@@ -150,7 +150,8 @@ fn a_reply_whose_parent_returns_void_is_stored_as_it_was_signed() {
     dev.restart("home-a");
     eventually("it is back", || replier.edit(&reply)["status"] == "saved");
     let side = owner.fresh(&["read", group, "side"]);
-    assert_eq!(side.column("posts", "parent"), [serde_json::Value::Null]);
+    assert_eq!(side.column("posts", "parent")[1], 0);
+    assert_eq!(side.column("posts", "status")[0], "retracted");
     assert_eq!(owner.fresh(&["audit", group])["sound"], true);
 }
 

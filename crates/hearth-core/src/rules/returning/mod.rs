@@ -22,7 +22,7 @@ pub(super) use self::met::{closing_behind, is_claim_met, is_met, is_replaced_by,
 use self::ranking::{Past, PastOf};
 use self::trail::{Rank, Since};
 use super::decide::{Case, Halt, Named, Ruling};
-use super::{Barred, Decided, Ledger, Memo, seal};
+use super::{Barred, Decided, Ledger, Memo, seal, sequel};
 use crate::{Action, Edit, EditId, Effect, Entry, OpenRun, Precedent, Reason, Verdict, Wait};
 
 impl Entry {
@@ -112,12 +112,14 @@ impl<L: Ledger> Case<'_, L> {
         if let Some(effect) = self.beside_other_sendings(&edit.action, first_sending, precedent)? {
             return Ok(effect);
         }
-        if matches!(edit.action, Action::Post { .. })
-            && self.stays_retracted(first_sending, precedent)?
-        {
-            return Ok(void(self.id));
+        let is_post = matches!(edit.action, Action::Post { .. });
+        let is_overtaken = is_post && self.is_overtaken(precedent)?;
+        if !is_overtaken {
+            if is_post && self.stays_retracted(first_sending, precedent)? {
+                return Ok(void(self.id));
+            }
+            self.return_past_the_seal(&edit.action)?;
         }
-        self.return_past_the_seal(&edit.action)?;
         let since = match self.rules >= seal::SINCE_RULES {
             true => {
                 let lineage = seal::lineage(self.ledger).map_err(Halt::Storage)?;
@@ -137,7 +139,19 @@ impl<L: Ledger> Case<'_, L> {
             true => self.rank_again(&edit.action, precedent),
             false => self.effect_again(&edit.action, rank),
         };
+        if is_overtaken && effect.is_ok() {
+            let rest = sequel::Rest::Retraction(self.signer.did, self.id);
+            rest.leave(self.ledger).map_err(Halt::Storage)?;
+        }
         self.or_void(effect)
+    }
+
+    /// Whether the log holds the retraction of a returning post. The post still takes its place, for the sake of its
+    /// replies and pins, and a sequel retracts it. An audit cannot see a retraction that was rejected.
+    fn is_overtaken(&mut self, precedent: &Precedent) -> Ruling<bool, L> {
+        Ok(self.rules >= sequel::SINCE_RULES
+            && !precedent.is_barred
+            && (self.tombstone(Barred::Post(self.id))?).is_some_and(|it| it.cause.is_some()))
     }
 
     /// Completes the effect of an edit that is saved, whether or not it can have one.

@@ -19,6 +19,7 @@ pub(super) fn admit(
     take(ledger, step);
     take_sequels(ledger, rules, now_ms);
     let Ok(answers) = rules::admit(ledger, &run, Terms { rules, now_ms });
+    take_sequels(ledger, rules, now_ms);
     let Ok(step) = seal::after_run(ledger, &run, epoch, rules, founds);
     take(ledger, step);
     answers
