@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Decided, Ledger, Made, Memo, reset, seal};
-use crate::{Did, EditId, Effect, Entry, PageKey};
+use crate::{Did, EditId, Effect, Entry, PageKey, PublicKey, Standing};
 
 /// The first version of the rules that has sequels.
 pub const SINCE_RULES: u16 = 7;
@@ -17,6 +17,8 @@ pub const SINCE_RULES: u16 = 7;
 pub(super) enum Rest {
     /// This member's post has taken its place, and its retraction was back first.
     Retraction(Did, EditId),
+    /// A hand-over has made this member the owner, and they were put out while it was lost.
+    Reinstatement(Did),
 }
 
 /// Names what the last run has left, oldest first.
@@ -38,7 +40,11 @@ impl Rest {
     }
 
     /// The sequel's author and effect, unless it is needless by now.
-    fn finish<L: Ledger>(self, ledger: &mut L) -> Result<Option<(Did, Effect)>, L::Error> {
+    fn finish<L: Ledger>(
+        self,
+        ledger: &mut L,
+        host: &PublicKey,
+    ) -> Result<Option<(Did, Effect)>, L::Error> {
         Ok(match self {
             Self::Retraction(owner, post) => match ledger.decided(&post)? {
                 Some(Decided::Saved {
@@ -47,6 +53,22 @@ impl Rest {
                 }) => Some((owner, Effect::Retract { post, at: Some(at) })),
                 _ => None,
             },
+            Self::Reinstatement(did) => {
+                let member = ledger.page(PageKey::Core)?.core().map_or(0, |it| it.owner);
+                let row = ledger.page(PageKey::member(member))?.member(member);
+                let row = row.filter(|it| it.did == did && it.standing != Standing::Active);
+                let effect = row.map(|row| Effect::Standing {
+                    member,
+                    did,
+                    from: Some(row.standing),
+                    to: Standing::Active,
+                    invite: None,
+                    hides: false,
+                    hides_reactions: false,
+                    ends: Vec::new(),
+                });
+                effect.map(|it| (Did::of(host), it))
+            }
         })
     }
 }
@@ -63,7 +85,7 @@ pub fn next<L: Ledger>(ledger: &mut L, rules: u16, now_ms: u64) -> Result<Option
         && let Some([rest, later @ ..]) = Unfinished.get(ledger)?.as_deref()
     {
         Unfinished.put(ledger, &later.to_vec());
-        due = rest.finish(ledger)?;
+        due = rest.finish(ledger, &host)?;
     }
     let seq = ledger.head() + 1;
     Ok(due.map(|(author, effect)| Entry {

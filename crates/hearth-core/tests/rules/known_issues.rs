@@ -19,19 +19,6 @@ fn a_member_whose_ban_is_lost_reads_nothing() {
     assert!(!is_member || is_refused, "known issue");
 }
 
-/// Nobody who has witnessed it is back.
-#[test]
-#[should_panic = "known issue"]
-fn an_earlier_owner_who_keeps_back_the_hand_over_does_not_rule() {
-    let mut host = Host::new();
-    host.keep("owner", Action::HandOver { member: did("ann") });
-    host.restore_sealed();
-    host.report("ann");
-    host.report_moderators();
-    host.attempt("owner", ban("ann", true));
-    assert_eq!(host.standing("ann"), Some(Standing::Active), "known issue");
-}
-
 #[test]
 #[should_panic = "known issue"]
 fn an_absent_members_stolen_device_reads_nothing() {

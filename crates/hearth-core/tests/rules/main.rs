@@ -2,6 +2,7 @@
 
 mod any_order;
 mod doubting;
+mod heirs;
 mod invites;
 mod known_issues;
 mod late_edits;

@@ -38,6 +38,16 @@ impl Link {
         self.devices.get(&did).cloned()
     }
 
+    /// The same, or else that of a resident who has a standing there. The host attests to those too.
+    pub(crate) fn witness_in(&self, group: GroupId) -> Option<Device> {
+        self.member_in(group).or_else(|| {
+            let seats = self.groups.get(&group)?.seats.iter();
+            let known =
+                seats.filter(|(did, it)| it.standing.is_some() && !self.departed.contains(did));
+            self.devices.get(known.choose(&mut rand::rng())?.0).cloned()
+        })
+    }
+
     /// Whether the group's owner lives here, or `None` until the host has said who that is.
     pub(crate) fn is_home_of_owner(&mut self, group: GroupId) -> Option<bool> {
         let view = self.connection.peek().view(group);

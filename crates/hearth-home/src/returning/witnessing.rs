@@ -15,7 +15,7 @@ use std::time::Duration;
 use hearth_client::Applied;
 use hearth_client::home::WITNESSES;
 use hearth_core::backoff::Backoff;
-use hearth_core::wire::call::{GetAttestations, GetLog, GetVerdicts, Log};
+use hearth_core::wire::call::{GetAttestations, GetLog, Log};
 use hearth_core::wire::{ProblemCode, Submission};
 use hearth_core::{
     Action, Attestation, Blob, Device, EditId, Effect, Entry, Grounds, GroupId, Reason, Run, Seq,
@@ -439,28 +439,18 @@ impl Home {
         let runs = self.db.read(move |db| witnessed::before(db, group, epoch));
         let opened = |(run, testimony)| Some((seen_in(&run)?, run, testimony));
         let runs = Vec::from_iter(runs.await?.into_iter().filter_map(opened));
-        let device = self.link.lock().member_in(group);
+        let device = self.link.lock().witness_in(group);
         let Some(device) = device.filter(|_| !runs.is_empty()) else {
             return Ok((Vec::new(), runs.is_empty()));
         };
         let ids = Vec::from_iter(runs.iter().flat_map(|it| &it.0).flat_map(Seen::ids));
-        // Only its answer to this shows a host that is too old to read a witness's grounds.
-        let question = GetAttestations {
-            group,
-            ids: Vec::from_iter(ids.first().copied()),
-            closings_after: 0,
-        };
-        let answer = self.call(&device, question).await;
-        if answer.is_err_and(|it| it.error == ProblemCode::Unavailable) {
-            return Err(unconfirmed());
-        }
         let mut verdicts = HashMap::new();
         for ids in ids.chunks(limits::CALL_ITEMS) {
-            let question = GetVerdicts {
+            // This needs no right to read, which a seal or the earlier owner may have taken.
+            let question = GetAttestations {
                 group,
                 ids: ids.to_vec(),
-                runs: Vec::new(),
-                signed: false,
+                closings_after: Seq::from(u32::MAX),
             };
             match self.call(&device, question).await {
                 Ok(found) if !found.stale => {

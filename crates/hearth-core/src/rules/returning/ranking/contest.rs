@@ -54,6 +54,8 @@ pub(in crate::rules::returning) struct Contest {
     /// The one that prevailed when the pages were last brought into line.
     in_force: Option<EditId>,
     setters: Vec<Setter>,
+    /// Whether the oldest proved edit prevails, as among [hand-overs](super::heirs).
+    pub(super) prefers_oldest: bool,
 }
 
 impl Contest {
@@ -94,8 +96,9 @@ impl Contest {
         let all = self.unreplaced();
         let is_strictest =
             |it: &&&Setter| !all.iter().any(|other| other.value.is_stricter(&it.value));
-        all.iter()
-            .rfind(is_strictest)
+        let oldest = (all.iter()).find(|it| self.prefers_oldest && it.stamp.is_proved());
+        oldest
+            .or_else(|| all.iter().rfind(is_strictest))
             .map(|it| (&it.stamp, &it.value))
     }
 
@@ -153,14 +156,14 @@ impl Contest {
         }
     }
 
-    /// The values of the edits that are not known to have come before another.
-    pub(super) fn not_before(&self, edit: &Stamp) -> impl Iterator<Item = &Value> {
+    /// The edits that are not known to have come before another, with their values.
+    pub(super) fn not_before(&self, edit: &Stamp) -> impl Iterator<Item = (&Stamp, &Value)> {
         let followed = Vec::from_iter(self.in_the_log().filter(|it| edit.follows(&it.stamp)));
         let is_before = move |it: &Stamp| {
             edit.follows(it) || followed.iter().any(|other| other.stamp.follows(it))
         };
         let rest = self.setters.iter().filter(move |it| !is_before(&it.stamp));
-        rest.map(|it| &it.value)
+        rest.map(|it| (&it.stamp, &it.value))
     }
 
     /// Whether a new edit after the entry `after` is not replaced, and is no looser than `value`.
@@ -226,6 +229,7 @@ impl Ranking {
             subject,
             in_force: stored.in_force,
             setters: Vec::new(),
+            prefers_oldest: false,
         };
         for (id, value, kind) in stored.rows {
             let past = match kind {

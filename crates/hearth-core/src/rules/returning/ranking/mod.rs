@@ -12,6 +12,7 @@
 mod anew;
 mod contest;
 mod deeds;
+mod heirs;
 mod lapses;
 mod past;
 mod pins;

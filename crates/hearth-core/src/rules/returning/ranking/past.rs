@@ -95,6 +95,11 @@ impl Stamp {
         self.past.lost.is_some()
     }
 
+    /// Whether that rests on more than its author's word.
+    pub(super) fn is_proved(&self) -> bool {
+        self.was_lost() && !self.past.is_vouched
+    }
+
     /// Whether its author could have forged its place after another member's lost edit.
     pub(super) fn may_feign_following(&self, other: &Self) -> bool {
         self.past.is_vouched

@@ -64,7 +64,8 @@ impl<L: Ledger> Case<'_, L> {
             }
             // One that cannot take effect must not replace an earlier one that can.
             Action::HandOver { member }
-                if !self.contest(ranking, Subject::Owner)?.replaces(stamp) =>
+                if !self.contest(ranking, Subject::Owner)?.replaces(stamp)
+                    && self.wronged_heir(ranking, member, stamp)?.is_none() =>
             {
                 self.active_since(ranking, member, stamp)?;
             }
@@ -206,7 +207,10 @@ impl<L: Ledger> Case<'_, L> {
                 Ok(Effect::Timeout { member, until })
             }
             (Subject::Owner, &Value::Owner(did)) => {
-                let member = self.active_since(ranking, did, winner)?;
+                let member = match self.reinstate(ranking, did, winner)? {
+                    Some(member) => member,
+                    None => self.active_since(ranking, did, winner)?,
+                };
                 self.own_again(member)
             }
             (&Subject::Holding(id, did), &Value::Forbids(is_withheld)) => {
@@ -238,7 +242,7 @@ impl<L: Ledger> Case<'_, L> {
         contest: &Contest,
         edit: &Stamp,
     ) -> Ruling<Effect, L> {
-        let (mut due, mut taken) = (contest.new_winner(), Vec::new());
+        let (mut due, mut taken) = (self.due_standing(ranking, did, contest)?, Vec::new());
         for (role, subject) in self.holdings(did)? {
             let holding = self.contest(ranking, subject)?;
             // A role that was given later shows that its holder was a member again by then.
@@ -287,7 +291,10 @@ impl<L: Ledger> Case<'_, L> {
         ranking: &Ranking,
         subject: Subject,
     ) -> Ruling<Contest, L> {
-        (ranking.contest(self.ledger, subject)).map_err(Halt::Storage)
+        let prefers_oldest = self.rules >= sequel::SINCE_RULES && matches!(subject, Subject::Owner);
+        let mut contest = (ranking.contest(self.ledger, subject)).map_err(Halt::Storage)?;
+        contest.prefers_oldest = prefers_oldest;
+        Ok(contest)
     }
 
     /// What an action sets, and to what.
@@ -317,5 +324,5 @@ impl<L: Ledger> Case<'_, L> {
 /// Whether, by these changes of their standing, someone whom `edit` found active has been so ever since.
 fn is_unbroken(standings: &Contest, edit: &Stamp) -> bool {
     let is_active = |it: &Value| matches!(it, Value::Standing(Standing::Active, _));
-    !standings.replaces(edit) && standings.not_before(edit).all(is_active)
+    !standings.replaces(edit) && standings.not_before(edit).all(|it| is_active(it.1))
 }
