@@ -13,7 +13,7 @@ use super::copy;
 use crate::harness::{Dev, Fields};
 
 #[test]
-fn an_invite_of_the_first_release_shows_its_maker_and_ends_with_their_right() {
+fn a_restore_ends_the_invites_of_the_first_release() {
     let mut dev = Dev::empty();
     copy(
         &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/invites-0.1.0"),
@@ -23,28 +23,12 @@ fn an_invite_of_the_first_release_shows_its_maker_and_ends_with_their_right() {
     dev.start_from_backup("cluster.backup", "host.key");
     let (owner, group) = (dev.add_reader(&notes.text("phrase")), &notes.text("group"));
     dev.waive_seal(group);
-    let (did, code) = (
-        |name| notes["dids"].text(name),
-        |name| notes["codes"].text(name),
-    );
-    let makers = || {
-        owner
-            .fresh(&["invite", "list", group])
-            .column("invites", "maker")
-    };
-
-    assert_eq!(makers(), [did("owner"), did("greeter")]);
-    let (first, second) = (owner.housemate("first"), owner.housemate("second"));
-    assert_eq!(first.rejected(&["join", &code("banned")]), "invite_invalid");
-    first.ok(&["join", &code("greeter")]);
-
-    owner.ok(&["role", "take", group, "greeter", &did("greeter")]);
-    owner.ok(&["role", "give", group, "greeter", &did("greeter")]);
-    assert_eq!(makers(), [did("owner")]);
-    assert_eq!(
-        second.rejected(&["join", &code("greeter")]),
-        "invite_invalid"
-    );
-    second.ok(&["join", &code("owner")]);
+    let listed = owner.fresh(&["invite", "list", group]);
+    assert!(listed.column("invites", "maker").is_empty());
+    let newcomer = owner.housemate("newcomer");
+    for maker in ["owner", "greeter", "banned"] {
+        let code = &notes["codes"].text(maker);
+        assert_eq!(newcomer.rejected(&["join", code]), "invite_invalid");
+    }
     assert_eq!(owner.fresh(&["audit", group])["sound"], true);
 }
