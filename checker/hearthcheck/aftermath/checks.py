@@ -47,6 +47,9 @@ def check_verdicts(facts: Facts) -> Iterator[str]:
 
     for device, outbox in ending.outboxes.items():
         for claim in (claim for claim in outbox if claim.status == "pending"):
+            # No other device can tell a revoked one that it has the proof of a rejected edit.
+            if device in facts.revoked and claim.reason == "unknown":
+                continue
             excused = awaits_absent(claim.edit, frozenset())
             if ending.waited_s > PROMPT_S + excused * LOST_WAIT_S:
                 needs = "waits for an absent member" if excused else "needs nothing that is lost"
