@@ -117,10 +117,11 @@ impl Scene {
 
     /// Saves the withdrawals, and gives the last one's number.
     async fn withdraw(&self, node: usize) -> u64 {
-        let run = self
-            .owner
-            .run(Some(self.group.id), self.withdrawals.clone());
-        self.cluster.connect(node).await.save(&[run.1]).await[2]
+        let (edits, mut run) = (self.owner).run(Some(self.group.id), self.withdrawals.clone());
+        let conditions = run.conditions.get_or_insert_default();
+        conditions.textless = true;
+        conditions.sign(&self.owner.device, edits.iter());
+        self.cluster.connect(node).await.save(&[run]).await[2]
     }
 
     /// Stops node 1 with the only cache, since the others keep none from now on.
