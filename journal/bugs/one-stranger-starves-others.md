@@ -16,4 +16,4 @@ Keys cost nothing, so someone who signed each edit with a new one still kept the
 - **Cost.** A round may make two commands for a shard. A banned member can add 16 more entries.
 - **Not chosen.** Keeping the connection away would hold up the retractions of everyone who shares that personal server.
 - **Beyond any fix.** A new key on a new connection each time is just what a crowd of honest strangers looks like. The host must then either store rejections without bound or delay some. Only rejections wait.
-  `one_stranger_who_floods_from_ever_new_connections_leaves_the_allowance_to_others` is its expected failure. Counting by address was not built: behind a relay or a proxy, one flooding connection would then take the reserve from all its neighbours.
+  It is stated as a limit, and `one_stranger_who_floods_from_ever_new_connections_delays_no_join_and_no_member` tests what does hold. Counting by address was not built: behind a relay or a proxy, one flooding connection would then take the reserve from all its neighbours.

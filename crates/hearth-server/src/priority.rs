@@ -14,7 +14,7 @@ pub(crate) enum Priority {
     Working,
     /// It sends to crowds.
     Sending,
-    /// It does handshakes and reads, beside the threads that work on edits.
+    /// It does handshakes and reads, beside the threads that work on edits. Any nicer, and on full cores it would not get its least share.
     Answering,
     /// Nobody waits for it.
     Background,
@@ -28,7 +28,7 @@ impl Priority {
             Self::Relaying => (200, 0),
             Self::Working => (1000, 0),
             Self::Sending => (2000, 5),
-            Self::Answering => (4000, 10),
+            Self::Answering => (4000, 5),
             Self::Background => (4000, 5),
         };
         schedule(slice_us, nice);

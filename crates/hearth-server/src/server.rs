@@ -23,11 +23,11 @@ use crate::ops::cluster::{Guide, Steward};
 use crate::pass::Passes;
 use crate::priority::Priority;
 use crate::read::{Caller, Origin, Reads, Replicas, Source};
-use crate::schedule::Scheduler;
 use crate::session::{
     Endorsing, ForNodes, Guests, KeyWatch, LeapWatch, Session, UnservedWatch, xrpc,
 };
 use crate::turns::Turns;
+use crate::workers::Workers;
 
 /// How long a stopping node waits for others to take its shards.
 const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
@@ -137,9 +137,9 @@ impl Running {
         listener.name_proxies(&config.proxy_urls, config.behind_proxy)?;
         let admin_listener = AdminListener::bind(config)?;
         let send_threads = SendThreads::start(Priority::Answering)?;
-        let scheduler = Scheduler::new(send_threads.handle().clone(), Some(node.spare.clone()));
-        listener.scheduler = Some(scheduler.clone());
-        let turns = Turns::new(scheduler);
+        let workers = Workers::new(send_threads.handle().clone(), Some(node.credit.clone()));
+        listener.workers = Some(workers.clone());
+        let turns = Turns::new(workers);
         let bodies = Bodies::start(&node, config, turns.clone())?;
         let lookout = Lookout::start(&node);
         crate::ops::moved::listen(&node);

@@ -28,8 +28,6 @@ const FALL_MS: f64 = 1_500.0;
 const HELD_MS: u64 = 5_000;
 /// A jam in which the links have not worked for this long is not the clients' doing, and they had better try another node.
 const JAM_MS: u64 = 25_000;
-/// The time between two views or greetings that counts as their whole share.
-const STRIDE: Duration = Duration::from_millis(4);
 /// A client is slow if it has not ended its handshake this long after it was answered.
 pub(crate) const SLOW_HANDSHAKE: Duration = Duration::from_millis(400);
 /// The clients are slow if so many of the last 64 were, and the last of those this lately.
@@ -72,11 +70,6 @@ impl Strain {
             true => 0,
             false => (f64::from(edits) * self.share()).ceil() as u32,
         }
-    }
-
-    /// The pause after a view or a patient handshake that holds them to their share.
-    pub(crate) fn rest(&self) -> Option<Duration> {
-        Some(STRIDE.mul_f64(1.0 / self.share() - 1.0)).filter(|it| !it.is_zero())
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -161,12 +154,9 @@ mod tests {
     #[test]
     fn a_queue_on_the_links_cuts_the_share_and_is_soon_forgotten() {
         let mut node = Node::with_clients(false);
-        assert_eq!(
-            (node.measures(Some(45), 5_000), node.0.rest()),
-            (1000, None)
-        );
+        assert_eq!(node.measures(Some(45), 5_000), 1000);
         assert!((1..10).contains(&node.measures(Some(9_000), 100)));
-        assert!(node.0.is_full() && node.0.rest() > Some(STRIDE * 100));
+        assert!(node.0.is_full());
         assert_eq!(node.measures(Some(0), 2_500), 1000);
     }
 

@@ -6,8 +6,8 @@
 //! fault; or [`run`] draws the cluster's shape, the load and the faults from a seed. A broken
 //! promise is a panic, and the same seed breaks it again in the same way.
 //!
-//! [`overload`] is the one run without a cluster: a crowd of real clients, before a model of nodes
-//! whose work takes time.
+//! Two runs have no cluster. [`overload`] puts a crowd of real clients before a model of nodes whose
+//! work takes time, and a [`Storm`] puts a node's real scheduler in a model of all that it governs.
 
 mod chaos;
 mod cluster;
@@ -15,6 +15,7 @@ mod edits;
 mod ledger;
 mod overload;
 mod run;
+mod storm;
 mod tally;
 mod words;
 
@@ -22,4 +23,5 @@ pub use cluster::{Cluster, Damage, Machine, Outcome, Settings, Weather};
 pub use edits::{Edits, Server};
 pub use overload::{Recovery, overload};
 pub use run::{Summary, Workload, run, run_grown, run_wide};
+pub use storm::{Passage, Storm};
 pub use tally::{Commands, Tally};

@@ -245,7 +245,7 @@ impl<'a> Forwarder<'a> {
             }
         }
         (self.progress).note_leaders(|shard| node.route(shard).leader.is_some());
-        if node.spare.strain.is_jammed() {
+        if node.credit.strain.is_jammed() {
             self.windows.iter_mut().for_each(Window::close);
         }
         let now = Instant::now();
@@ -257,7 +257,7 @@ impl<'a> Forwarder<'a> {
 
     fn note_late(&self, late: Duration) {
         let slack = self.node.pressure.slack();
-        (self.node.spare).note_lateness(late.saturating_sub(slack));
+        (self.node.credit).note_lateness(late.saturating_sub(slack));
     }
 
     /// Takes a node's word on a batch. Returns the batch's tempo.
@@ -319,7 +319,7 @@ impl<'a> Forwarder<'a> {
         let mut parcels: BTreeMap<NodeId, Vec<Proposal>> = BTreeMap::new();
         let (mut given_up, mut sent_edits) = (Vec::new(), 0);
         let (is_strained, is_jammed) =
-            (self.node.is_strained(), self.node.spare.strain.is_jammed());
+            (self.node.is_strained(), self.node.credit.strain.is_jammed());
         let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
         for (&id, batch) in self.batches.range_mut(first_id..) {
             let (shard, age) = (batch.shard, now - batch.made);

@@ -151,7 +151,7 @@ impl Admission {
     /// How many backlog edits a new connection may send before its first answer. It is little, since
     /// thousands may be greeted at once, and nothing shows that until they have sent theirs.
     pub fn credit(&self) -> u32 {
-        self.node.spare.strain.credit(budget::MIN_CREDIT as u32)
+        self.node.credit.strain.credit(budget::MIN_CREDIT as u32)
     }
 
     /// What is waiting, and what was refused.

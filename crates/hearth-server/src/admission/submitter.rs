@@ -265,7 +265,7 @@ impl Part for Submitter {
             return word.map_or(Poll::Pending, |it| Poll::Ready(it.into()));
         };
         self.active = Instant::now();
-        let credit = (self.admission.node.spare.strain).credit(self.sender.credit());
+        let credit = (self.admission.node.credit.strain).credit(self.sender.credit());
         let answers = ServerMessage::Answers(Answers { runs, credit });
         Poll::Ready(answers.encode().into())
     }

@@ -24,8 +24,8 @@ use tungstenite::protocol::frame::coding::{Data, OpCode};
 use super::Service;
 use super::connection::{Opening, greeting};
 use super::intake::Metered;
-use crate::schedule::{Class, Scheduler};
 use crate::strain::SLOW_HANDSHAKE;
+use crate::workers::{Class, Workers};
 
 /// How long a client may take over TLS, or over the head of its next request.
 pub(super) const HANDSHAKE_WAIT: Duration = Duration::from_secs(30);
@@ -46,7 +46,7 @@ pub(super) struct Handshakes {
     /// Absent on a listener that has no WebSockets.
     direct: Option<(Arc<ServerConfig>, Arc<dyn Service>)>,
     /// For callers who wait, at the listener's own priority, and for the others. Without them, no handshake waits.
-    schedulers: Option<[Arc<Scheduler>; 2]>,
+    workers: Option<[Arc<Workers>; 2]>,
     patient_places: Semaphore,
 }
 
@@ -54,7 +54,7 @@ impl Handshakes {
     pub(super) fn new(
         mut config: ServerConfig,
         service: Option<Arc<dyn Service>>,
-        scheduler: Option<Arc<Scheduler>>,
+        workers: Option<Arc<Workers>>,
     ) -> Arc<Self> {
         // A resumed handshake is hardly cheaper, and its tickets would cost every client a packet.
         config.send_tls13_tickets = 0;
@@ -63,7 +63,7 @@ impl Handshakes {
         Arc::new(Self {
             http,
             direct: service.map(|it| (config.into(), it)),
-            schedulers: scheduler.map(|it| [Scheduler::new(Handle::current(), None), it]),
+            workers: workers.map(|it| [Workers::new(Handle::current(), None), it]),
             patient_places: Semaphore::new(PATIENT_AT_ONCE),
         })
     }
@@ -114,18 +114,15 @@ impl Handshakes {
             true => Some(timeout(PATIENT_WAIT, self.patient_places.acquire()).await?),
             false => None,
         };
-        let scheduler = self
-            .schedulers
-            .as_ref()
-            .map(|it| &it[usize::from(is_patient)]);
-        let (mut rest, is_greeted) = match scheduler {
+        let workers = self.workers.as_ref().map(|it| &it[usize::from(is_patient)]);
+        let (mut rest, is_greeted) = match workers {
             Some(it) => (it.run(class, patience, answer).await).map_err(io::Error::other)?,
             None => answer(),
         }?;
         let promptly = timeout(SLOW_HANDSHAKE, &mut rest).await;
         drop(place);
-        if let Some(spare) = (self.schedulers.as_ref()).and_then(|[_, it]| it.spare.as_ref()) {
-            spare.strain.note_handshake(promptly.is_err());
+        if let Some(credit) = (self.workers.as_ref()).and_then(|[_, it]| it.credit.as_ref()) {
+            credit.strain.note_handshake(promptly.is_err());
         }
         let stream = match promptly {
             Ok(stream) => stream,

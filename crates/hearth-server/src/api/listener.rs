@@ -34,7 +34,7 @@ use super::places::{Limits, Place, Places};
 use super::xrpc::{self, Failure};
 use super::{Service, connection};
 use crate::Tls;
-use crate::schedule::Scheduler;
+use crate::workers::Workers;
 
 /// Room for a region's personal servers to return in the same second.
 const BACKLOG: u32 = 16_384;
@@ -57,7 +57,7 @@ pub struct Listener {
     proxy_urls: Vec<String>,
     pub(crate) places: Arc<Places>,
     /// Where handshakes wait for their turns. Without one, none waits.
-    pub(crate) scheduler: Option<Arc<Scheduler>>,
+    pub(crate) workers: Option<Arc<Workers>>,
 }
 
 impl Listener {
@@ -77,7 +77,7 @@ impl Listener {
             tls: tls.map(server_config).transpose()?,
             places: Places::new(limits, behind_proxy),
             proxy_urls: Vec::new(),
-            scheduler: None,
+            workers: None,
             socket,
         })
     }
@@ -112,7 +112,7 @@ impl Listener {
     async fn serve_all(self, router: Router, service: Option<Arc<dyn Service>>) {
         let tls = self
             .tls
-            .map(|it| Handshakes::new(it, service.clone(), self.scheduler));
+            .map(|it| Handshakes::new(it, service.clone(), self.workers));
         loop {
             let (tcp, caller) = accept(&self.socket).await;
             let Some(place) = self.places.take(caller.ip()) else {

@@ -63,7 +63,7 @@ impl Applier {
                 continue;
             };
             if was_live && matches!(next.task, Task::Apply { .. }) {
-                self.node.spare.note_live();
+                self.node.credit.note_live();
             }
             let (shard, gives_way, mut passed) = (next.shard, !is_live_command(&next), Ok(()));
             self.perform(next, &mut replies, &mut || {
@@ -86,7 +86,7 @@ impl Applier {
         let mut replies = Replies::default();
         while let Some(next) = agenda.pop_past(busy) {
             if matches!(next.task, Task::Apply { .. }) {
-                self.node.spare.note_live();
+                self.node.credit.note_live();
             }
             self.perform(next, &mut replies, &mut || {})?;
             if !agenda.has_results() {

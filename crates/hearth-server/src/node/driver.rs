@@ -237,7 +237,7 @@ impl Driver {
         self.read_clocks();
         let output = self.consensus.poll(now_ms);
         self.keep_time();
-        let (queue_ms, strain) = (self.consensus.shortest_queue_ms(), &self.node.spare.strain);
+        let (queue_ms, strain) = (self.consensus.shortest_queue_ms(), &self.node.credit.strain);
         self.strain.note(now_ms, queue_ms, strain);
         // A crowd that is sent away from a jam takes it along.
         let is_slow = self.consensus.is_slower_than_others() && !strain.is_jammed();

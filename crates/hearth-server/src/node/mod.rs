@@ -67,7 +67,7 @@ pub(crate) use threads::{Opened, Threads};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::credentials::Credentials;
-use crate::spare::Spare;
+use crate::credit::Credit;
 
 /// Each shard's route. One that is missing has the default.
 pub type Routes = HashMap<ShardId, Route>;
@@ -131,8 +131,8 @@ pub struct Node {
     peers: Arc<Peers>,
     machine: Machine,
     pub(crate) pressure: Pressure,
-    /// The budget for work that can wait.
-    pub(crate) spare: Arc<Spare>,
+    /// What the work that can wait may do now.
+    pub(crate) credit: Arc<Credit>,
     /// Whether it keeps freezing while another node does not.
     pub(crate) is_slow: AtomicBool,
     /// The longest round trip to another node, with what is queued on the link.
@@ -246,7 +246,7 @@ impl Node {
     /// Whether the network is full, and not cut. No other node would then serve a client better, and
     /// whatever is handed back is only sent again.
     pub(crate) fn is_strained(&self) -> bool {
-        let strain = &self.spare.strain;
+        let strain = &self.credit.strain;
         strain.is_jammed()
             || strain.is_full() && !self.is_slow.load(Relaxed)
             || self.peers.are_strained()

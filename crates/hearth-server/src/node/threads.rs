@@ -100,7 +100,7 @@ impl Opened {
             credentials,
             machine,
             pressure: Pressure::default(),
-            spare: Arc::default(),
+            credit: Arc::default(),
             is_slow: false.into(),
             trip_ms: 0.into(),
             clock: Default::default(),

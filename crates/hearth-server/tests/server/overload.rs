@@ -347,18 +347,21 @@ async fn one_stranger_who_floods_with_ever_new_keys_leaves_the_allowance_to_othe
     assert!(decided > 10, "most strangers were turned away");
 }
 
-/// A known issue: this is just what a crowd of honest strangers looks like.
+/// This is just what a crowd of honest strangers looks like, so other strangers wait too.
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn one_stranger_who_floods_from_ever_new_connections_leaves_the_allowance_to_others() {
+async fn one_stranger_who_floods_from_ever_new_connections_delays_no_join_and_no_member() {
     let cluster = Cluster::start(1).await;
     let mut other = cluster.connect(1).await;
     let group = other.found(&Member::new()).await;
     for _ in 0..20 {
         let flood = || Member::new().posts(group, 1);
         while !is_busy(&cluster.connect(1).await.submit(&flood()).await[0]) {}
-        let outcomes = other.submit(&Member::new().backlog(group, 1, 2)).await;
-        assert!(verdicts(&outcomes).is_some(), "known issue");
+        let newcomer = Member::new();
+        let join = newcomer.edit(group.id, Action::Join { invitation: None }).1;
+        let outcomes = other
+            .submit(&[vec![join], newcomer.posts(group, 1)].concat())
+            .await;
+        assert_eq!(verdicts(&outcomes).map(|it| numbers(it).len()), Some(2));
     }
 }
 

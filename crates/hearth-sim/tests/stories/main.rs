@@ -15,6 +15,7 @@ mod old_forks;
 mod reboots;
 mod recovery;
 mod replication;
+mod storms;
 
 use hearth_replica::consensus::{Refusal, ReplicaStatus};
 use hearth_replica::{NodeId, ShardId};

@@ -3,22 +3,24 @@
 //! Heartbeats, live edits and frames have threads of their own, and the system runs those first.
 //! Handshakes and reads are cut into pieces of a fraction of a millisecond, and are done here, on a few
 //! threads of lower priority. So however many come at once, they wait in these lines, and never in one
-//! that a live edit passes. Nothing is measured or learnt first.
+//! that a live edit passes.
 //!
-//! Each [`Class`] has threads that only it may use, which are its least share. A few more go to the
-//! first class that has work waiting. `journal/classes.md` has the designs that lost.
+//! Each [`Class`] has threads that only it may use, so that none waits for another's disk. A few more go to the
+//! first class that has work waiting. On a node, a piece begins only while its class has [credit](crate::credit).
+//! `journal/classes.md` has the designs that lost.
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use hearth_credit::Class as Account;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use crate::spare::Spare;
+use crate::credit::Credit;
 
 /// A kind of work. The first goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,31 +60,36 @@ struct Share {
     own_threads: usize,
     /// Whether it may use the common threads too. Work that may take long does not.
     uses_common: bool,
-    /// Whether it [rests](Spare::rest) while live edits are late, since it brings much traffic.
-    rests: bool,
+    /// What it is charged to. A feed's reads are a part of showing live edits, and an awaited handshake of saving them.
+    account: Option<Account>,
 }
 
 const SHARES: [Share; CLASSES] = {
-    const fn share(class: Class, own_threads: usize, uses_common: bool, rests: bool) -> Share {
+    const fn share(
+        class: Class,
+        own_threads: usize,
+        uses_common: bool,
+        account: Option<Account>,
+    ) -> Share {
         Share {
             class,
             own_threads,
             uses_common,
-            rests,
+            account,
         }
     }
     [
-        share(Class::Check, 2, false, false),
-        share(Class::Feed, 3, false, false),
-        share(Class::Server, 3, false, false),
-        share(Class::Bodies, 3, false, false),
-        share(Class::Handshake, 1, true, false),
-        share(Class::Call, 3, false, false),
-        share(Class::PatientHandshake, 1, true, true),
-        share(Class::View, 1, true, true),
-        share(Class::Behind, 3, false, false),
-        share(Class::Chore, 2, false, false),
-        share(Class::Upkeep, 3, false, false),
+        share(Class::Check, 2, false, Some(Account::Checks)),
+        share(Class::Feed, 3, false, None),
+        share(Class::Server, 3, false, Some(Account::Reads)),
+        share(Class::Bodies, 3, false, Some(Account::Reads)),
+        share(Class::Handshake, 1, true, None),
+        share(Class::Call, 3, false, Some(Account::Reads)),
+        share(Class::PatientHandshake, 1, true, Some(Account::Greetings)),
+        share(Class::View, 1, true, Some(Account::Views)),
+        share(Class::Behind, 3, false, Some(Account::Checks)),
+        share(Class::Chore, 2, false, Some(Account::Upkeep)),
+        share(Class::Upkeep, 3, false, Some(Account::Upkeep)),
     ]
 };
 
@@ -111,20 +118,22 @@ impl<W> Lines<W> {
         }
     }
 
-    /// The next work that has a thread, which then counts as running. While `is_resting`, the classes
-    /// that rest keep to their own.
+    /// The next work that has a thread, which then counts as running. A class with no credit
+    /// keeps to its own, on which it waits.
     #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
-    fn begin(&mut self, is_resting: bool) -> Option<(Class, W)> {
+    fn begin(&mut self, has_credit: impl Fn(Account) -> bool) -> Option<(Class, W)> {
         let running = SHARES.iter().zip(self.running);
         let in_common = running
             .clone()
             .map(|(it, running)| running.saturating_sub(it.own_threads));
         let has_common = in_common.sum::<usize>() < self.common_threads;
         let mut allowed = running.filter(|(it, running)| {
-            *running < it.own_threads || has_common && it.uses_common && !(is_resting && it.rests)
+            let may_borrow = || has_common && it.uses_common && it.account.is_none_or(&has_credit);
+            !self.waiting[it.class as usize].is_empty()
+                && (*running < it.own_threads || may_borrow())
         });
-        let (class, work) = allowed
-            .find_map(|(it, _)| Some((it.class, self.waiting[it.class as usize].pop_front()?)))?;
+        let class = allowed.next()?.0.class;
+        let work = self.waiting[class as usize].pop_front()?;
         self.running[class as usize] += 1;
         Some((class, work))
     }
@@ -134,22 +143,27 @@ impl<W> Lines<W> {
 type Piece = Arc<Mutex<Option<Box<dyn FnOnce() + Send>>>>;
 
 /// A process's lines. Each connection has a bounded number of pieces in them.
-pub(crate) struct Scheduler {
+pub(crate) struct Workers {
     lines: Mutex<Lines<Piece>>,
     threads: Handle,
     /// Absent on a relay, which has no replicas to be late.
-    pub(crate) spare: Option<Arc<Spare>>,
+    pub(crate) credit: Option<Arc<Credit>>,
 }
 
-impl Scheduler {
+impl Workers {
     /// The work will be done on the blocking threads of this runtime.
-    pub(crate) fn new(threads: Handle, spare: Option<Arc<Spare>>) -> Arc<Self> {
+    pub(crate) fn new(threads: Handle, credit: Option<Arc<Credit>>) -> Arc<Self> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Arc::new(Self {
             lines: Mutex::new(Lines::new(cores / CORES_PER_COMMON_THREAD)),
             threads,
-            spare,
+            credit,
         })
+    }
+
+    /// Further lines on these threads, which draw on the same credit.
+    pub(crate) fn beside(&self, threads: Handle) -> Arc<Self> {
+        Self::new(threads, self.credit.clone())
     }
 
     /// Does `work` in its turn, if that comes within `patience`. Work that has begun is always finished.
@@ -183,23 +197,9 @@ impl Scheduler {
         done.map_err(|_| Undone::Stopping)
     }
 
-    /// Notes that a piece is done, and says how long its thread is to pause.
-    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
-    fn rest_after(&self, class: Class) -> Option<Duration> {
-        let spare = self
-            .spare
-            .as_ref()
-            .filter(|_| SHARES[class as usize].rests)?;
-        if class == Class::PatientHandshake {
-            spare.note_arrival();
-            return spare.rest();
-        }
-        spare.rest().max(spare.wave_rest())
-    }
-
     fn begin(&self) -> Option<(Class, Piece)> {
-        let is_resting = self.spare.as_ref().is_some_and(|it| it.rest().is_some());
-        self.lines.lock().begin(is_resting)
+        let has_credit = |account| self.credit.as_ref().is_none_or(|it| it.allows(account));
+        self.lines.lock().begin(has_credit)
     }
 
     /// A thread goes straight on to the next piece, so a long line costs no wake-ups.
@@ -207,13 +207,16 @@ impl Scheduler {
     fn work_from(&self, first: (Class, Piece)) {
         let mut next = Some(first);
         while let Some((class, piece)) = next {
-            if let Some(work) = take(&piece) {
-                // Its asker hears of a panic, and the thread must still be given back.
-                catch_unwind(AssertUnwindSafe(work)).ok();
-                if let Some(rest) = self.rest_after(class) {
-                    hearth_client::count!("rests_for_live_edits");
-                    std::thread::sleep(rest);
+            // Its asker hears of a panic, and the thread must still be given back.
+            let finish = |work| drop(catch_unwind(AssertUnwindSafe(work)));
+            match self.credit.as_ref().zip(SHARES[class as usize].account) {
+                Some((credit, account)) => {
+                    credit.wait_for(account);
+                    if let Some(work) = take(&piece) {
+                        credit.spend(account, || finish(work));
+                    }
                 }
+                None => take(&piece).into_iter().for_each(finish),
             }
             self.lines.lock().running[class as usize] -= 1;
             next = self.begin();
@@ -232,16 +235,16 @@ mod tests {
     use super::*;
 
     /// What runs, when every class has more waiting than there are threads.
-    fn crowded(common_threads: usize, is_resting: bool) -> Lines<()> {
+    fn crowded(common_threads: usize) -> Lines<()> {
         let mut lines = Lines::new(common_threads);
         lines.waiting.iter_mut().for_each(|it| it.extend([(); 100]));
-        while lines.begin(is_resting).is_some() {}
+        while lines.begin(|_| true).is_some() {}
         lines
     }
 
     #[test]
     fn every_class_keeps_its_least_share_and_the_first_gets_the_rest() {
-        let lines = crowded(4, false);
+        let lines = crowded(4);
         for (place, share) in SHARES.iter().enumerate() {
             let common = if share.class == Class::Handshake {
                 4
@@ -254,31 +257,31 @@ mod tests {
     }
 
     #[test]
-    fn a_common_thread_goes_to_the_first_class_that_waits_unless_that_rests() {
-        for (is_resting, next) in [(false, Some(Class::PatientHandshake)), (true, None)] {
-            let mut lines = crowded(1, is_resting);
+    fn a_common_thread_goes_to_the_first_class_that_waits_and_has_credit() {
+        for (has_credit, next) in [(true, Some(Class::PatientHandshake)), (false, None)] {
+            let mut lines = crowded(1);
             lines.waiting[Class::Handshake as usize].clear();
             lines.running[Class::Handshake as usize] -= 1;
-            assert_eq!(lines.begin(is_resting).map(|(class, ())| class), next);
+            assert_eq!(lines.begin(|_| has_credit).map(|(class, ())| class), next);
         }
     }
 
     #[tokio::test]
     async fn work_whose_turn_comes_too_late_is_never_done_and_work_that_has_begun_is_awaited() {
-        let scheduler = Scheduler::new(Handle::current(), None);
-        scheduler.lines.lock().common_threads = 0;
+        let workers = Workers::new(Handle::current(), None);
+        workers.lines.lock().common_threads = 0;
         let ((begin, begun), (release, held)) = (oneshot::channel(), mpsc::channel::<()>());
         let patience = Duration::from_millis(20);
-        let first = scheduler.run(Class::View, Duration::MAX, move || {
+        let first = workers.run(Class::View, Duration::MAX, move || {
             begin.send(()).ok();
             held.recv().is_err()
         });
         let second = async {
             begun.await.unwrap();
-            let late = scheduler.run(Class::View, patience, || unreachable!());
+            let late = workers.run(Class::View, patience, || unreachable!());
             assert_eq!(late.await, Err(Undone::Late));
             assert_eq!(
-                scheduler.run(Class::Handshake, Duration::MAX, || 7).await,
+                workers.run(Class::Handshake, Duration::MAX, || 7).await,
                 Ok(7)
             );
             drop(release);
