@@ -38,3 +38,19 @@ and the next confirmation came seconds after its end. So they are now held back 
 | Treating overdue groups as stalls, and deleting `link/scouting.rs` | Progress in any group ends a stall, so one withheld group would never be noticed. Idle clients would also ping at a watcher's rate. |
 
 `#lagging` was left alone. A relay measures it from a frame's arrival there, so a late host does not raise it, and it tells only four readers a second unless they do leave.
+
+## What is left: a relay that is itself starved
+
+[`starved-relays.toml`](experiments/late-host/starved-relays.toml) ran unpinned on four cores of a crowded machine, in the tests' build. Each relay's sending threads ran for 13 s and waited for about 200 s. These are single runs.
+
+| | First run | Second run | With `excuse-opens-window.patch`, on a later commit |
+|---|---|---|---|
+| Dials: stalled; silent; overdue | 9; 970; 3,017 | 5; 602; 2,182 | 9; 491; 2,033 |
+| Slowest erasure of an everyday retraction at an idle server, s | 55 | 40 | 43 |
+
+Every edit had its verdict, and every view settled. But unwatched groups still became overdue, and their servers seldom heard `#late`: 93 of 4,738 did in the second run.
+In 2,424 of those cases a message was waiting in the client's own uplink, and in 1,746 the view had a head whose frames had not come.
+
+A relay passes a ping that follows backlog on to a node, and the client's window stays shut until that pong comes. Only about a kilobyte of polls, calls and retractions can pass meanwhile.
+[The patch](experiments/late-host/excuse-opens-window.patch) lets one more stretch go for each ping that the relay says it has read, and has a test. It was expected to free those polls, but 2,110 of 4,689 still had a message waiting.
+So that is not the main cause, and the patch was not taken. Thin lines were not tested with it. The next thing to count is whether the relay has stopped reading those connections.
