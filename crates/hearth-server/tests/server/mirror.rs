@@ -219,6 +219,8 @@ async fn a_device_that_was_revoked_before_a_relay_started_gets_nothing_from_it()
     let (key, sig, invitation) = (lost.device.key.public(), None, None);
     writer.act(&lost, group, Action::Join { invitation }).await;
     (writer.act(&root, group, Action::RevokeKey { key, sig })).await;
+    // A new feed is sent the last entry.
+    writer.post(&owner, group, b"later").await;
     let it = Mirrored::of(cluster, writer, owner, group).await;
     it.assert_refused(&lost, post, ProblemCode::Forbidden).await;
 }
