@@ -44,3 +44,22 @@ Zeroing a record in place needs no room and no other sync. The zeros ride on the
 - The text of a rejected post now reaches the disks, for about a second. Before, only a rejected revision's did.
 - Each text carries its own shard, group and owner between nodes, so that its bytes are the journal's record as they are.
 - Asking and handing over stay, as the way round a full room, a full link or a failed journal. Sending the load again in their place would be refused by the same full room. So `bodies/` did not shrink.
+
+## What it gained by itself
+
+Three alternate runs each of the commit before and the journal alone, in development builds on a busy machine. Three nodes of one core each took 2,250 live edits a second for ten seconds, in the worst day's mix. The clients' round trip was 40 ms.
+
+| | Before | With the journal |
+|---|---|---|
+| The hot group's median time to a verdict, ms | 58.0; 58.4; 59.5 | 53.4; 55.5; 52.5 |
+| Its p99 after the third second, ms | 80.6; 87.3; 86.4 | 69.9; 76.0; 64.2 |
+| The three nodes' CPU time, s | 27.6; 27.6; 27.8 | 25.7; 25.4; 24.9 |
+| Of that, the threads for sockets and tasks | 9.5; 9.6; 9.7 | 6.2; 6.2; 6.0 |
+
+The journal's own threads took 0.9 s, with about 370 syncs a second on each node. The nodes were nearly full in both, so freed time went into smaller batches, and the fall in CPU understates the saving.
+No storm and no full-size run is in these figures.
+
+## What is left
+
+- A revision that has waited for its acknowledgments is proposed in a command of its own. Joining the next round would save that command.
+- A gate waits for disks that hang for 20 s before it asks them, and then calls them `busy`. It cannot tell them from slow ones.
