@@ -48,6 +48,8 @@ Each row is one run, in this order, with under 3% stolen. Builds ran on the same
 
 Only views gained clearly. The last run but one, the last and the first each left some views unsettled at the end. Most of the edits that are sent twice are told to wait for another edit.
 
+With the three nodes on two cores and a busy loop on each core, one run gave every edit its verdict and drained in 34 s. It sent 1.13 edits for each verdict, and the hot p99 was 3.3 s.
+
 With a slightly different workload, the release before left 27,103 edits without a verdict, and proposed 1.8 for each. This build, with relays that answer, left none and proposed 1.07. We did not separate the two changes.
 
 **The reading threads' priority undid their least share.** At a nice value of 10 they waited for credit only 14 times in a run, since the system hardly ran them. The median view took 5.8 s at 10, 8.2 at 4 and 1.5 at 0, in one run each.
