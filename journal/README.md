@@ -23,6 +23,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [disks-that-lie](disks-that-lie.md): Empty, old and damaged disks
 - [own-folders](own-folders.md): A node's own folder, and what a recovery asks
 - [cache-follows-log](cache-follows-log.md): Finding and mending missing texts
+- [journal-of-texts](journal-of-texts.md): One journal of texts for each node
 - [owed-texts](owed-texts.md): Owners keep offering a text until it is safe
 - [paid-texts](paid-texts.md): Telling owners unasked that their texts are safe
 - [fair-eviction](fair-eviction.md): What a full cache gives up
@@ -31,6 +32,7 @@ Each page records one decision: the problem, the options with their numbers, and
 ## Writing under load
 
 - [overload](overload.md): Overload: who waits, and where
+- [credit](credit.md): One scheduler for a node's cores
 - [classes](classes.md): The storm's first seconds: work by class, and a load tool that lied
 - [one-budget](one-budget.md): The single budget that classes replaced
 - [first-seconds](first-seconds.md): Saving through the storm and a failover
@@ -56,11 +58,15 @@ Each page records one decision: the problem, the options with their numbers, and
 - [resting](resting.md): What a connected server costs while nobody looks
 - [unwatched](unwatched.md): Why a network that nobody watches collapsed, and what it costs now
 - [guests](guests.md): A relay's clients as guests on shared links
+- [relays-that-answer](relays-that-answer.md): Relays that answer what their clients ask
+- [signed-heads](signed-heads.md): A view is fresh only on the host's word
 - [replay](replay.md): Replaying and auditing a whole log
 
 ## Connections and failover
 
 - [client-failover](client-failover.md): When a client leaves its server
+- [late-host](late-host.md): Staying put while the whole host is late
+- [dialling](dialling.md): One way to dial
 - [silent-machines](silent-machines.md): Leaving a silent machine sooner
 - [silence](silence.md): Only silence ends a transfer
 - [thin-uplinks](thin-uplinks.md): Sending a backlog without delaying a retraction
@@ -74,6 +80,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [more-machines](more-machines.md): Does throughput grow with machines?
 - [real-packets](real-packets.md): The worst day where packets are real
 - [whole-network](whole-network.md): The whole network on separate machines
+- [half-network](half-network.md): Half of that network on one machine, change by change
 - [separate-machines](separate-machines.md): Fifteen minutes of faults on separate machines
 
 ## Keys and privacy
@@ -98,6 +105,8 @@ Each page records one decision: the problem, the options with their numbers, and
 - [refill](refill.md): Getting texts back after a disaster
 - [lasting-orders](lasting-orders.md): Purges and suspensions that outlast a disaster
 - [upgrades](upgrades.md): Hosts and members on different releases
+- [tickets](tickets.md): Ending the wait after a clean reboot, which is not built
+- [limits-reviewed](limits-reviewed.md): Five known issues that no system can fix
 - [limits-and-status](limits-and-status.md): Limits on clients, and the status page
 
 ## The personal server
@@ -122,6 +131,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [read-marks](read-marks.md): Read marks, and what counts as the same text
 - [others-text](others-text.md): Bounding the work on other members' text
 - [reports-and-notifications](reports-and-notifications.md): Reports and notifications
+- [announcements](announcements.md): Announcements, and what each channel notifies of
 
 ## Testing and building
 
@@ -155,3 +165,4 @@ Each page records one decision: the problem, the options with their numbers, and
 - [performance-before-0.2.0](performance-before-0.2.0.md): Figures from between 0.1.0 and 0.2.0
 - [past-runs](past-runs.md): Timings of earlier commits
 - [overload-runs](overload-runs.md): Every run of the overloads after the last fixes
+- [release-notes](release-notes.md): The long notes of two releases
