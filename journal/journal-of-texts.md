@@ -59,6 +59,10 @@ Three alternate runs each of the commit before and the journal alone, in develop
 The journal's own threads took 0.9 s, with about 370 syncs a second on each node. The nodes were nearly full in both, so freed time went into smaller batches, and the fall in CPU understates the saving.
 No storm and no full-size run is in these figures.
 
+One run each sent up to 1,800 edits of 30 kB a second, nine tenths of them revisions, with three nodes, two relays and 20 readers crowded on four cores.
+Before, writers were told `no_majority` 718 times and 170 runs were handed over. With the journal both were 0, and the median verdict fell from 134 to 72 ms.
+The readers were starved in both runs, so these say little about frames. Their p99 was 12.6 s before, and with the journal over 1% of the sightings never came, which missed a rule of timing. That needs a run with enough cores.
+
 ## What is left
 
 - A revision that has waited for its acknowledgments is proposed in a command of its own. Joining the next round would save that command.
