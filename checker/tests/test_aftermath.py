@@ -171,6 +171,29 @@ def a_post_waits_for_any_other_profile(record: Record) -> None:
     record.edits[f"new-set_profile-{len(STORY)}"].sets["public"] = True
 
 
+def doubt(record: Record, device: str, edit: str) -> None:
+    """One of Bob's devices says to the end that it does not know whether an edit was saved."""
+    record.edits.setdefault(edit, Edit(edit, "g", "bob", device, "post", 50, [], {}))
+    claim = Claim(CALM, 1, device, edit, "g", "post", "pending", reason="unknown")
+    record.ending.outboxes.setdefault(device, []).append(claim)
+    record.ending.waited_s = PROMPT_S + 1
+
+
+@breaks()
+def a_revoked_device_doubts_a_rejection(record: Record) -> None:
+    doubt(record, "bob-old", "refused")
+
+
+@breaks("verdicts")
+def a_revoked_device_never_learns_that_an_edit_is_saved(record: Record) -> None:
+    doubt(record, "bob-old", "secret")
+
+
+@breaks("verdicts")
+def a_device_that_can_sync_doubts_a_rejection(record: Record) -> None:
+    doubt(record, "bob", "refused")
+
+
 @breaks("verdicts")
 def an_outbox_drops_an_edit(record: Record) -> None:
     record.ending.outboxes["bob"].pop()

@@ -5,7 +5,7 @@ from math import inf
 
 from .facts import Facts, short
 from .readers import check_readers
-from .record import PROOF_S, Audit, Edit, Record, State, Value
+from .record import PROOF_S, Audit, Claim, Edit, Record, State, Value
 from .seals import check_seals
 
 LOST_WAIT_S = 60.0
@@ -29,6 +29,12 @@ def kind(fact: str) -> str:
     return fact.partition("/")[0]
 
 
+def awaits_verdict(facts: Facts, claim: Claim) -> bool:
+    """A revoked device cannot sync, so it says `unknown` for good of an edit that is rejected."""
+    is_doubted = claim.device in facts.revoked and claim.reason == "unknown"
+    return claim.status == "pending" and not (is_doubted and claim.edit not in facts.final)
+
+
 def check_verdicts(facts: Facts) -> Iterator[str]:
     """Outboxes empty unaided, and drop nothing."""
     ending = facts.record.ending
@@ -46,10 +52,7 @@ def check_verdicts(facts: Facts) -> Iterator[str]:
         )
 
     for device, outbox in ending.outboxes.items():
-        for claim in (claim for claim in outbox if claim.status == "pending"):
-            # No other device can tell a revoked one that it has the proof of a rejected edit.
-            if device in facts.revoked and claim.reason == "unknown":
-                continue
+        for claim in (claim for claim in outbox if awaits_verdict(facts, claim)):
             excused = awaits_absent(claim.edit, frozenset())
             if ending.waited_s > PROMPT_S + excused * LOST_WAIT_S:
                 needs = "waits for an absent member" if excused else "needs nothing that is lost"

@@ -13,7 +13,7 @@ from ..run.connection import LOST, World
 from ..run.faults import Faults, restore_copy, wipe
 from ..run.session import http_session
 from .audits import Auditor
-from .checks import LOST_WAIT_S, PROMPT_S, check_outboxes, check_views
+from .checks import LOST_WAIT_S, PROMPT_S, awaits_verdict, check_outboxes, check_views
 from .devices import UNANSWERED, Home, Refused
 from .facts import Facts
 from .host import Host
@@ -405,11 +405,12 @@ class Story:
             ending.outboxes[home.name] = await home.outbox()
         if lengths != await self._lengths():
             return False
-        if any(check_outboxes(Facts(self.record))):
+        facts = Facts(self.record)
+        if any(check_outboxes(facts)):
             if overdue:
                 await self._take_states()
             return overdue
-        if any(it.status == "pending" for rows in ending.outboxes.values() for it in rows):
+        if any(awaits_verdict(facts, it) for rows in ending.outboxes.values() for it in rows):
             return False
         # Only texts may wait for an absent device, so all else has been judged by now.
         if self._given_up_at is None:
