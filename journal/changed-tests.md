@@ -1,0 +1,42 @@
+# The tests that changed after 9996345b
+
+A reviewer who had written none of the changes read every test, check and file of the load tool that was changed or deleted, up to a67f989c. The question was whether each is as strict as before.
+The Rust and browser tests were read and not run.
+
+## Weaker
+
+| Test | What was lost | What was done |
+|---|---|---|
+| `verdicts` in the aftermath check | A revoked device could say `unknown` even of an edit that is in the log, which `agreement` used to catch. The story's end also still waited for the excused edit, so the run would have failed as stuck. | It is excused only if the edit is not in the log, and the end uses the same rule. Three bent records test it. |
+| Three tests of `resend`'s search, two of which passed | The search is deleted. So an unsynced copy by 0.2.0 or earlier can now be saved twice even with the host in reach. The known issue was removed, but had grown. | It is stated in [the limits](../docs/limits.md). |
+| `uncached_and_rejected_bodies_never_reach_a_disk` | A rejected text now reaches the journal, and the test asks only that it leaves. | Nothing. It follows [the design](../docs/storage.md), and the half about uncached texts is kept. |
+| `formats::invites` | A restore ends every invite, so no test with real processes shows that an invite of 0.1.0 still admits after an upgrade. | Nothing. The stored data is a backup, and the rules' own tests cover those invites. |
+| `a_text_has_its_last_look_only_once_its_replica_has_been_in_step_for_a_while` | It went with its mechanism. The new rule for dropping a text that has no verdict, in `bodies/needless.rs`, has no unit test. | Nothing. The story `kept/staged-text-expires-before-its-edit` covers dropping one too soon. |
+| A revision whose text never comes has its post's file erased | That half of a test is gone, since a file now stays until a text is known not to pin it. | Nothing. It follows the fix. |
+| `a_revoked_device_learns_that_a_proof_has_overruled_the_rejection_of_its_copy` | It no longer sees the reason, which `unknown` hides. | Nothing. Only a rejection leads to that state. |
+
+## As strict, or following a deliberate change
+
+- **Steal and phases in a load report** only add figures. No check, limit or sample uses them.
+- **Simulated servers that return** send no probe of their own, and the real one sends none either. `join_ms` still ends only with a head that was asked for after the return, which may now wait for a poll. So it is not flattered.
+  But the host has less to do than under the earlier tool, so part of any gain over 9996345b in a storm belongs to the tool. Lookups and sweeps use the real server's code, and `a_simulated_personal_server_has_the_traffic_of_a_real_one` is unchanged.
+- **Failing caches** now block the journal too, which is needed for the same fault, and assert the same. A revision whose journal works is now saved, and its text must still outlast the crash. `until_copies` also waits for empty journals.
+- **Sifting and mending** sign `textless`, since a bare revision now waits. Their assertions are the same.
+- **Late servers:** a client now stays for as long as the others are swamped. The test adds that it leaves once they are not, and new tests bound the time to leave a dead, frozen, cut-off or lying server.
+- **The five tests of `spare.rs`** are in `hearth-credit` with the same ranges for backlog's part. Least shares are now of processor time and not edits, and hold within 6% where it was 5%. The rests after views are tested there too.
+- **The witness of a retraction** waits for `unknown` in place of a verdict, as part of its set-up. What a newcomer may see is asserted as before.
+- **Changes to private** also clash on the About, since one that lost only to another part is now sent again. They still test posts behind a rejected change, and a new test covers the other case.
+- **Invites:** five tests run under version 6 of the rules, where invites outlast a loss. Version 7 has its own, and both checkers now demand that a loss ends every invite.
+- **Expected failures** that became tests of limits assert what does happen. Each limit is in the manual.
+- **Views in line** are no longer refused for their age, and new tests show that one comes fresh. The test of a replaced key ends its first minute under the newer key, since heads are now signed.
+- **Browser tests** wait longer for verdicts, or follow new wording. The test of a reload during a sign-up became two in `accounts.test.js`. A push service refuses with 400, since 403 is now tried again.
+
+## Known issues that were removed with no fix shown
+
+Five sightings left the list because they did not repeat: a join that kept waiting, a saved closing that was rejected, a browser's write that never reached the outbox, a paired device's 40 s, and a `status` of 1.7 s.
+Likely causes of the first three were fixed. None was reproduced, so none is known to be gone.
+
+## A false alarm that remains
+
+A device that is not revoked also says `unknown` while its paired device is away, as the manual says. The aftermath check would call that a missing verdict, since it gives up on absent devices only once nothing is pending.
+This was only read from the code. Seeds 1 to 12 held, in one run with the narrower excuse.
