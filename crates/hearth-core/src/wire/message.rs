@@ -192,6 +192,7 @@ pub struct Hello {
     pub lookups: bool,
     /// Whether the host signs the heads that a reader asks for with a nonce.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(rename = "signsHeads")]
     pub signs_heads: bool,
     /// The version of the rules that the host decides by, if the server knows it.
     #[serde(default, skip_serializing_if = "Option::is_none")]

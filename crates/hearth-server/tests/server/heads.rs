@@ -119,3 +119,10 @@ async fn nothing_is_signed_with_a_nonce_unless_a_majority_confirms_it() {
     assert_eq!(client.view_nonce(group, Hash([2; 32])).await, None);
     assert_eq!(client.proven(None).await, []);
 }
+
+#[tokio::test]
+async fn a_greeting_says_that_heads_are_signed_by_the_name_that_the_protocol_gives() {
+    let (_cluster, client, ..) = founded(1).await;
+    let (hello, name) = (hearth_core::cbor::encode(&client.hello), b"signsHeads");
+    assert!(hello.windows(name.len()).any(|it| it == name));
+}
