@@ -6,7 +6,8 @@
 //! Safety: a text must be gone within 30 seconds of its retraction or purge. A feed that is confirmed has heard of
 //! every retraction but the last 25 seconds'. A purge is no entry: it ends the subscriptions that are open at a node.
 //! So a text is kept past 30 seconds only while the feed is confirmed, and still has the subscription to a node that
-//! it had when the text came.
+//! it had when the text came. A fetched text comes another way, so it may have left just before a purge that the
+//! subscription began too late to hear of. Its subscription must therefore be 30 seconds older still.
 
 use std::time::{Duration, Instant};
 
@@ -50,5 +51,33 @@ impl Keeping {
             } else {
                 KEEP_AT_MOST
             }
+    }
+
+    /// The same for one that was `asked` for by a call. By then the node must have taken the subscription, and
+    /// every purge from before that must hold on whichever node answered.
+    pub(super) fn keeps_fetched_text(mut self, asked: Instant, now: Instant) -> bool {
+        self.unbroken_since = self.unbroken_since.map(|since| since + KEEP_AT_MOST);
+        self.keeps_text(asked, now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_text_that_was_fetched_as_its_subscription_began_is_gone_in_thirty_seconds() {
+        let since = Instant::now();
+        let keeping = Keeping {
+            is_relay: true,
+            has_resters: false,
+            unbroken_since: Some(since),
+        };
+        let is_kept = |asked_s, age_s| {
+            let asked = since + Duration::from_secs(asked_s);
+            keeping.keeps_fetched_text(asked, asked + Duration::from_secs(age_s))
+        };
+        assert_eq!([29, 30].map(|age_s| is_kept(1, age_s)), [true, false]);
+        assert_eq!([599, 600].map(|age_s| is_kept(30, age_s)), [true, false]);
     }
 }
