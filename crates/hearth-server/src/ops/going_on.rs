@@ -42,9 +42,30 @@ impl Waits {
         self.shards.is_empty() && self.nodes.is_empty()
     }
 
-    fn absent(&self) -> String {
+    fn absent_nodes(&self) -> BTreeSet<NodeId> {
         let all = (self.shards.iter().map(|it| &it.1)).chain(self.nodes.iter().map(|it| &it.1));
-        list(BTreeSet::from_iter(all.flatten()))
+        all.flatten().copied().collect()
+    }
+
+    fn absent(&self) -> String {
+        list(self.absent_nodes())
+    }
+
+    /// These waits, and those of `later` that are for no other nodes. The operator's word is about the absent
+    /// nodes, and waits for them show one by one in the first seconds after a start.
+    fn joined_by(mut self, later: Self) -> Self {
+        let absent = self.absent_nodes();
+        (self.shards).extend(
+            later
+                .shards
+                .into_iter()
+                .filter(|it| it.1.is_subset(&absent)),
+        );
+        (self.nodes).extend(later.nodes.into_iter().filter(|it| it.1.is_subset(&absent)));
+        Self {
+            shards: merged(self.shards),
+            nodes: merged(self.nodes),
+        }
     }
 
     fn waiting(&self) -> String {
@@ -148,7 +169,7 @@ pub(crate) async fn waits(State(Admin { node, .. }): State<Admin>) -> Json<Waits
 /// Gives the word to every node, and answers with the waits that it did not end.
 pub(crate) async fn spread(
     State(Admin { node, .. }): State<Admin>,
-    Json(waits): Json<Waits>,
+    Json(mut waits): Json<Waits>,
 ) -> Json<Waits> {
     tracing::warn!(
         absent = waits.absent(),
@@ -161,6 +182,7 @@ pub(crate) async fn spread(
         if left.is_empty() || Instant::now() >= deadline {
             return Json(left);
         }
+        waits = waits.joined_by(left);
         sleep(PAUSE).await;
     }
 }
@@ -227,4 +249,20 @@ fn a_wait_has_ended_only_if_a_node_says_that_it_serves() {
     assert_eq!(left(vec![(node, Standing::default())]), (1, 1));
     assert_eq!(left(vec![(NodeId(2), serving())]), (0, 1));
     assert_eq!(left(vec![(node, serving())]), (0, 0));
+}
+
+#[test]
+fn the_word_covers_a_later_wait_only_if_that_is_for_the_same_nodes() {
+    let nodes = |ids: &[_]| BTreeSet::from_iter(ids.iter().copied().map(NodeId));
+    let given = Waits {
+        shards: Vec::new(),
+        nodes: [(NodeId(1), nodes(&[3]))].into(),
+    };
+    let later = Waits {
+        shards: [(ShardId(0), nodes(&[3])), (ShardId(1), nodes(&[3, 4]))].into(),
+        nodes: [(NodeId(2), nodes(&[4]))].into(),
+    };
+    let joined = given.clone().joined_by(later);
+    assert_eq!(joined.shards, [(ShardId(0), nodes(&[3]))]);
+    assert_eq!(joined.nodes, given.nodes);
 }
