@@ -31,7 +31,7 @@ fn conditions() -> Conditions {
     Conditions {
         behind: on(&entries[2]),
         guards: on(&entries[1]),
-        by: None,
+        ..Conditions::default()
     }
 }
 

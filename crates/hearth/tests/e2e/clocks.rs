@@ -315,6 +315,9 @@ fn a_shard_that_is_a_year_ahead_recovers_by_itself_even_from_a_backup() {
         .column("members", "timeout_until");
     let ends = ends.iter().filter(|end| !end.is_null());
     assert_eq!(Vec::from_iter(ends.map(days_off)), [0]);
+    // The loss has ended the earlier invites, and a new one runs by the right time.
+    assert_eq!(early.rejected(&["join", &code]), "invite_invalid");
+    let code = invite("1h");
     let ends = a
         .fresh(&["invite", "list", group])
         .column("invites", "expires");
