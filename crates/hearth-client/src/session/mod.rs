@@ -70,6 +70,8 @@ pub(crate) struct Session {
     pub(crate) polled_ms: u64,
     /// Until when the answer to that is waited for, if it has none yet.
     pub(crate) poll_awaited_ms: u64,
+    /// Whether any poll has been sent on this connection.
+    pub(crate) has_polled: bool,
     pub(crate) rng: SmallRng,
     tokens: u64,
 }
@@ -96,6 +98,7 @@ impl Session {
             poll_ms: None,
             polled_ms: 0,
             poll_awaited_ms: 0,
+            has_polled: false,
             rng,
             tokens: 0,
         }
@@ -112,6 +115,14 @@ impl Session {
         const ANSWER_MS: u64 = 1_600;
         let soon_ms = self.polled_ms + ANSWER_MS;
         self.poll_ms = Some(self.poll_ms.map_or(soon_ms, |at_ms| at_ms.min(soon_ms)));
+    }
+
+    /// The same for a group that has just been followed. A connection's first poll has no answer to wait for.
+    pub(crate) fn poll_after_following(&mut self) {
+        match self.has_polled {
+            true => self.poll_soon(),
+            false => self.poll_ms = Some(self.now_ms),
+        }
     }
 
     /// Between half of `ms` and all of it.
@@ -200,7 +211,7 @@ impl Session {
         self.flow.rest();
         self.views.restart();
         self.nonces.restart();
-        self.poll_awaited_ms = 0;
+        (self.poll_awaited_ms, self.has_polled) = (0, false);
         self.uplink = Uplink::new(hello.as_ref().is_some_and(|hello| hello.pieces));
         match &hello {
             Some(hello) => {
