@@ -87,3 +87,74 @@ fn an_heir_who_has_left_since_the_loss_is_not_brought_back() {
     assert!(host.is_ruled_by("owner"));
     assert_eq!(host.standing("ann"), Some(Standing::Left));
 }
+
+#[test]
+fn an_heir_who_has_passed_the_group_on_since_the_loss_cannot_take_it_back() {
+    for is_banned in [false, true] {
+        let mut host = Host::new();
+        let mut lost = host.keep("owner", hand_over("ann"));
+        host.restore();
+        host.keep("owner", hand_over("ann"));
+        host.keep("ann", hand_over("bob"));
+        if is_banned {
+            host.keep("bob", ban("ann", true));
+        }
+        host.take_back(&mut lost);
+        assert!(host.is_ruled_by("bob"), "{is_banned}");
+        assert_eq!(host.standing("ann") == Some(Standing::Banned), is_banned);
+    }
+}
+
+#[test]
+fn an_owner_who_was_given_the_group_back_before_the_loss_may_pass_it_on_after_it() {
+    for order in [[0, 1], [1, 0]] {
+        let mut host = Host::new();
+        let mut lost = [
+            host.keep("owner", hand_over("ann")),
+            host.keep("ann", hand_over("owner")),
+        ];
+        host.restore();
+        host.keep("owner", hand_over("bob"));
+        for it in order {
+            host.take_back(&mut lost[it]);
+        }
+        assert!(host.is_ruled_by("bob"), "{order:?}");
+    }
+}
+
+#[test]
+fn an_heir_who_keeps_back_their_own_hand_over_gains_nothing_by_what_they_do_meanwhile() {
+    for (deed, ruler) in [(hand_over("mod"), "bob"), (ban("bob", true), "owner")] {
+        let mut host = Host::new();
+        let mut first = host.keep("owner", hand_over("ann"));
+        let mut second = host.keep("ann", hand_over("owner"));
+        host.restore();
+        host.keep("owner", hand_over("bob"));
+        host.take_back(&mut first);
+        host.keep("ann", deed);
+        host.take_back(&mut second);
+        assert!(host.is_ruled_by(ruler), "{ruler}");
+    }
+}
+
+#[test]
+fn a_line_of_heirs_that_spans_two_losses_ends_with_the_last_whoever_returns_first() {
+    let places = |n: usize| [n % 4, n / 4 % 4, n / 16 % 4, n / 64];
+    let is_order = |it: &[usize; 4]| (0..4).all(|n| it.contains(&n));
+    for order in (0..256).map(places).filter(is_order) {
+        let mut host = Host::new();
+        let first = host.keep("owner", hand_over("ann"));
+        host.restore();
+        let mut lost = [
+            first,
+            host.keep("owner", hand_over("ann")),
+            host.keep("ann", hand_over("bob")),
+            host.keep("bob", ban("ann", true)),
+        ];
+        host.restore();
+        for it in order {
+            host.take_back(&mut lost[it]);
+        }
+        assert!(host.is_ruled_by("bob"), "{order:?}");
+    }
+}

@@ -46,3 +46,18 @@ fn a_revoked_devices_retraction_returns_though_its_proofs_key_was_stolen() {
     let answer = host.submit(&mut retraction);
     assert!(matches!(answer, Answer::Saved(_)), "known issue");
 }
+
+/// In the other order of the two hand-overs, she stays banned.
+#[test]
+#[should_panic = "known issue"]
+fn an_heir_who_was_brought_back_in_is_out_again_once_their_own_hand_over_returns() {
+    let hand_over = |name| Action::HandOver { member: did(name) };
+    let mut host = Host::new();
+    let mut first = host.keep("owner", hand_over("ann"));
+    let mut second = host.keep("ann", hand_over("bob"));
+    host.restore();
+    host.keep("mod", ban("ann", true));
+    host.take_back(&mut first);
+    host.take_back(&mut second);
+    assert_eq!(host.standing("ann"), Some(Standing::Banned), "known issue");
+}

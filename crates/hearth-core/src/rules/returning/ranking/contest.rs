@@ -54,7 +54,7 @@ pub(in crate::rules::returning) struct Contest {
     /// The one that prevailed when the pages were last brought into line.
     in_force: Option<EditId>,
     setters: Vec<Setter>,
-    /// Whether the oldest proved edit prevails, as among [hand-overs](super::heirs).
+    /// Whether these are [hand-overs](super::heirs), of which the oldest proved one prevails until its heir makes another.
     pub(super) prefers_oldest: bool,
 }
 
@@ -96,10 +96,18 @@ impl Contest {
         let all = self.unreplaced();
         let is_strictest =
             |it: &&&Setter| !all.iter().any(|other| other.value.is_stricter(&it.value));
-        let oldest = (all.iter()).find(|it| self.prefers_oldest && it.stamp.is_proved());
-        oldest
-            .or_else(|| all.iter().rfind(is_strictest))
-            .map(|it| (&it.stamp, &it.value))
+        (self.line_of_heirs().last())
+            .or_else(|| (all.iter().rfind(is_strictest)).map(|it| (&it.stamp, &it.value)))
+    }
+
+    /// The oldest proved hand-over that is not replaced, and then each by which the last heir passed the group on.
+    pub(super) fn line_of_heirs(&self) -> impl Iterator<Item = (&Stamp, &Value)> {
+        let is_first = |it: &Setter| it.stamp.is_proved() && !self.replaces(&it.stamp);
+        let mut rest = (self.setters.iter()).filter(|_| self.prefers_oldest);
+        std::iter::successors(rest.find(|it| is_first(it)), move |last| {
+            rest.find(|it| it.stamp.past.author.map(Value::Owner).as_ref() == Some(&last.value))
+        })
+        .map(|it| (&it.stamp, &it.value))
     }
 
     /// The same, unless the pages were last brought into line with that very edit.

@@ -2,7 +2,8 @@
 //!
 //! While it is lost, the earlier owner still rules, and may put the new one out or hand the group to someone else.
 //! So of two hand-overs that no log held together the older prevails, and it brings its *heir* back in. The edit that
-//! put them out still counts, and takes effect again once they are known to have passed the group on.
+//! put them out still counts, and takes effect again if they have passed the group on when their standing is next settled.
+//! An heir's own hand-over counts in whichever log they made it, so nobody takes back what they have given away.
 
 use serde::Serialize;
 

@@ -150,7 +150,16 @@ impl<L: Ledger> Case<'_, L> {
                 };
                 let due = (contest.new_winner()).or_else(|| contest.winner().filter(gives_again));
                 let (winner, value) = due.ok_or(Reason::NoChange)?;
-                self.put_in_force(ranking, &contest.subject, winner, value)
+                let effect = self.put_in_force(ranking, &contest.subject, winner, value);
+                match (effect, contest.line_of_heirs().next()) {
+                    // The last heir has been put out, which must not leave the group to whoever did that.
+                    (Err(Halt::Rejected(it)), Some((first, heir)))
+                        if it.reason == Reason::NoSuchMember =>
+                    {
+                        self.put_in_force(ranking, &contest.subject, first, heir)
+                    }
+                    (effect, _) => effect,
+                }
             }
         }
     }
