@@ -274,12 +274,13 @@ impl Checker {
         following.into_iter().collect()
     }
 
-    fn finish(self) -> Result<Checkpoint, Failure> {
+    fn finish(mut self) -> Result<Checkpoint, Failure> {
         let checkpoint = self.opener.checkpoint;
         if self.log.seq() < checkpoint.seq {
             let why = "it is missing: the log ends before its checkpoint";
             return Err(Failure::at(self.log.seq() + 1, why));
         }
+        self.rules.as_mut().map_or(Ok(()), Rules::end_command)?;
         let differs = |what| Failure::at(checkpoint.seq, format!("{what} is not the checkpoint's"));
         if self.log.root() != checkpoint.log_root {
             return Err(differs("the log's root"));

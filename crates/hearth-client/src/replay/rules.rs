@@ -64,6 +64,9 @@ impl Rules {
         edits: impl Iterator<Item = (&'a Entry, &'a Option<OpenRun>)>,
     ) -> Result<(), Failure> {
         for (entry, edit) in edits {
+            if (self.last.as_ref()).is_some_and(|last| entry.time_ms != last.time_ms) {
+                self.end_command()?;
+            }
             if entry.is_reset() {
                 self.take_reset(entry)?;
                 continue;
@@ -110,6 +113,15 @@ impl Rules {
             return Err(Failure::at(entry.seq, why));
         }
         Ok(())
+    }
+
+    /// Checks that no sequel is owed, where one of the host's commands is known to have ended.
+    pub(super) fn end_command(&mut self) -> Result<(), Failure> {
+        let why = "the host has left out what a returning edit calls for";
+        match sequel::is_left_out(self) {
+            Ok(true) => Err(Failure::at(self.head() + 1, why)),
+            Ok(false) => Ok(()),
+        }
     }
 
     fn note_blurring(&mut self, action: &Action) {

@@ -324,3 +324,47 @@ fn an_honest_log_that_a_rejected_edit_has_shaped_is_not_called_wrong() {
         assert!(found.contains(expected), "{found}");
     }
 }
+
+#[test]
+fn an_audit_finds_that_a_host_has_not_retracted_a_post_whose_retraction_was_back_first() {
+    for (is_honest, goes_on, expected) in [
+        (true, true, "sound to 9"),
+        (true, false, "sound to 8"),
+        (false, true, "entry 8: the host has left out"),
+        (false, false, "entry 8: the host has left out"),
+    ] {
+        let mut host = Host::new();
+        let (channel, content) = (host.channels[0], Content::of(b"regretted"));
+        let post = Action::Post {
+            channel,
+            content,
+            parent: None,
+        };
+        let (post, lost) = host.sign("ann", post);
+        let retraction = host.sign("ann", Action::Retract { post });
+        host.epoch = 2;
+        let mut shown = Vec::new();
+        for (seq, (id, mut lost)) in [(7, retraction), (6, (post, lost))] {
+            let row = Attested {
+                id,
+                verdict: Verdict::Saved(seq),
+                time_ms: host.ledger.entries[4].time_ms,
+            };
+            let said = Attestation::all_of(host.group, (1, None), &[(row, None)]);
+            lost.grounds = Some(Grounds::Attested(vec![Signed::new(&said[0], &host.key)]).into());
+            host.submit(&lost);
+            let precedent = Precedent::of(host.group, id, &said).unwrap();
+            shown.push(wire::call::EditPrecedent { id, precedent });
+        }
+        if is_honest {
+            let now_ms = host.ledger.entries[6].time_ms;
+            let Ok(due) = rules::sequel::next(&mut host.ledger, host.rules, now_ms);
+            let Ok(()) = rules::reset::enter(&mut host.ledger, due.unwrap());
+            host.evidence.push(host.evidence[6].clone());
+        }
+        goes_on.then(|| host.post("bob", 0, "later"));
+        let mut served = serve(&mut host, |parts| parts[0].precedents = shown);
+        let found = finding(&mut served, Depth::Audit);
+        assert!(found.contains(expected), "{found}");
+    }
+}

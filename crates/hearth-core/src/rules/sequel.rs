@@ -80,13 +80,10 @@ pub fn next<L: Ledger>(ledger: &mut L, rules: u16, now_ms: u64) -> Result<Option
     let Some(host) = host.filter(|_| rules >= SINCE_RULES) else {
         return Ok(None);
     };
-    let mut due = end_an_invite(ledger)?.map(|effect| (Did::of(&host), effect));
-    while due.is_none()
-        && let Some([rest, later @ ..]) = Unfinished.get(ledger)?.as_deref()
-    {
-        Unfinished.put(ledger, &later.to_vec());
-        due = rest.finish(ledger, &host)?;
-    }
+    let due = match end_an_invite(ledger)? {
+        Some(effect) => Some((Did::of(&host), effect)),
+        None => finish_next(ledger, &host)?,
+    };
     let seq = ledger.head() + 1;
     Ok(due.map(|(author, effect)| Entry {
         seq,
@@ -95,6 +92,28 @@ pub fn next<L: Ledger>(ledger: &mut L, rules: u16, now_ms: u64) -> Result<Option
         author,
         effect,
     }))
+}
+
+/// Whether a returning edit has yet to get its sequel. That is never so between commands, unless the host has cheated.
+pub fn is_left_out<L: Ledger>(ledger: &mut L) -> Result<bool, L::Error> {
+    match ledger.page(PageKey::Core)?.core().and_then(|it| it.host) {
+        Some(host) => Ok(finish_next(ledger, &host)?.is_some()),
+        None => Ok(false),
+    }
+}
+
+/// Takes what the last run has left, up to the first thing that still needs a sequel.
+fn finish_next<L: Ledger>(
+    ledger: &mut L,
+    host: &PublicKey,
+) -> Result<Option<(Did, Effect)>, L::Error> {
+    while let Some([rest, later @ ..]) = Unfinished.get(ledger)?.as_deref() {
+        Unfinished.put(ledger, &later.to_vec());
+        if let Some(due) = rest.finish(ledger, host)? {
+            return Ok(Some(due));
+        }
+    }
+    Ok(None)
 }
 
 /// Revokes the oldest invite, if it is from before the seal. Any of its uses may have been lost.
