@@ -394,8 +394,9 @@ impl Batch {
                     sending.push(Sending::Show(attestations::newest(db)?));
                 }
                 &Note::FalseVerdict(group, author, id) => {
-                    false_epochs::reopen(db, id)?;
-                    sending.push(Sending::Return(group, author, id));
+                    if false_epochs::reopen(db, id)? {
+                        sending.push(Sending::Return(group, author, id));
+                    }
                 }
                 Note::NewKey => attestations::renew(db).and_then(|()| closings::renew(db))?,
                 &Note::Overruled(author, id, seq) => {

@@ -134,10 +134,14 @@ impl Link {
 
 #[cfg(test)]
 mod tests {
-    use hearth_core::PublicKey;
+    use hearth_client::Writing;
+    use hearth_core::{
+        Action, Attestation, Attested, PublicKey, Reason, Rejection, SecretKey, Signed,
+    };
 
     use super::*;
-    use crate::store::edits::Fate;
+    use crate::home::Home;
+    use crate::store::edits::{self, Fate};
     use crate::store::settings::Host;
 
     #[tokio::test]
@@ -171,5 +175,40 @@ mod tests {
             _ => None,
         });
         assert!(settled.eq([Verdict::Saved(6)]));
+    }
+
+    #[tokio::test]
+    async fn a_rejection_that_a_new_epoch_has_lost_is_not_taken_for_a_forgery() {
+        let (reason, cause) = (Reason::TimedOut, None);
+        let verdict = Verdict::Rejected(Rejection { reason, cause });
+        for (epoch, fate) in [(1, Fate::Pending), (2, Fate::Decided(verdict))] {
+            let (folder, group) = (tempfile::tempdir().unwrap(), GroupId([1; 20]));
+            let home = Home::unconnected(folder.path()).await;
+            let member = home.member(None).await.unwrap();
+            home.link.lock().learn_epoch(Some(1));
+            let naming = Writing::new(Action::SetName { name: "A".into() }, 1);
+            let edit = home.prepare(&member.device, Some(group), naming).unwrap();
+            let id = home.accept(vec![edit]).await.unwrap()[0].id;
+            let row = Attested {
+                id,
+                verdict,
+                time_ms: 0,
+            };
+            let said = Attestation::all_of(group, (1, None), &[(row, None)]);
+            let proof = Signed::new(&said[0], &SecretKey::from_seed(&[1; 32]));
+            let notes = [
+                Note::Settled(id, Fate::Decided(verdict)),
+                Note::Attested(proof),
+            ];
+            home.link.lock().notes.extend(notes);
+            home.save(false).await.unwrap();
+            // The disk names it as a suspect, and a host in `epoch` says that it has no verdict.
+            home.link.lock().learn_epoch(Some(epoch));
+            let finding = Note::FalseVerdict(group, member.did, id);
+            home.link.lock().notes.push(finding);
+            home.save(false).await.unwrap();
+            let stored = home.db.read(move |db| edits::get(db, id)).await.unwrap();
+            assert_eq!(stored.unwrap().fate, fate);
+        }
     }
 }

@@ -59,11 +59,15 @@ pub(crate) fn suspects(
     Ok(suspects)
 }
 
-/// Takes back an edit's forged verdict and proof, and has it sent again.
-pub(crate) fn reopen(db: &Connection, id: EditId) -> Result<(), Error> {
+/// Takes back an edit's forged verdict and proof, and has it sent again. Says whether it did. It does not if the
+/// edit is a suspect no longer, as when the host that lacks its verdict has turned out to be in a new epoch.
+pub(crate) fn reopen(db: &Connection, id: EditId) -> Result<bool, Error> {
+    if suspects(db, &[id])?.is_empty() {
+        return Ok(false);
+    }
     let sql = "DELETE FROM attested WHERE id = ? AND first_epoch = ?";
     execute(db, sql, (id.0, settings::host(db)?.epoch))?;
     let sql = "UPDATE edits SET seq = NULL, reason = NULL, cause = NULL, hearsay = 0 WHERE id = ?";
     execute(db, sql, [id.0])?;
-    returning::add(db, id)
+    returning::add(db, id).map(|()| true)
 }
