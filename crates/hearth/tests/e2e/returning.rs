@@ -287,7 +287,11 @@ fn an_edit_that_only_a_carrier_reported_saved_comes_back() {
     eventually("it is back", || {
         author.run(&["audit-log", group]).out.contains("banned")
     });
-    let seq = author.fresh(&["audit-log", group])["entries"][0]["seq"].take();
+    // The heir may have witnessed the hand-over, and bring that back after the ban.
+    let acts = author.fresh(&["audit-log", group])["entries"].take();
+    let mut acts = acts.as_array().unwrap().iter();
+    let act = acts.find(|it| it["author"] == author.did().as_str());
+    let seq = act.unwrap()["seq"].clone();
     assert!(seq.is_u64());
     eventually("it has its new number", || author.edit(&ban)["seq"] == seq);
 }
