@@ -3,6 +3,9 @@
 //! Bodies that are wanted within a moment of each other travel in one call, and what comes is kept among the
 //! feed's [`Texts`]. A reader is answered only once the feed has reached a head that was confirmed after that. So
 //! nobody gets a text whose retraction was acknowledged before they asked, or that they may no longer read.
+//!
+//! That takes several confirmations in a row, which is seconds after a fault. So a reader who is looking at the group
+//! asks by themselves, unless they are one of a crowd.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,6 +19,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::confirmed::hurried_if;
+use super::follower::FEW_READERS;
 use super::{Clearance, Feed, REACH_WAIT};
 use crate::door::{Cleared, Need, Text, Texts};
 use crate::pass::Asker;
@@ -46,7 +50,8 @@ impl Feed {
         refs: &[BodyRef],
         is_watched: bool,
     ) -> Option<Result<Cleared<Reply>, Problem>> {
-        let is_shared = self.readers.load(Relaxed) > 1 && refs.len() <= limits::CALL_ITEMS;
+        let few = if is_watched { FEW_READERS } else { 1 };
+        let is_shared = self.readers.load(Relaxed) > few && refs.len() <= limits::CALL_ITEMS;
         (is_shared && clearance.was_given()).then_some(())?;
         let need = Need {
             since: Instant::now(),

@@ -308,6 +308,12 @@ async fn a_relay_fetches_a_text_once_and_gives_it_to_nobody_after_its_retraction
         refs.push(BodyRef { uri, cid });
     }
     let mut it = Mirrored::of(cluster, writer, owner, group).await;
+    // Readers who are looking share a fetch only in a crowd.
+    for _ in 0..8 {
+        let mut other = Reader::as_member(it.relays[0].address(), after(group, 6), &it.owner).await;
+        other.head().await;
+        it.readers.push(other);
+    }
     let mut reader = Reader::as_member(it.relays[0].address(), after(group, 6), &member).await;
     reader.head().await;
     let mut fetch = async |refs: &[BodyRef]| {
