@@ -98,7 +98,7 @@ impl Client {
         );
         if !summaries.is_empty() || self.followers.values().any(|it| it.is_polled(session)) {
             let token = session.token();
-            (session.poll_awaited_ms, session.has_polled) = (now_ms + OVERDUE.first_ms, true);
+            session.poll_awaited_ms = now_ms + OVERDUE.first_ms;
             let (mut awake, mut any_rests) = (Vec::new(), false);
             for (group, follower) in &mut self.followers {
                 let rests = follower.polled(token, now_ms);

@@ -70,8 +70,8 @@ pub(crate) struct Session {
     pub(crate) polled_ms: u64,
     /// Until when the answer to that is waited for, if it has none yet.
     pub(crate) poll_awaited_ms: u64,
-    /// Whether any poll has been sent on this connection.
-    pub(crate) has_polled: bool,
+    /// Whether a group that nobody looks at has been followed on this connection.
+    has_followed: bool,
     pub(crate) rng: SmallRng,
     tokens: u64,
 }
@@ -98,7 +98,7 @@ impl Session {
             poll_ms: None,
             polled_ms: 0,
             poll_awaited_ms: 0,
-            has_polled: false,
+            has_followed: false,
             rng,
             tokens: 0,
         }
@@ -117,12 +117,14 @@ impl Session {
         self.poll_ms = Some(self.poll_ms.map_or(soon_ms, |at_ms| at_ms.min(soon_ms)));
     }
 
-    /// The same for a group that has just been followed. A connection's first poll has no answer to wait for.
+    /// The same for a group that has just been followed. A poll has its groups rest, so a connection's first one leaves
+    /// the server a moment to open them all and send what was missed, whenever the last poll was.
     pub(crate) fn poll_after_following(&mut self) {
-        match self.has_polled {
-            true => self.poll_soon(),
-            false => self.poll_ms = Some(self.now_ms),
+        const OPENING_MS: u64 = 800;
+        if !std::mem::replace(&mut self.has_followed, true) {
+            (self.poll_ms, self.polled_ms) = (Some(self.now_ms + OPENING_MS), self.now_ms);
         }
+        self.poll_soon();
     }
 
     /// Between half of `ms` and all of it.
@@ -211,7 +213,7 @@ impl Session {
         self.flow.rest();
         self.views.restart();
         self.nonces.restart();
-        (self.poll_awaited_ms, self.has_polled) = (0, false);
+        (self.poll_awaited_ms, self.has_followed) = (0, false);
         self.uplink = Uplink::new(hello.as_ref().is_some_and(|hello| hello.pieces));
         match &hello {
             Some(hello) => {
