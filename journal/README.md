@@ -136,6 +136,7 @@ Each page records one decision: the problem, the options with their numbers, and
 ## Testing and building
 
 - [checking](checking.md): Checking the promises from outside
+- [checking-the-journal](checking-the-journal.md): Checking the journal of texts from outside
 - [checking-rules-7](checking-rules-7.md): Checking version 7 of the rules from outside
 - [checking-relays](checking-relays.md): Checking what relays answer and keep
 - [pairs](pairs.md): Members' records through random sequences of events
