@@ -147,7 +147,8 @@ test("offline, a revision starts from the last, and a long text can be read whol
   await birch.until("word word", "rejected");
   await readsAll();
   await birch.go("page=records");
-  await birch.sees("a list: clay glaze");
+  // The channel shows the same words and button, so the page must have changed first.
+  await birch.page.locator(".line", { hasText: "a list: clay glaze" }).first().waitFor();
   await readsAll();
   await ash.sees("a list: clay glaze");
 });

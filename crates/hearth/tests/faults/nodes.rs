@@ -168,7 +168,14 @@ fn a_leader_frozen_for_a_minute_does_not_show_a_retracted_post_as_fresh(replicas
         let mut reply = String::new();
         socket.read_to_string(&mut reply).unwrap();
         let json = reply.split_once("\r\n\r\n").unwrap().1;
-        let reply: Posts = serde_json::from_str(json).expect(json);
+        // A node that has long been unconfirmed refuses strangers until a majority answers, but not the operator.
+        let reply: serde_json::Value = serde_json::from_str(json).expect(json);
+        let reply: Posts = if reply["error"] == "Unavailable" {
+            let query = format!("getPosts?{query}");
+            scene.query(nodes[0], &query).expect(json)
+        } else {
+            serde_json::from_str(json).expect(json)
+        };
         assert!(reply.stale || reply.posts[0].status == PostStatus::Retracted);
         scene.saw(group, &reply, at_us);
     }
