@@ -48,3 +48,33 @@ The second run of `6c3c02bb` also complained of submissions without a verdict af
 
 **We expected more.** Entries that the nodes searched fell from 3.8 to 1.6 million, and their `send` threads from about 0.25 cores to 0.07, but the nodes' CPU in all hardly moved. The gain is the end of the slowest edits.
 Signed heads cost an idle server about 800 bytes a second.
+
+## The journal of texts, and then the scheduler
+
+Both builds have [the journal of texts](journal-of-texts.md). The second, `ebf1a677`, also has [the scheduler](credit.md), and the first is `0142d965` with the fix that lets it build. The seeds were 781221 to 781223.
+**This machine's host stole unevenly,** and the figures follow the steal more than the build.
+
+| | Without the scheduler | `ebf1a677` |
+|---|---|---|
+| Stolen from the nodes in the storm's first 20 s, % | 23; 1; 10 | 1; 6; 1 |
+| Submissions with no verdict at the end | 2,652; 0; 9 | 0; 0; 0 |
+| Views that did not settle | 37,605; 0; 19,284 | 0; 14,121; 0 |
+| Bodies that came over 5 s late | 0; 0; 0 | 0; 0; 1 |
+| The storm drained, s | Never; 70; 82 | 74; 81; 74 |
+| Hot group visible at p99, ms: in calm | 119; 87; 91 | 96; 90; 80 |
+| In the storm's first 20 s | 6,013; 2,462; 3,854 | 3,205; 4,346; 2,292 |
+| After the kill | 242; 147; 164 | 128; 151; 129 |
+| The other groups' slowest edit, s | 24.3; 20.0; 9.5 | 7.8; 7.8; 17.1 |
+| Newcomers' join at p99, s | Never; 2.7; never | 3.2; never; 4.4 |
+| The nodes' CPU, s | 448; 428; 448 | 423; 455; 423 |
+| Checks met, of 18 | 8; 7; 8 | 8; 8; 8 |
+
+At equal steal the scheduler shows no clear gain or loss, so we kept it for the shares that it guarantees. The journal took the nodes from 4.3 cores in calm to between 4.0 and 4.2, on another machine.
+With 23% stolen, the storm did not drain before the run ended. Verdicts still came at 20,000 a second then, so that was slowness and no collapse.
+
+## What stands in the way
+
+- **Calm takes four of the six cores,** for 2,900 verdicts a second. On each node, consensus and its log take half a core, and sockets and tasks 0.3 to 0.45. Those costs are paid for each small batch, so one beat for all shards should remove most.
+- **Live edits wait for seconds early in the storm,** while the nodes have about a core idle between them. We have not found where they wait. The relays' eight cores average over half busy, the tool's personal servers lag then, and 4,000 to 5,500 dials are made for servers that only seemed silent. Profile the relays and the tool first.
+- **An idle server gets 12,000 bytes a second,** where the limit is 3,000. That was so before these changes too.
+- **The tool changed too.** Simulated servers now send fewer probes and lookups, as real ones do, so the tool's own CPU fell by about a tenth.
