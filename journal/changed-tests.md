@@ -46,5 +46,5 @@ This was only read from the code. Seeds 1 to 12 held, in one run with the narrow
 Each failed once in a run of the whole suite, and neither was reproduced, so both causes are inferred from the code.
 
 - **`a_leader_frozen_for_a_minute_does_not_show_a_retracted_post_as_fresh`** got `Unavailable` from the thawed node. The manual promises that refusal from a node that has been unconfirmed for 25 s, and a read waits only a second for a shard with no leader.
-  So the test demanded that the node catch up within a second. It now asks once more as the operator, whom the node must answer, and makes the same check of that answer. Any other error still fails it.
+  So the test demanded that the node catch up within a second. It now asks once more as the operator, whom the node must answer, and makes the same check of that answer. Any other error still fails it. The first version excused every `Unavailable`, which a review found too wide.
 - **`browser::writing`** pressed "Read all" after going to another page, once it saw words that the old page shows too. So the press could land on the page that was being replaced. It now waits for the new page's own row.

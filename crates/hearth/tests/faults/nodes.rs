@@ -169,8 +169,8 @@ fn a_leader_frozen_for_a_minute_does_not_show_a_retracted_post_as_fresh(replicas
         socket.read_to_string(&mut reply).unwrap();
         let json = reply.split_once("\r\n\r\n").unwrap().1;
         // A node that has long been unconfirmed refuses strangers until a majority answers, but not the operator.
-        let reply: serde_json::Value = serde_json::from_str(json).expect(json);
-        let reply: Posts = if reply["error"] == "Unavailable" {
+        // Other troubles have the same code, so only the words tell that refusal from them.
+        let reply: Posts = if json.contains("cannot confirm who may read this group") {
             let query = format!("getPosts?{query}");
             scene.query(nodes[0], &query).expect(json)
         } else {
