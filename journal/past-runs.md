@@ -177,3 +177,38 @@ the storm's first 20 s and often afterwards, but seldom before. With both, its o
 | 61877 | 187 | 342 | 2,866 |
 
 One run of `overload/twelve-nodes` there drained in 65 s. The tool had only three cores, and timed the slowest live edit at 33 s.
+
+## The worst day from 0.2.0 to 9996345b
+
+With three nodes of four cores and two relays of three on one machine, [one run cut to 62 s](saved-to-visible.md), shortly before 0.2.0, gave 95 before the storm, **152** in it and 121 after the kill. The floors are 46 and 51.
+
+### What the fixes since 0.2.0 cost
+
+These are whole runs of `worst-day` with seed 48101, made alternately on one machine of 32 cores. Other tenants took some of its time, the load tool's readers lagged, and each commit ran its own load tool.
+
+| | 0.2.0 | Commit `3356aa39` |
+|---|---|---|
+| Hot group saved, p50 | 57, 57, 54 | 70, 72, 69 |
+| Hot group saved | 127, 129, 118 | 148, 155, 153 |
+| Hot group visible | **176**, **172**, **163** | **170**, **183**, **166** |
+| Its slowest edit saved | **570**, **554**, **565** | **589**, **730**, 498 |
+| The storm drained, s | **114**, **111**, **108** | **113**, **111**, **114** |
+| The nodes' CPU, s | 885, 854, 856 | 990, 957, 996 |
+
+The later fixes were timed in the same way. In all six runs every edit got its verdict, and readers hid every retraction within 0.6 s.
+
+| | Commit `d5e6987f` | Commit `c1d2cce7` |
+|---|---|---|
+| Hot group saved, p50 | 66, 65, 61 | 68, 70, 71 |
+| Hot group saved | 162, 145, 135 | 143, 149, 147 |
+| Hot group visible | **214**, **174**, **157** | **168**, **177**, **181** |
+| Its slowest edit saved | **699**, **640**, **539** | **592**, **896**, **597** |
+| The storm drained, s | **109**, **111**, **110** | **111**, **107**, **111** |
+| The nodes' CPU, s | 994, 1,027, 1,025 | 1,054, 986, 1,018 |
+
+The newest comparison with 0.2.0 includes the syncing of revisions, and was made in the same way.
+
+| | 0.2.0 | Commit `c4bf63bc` |
+|---|---|---|
+| Hot group saved | 120, 105, 129 | 154, 285, 199 |
+| Hot group visible | **187**, **154**, **179** | **212**, **338**, **221** |
