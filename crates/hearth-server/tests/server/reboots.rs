@@ -22,18 +22,6 @@ fn replicas(shard: &Value) -> BTreeSet<usize> {
     serde_json::from_value(shard["replicas"].clone()).unwrap()
 }
 
-/// A node that reboots sooner forgets the newest groups, which is a known issue while the catalog has no majority.
-async fn until_the_catalog_is_stored(cluster: &Cluster, node: usize) {
-    let index = async |name: &str| {
-        let status = cluster.admin(node, "/status").await;
-        let catalog = status["shards"].as_array().unwrap().last().unwrap();
-        catalog["replica"][name].as_u64().unwrap()
-    };
-    let known = index("commitIndex").await;
-    let is_stored = async || (index("flushedIndex").await >= known).then_some(());
-    eventually("the node has stored the catalog", is_stored).await;
-}
-
 impl Scene {
     async fn start() -> Self {
         let mut cluster = Cluster::start_with(5, |layout| layout.shards = 10).await;
@@ -52,12 +40,10 @@ impl Scene {
             let mut client = cluster.connect(node).await;
             client.save(&owner.posts(group, 1)).await;
         }
-        let node = (&holders - &voters).pop_last().unwrap();
-        until_the_catalog_is_stored(&cluster, node).await;
         let dead = Vec::from_iter(&voters - &holders);
         dead.iter().for_each(|it| cluster.kill(*it));
         Self {
-            node,
+            node: (&holders - &voters).pop_last().unwrap(),
             cluster,
             owner,
             group,
