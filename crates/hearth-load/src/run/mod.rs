@@ -348,10 +348,8 @@ impl<'a> Run<'a> {
         let busy_loops = self.start_busy_loops()?;
         let before = self.usages();
         let zero = self.clock.now() + NOTICE + head_starts.into_iter().fold(0, Micros::max);
-        if self.cluster.is_none() {
-            let (zero_s, group) = (outside::unix_s(self.clock, zero), groups[0]);
-            eprintln!("time 0 is {zero_s:.3}, and group 1 is {group}");
-        }
+        let (zero_s, group) = (outside::unix_s(self.clock, zero), groups[0]);
+        eprintln!("time 0 is {zero_s:.3}, and group 1 is {group}");
         let quiet = zero + faults::quiet_time(&self.workload);
         let mut faults = Faults::new(&self.workload, groups, self.clock, zero);
         self.gauges = Some(Gauges::start(

@@ -1,0 +1,7 @@
+# Where the time goes
+
+## The questions
+
+Our own machine is busy with builds, and the main job needs 32 quiet cores, so each run here borrowed one machine of that size and gave it back. Each question was written before its run.
+
+1. At `3cb252dc`, where do nodes, relays and the tool spend their time on the worst day, and on half of the network? Who finishes last, and why?
