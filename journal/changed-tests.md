@@ -48,3 +48,10 @@ Each failed once in a run of the whole suite, and neither was reproduced, so bot
 - **`a_leader_frozen_for_a_minute_does_not_show_a_retracted_post_as_fresh`** got `Unavailable` from the thawed node. The manual promises that refusal from a node that has been unconfirmed for 25 s, and a read waits only a second for a shard with no leader.
   So the test demanded that the node catch up within a second. It now asks once more as the operator, whom the node must answer, and makes the same check of that answer. Any other error still fails it. The first version excused every `Unavailable`, which a review found too wide.
 - **`browser::writing`** pressed "Read all" after going to another page, once it saw words that the old page shows too. So the press could land on the page that was being replaced. It now waits for the new page's own row.
+
+## Older hosts are refused
+
+- The tests of working with an older host went with [that code](older-hosts.md). Those that remain show that such a host is refused, and that its edits are saved once it is upgraded.
+- The client's mock host and the simulator's now greet with `pieces`, `polls` and `signsHeads`. So the simulator's stand-ins join pieces and sign heads, with the same seeds and limits. One row of `a_queue_drains_at_the_links_rate_and_a_retraction_passes_it` was for a host without pieces, and is gone.
+- `no_false_head_makes_a_view_fresh_by_probe_or_by_poll` no longer strips `signsHeads` from greetings, since the client would then leave before it heard the lie. A test of its own covers that greeting.
+- Four steps in `sealed.rs` checked that the hidden `group unseal` was rejected. The command is gone, and the rules' own tests cover an `endSeal` by a member.

@@ -44,11 +44,6 @@ pub struct HomeArgs {
     /// Trust the system's certificates again
     #[arg(long, conflicts_with = "ca")]
     system_ca: bool,
-    /// Connect to a host of an earlier release, whose servers cannot fully prove who they are. Give this
-    /// once, and only on the operator's word
-    // It is off since whoever holds a revoked relay's certificate could pose as such a release (journal/who-answers.md).
-    #[arg(long)]
-    older_host: bool,
     /// Where the web app and the local API listen; it must be a loopback address. Port 0 is the
     /// one of last time if that is free, or else any
     #[arg(long, default_value = "127.0.0.1:0", value_name = "IP:PORT")]
@@ -196,9 +191,6 @@ impl HomeArgs {
         if !self.servers.is_empty() {
             host.servers = self.servers.iter().map(Address::to_string).collect();
             host.is_fenced = false;
-        }
-        if self.older_host {
-            host.vetting.allow_older_host();
         }
         host.roots.take_if(|_| self.system_ca);
         if let Some(path) = &self.ca {

@@ -14,7 +14,7 @@ use crate::outbox::Sign;
 use crate::session::{Asker, Session};
 use crate::{Event, Output, Socket, count};
 
-/// Why a host from before the release 981eb36 is left. Edits wait as they do with no network.
+/// Why a host or relay that is older than this program is left. Edits wait as they do with no network.
 const HOST_TOO_OLD: &str =
     "the host runs a release that is too old for this program; its operator must upgrade it";
 /// The pause after a call that a talking server did not answer.
@@ -115,16 +115,6 @@ impl Client {
     /// tell the server, which can then serve others first.
     pub fn is_patient(&self, socket: Socket) -> bool {
         self.session.link.is_patient(socket)
-    }
-
-    /// Whether the server in use is known to be too old for this call.
-    pub fn is_too_old_for(&self, call: &Call) -> bool {
-        (self.session.hello.as_ref()).is_some_and(|hello| !hello.knows(call))
-    }
-
-    /// The version of the rules that the server in use has announced.
-    pub fn host_rules(&self) -> Option<u16> {
-        self.session.hello.as_ref()?.rules
     }
 
     /// Whether this socket is being dialled to get away from the server in use. If its address is a
@@ -232,11 +222,6 @@ impl Client {
         match ServerMessage::decode(bytes)? {
             Some(ServerMessage::Error(problem)) => self.closed(socket, problem.message),
             Some(ServerMessage::Hello(hello)) if !in_use => self.greeted(socket, hello)?,
-            Some(ServerMessage::Reply(response)) if matches!(&response.reply, Reply::GetAttestations(it) if it.report.is_none()) =>
-            {
-                self.session.host_lacks_seals = true;
-                self.closed(socket, HOST_TOO_OLD.into());
-            }
             Some(message) if in_use => self.dispatch(message, bytes.len())?,
             _ => {}
         }
@@ -250,7 +235,9 @@ impl Client {
                 "its key is not this host's; check the server's address",
             ));
         }
-        if hello.rules.is_none() && (!hello.pieces || self.session.host_lacks_seals) {
+        // A server that could pass for one that signs no heads would be believed about freshness.
+        let offers_all = hello.signs_heads && hello.pieces && hello.polls;
+        if hello.rules < Some(hearth_core::rules::RULES_VERSION) || !offers_all {
             self.closed(socket, HOST_TOO_OLD.into());
             return Ok(());
         }

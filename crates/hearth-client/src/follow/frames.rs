@@ -258,8 +258,8 @@ impl Follower {
     }
 
     /// Whether a head counts only under the host's signature.
-    pub(super) fn needs_proof(&self, session: &Session) -> bool {
-        session.host_signs_heads && !self.options.light
+    pub(super) fn needs_proof(&self) -> bool {
+        !self.options.light
     }
 
     pub(crate) fn head(&mut self, session: &mut Session, head: Head) {
@@ -275,7 +275,7 @@ impl Follower {
         };
         session.link.took(session.now_ms - sent_ms);
         let unsigned = Invalid::Shape("the host has not signed this head");
-        let head = match self.needs_proof(session) {
+        let head = match self.needs_proof() {
             true => (session.proven_heads(token, proof))
                 .and_then(|heads| heads.get(&group).copied().ok_or(unsigned)),
             false => Ok(GroupHead { group, epoch, seq }),

@@ -325,15 +325,13 @@ impl Lane {
     }
 
     /// Seals the next ready edits of a queue that [has some](Lane::sendable). Returns their
-    /// ordinals too. The first goes even if it is longer than `max_bytes`. The host is known to read
-    /// the edits of rules up to `known_rules`.
+    /// ordinals too. The first goes even if it is longer than `max_bytes`.
     pub(super) fn seal(
         &mut self,
         kind: Kind,
         mut conditions: Gathering,
         token: u64,
         (max_edits, max_bytes): (usize, usize),
-        known_rules: u16,
     ) -> (Submission, Range<usize>) {
         let (queue, order) = (&mut self.queues[kind as usize], conditions.order);
         let found_no_room = std::mem::take(&mut queue.found_no_room);
@@ -365,7 +363,6 @@ impl Lane {
                 // A witness can bring back only a run that holds nothing but retractions.
                 let retracts = |edit: &Pending| matches!(edit.topic, Topic::Retraction(_));
                 let is_witnessed = retracts(&queue.edits[first]);
-                let rules = queue.edits[first].rules.max(known_rules);
                 let unchaining = (gate(&queue.edits[first]) == Some(Gate::Unchained))
                     .then(|| Box::new(Grounds::unchain(device, queue.edits[first].draft.id)));
                 let max_edits = if unchaining.is_some() { 1 } else { max_edits };
@@ -378,7 +375,6 @@ impl Lane {
                         && (is_first || gate(edit).is_none_or(|it| it == Gate::Open))
                         && founds == (edit.topic == Topic::Founding)
                         && is_witnessed == retracts(edit)
-                        && rules == edit.rules.max(known_rules)
                         && edit_bytes <= RUN_EDIT_BYTES
                         && body_bytes <= RUN_BODY_BYTES
                         && (is_first

@@ -8,7 +8,6 @@ use crate::world::{Health, World};
 /// The client has long followed the group, with nobody looking.
 fn unwatched(unattended: Unattended) -> World {
     let mut world = World::offline();
-    world.polls = true;
     world.client.connect();
     let following = Following {
         unattended,

@@ -74,12 +74,6 @@ pub(crate) struct World {
     pub(crate) uplink_bytes_s: Option<u64>,
     /// When it has carried all that it was given, in microseconds.
     uplink_free_us: u64,
-    /// Whether servers take `#piece`.
-    pub(crate) pieces: bool,
-    /// Whether servers give summaries.
-    pub(crate) polls: bool,
-    /// Whether servers say that the host signs heads.
-    pub(crate) signs_heads: bool,
     /// Whether servers say that they are failing a crowd.
     pub(crate) swamped: bool,
     /// Whether servers send compact frames to those who ask.
@@ -142,9 +136,6 @@ impl World {
             delay_ms: 1,
             uplink_bytes_s: None,
             uplink_free_us: 0,
-            pieces: true,
-            polls: false,
-            signs_heads: true,
             swamped: false,
             compact: true,
             compact_frames: 0,
@@ -400,7 +391,6 @@ impl World {
         self.uplink_free_us = self.uplink_free_us.max(self.now_ms * 1000) + takes_us.unwrap_or(0);
         let mut line = self.lines.get_mut(&socket);
         if let (ClientMessage::Piece(piece), Some(line)) = (&message, &mut line) {
-            assert!(self.pieces);
             line.pieces.extend_from_slice(&piece.bytes);
             if !piece.last {
                 return;
@@ -427,10 +417,10 @@ impl World {
                 warrant: None,
                 revoked: Vec::new(),
                 node: self.is_balanced.then_some(line.server as _),
-                pieces: self.pieces,
-                polls: self.polls,
+                pieces: true,
+                polls: true,
                 lookups: false,
-                signs_heads: self.signs_heads,
+                signs_heads: true,
                 lag_ms: None,
                 swamped: self.swamped,
                 rules: Some(host.rules),
@@ -469,8 +459,7 @@ impl World {
                             Health::Busy => retry(Wait::Busy),
                             Health::Flooded if run.run.len() > 3 << 10 => retry(Wait::Busy),
                             Health::Suspended if is_ordinary(run) => retry(Wait::Suspended),
-                            _ => (host.refusal(run).map(Outcome::Refused))
-                                .unwrap_or_else(|| Outcome::Answers(host.submit(run))),
+                            _ => Outcome::Answers(host.submit(run)),
                         },
                         proof: None,
                     });

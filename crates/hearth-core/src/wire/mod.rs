@@ -21,8 +21,7 @@ pub use self::call::{Call, Reply};
 pub use self::confirmation::{Confirmation, HeadProof, Renew, SignedHeads};
 pub use self::endorsement::{ENDORSES_SINCE_RULES, Endorse, Endorsed, Endorsement};
 pub use self::identity::{
-    ANY_PROXY, Approach, CHALLENGE_BYTES, Identity, RevokedRelays, SESSION_LABEL, early_session,
-    issuer_of,
+    Approach, CHALLENGE_BYTES, Identity, RevokedRelays, SESSION_LABEL, early_session, issuer_of,
 };
 pub use self::message::*;
 pub use self::pass::Pass;

@@ -25,12 +25,6 @@ pub struct Problem {
 }
 
 impl Problem {
-    /// Whether a server may have refused an edit only because it does not know this version of the
-    /// rules. One that names no version is sure to know only the first.
-    pub fn may_be_for_lack_of(&self, rules: u16) -> bool {
-        self.error == ProblemCode::InvalidRequest && self.rules.unwrap_or(1) < rules
-    }
-
     /// The refusal of a server that has too much to do.
     pub fn busy(message: &str, retry_ms: u32) -> Self {
         Self {

@@ -7,7 +7,6 @@ use std::task::{Context, Poll, ready};
 use hearth_client::home::{Duties, standing_after};
 use hearth_client::peer::Cargo;
 use hearth_client::{Applied, Client, Event, View};
-use hearth_core::rules::SIGHT_SINCE_RULES;
 use hearth_core::wire::Want;
 use hearth_core::{
     Answer, Did, EditId, Effect, GroupId, PageKey, Place, PostUri, Seq, Standing, Verdict, Wait,
@@ -290,11 +289,6 @@ impl Link {
             self.host.vetting = vetting;
             self.notes.push(Note::Host(self.host.clone()));
         }
-        let ignores_sight = self.client().host_rules() < Some(SIGHT_SINCE_RULES);
-        if self.client().is_connected() && ignores_sight != self.host.ignores_sight {
-            self.host.ignores_sight = ignores_sight;
-            self.notes.push(Note::Host(self.host.clone()));
-        }
         let theirs_ms = self.client().greeted_at_ms();
         self.greeting_offset_ms = theirs_ms.map(|ms| ms.saturating_sub(hearth_client::now_ms()));
         let skew_ms = theirs_ms.map_or(0, |ms| (ms as i64).saturating_sub(now_us() as i64 / 1000));
@@ -314,7 +308,7 @@ impl Link {
         let is_its_own = |why| {
             matches!(
                 why,
-                Wait::Waiting | Wait::SlowMode | Wait::JoinLimit | Wait::Sealed | Wait::OldHost
+                Wait::Waiting | Wait::SlowMode | Wait::JoinLimit | Wait::Sealed
             )
         };
         if !matches!(answer, Answer::Retry(retry) if !is_its_own(retry.why)) {

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hearth_core::rules::RANKING_SINCE_RULES;
 use hearth_core::{Action, Attestation, EditId, Grounds, GroupId, Origin, Precedent, Signed};
 use rusqlite::Connection;
 use tokio::time::sleep;
@@ -66,14 +65,9 @@ pub(crate) fn of_promotions(
 }
 
 impl Link {
-    /// Whether the host knows `prove`, and can read a device's word on a proof.
-    pub(crate) fn host_ranks(&self) -> bool {
-        self.connection.peek().host_rules() >= Some(RANKING_SINCE_RULES)
-    }
-
     /// Adds this device's word to an edit's proof. Only the host knows whether the proof's key is replaced.
     pub(crate) fn vouch_for(&self, stored: &Stored, grounds: Grounds) -> Grounds {
-        let may_count = stored.edit.action.is_ranked() && self.host_ranks();
+        let may_count = stored.edit.action.is_ranked();
         match (grounds, self.devices.get(&stored.author)) {
             (Grounds::Attested(proofs), Some(device)) if may_count => {
                 Grounds::vouched(device, stored.id(), proofs)

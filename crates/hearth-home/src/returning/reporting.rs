@@ -293,11 +293,10 @@ impl Home {
             if !self.testify(group, of).await? {
                 return Ok(Some(Vec::new()));
             }
-            let mut proofs = self
+            let proofs = self
                 .db
                 .read(move |db| proving::of_promotions(db, pair, epoch))
                 .await?;
-            proofs.retain(|_| self.link.lock().host_ranks());
             if !self.tell_host(pair, epoch, proofs).await? {
                 return Ok(Some(Vec::new()));
             }

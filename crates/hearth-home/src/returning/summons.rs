@@ -36,8 +36,7 @@ impl Home {
             }
             let devices = {
                 let link = self.link.lock();
-                // An older host would list all of a member's groups.
-                let may_ask = epoch > Some(1) && !link.host.ignores_sight;
+                let may_ask = epoch > Some(1);
                 Vec::from_iter(link.devices.values().filter(|_| may_ask).cloned())
             };
             for device in devices {

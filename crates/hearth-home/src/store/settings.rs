@@ -34,9 +34,6 @@ pub(crate) struct Host {
     pub(crate) provisional: Option<Provisional>,
     /// How far their clock is ahead of this machine's.
     pub(crate) skew_ms: i64,
-    /// Whether their rules were, at the last greeting, too old for a change that says what its author saw.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) ignores_sight: bool,
     /// What their greetings are checked against.
     #[serde(default)]
     pub(crate) vetting: Vetting,

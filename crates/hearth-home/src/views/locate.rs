@@ -6,13 +6,10 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use hearth_client::View;
 use hearth_client::home::Lookup;
-use hearth_core::log::entry::Posted;
 use hearth_core::page::PAGE_ROWS;
-use hearth_core::wire::call::{FoundPost, GetLog, GetVerdicts, Method, Verdicts};
+use hearth_core::wire::call::{FoundPost, GetLog, GetVerdicts, Verdicts};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{
-    Cid, Did, EditId, Effect, Entry, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict,
-};
+use hearth_core::{Cid, Did, EditId, Entry, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict};
 use tokio::time::timeout;
 
 use super::Visit;
@@ -267,25 +264,7 @@ impl Home {
     /// Asks the host whose a post is, and where.
     async fn find_post(&self, member: &Member, group: GroupId, post: EditId) -> Option<FoundPost> {
         let lookup = Lookup { group, post };
-        let question = lookup.question();
-        if !(self.link.lock().client()).is_too_old_for(&question.clone().into_call()) {
-            match self.call(&member.device, question).await {
-                // A relay says this if its upstream is too old.
-                Err(problem) if problem.error == ProblemCode::InvalidRequest => {}
-                found => return lookup.hear(&found.ok()?),
-            }
-        }
-        let visit = Visit {
-            member,
-            group,
-            confirmed: false,
-        };
-        let entry = self.entry_of(visit, post).await?;
-        let Effect::Post(Posted { at, .. }) = entry.effect else {
-            return None;
-        };
-        let (id, owner) = (post, entry.author);
-        Some(FoundPost { id, owner, at })
+        lookup.hear(&self.call(&member.device, lookup.question()).await.ok()?)
     }
 
     /// Asks the host for the entry of an edit.

@@ -334,18 +334,6 @@ impl Home {
                     name,
                 }
             }
-            Change::EndSeal { waive } => {
-                let seal = core().await?.seal;
-                let seal = seal.ok_or_else(|| Error::Invalid("this group is not sealed".into()))?;
-                if let Some(name) = waive.iter().find(|it| !seal.waits_for(it)) {
-                    return Err(Error::Invalid(format!("the seal does not wait for {name}")));
-                }
-                Action::EndSeal {
-                    epoch: seal.epoch,
-                    waive: Box::new(waive.into_iter().collect()),
-                    by: None,
-                }
-            }
             Change::CloseChannel { channel } => Action::CloseChannel {
                 channel: channel_in(&core().await?, &channel)?.id,
             },

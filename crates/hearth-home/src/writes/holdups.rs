@@ -90,10 +90,6 @@ fn explain(wait: Wait) -> (&'static str, &'static str) {
             "sealed",
             "The host lost data, so the group is sealed until its moderators are back; it is sent again by itself.",
         ),
-        Wait::OldHost => (
-            "old_host",
-            "The host is too old for this edit, or for one before it; it is saved once the operator upgrades the host.",
-        ),
         Wait::UnknownGroup => (
             "unknown_group",
             "The host knows of no such group yet; if the id is wrong, run `hearth group forget`.",

@@ -13,14 +13,14 @@
 //! rounds, or as soon as its group's seal lets it through. `flush` makes rounds of its own, for one
 //! member, so that it does not wait for the others on a shared server.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_client::home::{LINGER_MS, LONGEST_PATIENCE_MS, TEXTS_AT_ONCE};
-use hearth_core::wire::call::{BodyRef, GetBodies, KeepTexts, Keeping, KeptTexts, OwnText};
-use hearth_core::wire::{Call, Problem, ProblemCode};
-use hearth_core::{Cid, Did, GroupId, Record, Seq};
+use hearth_core::wire::call::{KeepTexts, Keeping, KeptTexts, OwnText};
+use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::{Did, GroupId, Record, Seq};
 use rusqlite::Connection;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -35,8 +35,6 @@ use crate::views::CONFIRM_PATIENCE;
 
 /// The bytes of records that one step reads.
 const STEP_BYTES: usize = 1 << 20;
-/// Those that it offers to a host which sends them back.
-const ECHOED_BYTES: usize = 32 << 10;
 /// A step is followed by a pause this many times as long, so that a thin line or a busy host is left
 /// mostly to other work. The rounds of `flush` have none.
 const PAUSE_FACTOR: u32 = 3;
@@ -63,7 +61,6 @@ enum Live {
 
 pub(super) struct Version {
     pub(super) text: OwnText,
-    body: BodyRef,
     size_bytes: usize,
     has_parts: bool,
 }
@@ -107,14 +104,10 @@ impl Version {
     /// The text of a saved edit, unless it is erased or may not be cached.
     pub(super) fn of(db: &Connection, edit: &Stored) -> Result<Option<Self>, Error> {
         let record = edit.record(db)?.filter(|it| !it.uncached);
-        Ok(record.zip(edit.seq()).map(|(record, seq)| {
-            let (uri, cid) = (record.uri, Cid::of(&record.bytes));
-            Self {
-                text: OwnText::of(uri.post, edit.id(), seq),
-                body: BodyRef { uri, cid },
-                size_bytes: record.bytes.len(),
-                has_parts: !Record::parts_of(&record.bytes).is_empty(),
-            }
+        Ok(record.zip(edit.seq()).map(|(record, seq)| Self {
+            text: OwnText::of(record.uri.post, edit.id(), seq),
+            size_bytes: record.bytes.len(),
+            has_parts: !Record::parts_of(&record.bytes).is_empty(),
         }))
     }
 }
@@ -380,17 +373,11 @@ impl Home {
         let member = self.member(Some(author.as_str())).await?;
         let texts = asked.iter().map(|version| version.text).collect();
         let call = KeepTexts { group, texts };
-        let is_too_old = (self.link.lock().client()).is_too_old_for(&Call::KeepTexts(call.clone()));
-        let answers = match is_too_old {
-            true => self.have_echoed(&member, group, asked).await,
-            false => (self.call_within(PATIENCE, &member.device, call).await).map(
-                |KeptTexts { stale, texts }| {
-                    (!stale).then(|| texts.into_iter().map(Some).collect())
-                },
-            ),
-        };
-        match answers {
-            Ok(Some(answers)) => Ok(answers),
+        match self.call_within(PATIENCE, &member.device, call).await {
+            Ok(KeptTexts {
+                stale: false,
+                texts,
+            }) => Ok(texts.into_iter().map(Some).collect()),
             // The group is gone, or this device is revoked there.
             Err(Problem {
                 error: ProblemCode::NotFound | ProblemCode::Forbidden,
@@ -398,38 +385,5 @@ impl Home {
             }) => Ok(vec![None; asked.len()]),
             _ => Err(Error::Unavailable("the host cannot answer".into())),
         }
-    }
-
-    /// An earlier host stores the texts that their owner reads, and shows that by sending them back.
-    async fn have_echoed(
-        &self,
-        member: &Member,
-        group: GroupId,
-        asked: &[&Version],
-    ) -> Result<Option<Vec<Option<Keeping>>>, Problem> {
-        let mut size_bytes = 0;
-        let fits = |version: &&&Version| {
-            let before = size_bytes;
-            size_bytes += version.size_bytes;
-            before < ECHOED_BYTES
-        };
-        let refs = Vec::from_iter(asked.iter().take_while(fits).map(|it| it.body));
-        let call = GetBodies {
-            group,
-            refs: refs.clone(),
-            hidden: false,
-        };
-        let reply = self.call_within(PATIENCE, &member.device, call).await?;
-        let echoed: HashSet<_> = reply
-            .bodies
-            .iter()
-            .map(|it| (it.uri, Cid::of(&it.bytes)))
-            .collect();
-        let word = |it: &BodyRef| {
-            echoed
-                .contains(&(it.uri, it.cid))
-                .then_some(Keeping::Stored)
-        };
-        Ok((!reply.stale).then(|| refs.iter().map(word).collect()))
     }
 }

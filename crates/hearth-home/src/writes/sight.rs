@@ -85,17 +85,14 @@ impl Home {
         })
     }
 
-    /// Fills in an action's `saw` from the member's outlook. A host that is too old for that would keep the
-    /// edit waiting, so it is sent none.
+    /// Fills in an action's `saw` from the member's outlook.
     pub(super) async fn with_sight(
         &self,
         member: &Member,
         group: GroupId,
-        outlook: Option<&Core>,
+        core: Option<&Core>,
         mut action: Action,
     ) -> Result<Action, Error> {
-        let is_heeded = !self.link.lock().host().ignores_sight;
-        let core = outlook.filter(|_| is_heeded);
         match &mut action {
             Action::SetProfile { profile, saw, .. } => {
                 let entrance = core.map(Core::entrance);
@@ -107,7 +104,7 @@ impl Home {
             }
             Action::Timeout {
                 member: whose, saw, ..
-            } if is_heeded => {
+            } => {
                 *saw = Some(self.seen_timeout(member, group, *whose).await?);
             }
             _ => {}

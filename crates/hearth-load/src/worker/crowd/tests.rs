@@ -104,14 +104,14 @@ async fn serve(listener: TcpListener, mut feed: Vec<Vec<u8>>) -> Option<EditId> 
         revoked: Vec::new(),
         node: None,
         pieces: true,
-        polls: false,
+        polls: true,
         lookups: false,
-        signs_heads: false,
+        signs_heads: true,
         lag_ms: None,
         swamped: false,
         identity: None,
         revocations: Default::default(),
-        rules: Default::default(),
+        rules: Some(hearth_core::rules::RULES_VERSION),
     };
     let (mut replies, mut seq) = (vec![ServerMessage::Hello(hello).encode()], 0);
     loop {
