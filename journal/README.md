@@ -126,6 +126,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [web-app](web-app.md): Why the server renders every page
 - [browser-sessions](browser-sessions.md): Browser sessions and a stopped server's port
 - [joining-by-a-link](joining-by-a-link.md): Joining from a link
+- [one-command-host](one-command-host.md): Hosting a community with one command
 - [forms-and-drafts](forms-and-drafts.md): Forms, drafts and sending again
 - [late-pages](late-pages.md): A page that comes late
 - [read-marks](read-marks.md): Read marks, and what counts as the same text

@@ -38,7 +38,7 @@ impl ResolvesServerCert for Shown {
 }
 
 /// Ends clients' TLS with these files. It must be called inside the runtime that is to serve.
-pub(super) fn server_config(tls: &Tls) -> Result<ServerConfig> {
+pub fn server_config(tls: &Tls) -> Result<ServerConfig> {
     let hangups = signal(SignalKind::hangup())?;
     let certified = read(tls)?;
     // This is no reason not to start: a node's shards need it, and its clock may be what is wrong.

@@ -21,8 +21,8 @@ pub mod xrpc;
 use std::task::{Context, Poll};
 
 use axum::Router;
-pub use certificate::Tls;
 pub(crate) use certificate::sound_certificate;
+pub use certificate::{Tls, server_config};
 use hearth_core::wire::{Approach, ClientMessage, Hello, Problem};
 pub use listener::Listener;
 pub(crate) use listener::{accept, bind, proxy_urls, serve_stream};

@@ -33,6 +33,8 @@ mod harness;
 mod holdups;
 mod home_disks;
 mod host_keys;
+#[cfg(target_os = "linux")]
+mod hosting;
 mod impostors;
 mod interrupted;
 mod keeping;
