@@ -6,17 +6,16 @@
 mod crowd;
 mod dial;
 mod first_view;
-mod held;
 mod home;
 mod homes;
 mod lanes;
 mod pacer;
 mod reader;
 mod records;
-mod shape;
 mod shared;
 mod specimen;
 mod system;
+mod transit;
 
 use std::io::{BufReader, Write};
 use std::net::TcpStream;

@@ -9,16 +9,14 @@ use anyhow::Result;
 use hearth_client::Config;
 use hearth_core::GroupId;
 use rand::Rng;
-use tokio::runtime::{Builder, Handle};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::crowd::Crowd;
-use super::dial::{Meter, Servers, Way};
+use super::dial::{Dialer, Meter, Servers, Way};
 use super::home::SealedCopy;
 use super::records::Records;
-use super::shape::Throttle;
-use super::system::Slice;
+use super::transit::{Throttle, Transit};
 use crate::check::Record;
 use crate::clock::{Clock, Micros};
 use crate::control::{Briefing, Clients, Notice, socket};
@@ -39,7 +37,7 @@ pub(super) struct Shared {
     nodes: Servers,
     relays: Option<Servers>,
     crowd: RefCell<Weak<RefCell<Crowd>>>,
-    keeper: OnceCell<Handle>,
+    transit: Transit,
     notices: RefCell<Vec<u8>>,
     has_notices: Notify,
     /// Duplicates from storms' queues, on their way to their carriers.
@@ -80,7 +78,7 @@ impl Shared {
             clock,
             groups: OnceCell::new(),
             crowd: RefCell::default(),
-            keeper: OnceCell::new(),
+            transit: Transit::default(),
             notices: RefCell::default(),
             has_notices: Notify::new(),
             copies,
@@ -121,7 +119,13 @@ impl Shared {
                 throttle,
             ),
         };
-        let dialer = servers.dialer(worker, rng.random(), round_trip, throttle, meter);
+        let dialer = Dialer {
+            source: servers.source(worker, rng.random()),
+            round_trip,
+            throttle,
+            meter,
+            transit: self.transit.clone(),
+        };
         let config = Config {
             seed: rng.random(),
             host: Some(host),
@@ -151,23 +155,6 @@ impl Shared {
         })?;
         self.crowd.replace(Rc::downgrade(&crowd));
         Ok(crowd)
-    }
-
-    /// The thread that keeps the delays of this worker's timed readers, for as long as it runs.
-    pub(super) fn keeper(&self) -> Result<Handle> {
-        if let Some(keeper) = self.keeper.get() {
-            return Ok(keeper.clone());
-        }
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        let keeper = self.keeper.get_or_init(|| runtime.handle().clone());
-        let keep = move || {
-            Slice::Helper.take();
-            runtime.block_on(std::future::pending::<()>());
-        };
-        std::thread::Builder::new()
-            .name("delays".into())
-            .spawn(keep)?;
-        Ok(keeper.clone())
     }
 
     /// Something that was `due` has just been done.

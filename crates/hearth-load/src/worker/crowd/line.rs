@@ -45,7 +45,7 @@ impl Line {
         tls: Option<Arc<ClientConfig>>,
         inbox: Rc<RefCell<Inbox>>,
     ) -> io::Result<Self> {
-        crate::worker::held::set_window(&stream);
+        crate::worker::transit::set_window(&stream);
         let tls = tls.filter(|_| address.tls);
         let due = Instant::now() + inbox.borrow().one_way;
         let mut line = Self {

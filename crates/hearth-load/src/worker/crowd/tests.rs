@@ -154,7 +154,13 @@ async fn read<const N: usize>(feeds: [Vec<Vec<u8>>; N]) -> [Result<(), (Seq, Str
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let url = format!("ws://{}", listener.local_addr().unwrap());
             let servers = Servers::new(&[url], None).unwrap();
-            let dialer = servers.dialer(0, 0, Duration::from_millis(4), None, Default::default());
+            let dialer = crate::worker::dial::Dialer {
+                source: servers.source(0, 0),
+                round_trip: Duration::from_millis(4),
+                throttle: None,
+                meter: Default::default(),
+                transit: Default::default(),
+            };
             let way = Way {
                 network: servers.direct(),
                 dialer,
