@@ -1,6 +1,6 @@
 //! What all the clients of one worker share. They run on one thread, so nothing is locked.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::mpsc::Sender;
 use std::time::{Duration, SystemTime};
@@ -28,9 +28,14 @@ use crate::workload::Homes;
 /// Notices wait this long for company. They carry their own times, so no figure depends on it.
 const NOTICE_DELAY: Duration = Duration::from_millis(4);
 
+/// The same in a worker that has only readers, whose notices the planner does not wait for.
+const READERS_NOTICE_DELAY: Duration = Duration::from_millis(100);
+
 pub(super) struct Shared {
     pub(super) briefing: Briefing,
     pub(super) clock: Clock,
+    /// Whether it has personal servers, from whose verdicts the planner draws its targets.
+    pub(super) has_homes: Cell<bool>,
     pub(super) groups: OnceCell<Vec<GroupId>>,
     pub(super) records: RefCell<Records>,
     pub(super) commons: RefCell<super::home::Commons>,
@@ -76,6 +81,7 @@ impl Shared {
             )?),
             briefing,
             clock,
+            has_homes: Cell::new(false),
             groups: OnceCell::new(),
             crowd: RefCell::default(),
             transit: Transit::default(),
@@ -212,7 +218,12 @@ impl Shared {
     pub(super) async fn send_notices(&self) {
         loop {
             self.has_notices.notified().await;
-            tokio::time::sleep(NOTICE_DELAY).await;
+            tokio::time::sleep(if self.has_homes.get() {
+                NOTICE_DELAY
+            } else {
+                READERS_NOTICE_DELAY
+            })
+            .await;
             self.flush_notices();
         }
     }
