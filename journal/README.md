@@ -156,6 +156,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [load-reports](load-reports.md): What a load run reports when it goes badly
 - [crowd](crowd.md): Thousands of readers on few cores
 - [tool-share](tool-share.md): The load tool's share of the worst day
+- [tool-delays](tool-delays.md): The load tool's own delays
 - [simulated-homes](simulated-homes.md): Simulated personal servers that run the real one's code
 - [counting-texts](counting-texts.md): Counting texts on the disks
 - [network-faults](network-faults.md): Dead machines and thin networks on one machine

@@ -55,3 +55,7 @@ Each failed once in a run of the whole suite, and neither was reproduced, so bot
 - The client's mock host and the simulator's now greet with `pieces`, `polls` and `signsHeads`. So the simulator's stand-ins join pieces and sign heads, with the same seeds and limits. One row of `a_queue_drains_at_the_links_rate_and_a_retraction_passes_it` was for a host without pieces, and is gone.
 - `no_false_head_makes_a_view_fresh_by_probe_or_by_poll` no longer strips `signsHeads` from greetings, since the client would then leave before it heard the lie. A test of its own covers that greeting.
 - Four steps in `sealed.rs` checked that the hidden `group unseal` was rejected. The command is gone, and the rules' own tests cover an `endSeal` by a member.
+
+## The load tool's delays
+
+- The tests of `held.rs` and `shape.rs` moved to `transit/tests.rs`, with the same sizes and limits, and now use real sockets. `a_thin_line_is_as_thin_for_a_reader_that_is_timed` ran once for each of two ways of delaying, and there is now [one](tool-delays.md).
