@@ -234,6 +234,8 @@ pub struct Route {
     /// Whether it follows a leader, and is a second or more behind in applying what is committed, or
     /// its disk cannot take what the leader has.
     pub lags: bool,
+    /// Whether it is behind, and takes nothing more until its disk has room.
+    pub waits_for_room: bool,
 }
 
 impl Route {

@@ -33,6 +33,9 @@ const TRANSIT_BYTES: usize = 128 << 20;
 const LITTLE_BYTES: usize = 1 << 20;
 /// The most that is taken for shards with no leader, whose texts may have to wait for hours.
 const LEADERLESS_BYTES: usize = 16 << 20;
+/// A replica that waits for room on its disk takes no texts while this many wait. They would use up the
+/// disk's reserve, since their entries cannot come. Each may take a page, so they are counted and not weighed.
+const STALLED_TEXTS: usize = 64;
 /// What a text takes beside its bytes.
 const HELD_BYTES: usize = 2 * size_of::<(EditId, Held)>();
 /// A text that no entry has taken after this long may have come behind its entry.
@@ -296,13 +299,25 @@ impl Bodies {
         &self.transit.arrivals
     }
 
-    /// Takes in a load, and names the shards whose texts did not all fit.
-    pub(super) fn receive(&self, parcels: &Bytes, leaderless: &[ShardId]) -> Vec<ShardId> {
+    /// Takes in a load, and names the shards whose texts did not all fit. The `stalled` ones wait for room on the disk.
+    pub(super) fn receive(
+        &self,
+        parcels: &Bytes,
+        leaderless: &[ShardId],
+        stalled: Vec<ShardId>,
+    ) -> Vec<ShardId> {
         let mut waiting = self.transit.lock();
+        let mut refused = stalled;
+        refused.retain(|_| waiting.by_edit.len() >= STALLED_TEXTS);
         // A purge or an order to leave that comes after this look finds the texts.
         let (catalog, has_left) = (self.node.catalog(), self.has_left());
-        let is_wanted = |it: &Held| !has_left && !catalog.orders().purged.contains_key(&it.post);
-        let refused = waiting.receive(parcels, leaderless, is_wanted);
+        let is_wanted = |it: &Held| {
+            !has_left
+                && !refused.contains(&it.address.shard)
+                && !catalog.orders().purged.contains_key(&it.post)
+        };
+        let unfit = waiting.receive(parcels, leaderless, is_wanted);
+        refused.extend(unfit);
         drop(waiting);
         self.transit.arrivals.notify_waiters();
         refused

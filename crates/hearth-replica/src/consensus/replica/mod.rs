@@ -488,6 +488,7 @@ impl Replica {
                 && self.is_in_epoch(host)
                 && self.fetch.is_none(),
             lags: (self.feed.lags || is_stopped) && self.leader().is_some() && !self.is_leading(),
+            waits_for_room: self.lacks_room(host) && (self.lacks_items() || self.lacks_state()),
         }
     }
 
