@@ -21,6 +21,10 @@ That still left the post blank, and so did a run that also held a retraction, wh
 - **Cost:** A carrier is never given a text that forbids caching, so such a revision is saved only when its author reaches the host.
 - **Not chosen:** The retry `text`, which halts a whole queue and reads as `no_majority`. Keeping the old version, whose erasure the author was promised.
 
-## What is left
+## A revision whose text a carrier flags
 
-The flag `uncached` beside a text is not signed, and released programs may rely on it. So a dishonest carrier that has a revision's text can set it, and the post is then blank until its author is back.
+The flag `uncached` beside a text is not signed. So a dishonest carrier that had a revision's text could set it, and the post was then blank until its author was back.
+
+- **Fix:** A text that only this flag keeps off the disks counts as not having come. The revision waits, unless its author signs `textless`, as the client library does for it. A record that says `uncacheable` is pinned by the signed edit, and needs nothing more.
+- **Not chosen:** Ignoring the flag, which would cache what an older program's member had forbidden.
+- **Test:** `a_post_keeps_some_text_while_that_of_its_revision_is_pending` has that case too.
