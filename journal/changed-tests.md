@@ -59,3 +59,7 @@ Each failed once in a run of the whole suite, and neither was reproduced, so bot
 ## The load tool's delays
 
 - The tests of `held.rs` and `shape.rs` moved to `transit/tests.rs`, with the same sizes and limits, and now use real sockets. `a_thin_line_is_as_thin_for_a_reader_that_is_timed` ran once for each of two ways of delaying, and there is now [one](tool-delays.md).
+
+## Two tests that gained a case or a helper
+
+`a_post_keeps_some_text_while_that_of_its_revision_is_pending` also sends a revision that is flagged `uncached`. The scene of `reboots.rs` now fetches the operator's word and gives it in two steps. Neither checks less.

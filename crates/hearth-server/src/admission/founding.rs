@@ -73,9 +73,7 @@ impl<'a> Foundings<'a> {
         let (group, trust) = (ticket.group, LazyCell::new(|| trust::current(self.node)));
         if let Some((_, tickets)) = self.waiting.get_mut(&group) {
             tickets.push(ticket);
-        } else if let Some(shard) =
-            (catalog.shard_of(&group)).or_else(|| self.find_among_replicas(group, catalog))
-        {
+        } else if let Some(shard) = catalog.shard_of(&group) {
             return Some((shard, ticket));
         } else if !ticket.founds {
             // A node that is cut off from the catalog cannot know that the group is unknown: its own
@@ -99,24 +97,6 @@ impl<'a> Foundings<'a> {
             self.waiting.insert(group, (Instant::now(), vec![ticket]));
         }
         None
-    }
-
-    /// A reboot can take the newest groups from this node's copy of the catalog, which then needs its majority to
-    /// tell them again. A group never changes shard, so a replica that has its entries knows as well.
-    fn find_among_replicas(&self, group: GroupId, catalog: &Catalog) -> Option<ShardId> {
-        if self.node.route(ShardId::CATALOG).is_in_step() {
-            return None;
-        }
-        let has_entries = |shard: ShardId| {
-            let reader = self.node.machine().group(shard, group).ok()?;
-            Some(reader.head().ok()? > 0)
-        };
-        catalog.placements().keys().copied().find(|&shard| {
-            shard != ShardId::CATALOG
-                && !catalog.given_up().contains(&shard)
-                && self.node.route(shard).serves()
-                && has_entries(shard) == Some(true)
-        })
     }
 
     /// The runs whose groups now have a shard. Those that have waited too long are answered.

@@ -39,6 +39,7 @@ pub(crate) mod signing;
 mod strangers;
 mod threads;
 pub(crate) mod trust;
+mod unlisted;
 pub(crate) mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -201,7 +202,7 @@ impl Node {
         &self.machine
     }
 
-    /// This node's copy of the catalog, with every order that it knows of. It may lag:
+    /// This node's copy of the catalog, with every order and group that it knows of. It may lag:
     /// [`Node::confirm`] on [`ShardId::CATALOG`] brings it up to date.
     pub fn catalog(&self) -> Arc<Catalog> {
         self.orders.obeyed.borrow().clone()

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
-use hearth_replica::consensus::Consensus;
+use hearth_replica::consensus::{Consensus, Starts};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::{Disk, File, MemoryDisk};
 use rand::Rng;
@@ -249,8 +249,19 @@ impl<M: Machine> Cluster<M> {
 
     /// Gives that word for waits that were seen earlier.
     pub fn excuse(&mut self, awaited: &BTreeMap<ShardId, BTreeSet<NodeId>>) {
+        self.excuse_for(awaited, &self.starts());
+    }
+
+    /// The starts that the running nodes know of.
+    pub fn starts(&self) -> Starts {
+        let views = self.running().into_iter().filter_map(|id| self.view(id));
+        views.flat_map(Consensus::starts).collect()
+    }
+
+    /// Repeats a word that was given for these `starts`.
+    pub fn excuse_for(&mut self, awaited: &BTreeMap<ShardId, BTreeSet<NodeId>>, starts: &Starts) {
         for id in self.running() {
-            self.consensus(id).expect("it runs").excuse(awaited);
+            self.consensus(id).expect("it runs").excuse(awaited, starts);
         }
     }
 
