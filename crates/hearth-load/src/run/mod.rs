@@ -6,7 +6,7 @@
 mod copy;
 mod crew;
 mod faults;
-mod folder;
+pub(crate) mod folder;
 mod judge;
 mod logbook;
 mod meeting;
@@ -177,7 +177,13 @@ impl<'a> Run<'a> {
         );
         let mut spec = site::spec(&workload, &programs, &cores);
         let folder = match &options.keep {
-            Some(parent) => Folder::kept(parent, &workload, &spec)?,
+            Some(parent) if own_cluster && options.outside.listen.is_none() => {
+                Folder::kept(parent, &workload, [spec.proxies.is_some(), spec.volumes])?
+            }
+            Some(parent) if options.outside.plan.is_some() => Folder::kept(parent, &workload, ())?,
+            Some(_) => {
+                bail!("--keep needs the tool's own cluster and workers, or `hearth-load fleet`")
+            }
             None => Folder::temporary()?,
         };
         spec.folder = folder.path.join(&spec.folder);
@@ -457,15 +463,14 @@ impl<'a> Run<'a> {
 
     /// Leaves a kept folder ready for the next run, if this one settled.
     fn keep(&mut self, mut copies: Vec<Copy>) -> Result<()> {
-        let (Some(_), Some(cluster), Some(copy)) =
-            (&self.options.keep, &mut self.cluster, copies.pop())
-        else {
+        let (Some(_), Some(copy)) = (&self.options.keep, copies.pop()) else {
             return Ok(());
         };
         if !self.report.meets_requirements() || copy.is_unsettled() {
             return Ok(());
         }
-        cluster.stop()?;
+        self.cluster.iter_mut().try_for_each(Cluster::stop)?;
+        self.stewards.iter().try_for_each(Stewards::keep)?;
         let home_workers = copy.world.workers();
         copy.world.keep(&self.folder.path.join(WORLD_FILE))?;
         self.folder.seal(&Manifest {

@@ -77,7 +77,7 @@ impl Shared {
             records: RefCell::new(Records::open(
                 briefing.seed,
                 briefing.private,
-                briefing.records.as_deref(),
+                (briefing.records.as_deref()).filter(|_| briefing.earlier_runs > 0),
             )?),
             briefing,
             clock,
