@@ -61,7 +61,7 @@ No storm and no full-size run is in these figures.
 
 One run each sent up to 1,800 edits of 30 kB a second, nine tenths of them revisions, with three nodes, two relays and 20 readers crowded on four cores.
 Before, writers were told `no_majority` 718 times and 170 runs were handed over. With the journal both were 0, and the median verdict fell from 134 to 72 ms.
-The readers were starved in both runs, so these say little about frames. Their p99 was 12.6 s before, and with the journal over 1% of the sightings never came, which missed a rule of timing. That needs a run with enough cores.
+The readers were starved in both runs, so these say little about frames. Their p99 was 12.6 s before, and with the journal over 1% of the sightings never came, which missed a rule of timing. [The cause](bugs/frames-read-bodies-that-do-not-fit.md) was in the frames, and not in the journal.
 
 ## What is left
 
