@@ -4,6 +4,7 @@ use std::io::{Write, stdout};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use axum::serve::ListenerExt;
@@ -14,15 +15,16 @@ use hearth_core::{Hash, PublicKey};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::api::routes;
-use crate::connection::Link;
 use crate::folder::{Contact, Folder};
 use crate::home::Home;
 use crate::keys::KeyFiles;
-use crate::peers::{PeerArgs, Peers};
+use crate::link::Link;
+use crate::peers::PeerArgs;
+use crate::reach::Reach;
+use crate::routes;
 use crate::store::settings::{self, Host};
 use crate::store::{Database, groups};
-use crate::web::{self, Origin, Site, Way};
+use crate::web::{self, App, Origin, Site, Way};
 
 /// Requests share one connection and one database, so more threads would only wait.
 const THREADS: usize = 4;
@@ -115,17 +117,23 @@ impl HomeArgs {
         new_servers.retain(|it| !remembered.servers.contains(&it.to_string()));
         let host = self.host(&db, remembered).await?;
         let network = host.network()?;
-        let (peers, door) = Peers::open(self.peers).await?;
+        let (door, endpoint) = self.peers.listen().await?.unzip();
         let entrance = web::entrance().await.filter(|_| self.web_origin.is_none());
         let entrance_address = entrance.as_ref().map(TcpListener::local_addr).transpose()?;
         let site = Site::new(address, browser_port, entrance_address, self.web_origin);
         listeners.extend(entrance);
-        let mut link = Link::new(host, network, peers.quota());
+        let mut link = Link::new(host, network, self.peers.quota());
         link.view_room.pages = self.view_pages.unwrap_or(link.view_room.pages);
-        let home = Home::open(db, KeyFiles(folder.keys()), link, peers, site).await?;
-        tokio::spawn(home.clone().check_addresses(new_servers));
-        let methods = routes::router(home.clone(), token);
-        let routes = |way| web::around(home.clone(), methods.clone(), way);
+        let reach = Reach {
+            endpoint,
+            page_origin: site.page_origin().into(),
+            fence: self.peers.fence(),
+        };
+        let home = Home::open(db, KeyFiles(folder.keys()), link, reach).await?;
+        let app = Arc::new(App { home, site });
+        tokio::spawn(app.driver.clone().check_addresses(new_servers));
+        let methods = routes::router(app.clone(), token);
+        let routes = |way| web::around(app.clone(), methods.clone(), way);
         let ports = listeners.into_iter().map(|listener| {
             let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
             axum::serve(listener, routes(Way::Port))
@@ -142,36 +150,36 @@ impl HomeArgs {
         });
         tokio::select! {
             served = &mut api => drop(served?),
-            ended = tokio::spawn(home.clone().run_link()) => ended?,
-            ended = tokio::spawn(home.clone().keep_saving()) => ended?,
-            ended = tokio::spawn(home.clone().keep_running_errands()) => ended?,
-            ended = tokio::spawn(home.clone().keep_attesting()) => ended?,
-            ended = tokio::spawn(home.clone().keep_proving()) => ended?,
-            ended = tokio::spawn(home.clone().keep_asking_again()) => ended?,
-            ended = tokio::spawn(home.clone().keep_heeding_summons()) => ended?,
-            ended = tokio::spawn(home.clone().keep_witnessing()) => ended?,
-            ended = tokio::spawn(home.clone().keep_checking_devices()) => ended?,
-            ended = tokio::spawn(home.clone().keep_returning()) => ended?,
-            ended = tokio::spawn(home.clone().keep_reviewing_waits()) => ended?,
-            ended = tokio::spawn(home.clone().keep_knocking()) => ended?,
-            ended = tokio::spawn(home.clone().keep_sweeping()) => ended?,
-            ended = tokio::spawn(home.clone().keep_undoing()) => ended?,
-            ended = tokio::spawn(home.clone().keep_releasing_textless()) => ended?,
-            ended = tokio::spawn(home.clone().keep_spreading_revocations()) => ended?,
-            ended = tokio::spawn(home.clone().keep_warming()) => ended?,
-            ended = tokio::spawn(home.clone().keep_confirming()) => ended?,
-            ended = tokio::spawn(home.clone().keep_offering()) => ended?,
-            ended = tokio::spawn(home.clone().keep_checking_guesses()) => ended?,
-            ended = tokio::spawn(home.clone().keep_merging()) => ended?,
-            ended = tokio::spawn(home.clone().keep_notifying()) => ended?,
-            ended = tokio::spawn(home.clone().keep_syncing()) => ended?,
-            ended = tokio::spawn(home.clone().keep_answering(door)) => ended?,
+            ended = tokio::spawn(app.driver.clone().run_link()) => ended?,
+            ended = tokio::spawn(app.driver.clone().keep_saving()) => ended?,
+            ended = tokio::spawn(app.driver.clone().keep_running_errands()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_attesting()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_proving()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_asking_again()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_heeding_summons()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_witnessing()) => ended?,
+            ended = tokio::spawn(app.driver.clone().keep_checking_devices()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_returning()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_reviewing_waits()) => ended?,
+            ended = tokio::spawn(app.views.clone().keep_knocking()) => ended?,
+            ended = tokio::spawn(app.owning.clone().keep_sweeping()) => ended?,
+            ended = tokio::spawn(app.owning.clone().keep_undoing()) => ended?,
+            ended = tokio::spawn(app.owning.clone().keep_releasing_textless()) => ended?,
+            ended = tokio::spawn(app.owning.clone().keep_spreading_revocations()) => ended?,
+            ended = tokio::spawn(app.writes.clone().keep_warming()) => ended?,
+            ended = tokio::spawn(app.writes.clone().keep_confirming()) => ended?,
+            ended = tokio::spawn(app.writes.clone().keep_offering()) => ended?,
+            ended = tokio::spawn(app.writes.clone().keep_checking_guesses()) => ended?,
+            ended = tokio::spawn(app.writes.clone().keep_merging()) => ended?,
+            ended = tokio::spawn(app.clone().keep_notifying()) => ended?,
+            ended = tokio::spawn(app.peers.clone().keep_syncing()) => ended?,
+            ended = tokio::spawn(app.peers.clone().keep_answering(door)) => ended?,
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }
         // The port is held until nobody is told to use it.
         drop(announced);
-        Ok(home.save(true).await?)
+        Ok(app.driver.save(true).await?)
     }
 
     /// What was remembered of the host, changed by what was given.

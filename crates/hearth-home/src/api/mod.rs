@@ -6,7 +6,6 @@
 
 mod apps;
 mod attachments;
-mod client;
 mod following;
 mod identity;
 mod log;
@@ -15,10 +14,9 @@ mod notifying;
 mod peers;
 mod reading;
 mod records;
-pub(crate) mod routes;
 mod safety;
 mod sign_ups;
-mod strict;
+pub(crate) mod strict;
 mod web;
 mod writing;
 
@@ -27,7 +25,6 @@ use serde::de::DeserializeOwned;
 
 pub use self::apps::*;
 pub use self::attachments::*;
-pub use self::client::Client;
 pub use self::following::*;
 pub use self::identity::*;
 pub use self::log::*;

@@ -6,8 +6,8 @@
 use hearth_client::Hints;
 use hearth_core::GroupId;
 
-use super::News;
-use crate::connection::{Link, Note};
+use crate::link::News;
+use crate::link::{Link, Note};
 
 impl Link {
     pub(crate) fn review_attention(&mut self) {

@@ -10,9 +10,9 @@ use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{Cid, GroupId, PostUri, Record};
 
 use super::Checked;
+use super::Owning;
 use crate::Error;
 use crate::api::{FetchRecords, FetchedRecords};
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::groups::Membership;
 use crate::store::records;
@@ -22,7 +22,7 @@ use crate::views::{CONFIRM_PATIENCE, attachments};
 /// One call asks for records until they have this many bytes.
 const CALL_BYTES: u32 = 64 << 10;
 
-impl Home {
+impl Owning {
     /// Takes up a group, and fetches what this server lacks of the member's posts in one stretch of its log.
     pub(crate) async fn fetch_records(
         &self,
@@ -34,7 +34,11 @@ impl Home {
             versions,
             ..GetOwnPosts::after(group, after)
         };
-        let list = self.own_posts(member, request).await.map_err(failure)?;
+        let list = self
+            .views
+            .own_posts(member, request)
+            .await
+            .map_err(failure)?;
         if after == 0 && !self.link.lock().has_forgotten(group, &owner) {
             let (standing, since) = (None, 0);
             let memberships = vec![Membership {
@@ -52,7 +56,7 @@ impl Home {
             )
             .await?;
             // Someone who has gone from a private group is refused, and so learns where they stand.
-            self.visit(member, group, CONFIRM_PATIENCE).await.ok();
+            self.views.visit(member, group, CONFIRM_PATIENCE).await.ok();
         }
         let current = list
             .posts
@@ -107,6 +111,7 @@ impl Home {
                 .map(|&(uri, it)| BodyRef { uri, cid: it.cid }),
         );
         let reply = self
+            .link
             .call(
                 &member.device,
                 GetBodies {
@@ -136,7 +141,7 @@ impl Home {
                 parts.extend(new.into_iter().filter_map(|it| it.bytes));
                 Ok(())
             };
-            let fetched = self.fetch_parts(member, ask, came).await;
+            let fetched = self.views.fetch_parts(member, ask, came).await;
             whole += u64::from(fetched.is_ok());
             checked.recovered.push(Recovered {
                 group,
@@ -166,7 +171,7 @@ impl Home {
 
     async fn keep(&self, member: &Member, mut checked: Checked) -> Result<(), Error> {
         checked.is_fetched = true;
-        let _turn = self.turn(member).await;
+        let _turn = self.intake.turn(member).await;
         self.take_in(member.did, checked, &Default::default(), false)
             .await
             .map(drop)

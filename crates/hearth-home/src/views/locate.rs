@@ -12,9 +12,9 @@ use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{Cid, Did, EditId, Entry, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict};
 use tokio::time::timeout;
 
+use super::Views;
 use super::Visit;
 use crate::Error;
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
 use crate::store::recovered;
@@ -22,7 +22,7 @@ use crate::store::recovered;
 /// How long an edit waits for the host to say which group its post is in.
 const CHECK_PATIENCE: Duration = Duration::from_secs(1);
 
-impl Home {
+impl Views {
     /// Which of a member's groups a post is in: by what this server holds, or else by asking.
     pub(crate) async fn group_of(&self, member: &Member, uri: PostUri) -> Result<GroupId, Error> {
         let groups = self.groups_of(member);
@@ -219,6 +219,7 @@ impl Home {
         let at = self.find_post(member, group, post).await?.at;
         let request = Lookup { group, post }.version_at(at);
         let found = self
+            .link
             .call(&member.device, request)
             .await
             .ok()
@@ -264,7 +265,13 @@ impl Home {
     /// Asks the host whose a post is, and where.
     async fn find_post(&self, member: &Member, group: GroupId, post: EditId) -> Option<FoundPost> {
         let lookup = Lookup { group, post };
-        lookup.hear(&self.call(&member.device, lookup.question()).await.ok()?)
+        lookup.hear(
+            &self
+                .link
+                .call(&member.device, lookup.question())
+                .await
+                .ok()?,
+        )
     }
 
     /// Asks the host for the entry of an edit.
@@ -282,7 +289,7 @@ impl Home {
             limit: Some(1),
             evidence: false,
         };
-        let frame = self.call(&member.device, request).await.ok()?.frame?;
+        let frame = self.link.call(&member.device, request).await.ok()?.frame?;
         let entries = frame.entries(&frame.header.unverified().ok()?, None).ok()?;
         entries
             .into_iter()
@@ -322,7 +329,7 @@ impl Home {
             runs: Vec::new(),
             signed: false,
         };
-        self.call(&member.device, request).await
+        self.link.call(&member.device, request).await
     }
 }
 

@@ -15,11 +15,13 @@ pub(crate) mod intents;
 mod invites;
 mod late_bodies;
 mod locate;
+mod log;
 mod moderation;
 pub(crate) mod names;
 mod naming;
+mod outlook;
+mod own_posts;
 mod posts;
-mod standing;
 mod tallies;
 pub(crate) mod timely;
 mod whole;
@@ -32,14 +34,21 @@ use hearth_core::{Did, GroupId, PageKey, Standing};
 use tokio::time::Instant;
 
 pub(crate) use self::locate::place_in;
-pub(crate) use self::naming::{channel_in, only_one};
+pub(crate) use self::naming::{CARD_CHANNEL, card_channel, channel_in, only_one};
+pub(crate) use self::outlook::role_in;
+pub(crate) use self::own_posts::LOG_PATIENCE;
 pub(crate) use self::posts::text_of;
 use crate::Error;
+use crate::accepting::Intake;
 use crate::api::AsOf;
-use crate::connection::Link;
-use crate::home::Home;
+use crate::connection::SharedLink;
+use crate::driver::Driver;
+use crate::link::Link;
 use crate::members::Member;
+use crate::members::Members;
+use crate::store::Database;
 use crate::store::rooms;
+use std::sync::Arc;
 
 /// How long a read waits for its confirmation. It outlasts an election.
 pub(crate) const CONFIRM_PATIENCE: Duration = Duration::from_secs(3);
@@ -47,6 +56,15 @@ pub(crate) const CONFIRM_PATIENCE: Duration = Duration::from_secs(3);
 const OFFLINE_PATIENCE: Duration = Duration::from_millis(500);
 /// How long a confirmed read waits for pages and bodies.
 const FETCH_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Answers reads.
+pub(crate) struct Views {
+    pub(crate) db: Database,
+    pub(crate) link: Arc<SharedLink>,
+    pub(crate) members: Arc<Members>,
+    pub(crate) driver: Arc<Driver>,
+    pub(crate) intake: Arc<Intake>,
+}
 
 /// One member's look at one group.
 #[derive(Clone, Copy)]
@@ -84,7 +102,7 @@ impl Visit<'_> {
     }
 }
 
-impl Home {
+impl Views {
     /// Brings a group's view up to date for a member, as far as can be done within `patience`.
     /// A group that the member could read once is followed from then on.
     pub(crate) async fn visit<'a>(
@@ -102,10 +120,11 @@ impl Home {
             (!offline).then_some(patience)
         };
         let patience = self
+            .link
             .until(began + OFFLINE_PATIENCE, hopeful)
             .await
             .unwrap_or_default();
-        let confirmed = self.until(began + patience, |link| {
+        let confirmed = self.link.until(began + patience, |link| {
             let Some(followed) = link.followed(group) else {
                 return Some(false);
             };
@@ -121,7 +140,7 @@ impl Home {
             confirmed,
         };
         if confirmed {
-            self.check_standing(&member.device, group).await;
+            self.driver.check_standing(&member.device, group).await;
         }
 
         let mut link = self.link.lock();
@@ -170,9 +189,11 @@ impl Home {
                 });
                 behind.is_empty().then_some(())
             };
-            let done = self.until(deadline.min(Instant::now() + CONFIRM_PATIENCE), is_done);
+            let done = self
+                .link
+                .until(deadline.min(Instant::now() + CONFIRM_PATIENCE), is_done);
             if done.await.is_some() || Instant::now() >= deadline {
-                self.save(false).await?;
+                self.driver.save(false).await?;
                 return Ok(behind.into_iter().map(|it| it.0).collect());
             }
         }
@@ -218,7 +239,7 @@ impl Home {
     /// Fetches pages into the view, if that can be done in time.
     async fn load(&self, visit: Visit<'_>, keys: &[PageKey]) {
         let held = |link: &mut Link| link.client().load(visit.group, keys).then_some(());
-        self.until(self.fetch_deadline(visit), held).await;
+        self.link.until(self.fetch_deadline(visit), held).await;
     }
 }
 

@@ -11,8 +11,8 @@ use tokio::sync::Notify;
 
 use super::gather::{Found, Matches, Query, Reading, Sweep};
 use crate::Error;
-use crate::connection::Link;
-use crate::home::Home;
+use crate::link::Link;
+use crate::web::App;
 
 /// How soon a fetch is repeated if its subject has changed, and if it has not.
 const REFETCH: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));
@@ -64,11 +64,11 @@ struct Fetch {
 }
 
 impl Tab {
-    pub(super) fn new(home: Arc<Home>, did: Did) -> Self {
+    pub(super) fn new(app: Arc<App>, did: Did) -> Self {
         Self {
             did,
             session: None,
-            reading: Reading::new(home, did),
+            reading: Reading::new(app, did),
             mentions: Mutex::default(),
             sweep: Mutex::default(),
             view_matches: Latest(Mutex::default()),

@@ -24,9 +24,9 @@ use hearth_core::{Did, GroupId, Record, Seq};
 use rusqlite::Connection;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Writes;
 use crate::Error;
 use crate::api::{OwedTexts, PayTexts};
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::offers::{self, Offer};
@@ -112,7 +112,7 @@ impl Version {
     }
 }
 
-impl Home {
+impl Writes {
     /// Makes rounds, for ever.
     pub(crate) async fn keep_offering(self: Arc<Self>) {
         let (mut rest, mut listed) = (REST, None);
@@ -161,7 +161,7 @@ impl Home {
         };
         let began = Instant::now();
         let deadline = began + wait.max(CONFIRM_PATIENCE);
-        let mut behind = self.catch_up(member, deadline).await?;
+        let mut behind = self.views.catch_up(member, deadline).await?;
         if behind.is_empty() {
             behind = self.list_unseen_debts(member, deadline).await?;
         }
@@ -252,7 +252,7 @@ impl Home {
     }
 
     fn is_urgent(&self, last: &Round) -> bool {
-        let is_released = |(&group, &seq)| !self.link.lock().is_withheld(group, seq);
+        let is_released = |(&group, &seq)| !self.link.lock().seal_withholds(group, seq);
         let has_new = self.link.lock().has_new_offers;
         has_new
             || self.epoch_to_offer_in() != Some(last.epoch)
@@ -315,7 +315,7 @@ impl Home {
                 Live::Pending => {}
                 Live::Version(it) => {
                     let seq = it.text.seq;
-                    if self.link.lock().is_withheld(pair.0, seq) {
+                    if self.link.lock().seal_withholds(pair.0, seq) {
                         let oldest = round.withheld.entry(pair.0).or_insert(seq);
                         *oldest = seq.min(*oldest);
                     }
@@ -370,10 +370,10 @@ impl Home {
         if asked.is_empty() {
             return Ok(Vec::new());
         }
-        let member = self.member(Some(author.as_str())).await?;
+        let member = self.members.member(Some(author.as_str())).await?;
         let texts = asked.iter().map(|version| version.text).collect();
         let call = KeepTexts { group, texts };
-        match self.call_within(PATIENCE, &member.device, call).await {
+        match self.link.call_within(PATIENCE, &member.device, call).await {
             Ok(KeptTexts {
                 stale: false,
                 texts,

@@ -2,10 +2,10 @@
 
 use hearth_core::{Action, Did, EditId, Reason, Verdict, text};
 
+use super::Writes;
 use super::rebasing::Base;
 use super::resending::objects;
 use crate::Error;
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::resends;
@@ -69,7 +69,7 @@ impl Setting {
     }
 }
 
-impl Home {
+impl Writes {
     /// Refuses a rejected edit if the member has set the same thing since, and that stands.
     pub(super) async fn check_not_superseded(
         &self,

@@ -2,22 +2,26 @@
 
 use hearth_core::Device;
 
+use super::Writes;
 use crate::Error;
 use crate::api::{ConfirmOwner, GroupInfo};
-use crate::home::Home;
 use crate::members::Member;
 use crate::views::CONFIRM_PATIENCE;
 
-impl Home {
+impl Writes {
     /// Reports to a group's seal by the member's root key.
     pub(crate) async fn confirm_owner(
         &self,
         member: &Member,
         request: ConfirmOwner,
     ) -> Result<GroupInfo, Error> {
-        let root = Device::root(self.root(member, request.phrase.as_deref())?.key());
-        let (group, did) = (self.group_named(member, &request.group).await?, member.did);
+        let root = Device::root(self.members.root(member, request.phrase.as_deref())?.key());
+        let (group, did) = (
+            self.views.group_named(member, &request.group).await?,
+            member.did,
+        );
         let seal = self
+            .views
             .current_outlook(member, group, CONFIRM_PATIENCE)
             .await?
             .seal;
@@ -26,8 +30,9 @@ impl Home {
                 "this server sees no seal that waits for your root key".into(),
             ));
         };
-        let reports = vec![(self.report_of(did, epoch).await?, Vec::new())];
+        let reports = vec![(self.returner.report_of(did, epoch).await?, Vec::new())];
         if !self
+            .returner
             .tell_as(Some(&root), (group, did), Some(epoch), reports)
             .await?
         {
@@ -35,6 +40,6 @@ impl Home {
                 "the host did not answer; try again".into(),
             ));
         }
-        self.show_group(member, &request.group).await
+        self.views.show_group(member, &request.group).await
     }
 }

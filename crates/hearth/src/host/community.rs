@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use hearth_core::{Did, GroupId, Profile};
+use hearth_home::Client;
 use hearth_home::api::{
-    Change, CheckPhrase, Client, GetStatus, ListResidents, ListSignUps, MakeWebLink, SetSignUps,
-    Settle, Status, WhoAmI, WriteOnce, Written,
+    Change, CheckPhrase, GetStatus, ListResidents, ListSignUps, MakeWebLink, SetSignUps, Settle,
+    Status, WhoAmI, WriteOnce, Written,
 };
 use serde::{Deserialize, Serialize};
 

@@ -24,7 +24,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use hearth_home::api::{AsOf, Client};
+use hearth_home::Client;
+use hearth_home::api::AsOf;
 use serde::Serialize;
 
 use crate::output;

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::{Listener, MOST_HELD_UP};
 use crate::Error;
 use crate::api::{AsOf, Follow, Update};
-use crate::following::News;
+use crate::link::News;
 
 /// The entries that are fetched at a time.
 const PAGE_ENTRIES: Seq = 1024;
@@ -90,7 +90,7 @@ impl Listener {
             limit: Some((end.seq - from.seq).min(PAGE_ENTRIES) as u32),
             evidence: false,
         };
-        let entries = match self.home.call(&self.member.device, request).await {
+        let entries = match self.views.link.call(&self.member.device, request).await {
             Ok(log) => self.believed(log, from).unwrap_or_default(),
             Err(problem) if problem.error == ProblemCode::Unavailable => Vec::new(),
             Err(_) => {
@@ -109,7 +109,13 @@ impl Listener {
     /// A reply's entries, if the host has signed that they are the ones after `from`.
     fn believed(&self, log: Log, from: Place) -> Option<Vec<Applied>> {
         let frame = log.frame?;
-        let header = self.home.link.lock().client().believe(&frame.header).ok()?;
+        let header = self
+            .views
+            .link
+            .lock()
+            .client()
+            .believe(&frame.header)
+            .ok()?;
         if (header.group, header.epoch, header.first) != (self.group, from.epoch, from.seq + 1) {
             return None;
         }

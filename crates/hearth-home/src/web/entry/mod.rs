@@ -8,6 +8,7 @@ mod passkeys;
 mod phrase;
 mod sign_up;
 
+use crate::web::App;
 use std::sync::Arc;
 
 use axum::Router;
@@ -15,12 +16,11 @@ use axum::extract::DefaultBodyLimit;
 use axum::routing::{get, post};
 
 pub(super) use self::challenges::Challenges;
-use crate::home::Home;
 
 /// Bytes in one of these requests, at most.
 const REQUEST_BYTES: usize = 16 << 10;
 
-pub(super) fn router() -> Router<Arc<Home>> {
+pub(super) fn router() -> Router<Arc<App>> {
     Router::new()
         .route("/challenge", post(challenges::challenge))
         .route("/words.txt", get(phrase::words))

@@ -10,7 +10,7 @@ use hearth_core::{Claim, Did, Hash, PublicKey, Signature};
 use serde::Deserialize;
 
 use crate::Error;
-use crate::home::Home;
+use crate::web::App;
 use crate::web::Site;
 use crate::web::sessions::Begun;
 
@@ -53,15 +53,15 @@ pub(super) async fn words() -> String {
 }
 
 pub(super) async fn sign_in(
-    State(home): State<Arc<Home>>,
+    State(app): State<Arc<App>>,
     Json(proof): Json<Proof>,
 ) -> Result<Json<Begun>, Error> {
-    let did = proof.signer(&home.site)?;
-    if home.members.read().get(did.as_str()).is_none() {
+    let did = proof.signer(&app.site)?;
+    if app.members.roster.read().get(did.as_str()).is_none() {
         return Err(Error::NotFound(
             "Nobody on this server has that phrase.".into(),
         ));
     }
-    home.site.challenges.spend(&proof.challenge, now_ms())?;
-    home.begin_session(did).await.map(Json)
+    app.site.challenges.spend(&proof.challenge, now_ms())?;
+    app.begin_session(did).await.map(Json)
 }

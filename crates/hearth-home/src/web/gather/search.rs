@@ -167,7 +167,7 @@ impl Group<'_> {
         let extents = Vec::from_iter(channels.iter().flatten().map(|it| self.extent(it.id)));
         let total = extents.iter().map(|it| Some(u64::from((*it)?.1))).sum();
         let extents = Vec::from_iter(extents.into_iter().flatten());
-        let version = (self.look.home.link.lock().followed(self.id)).map(|it| it.upkeep.version());
+        let version = (self.look.app.link.lock().followed(self.id)).map(|it| it.upkeep.version());
         let asked = (
             self.id,
             query.clone(),
@@ -231,7 +231,7 @@ impl Group<'_> {
                 ..Sweep::default()
             };
         }
-        let is_online = self.look.home.link.lock().trouble().is_none();
+        let is_online = self.look.app.link.lock().trouble().is_none();
         let mut sieve = Sieve::new(query);
         while is_online && let Some((channel, end)) = sweep.next(extents) {
             let step = match sweep.reached.contains_key(&channel) {

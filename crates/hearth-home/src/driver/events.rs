@@ -14,9 +14,10 @@ use hearth_core::{
 };
 use tokio::time::Instant;
 
-use super::{Link, Note};
-use crate::following::News;
-use crate::home::{Home, now_us};
+use super::Driver;
+use crate::clock::now_us;
+use crate::link::News;
+use crate::link::{Link, Note};
 use crate::store::edits::Fate;
 use crate::store::records;
 use crate::store::retractions::Known;
@@ -42,7 +43,7 @@ enum Source {
     Peer,
 }
 
-impl Home {
+impl Driver {
     /// Keeps the connection going, for ever.
     pub(crate) async fn run_link(self: Arc<Self>) {
         loop {
@@ -64,7 +65,7 @@ impl Home {
                 }
             }
         }
-        self.changed.notify_waiters();
+        self.link.changed.notify_waiters();
     }
 
     /// Lends the client and the cargo for a peer's sake, and handles the events that follow. A
@@ -115,11 +116,11 @@ impl Home {
                 .extend((link.host.serial > 0).then_some(Note::NewKey));
             link.host.serial = link.client().serial();
             let grace = link.client().grace();
-            link.host.keep_grace(grace, crate::home::now_us() / 1000);
+            link.host.keep_grace(grace, crate::clock::now_us() / 1000);
             link.notes.push(Note::Host(link.host.clone()));
         }
         if !link.notes.is_empty() || link.cargo.has_changes() {
-            self.unsaved.notify_one();
+            self.link.unsaved.notify_one();
         }
         chores
     }

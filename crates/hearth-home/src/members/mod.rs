@@ -1,16 +1,21 @@
 //! The members who live on this server, and how they come to.
 
+mod acting;
+mod devices;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use hearth_core::{Device, Did, Invalid, PublicKey};
 
+pub(crate) use self::devices::GROUPS_AT_ONCE;
 use crate::Error;
 use crate::api::{AddMember, Identity, Origin, Residents};
-use crate::home::Home;
+use crate::connection::SharedLink;
 use crate::keys::{KeyFiles, Seed};
 use crate::store::prepared::Prepared;
 use crate::store::{Database, members};
+use parking_lot::RwLock;
 
 /// Members on one server.
 const MEMBERS: usize = hearth_core::limits::HELD_MEMBERS;
@@ -18,6 +23,16 @@ const MEMBERS: usize = hearth_core::limits::HELD_MEMBERS;
 const NAME_BYTES: usize = 64;
 /// The name of the member that a new server makes when it is first used.
 const FIRST_NAME: &str = "me";
+
+/// The members who live here.
+pub(crate) struct Members {
+    pub(crate) db: Database,
+    pub(crate) keys: KeyFiles,
+    pub(crate) link: Arc<SharedLink>,
+    pub(crate) roster: RwLock<Roster>,
+    /// Held while the first member is added, or one gets a new device.
+    pub(crate) admitting: tokio::sync::Mutex<()>,
+}
 
 /// A member who lives here.
 pub(crate) struct Member {
@@ -51,13 +66,13 @@ impl Member {
 
 /// The members, oldest first.
 #[derive(Default)]
-pub(crate) struct Members {
+pub(crate) struct Roster {
     all: Vec<Arc<Member>>,
     /// Each one's place, under their name and under their DID.
     places: HashMap<String, usize>,
 }
 
-impl Members {
+impl Roster {
     pub(crate) async fn load(db: &Database, keys: &KeyFiles) -> Result<Self, Error> {
         let mut loaded = Self::default();
         for row in db.read(members::all).await? {
@@ -123,18 +138,18 @@ pub(crate) fn unknown(name: &str) -> Error {
     ))
 }
 
-impl Home {
+impl Members {
     /// The member that a request names, or else the first, who is made if need be.
     pub(crate) async fn member(&self, named: Option<&str>) -> Result<Arc<Member>, Error> {
         if let Some(name) = named {
             return self
-                .members
+                .roster
                 .read()
                 .get(name)
                 .cloned()
                 .ok_or_else(|| unknown(name));
         }
-        let first = || self.members.read().all.first().cloned();
+        let first = || self.roster.read().all.first().cloned();
         if let Some(first) = first() {
             return Ok(first);
         }
@@ -147,7 +162,7 @@ impl Home {
 
     pub(crate) async fn add_member(&self, request: AddMember) -> Result<Identity, Error> {
         // New members can share a sync. But one must be first, and a member has one device here.
-        let alone = !matches!(request.origin, Origin::New) || self.members.read().all.is_empty();
+        let alone = !matches!(request.origin, Origin::New) || self.roster.read().all.is_empty();
         let _admitting = if alone {
             Some(self.admitting.lock().await)
         } else {
@@ -158,7 +173,7 @@ impl Home {
     }
 
     pub(crate) fn residents(&self) -> Residents {
-        let all = self.members.read().all.clone();
+        let all = self.roster.read().all.clone();
         let members = all.iter().map(|member| self.identity(member)).collect();
         Residents { members }
     }
@@ -195,7 +210,7 @@ impl Home {
 
     /// This member, if they live here and their device is not known to be revoked.
     async fn with_sound_device(&self, did: Did) -> Result<Option<Arc<Member>>, Error> {
-        let Some(member) = self.members.read().get(did.as_str()).cloned() else {
+        let Some(member) = self.roster.read().get(did.as_str()).cloned() else {
             return Ok(None);
         };
         let key = member.device.key.public();
@@ -220,12 +235,12 @@ impl Home {
         };
         self.db.write(move |db| members::put(db, &row)).await?;
         self.link.lock().add_device(device.clone());
-        Ok(self.members.write().put(name, device))
+        Ok(self.roster.write().put(name, device))
     }
 
     /// A member who is here already keeps their name. A newcomer's must be free.
     pub(crate) fn name_for(&self, did: &Did, name: String) -> Result<String, Error> {
-        let members = self.members.read();
+        let members = self.roster.read();
         if let Some(member) = members.get(did.as_str()) {
             return Ok(member.name.clone());
         }

@@ -4,44 +4,23 @@
 //! host a signature. So their verdicts are looked up first, a thousand at a time, and only the rest
 //! are read from the disk and sent.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::wire::call::GetVerdicts;
-use hearth_core::{Class, Did, EditId, GroupId, limits};
+use hearth_core::{Did, EditId, GroupId, limits};
 use tokio::time::Instant;
 
+use super::Driver;
 use crate::Error;
-use crate::connection::Link;
-use crate::home::Home;
+use crate::link::Link;
 use crate::store::edits::{self, Fate, Stored};
 
 /// The edits that may be unanswered before more of their kind are looked up.
 const WINDOW: usize = limits::CALL_ITEMS;
 /// How long a full window holds up the rest. They may be for a group that is better off.
 const PATIENCE: Duration = Duration::from_secs(2);
-
-/// The edits that wait for their look-up.
-#[derive(Default)]
-pub(crate) struct Errands {
-    /// Withdrawals, and then the others, in their order.
-    queues: [VecDeque<(GroupId, Did, EditId)>; 2],
-    /// Those that were sent, and have had no answer.
-    pub(crate) unanswered: HashSet<EditId>,
-}
-
-impl Errands {
-    #[expect(clippy::indexing_slicing, reason = "each kind has a queue")]
-    pub(crate) fn add(&mut self, stored: &Stored) {
-        let kind = usize::from(stored.edit.action.class() != Class::Withdrawal);
-        self.queues[kind].push_back((stored.group, stored.author, stored.id()));
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.queues.iter().map(VecDeque::len).sum()
-    }
-}
 
 impl Link {
     /// The next edits of one member in one group, if it is time for them.
@@ -63,11 +42,12 @@ impl Link {
     }
 }
 
-impl Home {
+impl Driver {
     /// Runs errands, for ever.
     pub(crate) async fn keep_running_errands(self: Arc<Self>) {
         loop {
             let next = self
+                .link
                 .until(Instant::now() + PATIENCE, |link| link.next_errand(false))
                 .await;
             let Some((group, author, ids)) = next.or_else(|| self.link.lock().next_errand(true))
@@ -103,6 +83,7 @@ impl Home {
             signed: false,
         };
         let found = self
+            .link
             .call(&device, question)
             .await
             .map(|it| it.verdicts)
@@ -151,7 +132,7 @@ impl Home {
             link.errands.unanswered.insert(stored.id());
             link.carry(&stored, record, true, None)?;
         }
-        self.unsaved.notify_one();
+        self.link.unsaved.notify_one();
         Ok(())
     }
 }
@@ -162,19 +143,21 @@ mod tests {
     use hearth_core::Action;
 
     use super::*;
+    use crate::home::Home;
 
     #[tokio::test]
     async fn an_edit_that_is_listed_as_lost_during_its_look_up_is_not_sent() {
         let (folder, group) = (tempfile::tempdir().unwrap(), GroupId([1; 20]));
         let home = Home::unconnected(folder.path()).await;
-        let member = home.member(None).await.unwrap();
+        let member = home.members.member(None).await.unwrap();
         let edits = [(); 2].map(|()| {
-            home.prepare(
-                &member.device,
-                Some(group),
-                Writing::new(Action::Leave {}, 1),
-            )
-            .unwrap()
+            home.intake
+                .prepare(
+                    &member.device,
+                    Some(group),
+                    Writing::new(Action::Leave {}, 1),
+                )
+                .unwrap()
         });
         let ids = edits.each_ref().map(|it| it.stored.id());
         let stored = home
@@ -186,7 +169,8 @@ mod tests {
             .lock()
             .waits
             .hold(Instant::now(), pair, ids[0], lost);
-        home.run_errand(group, member.did, ids.into())
+        home.driver
+            .run_errand(group, member.did, ids.into())
             .await
             .unwrap();
         assert_eq!(home.link.lock().errands.unanswered, [ids[1]].into());

@@ -6,17 +6,17 @@
 
 use hearth_core::{Action, Did, EditId, GroupId};
 
+use super::Returner;
 use crate::Error;
-use crate::home::Home;
+use crate::accepting::writing;
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
 use crate::store::{attestations, members};
-use crate::writes::writing;
 
-impl Home {
+impl Returner {
     /// Signs again those of a member's `disowned` edits that call for it.
     pub(crate) async fn sign_again(&self, author: Did, disowned: Vec<EditId>) -> Result<(), Error> {
-        let member = self.member(Some(author.as_str())).await?;
+        let member = self.members.member(Some(author.as_str())).await?;
         let this = member.device.key.public();
         for id in disowned {
             let once_saved = move |db: &_| {
@@ -36,12 +36,14 @@ impl Home {
 
     #[expect(clippy::expect_used, reason = "a retraction names a post")]
     async fn retract_again(&self, member: &Member, old: Stored) -> Result<(), Error> {
-        let _turn = self.turn(member).await;
+        let _turn = self.intake.turn(member).await;
         let uri = old.uri().expect("a retraction names a post");
         let all = self.db.read(move |db| edits::of_post(db, &uri)).await?;
         if !(all.iter()).any(|it| it.group == old.group && it.retracts().is_some()) {
-            let again = self.prepare(&member.device, Some(old.group), writing(old.edit.action))?;
-            self.accept(vec![again]).await?;
+            let again =
+                self.intake
+                    .prepare(&member.device, Some(old.group), writing(old.edit.action))?;
+            self.intake.accept(vec![again]).await?;
         }
         Ok(())
     }
@@ -54,7 +56,7 @@ impl Home {
         post: EditId,
     ) -> Result<(), Error> {
         let hiding = writing(Action::Hide { post, on: true });
-        let hiding = self.prepare(&owner.device, Some(group), hiding)?;
-        self.accept(vec![hiding]).await.map(drop)
+        let hiding = self.intake.prepare(&owner.device, Some(group), hiding)?;
+        self.intake.accept(vec![hiding]).await.map(drop)
     }
 }

@@ -1,5 +1,7 @@
 //! A blocking client of the local API.
 
+mod follower;
+
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -10,11 +12,12 @@ use hearth_core::EditId;
 use serde::de::DeserializeOwned;
 use ureq::SendBody;
 
-use super::{
-    EditState, Follow, Follower, GetStatus, LocateLog, MEMBER_HEADER, Method, Resend, Settle,
-    Status, Write, WriteOnce, Written,
-};
+pub use self::follower::Follower;
 use crate::Error;
+use crate::api::{
+    EditState, Follow, GetStatus, LocateLog, MEMBER_HEADER, Method, Resend, Settle, Status, Write,
+    WriteOnce, Written,
+};
 use crate::folder::{Contact, Folder};
 use crate::keys::KeyFiles;
 
@@ -202,7 +205,7 @@ impl Client {
     }
 
     fn post(&self, name: &str, body: &[u8], patience: Option<Duration>) -> Result<Reply, Error> {
-        let limit = super::REQUEST_BYTES;
+        let limit = crate::api::REQUEST_BYTES;
         hearth_core::Invalid::within("the request's size in bytes", body.len(), limit)?;
         let mut call = (self.agent)
             .post(format!("http://{}/api/{}", self.contact.address, name))

@@ -12,9 +12,11 @@
 use hearth_client::View;
 use hearth_core::{Did, EditId, GroupId, Verdict, limits};
 
-use super::Returns;
-use crate::connection::{Link, Note};
+use crate::link::Returns;
+use crate::link::{Link, Note};
 use crate::store::settings::Provisional;
+use hearth_core::Receipt;
+use hearth_core::wire::call::Proof;
 
 impl Link {
     /// Verdicts of this epoch are about to be believed. A server that has never met its host must
@@ -132,6 +134,39 @@ impl Link {
     }
 }
 
+impl Link {
+    /// Takes a receipt that a peer brought for an edit of `author`'s.
+    pub(crate) fn receive(&mut self, author: Did, receipt: &Receipt) {
+        let &Receipt { group, id, .. } = receipt;
+        self.proven(Some(receipt.epoch), group, author, id, receipt.verdict);
+        if receipt.kept && Some(receipt.epoch) >= self.host.epoch {
+            self.notes.push(Note::Confirmed(vec![id]));
+        }
+        if let Some(signed) = &receipt.attestation {
+            self.client().remember(signed);
+        }
+        self.notes
+            .extend(receipt.attestation.clone().map(Note::Carried));
+    }
+
+    /// Takes the proof that came with some verdicts.
+    pub(crate) fn proved(&mut self, group: GroupId, proof: Proof) {
+        let epoch = proof
+            .attestations
+            .first()
+            .and_then(|it| it.unverified().ok());
+        if let Some((readers, it)) = proof.readers.zip(epoch) {
+            self.notes
+                .push(Note::Readers((group, it.epoch), readers, false));
+        }
+        for signed in &proof.attestations {
+            self.client().remember(signed);
+        }
+        self.notes
+            .extend(proof.attestations.into_iter().map(Note::Attested));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use hearth_client::Writing;
@@ -184,11 +219,14 @@ mod tests {
         for (epoch, fate) in [(1, Fate::Pending), (2, Fate::Decided(verdict))] {
             let (folder, group) = (tempfile::tempdir().unwrap(), GroupId([1; 20]));
             let home = Home::unconnected(folder.path()).await;
-            let member = home.member(None).await.unwrap();
+            let member = home.members.member(None).await.unwrap();
             home.link.lock().learn_epoch(Some(1));
             let naming = Writing::new(Action::SetName { name: "A".into() }, 1);
-            let edit = home.prepare(&member.device, Some(group), naming).unwrap();
-            let id = home.accept(vec![edit]).await.unwrap()[0].id;
+            let edit = home
+                .intake
+                .prepare(&member.device, Some(group), naming)
+                .unwrap();
+            let id = home.intake.accept(vec![edit]).await.unwrap()[0].id;
             let row = Attested {
                 id,
                 verdict,
@@ -201,12 +239,12 @@ mod tests {
                 Note::Attested(proof),
             ];
             home.link.lock().notes.extend(notes);
-            home.save(false).await.unwrap();
+            home.driver.save(false).await.unwrap();
             // The disk names it as a suspect, and a host in `epoch` says that it has no verdict.
             home.link.lock().learn_epoch(Some(epoch));
             let finding = Note::FalseVerdict(group, member.did, id);
             home.link.lock().notes.push(finding);
-            home.save(false).await.unwrap();
+            home.driver.save(false).await.unwrap();
             let stored = home.db.read(move |db| edits::get(db, id)).await.unwrap();
             assert_eq!(stored.unwrap().fate, fate);
         }

@@ -12,7 +12,7 @@ use hearth_client::Changes;
 use hearth_core::GroupId;
 use tokio::time::Instant;
 
-use crate::connection::{Link, Wanted};
+use super::Link;
 
 /// What all views that nobody looks at may write in a second.
 const QUIET_BYTES_S: f64 = 24_000.0;
@@ -173,6 +173,38 @@ fn cuts<T>(mut uses: Vec<(T, usize, usize)>, mut room: usize) -> Vec<(T, usize)>
         (bytes > share).then_some((user, share))
     };
     uses.into_iter().filter_map(cut).collect()
+}
+
+/// Which views to write, beside those that must not wait.
+pub(crate) enum Wanted {
+    /// Those that have rested, and every erasure.
+    Due,
+    /// These, which are sorted.
+    These(Vec<GroupId>),
+    All,
+}
+
+impl Wanted {
+    pub(crate) fn all_if(all: bool) -> Self {
+        if all {
+            Self::All
+        } else {
+            Self::These(Vec::new())
+        }
+    }
+
+    /// Whether the stored view must not stay as it is.
+    pub(crate) fn outdates(&self, (group, changes): &(GroupId, Changes)) -> bool {
+        changes.erases || matches!(self, Self::These(_)) && self.names(*group)
+    }
+
+    pub(crate) fn names(&self, group: GroupId) -> bool {
+        match self {
+            Self::Due => false,
+            Self::These(groups) => groups.binary_search(&group).is_ok(),
+            Self::All => true,
+        }
+    }
 }
 
 #[cfg(test)]

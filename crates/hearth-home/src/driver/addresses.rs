@@ -15,23 +15,14 @@ use hearth_core::backoff::Backoff;
 use hearth_core::wire::ServerMessage;
 use tokio::time::{sleep, timeout};
 
-use super::{Link, Note};
-use crate::home::Home;
+use super::Driver;
+use crate::link::{Link, Note};
 
 /// How long an address has to say hello, and the pause before each try.
 const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Backoff = Backoff::new(500, 600_000);
 
-/// What addresses have shown since the server started.
-#[derive(Clone, Default)]
-pub(crate) struct Addresses {
-    /// The one that the connection last had.
-    pub(crate) reached: Option<String>,
-    /// Those that were dropped.
-    pub(crate) foreign: Vec<String>,
-}
-
-impl Home {
+impl Driver {
     /// Asks each of these addresses until it has shown a key.
     pub(crate) async fn check_addresses(self: Arc<Self>, new: Vec<Address>) {
         join_all(new.iter().map(|address| self.check_address(address))).await;

@@ -9,12 +9,12 @@ use std::time::Duration;
 use hearth_core::page::{Core, Role};
 use hearth_core::{Action, Did, EditId, Effect, Entry, GroupId, Page, PageKey, Seq};
 
+use super::Views;
 use crate::Error;
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits;
 
-impl Home {
+impl Views {
     /// A member's outlook, after waiting up to `patience` for the view to be confirmed.
     pub(crate) async fn current_outlook(
         &self,
@@ -196,7 +196,7 @@ fn is_free_for_role(core: &Core, name: &str, id: EditId) -> bool {
 }
 
 /// The role that a member means by an id or a name.
-pub(super) fn role_in<'a>(core: &'a Core, text: &str) -> Result<&'a Role, Error> {
+pub(crate) fn role_in<'a>(core: &'a Core, text: &str) -> Result<&'a Role, Error> {
     let by_id = text.parse().ok().and_then(|id| Some(core.role(&id)?.1));
     let found = by_id.or_else(|| core.role_named(text));
     if let (None, Some(found)) = (by_id, found) {

@@ -2,8 +2,8 @@
 
 use hearth_core::{Class, EditId, Retry, Wait};
 
-use super::outbox::{GIVEN_UP, UNCONFIRMED};
-use crate::connection::Link;
+use super::states::{GIVEN_UP, UNCONFIRMED};
+use crate::link::Link;
 use crate::store::edits::Stored;
 
 /// How many earlier edits are searched for the cause of a wait.

@@ -413,7 +413,7 @@ impl Waits {
         let Some((before, local, moves)) = after else {
             return match self.is_blocked(awaited, named.map_or(Local::Other, |it| it.1)) {
                 true => self.block(now, id, Awaited::Edit(awaited), None),
-                false => self.follow(now, facts, awaited),
+                false => self.queue_behind(now, facts, awaited),
             };
         };
 
@@ -447,7 +447,9 @@ impl Waits {
             (None, Some(ahead)) if ahead != before => {
                 self.park(now, id, Awaited::Edit(ahead), Cause::Passed);
             }
-            (None, Some(_)) if !self.is_blocked(before, local) => self.follow(now, facts, before),
+            (None, Some(_)) if !self.is_blocked(before, local) => {
+                self.queue_behind(now, facts, before)
+            }
             (None, Some(_)) => self.park(now, id, Awaited::Edit(before), Cause::Follows),
             (None, None) => {
                 self.park(now, id, Awaited::Edit(before), Cause::Passed);
@@ -559,7 +561,7 @@ impl Waits {
 
     /// Keeps an edit behind one that is not blocked. The client sees to that for a chain that it has
     /// whole and seals itself, which is cheap to try again.
-    fn follow(&mut self, now: Instant, facts: &Facts, awaited: EditId) {
+    fn queue_behind(&mut self, now: Instant, facts: &Facts, awaited: EditId) {
         let (id, waiter) = (facts.id, &self.waiters[&facts.id]);
         let (pair, is_apart) = (waiter.pair, waiter.is_stopped || facts.returns);
         let ahead = self.waiters.entry(awaited).or_insert(Waiter::new(pair));

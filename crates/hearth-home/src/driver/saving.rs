@@ -2,7 +2,7 @@
 //!
 //! Verdicts, standings and erasures are written at once, and with them any view that has new
 //! channels or roles, or has shut someone out. Other views are written as their
-//! [upkeep](crate::following::Upkeep) allows. Nothing here is the only copy: an edit
+//! [upkeep](crate::link::Wanted) allows. Nothing here is the only copy: an edit
 //! whose verdict is lost in a crash is sent again and gets the same one, and a view goes on from
 //! wherever it was saved. A read has its view written before it is shown, so what a member saw
 //! never goes back, and a post that they saw retracted is off the disk.
@@ -15,22 +15,17 @@ use std::time::Duration;
 
 use hearth_client::Changes;
 use hearth_client::peer::Parcel;
-use hearth_core::page::Channel;
-use hearth_core::wire::call::Readers;
-use hearth_core::{
-    Action, Attestation, Did, EditId, GroupId, Place, PostUri, PublicKey, Reason, Seq, Signed,
-    Verdict,
-};
+use hearth_core::{Action, Attestation, Did, EditId, GroupId, PostUri, Reason, Signed, Verdict};
 use rusqlite::Connection;
 
-use super::Link;
+use super::Driver;
 use crate::Error;
-use crate::home::Home;
+use crate::link::{Link, Note, Wanted};
 use crate::store::edits::{self, Fate, Stored};
-use crate::store::groups::{self, Membership};
+use crate::store::groups::{self};
 use crate::store::retractions::{self, Known, Post};
-use crate::store::settings::{self, Host};
-use crate::store::sweeps::{self, Swept};
+use crate::store::settings::{self};
+use crate::store::sweeps::{self};
 use crate::store::{attestations, closings, members, parcels, peers, records, returning};
 use crate::store::{false_epochs, offers, resends, unconfirmed, uploads, views, witnessed};
 
@@ -39,112 +34,6 @@ const SAVE_PERIOD: Duration = Duration::from_secs(1);
 /// The least time between two writes that no request waits for. Without it, each post of a steady
 /// writer would wait for the sync of the last one's verdict.
 const SAVE_REST: Duration = Duration::from_millis(20);
-
-/// Something to write to disk.
-#[derive(Clone)]
-pub(crate) enum Note {
-    Host(Host),
-    /// This epoch has begun, so the host may have lost saved edits.
-    NewEpoch(Option<u32>),
-    /// The host is in this epoch, and what a peer showed of later ones was forged.
-    FalseEpoch(u32),
-    /// The host has never given the verdict that a peer showed for this edit.
-    FalseVerdict(GroupId, Did, EditId),
-    /// The host signs with a new key.
-    NewKey,
-    Settled(EditId, Fate),
-    /// An entry from the host shows that an edit is saved, in case it stands as rejected here.
-    Overruled(Did, EditId, Seq),
-    /// An entry from a peer does. It comes with no proof, so the host is to be asked.
-    Shown(EditId),
-    Attested(Signed<Attestation>),
-    /// An attestation from a receipt, which says nothing of readers. So the host is still asked.
-    Carried(Signed<Attestation>),
-    /// The host says that the texts of these edits are no longer owed.
-    Paid(Vec<EditId>),
-    /// These edits wait for no more word of their texts.
-    Confirmed(Vec<EditId>),
-    /// The host has been asked to attest these edits.
-    Checked(Vec<EditId>),
-    /// A group's closings in an epoch, and whether the host was asked for them.
-    Readers((GroupId, u32), Readers, bool),
-    /// There may be more up to this entry, which are to be asked for by this time.
-    Unlisted((GroupId, u32), Seq, u64),
-    /// They have been, up to this entry.
-    Listed((GroupId, u32), Seq),
-    /// An edit has waited in vain for a lost one.
-    Stranded(EditId),
-    /// This group's shard is given up, so the member's pending edits to it are lost.
-    GivenUp(GroupId, Did),
-    /// A rejection cannot be taken back to the host.
-    Returned(EditId),
-    /// A closing is saved in the present epoch, and so need not be recalled.
-    Survived(GroupId, EditId),
-    /// A member has reported to a group, or has no need to.
-    Reported(GroupId, Did),
-    Membership(Membership),
-    /// Where the host admitted a member to a group, or that this has ended.
-    Admission(GroupId, Did, Option<Place>),
-    /// A member has no more to do with a group.
-    Forgotten(GroupId, Did),
-    /// A member loses sight of a group that has these channels.
-    LastChannels(GroupId, Did, Vec<Channel>),
-    /// A member has seen that a group has this name.
-    LastName(GroupId, Did, String),
-    /// A post is no longer hidden, and the host's caches may lack its bodies.
-    Reshown(GroupId, EditId),
-    /// A member's edit has revised this post, and the caches have dropped its files.
-    Revised(EditId, EditId),
-    /// No member here may see a group any more.
-    ViewLost(GroupId),
-    Retracted(GroupId, PostUri),
-    /// The runs of these retractions are to be fetched.
-    ToWitness(GroupId, Vec<Seq>),
-    Swept(GroupId, Did, Swept),
-    /// This revocation is being sent, so the retractions that its key signed wait for its verdict.
-    Revoking(EditId),
-    Revoked(GroupId, Did, PublicKey),
-    /// Someone who does not live here revoked a device.
-    PeerRevoked(Did, PublicKey),
-    /// What an edit that is carried for a peer now is, if it is still here.
-    Parcel(EditId, Option<Box<Parcel>>),
-    /// The host has no such group, so a member's pending edits to it end with this message.
-    NoSuchGroup(GroupId, Did, String),
-    /// A member's attempt to found this group may have been refused, here or on another device.
-    MaybeUnfounded(GroupId, Did),
-}
-
-/// Which views to write, beside those that must not wait.
-pub(crate) enum Wanted {
-    /// Those that have rested, and every erasure.
-    Due,
-    /// These, which are sorted.
-    These(Vec<GroupId>),
-    All,
-}
-
-impl Wanted {
-    pub(crate) fn all_if(all: bool) -> Self {
-        if all {
-            Self::All
-        } else {
-            Self::These(Vec::new())
-        }
-    }
-
-    /// Whether the stored view must not stay as it is.
-    fn outdates(&self, (group, changes): &(GroupId, Changes)) -> bool {
-        changes.erases || matches!(self, Self::These(_)) && self.names(*group)
-    }
-
-    pub(crate) fn names(&self, group: GroupId) -> bool {
-        match self {
-            Self::Due => false,
-            Self::These(groups) => groups.binary_search(&group).is_ok(),
-            Self::All => true,
-        }
-    }
-}
 
 /// What one transaction writes.
 #[derive(Default)]
@@ -174,7 +63,7 @@ enum Sending {
     Forget(GroupId, Did),
 }
 
-impl Home {
+impl Driver {
     /// Writes what the link learns, for ever.
     pub(crate) async fn keep_saving(self: Arc<Self>) {
         let mut period = tokio::time::interval(SAVE_PERIOD);
@@ -185,13 +74,13 @@ impl Home {
                     self.link.lock().bound_memory();
                     Wanted::Due
                 }
-                () = self.unsaved.notified() => Wanted::These(Vec::new()),
+                () = self.link.unsaved.notified() => Wanted::These(Vec::new()),
             };
             if let Err(error) = self.save_with(wanted, true).await {
                 tracing::error!("{error}");
                 tokio::time::sleep(SAVE_PERIOD).await;
             }
-            tokio::time::timeout(SAVE_REST, self.settling.notified())
+            tokio::time::timeout(SAVE_REST, self.link.settling.notified())
                 .await
                 .ok();
         }
@@ -226,9 +115,9 @@ impl Home {
 
     /// A batch is finished even if its caller is dropped, since nothing else would erase what it names.
     async fn save_with(&self, wanted: Wanted, cargo: bool) -> Result<(), Error> {
-        let home = (self.itself.upgrade())
+        let driver = (self.itself.upgrade())
             .ok_or_else(|| Error::Unavailable("the server is stopping".into()))?;
-        crate::home::to_its_end(async move { home.save_batch(wanted, cargo).await }).await
+        crate::tasks::to_its_end(async move { driver.save_batch(wanted, cargo).await }).await
     }
 
     /// Writes what must not wait of a batch that the disk has refused. Returns the rest too. An outdated view
@@ -297,7 +186,7 @@ impl Home {
                 Sending::Unbar((group, uri)) => link.client().unbar(group, &uri),
                 Sending::Sweep(group, member) => {
                     link.sweeps.due.insert((group, member));
-                    self.changed.notify_waiters();
+                    self.link.changed.notify_waiters();
                 }
                 Sending::Forget(group, member) => link.drop_seat(group, member),
                 Sending::Stop(stored) => link.cancel(stored.group, &stored.author, stored.id()),
@@ -312,22 +201,18 @@ impl Home {
                 Sending::Return(group, author, id) => {
                     link.cancel(group, &author, id);
                     link.returns.hurry((group, author));
-                    self.changed.notify_waiters();
+                    self.link.changed.notify_waiters();
                 }
                 Sending::Later(group, author) => link.returns.rest((group, author), &[]),
-                Sending::Hold(stored) => link.send(&stored, None, true)?,
+                Sending::Hold(stored) => link.send_edit(&stored, None, true)?,
             }
         }
-        self.settled.notify_waiters();
+        self.link.settled.notify_waiters();
         outcome
     }
 }
 
 impl Link {
-    pub(crate) fn note(&mut self, note: Note) {
-        self.notes.push(note);
-    }
-
     fn take_unsaved(&mut self, wanted: &Wanted) -> Batch {
         let views = self.take_views(wanted);
         let parcels = self.cargo.changes().into_iter();
@@ -589,7 +474,10 @@ fn settle(
 
 #[cfg(test)]
 mod tests {
+    use hearth_core::wire::call::Readers;
+
     use super::*;
+    use crate::home::Home;
 
     #[tokio::test]
     async fn an_erasure_is_finished_though_whoever_began_to_save_it_has_hung_up() {
@@ -603,8 +491,8 @@ mod tests {
             post: EditId([2; 28]),
         };
         home.link.lock().note(Note::Retracted(group, uri));
-        assert!(home.save(false).now_or_never().is_none());
-        home.save(false).await.unwrap();
+        assert!(home.driver.save(false).now_or_never().is_none());
+        home.driver.save(false).await.unwrap();
         assert!(home.link.lock().client().is_barred(group, &uri));
     }
 

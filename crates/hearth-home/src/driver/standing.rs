@@ -1,5 +1,6 @@
 //! Making the [`Inquiry`](hearth_client::home::Inquiry) into where a member stands.
 
+use super::Driver;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,14 +9,12 @@ use hearth_client::home::{Finding, INQUIRIES_AT_ONCE};
 use hearth_core::{Device, Did, GroupId};
 use tokio::time::sleep;
 
-use crate::home::Home;
-
 /// The pause between two rounds of asking about the devices of a shared server.
 const CHECK_PAUSE: Duration = Duration::from_secs(5);
 /// The most that are asked about in a second.
 const CHECKS_PER_SECOND: usize = 100;
 
-impl Home {
+impl Driver {
     /// Finds the members whose device is revoked in a group that this server does not follow, for ever.
     pub(crate) async fn keep_checking_devices(self: Arc<Self>) {
         loop {
@@ -33,12 +32,13 @@ impl Home {
         let Some((inquiry, device)) = self.link.lock().inquiry_anew(group, &did) else {
             return;
         };
-        if let Finding::Refused(_) = inquiry.hear(self.call(&device, inquiry.question()).await) {
+        if let Finding::Refused(_) = inquiry.hear(self.link.call(&device, inquiry.question()).await)
+        {
             for group in self.link.lock().doubt_device(did) {
                 tokio::spawn(self.clone().check_standings(group));
             }
-            self.unsaved.notify_one();
-            self.changed.notify_waiters();
+            self.link.unsaved.notify_one();
+            self.link.changed.notify_waiters();
         }
     }
 
@@ -54,14 +54,14 @@ impl Home {
     }
 
     /// Asks for one member, if their standing is in doubt.
-    pub(super) async fn check_standing(&self, device: &Device, group: GroupId) {
+    pub(crate) async fn check_standing(&self, device: &Device, group: GroupId) {
         let did = device.author;
         let Some(inquiry) = self.link.lock().inquiry(group, device) else {
             return;
         };
         let mut finding = Finding::Incomplete(inquiry);
         while let Finding::Incomplete(inquiry) = finding {
-            finding = inquiry.hear(self.call(device, inquiry.question()).await);
+            finding = inquiry.hear(self.link.call(device, inquiry.question()).await);
         }
         let mut link = self.link.lock();
         match finding {
@@ -73,7 +73,7 @@ impl Home {
             Finding::Refused(problem) => link.hear_refusal(group, did, &problem),
             Finding::Incomplete(_) | Finding::Nothing => return,
         }
-        self.unsaved.notify_one();
-        self.changed.notify_waiters();
+        self.link.unsaved.notify_one();
+        self.link.changed.notify_waiters();
     }
 }
