@@ -361,7 +361,27 @@ impl Action {
             | Self::SetDoor { .. }
             | Self::LimitChannel { .. }
             | Self::RevokeInvite { .. } => Class::Moderation,
-            _ => Class::Ordinary,
+            Self::Found { .. }
+            | Self::SetProfile { .. }
+            | Self::HandOver { .. }
+            | Self::Join { .. }
+            | Self::RequestJoin { .. }
+            | Self::Approve { .. }
+            | Self::Leave { .. }
+            | Self::SetName { .. }
+            | Self::CreateInvite { .. }
+            | Self::CreateChannel { .. }
+            | Self::RenameChannel { .. }
+            | Self::CloseChannel { .. }
+            | Self::CreateRole { .. }
+            | Self::ChangeRole { .. }
+            | Self::AssignRole { .. }
+            | Self::Pin { .. }
+            | Self::MovePin { .. }
+            | Self::Unpin { .. }
+            | Self::Post { .. }
+            | Self::Revise { .. }
+            | Self::React { .. } => Class::Ordinary,
         }
     }
 
@@ -380,7 +400,38 @@ impl Action {
             | Self::Claim { .. }
             | Self::EndSeal { .. } => 3,
             Self::Prove { .. } => 5,
-            _ => 1,
+            Self::Found { .. }
+            | Self::SetProfile { .. }
+            | Self::HandOver { .. }
+            | Self::Join { .. }
+            | Self::RequestJoin { .. }
+            | Self::Approve { .. }
+            | Self::SetDoor { .. }
+            | Self::Leave { .. }
+            | Self::SetName { .. }
+            | Self::CreateInvite { .. }
+            | Self::RevokeInvite { .. }
+            | Self::CreateChannel { .. }
+            | Self::RenameChannel { .. }
+            | Self::CloseChannel { .. }
+            | Self::LimitChannel { .. }
+            | Self::CreateRole { .. }
+            | Self::ChangeRole { .. }
+            | Self::AssignRole { .. }
+            | Self::Pin { .. }
+            | Self::MovePin { .. }
+            | Self::Unpin { .. }
+            | Self::Hide { .. }
+            | Self::Remove { .. }
+            | Self::Ban { .. }
+            | Self::BanAndHide { .. }
+            | Self::Timeout { .. }
+            | Self::Post { .. }
+            | Self::Revise { .. }
+            | Self::React { .. }
+            | Self::Retract { .. }
+            | Self::Abandon { .. }
+            | Self::RevokeKey { .. } => 1,
         }
     }
 
@@ -399,7 +450,36 @@ impl Action {
                 on: true,
                 ..
             } => name,
-            _ => return false,
+            Self::HandOver { .. }
+            | Self::Join { .. }
+            | Self::RequestJoin { .. }
+            | Self::Approve { .. }
+            | Self::SetDoor { .. }
+            | Self::Leave { .. }
+            | Self::CreateInvite { .. }
+            | Self::RevokeInvite { .. }
+            | Self::CloseChannel { .. }
+            | Self::LimitChannel { .. }
+            | Self::AssignRole { .. }
+            | Self::MovePin { .. }
+            | Self::Unpin { .. }
+            | Self::Hide { .. }
+            | Self::Remove { .. }
+            | Self::Ban { .. }
+            | Self::BanAndHide { .. }
+            | Self::Timeout { .. }
+            | Self::Post { .. }
+            | Self::Revise { .. }
+            | Self::React { .. }
+            | Self::ClearReaction { .. }
+            | Self::Retract { .. }
+            | Self::Abandon { .. }
+            | Self::RevokeKey { .. }
+            | Self::Recall { .. }
+            | Self::Report { .. }
+            | Self::Claim { .. }
+            | Self::EndSeal { .. }
+            | Self::Prove { .. } => return false,
         };
         !name.is_empty() && crate::text::is_blank(name)
     }
@@ -451,7 +531,28 @@ impl Action {
                 ..
             } => [Some(a), b],
             Self::Join { ref invitation } => [invitation.as_ref().map(|given| given.invite), None],
-            _ => [None, None],
+            Self::Found { .. }
+            | Self::HandOver { .. }
+            | Self::RequestJoin { .. }
+            | Self::Approve { .. }
+            | Self::SetDoor { .. }
+            | Self::Leave { .. }
+            | Self::SetName { .. }
+            | Self::CreateInvite { .. }
+            | Self::CreateChannel { .. }
+            | Self::CreateRole { .. }
+            | Self::Remove { .. }
+            | Self::Ban { .. }
+            | Self::BanAndHide { .. }
+            | Self::Timeout { .. }
+            | Self::Retract { .. }
+            | Self::Abandon { .. }
+            | Self::RevokeKey { .. }
+            | Self::Recall { .. }
+            | Self::Report { .. }
+            | Self::Claim { .. }
+            | Self::EndSeal { .. }
+            | Self::Prove { .. } => [None, None],
         }
     }
 
@@ -495,7 +596,27 @@ impl Action {
                 ..
             } => [Some(a), b.as_mut()],
             Self::Join { invitation } => [invitation.as_mut().map(|given| &mut given.invite), None],
-            _ => [None, None],
+            Self::Found { .. }
+            | Self::HandOver { .. }
+            | Self::RequestJoin { .. }
+            | Self::Approve { .. }
+            | Self::SetDoor { .. }
+            | Self::Leave { .. }
+            | Self::SetName { .. }
+            | Self::CreateInvite { .. }
+            | Self::CreateChannel { .. }
+            | Self::CreateRole { .. }
+            | Self::Remove { .. }
+            | Self::Ban { .. }
+            | Self::BanAndHide { .. }
+            | Self::Timeout { .. }
+            | Self::Abandon { .. }
+            | Self::RevokeKey { .. }
+            | Self::Recall { .. }
+            | Self::Report { .. }
+            | Self::Claim { .. }
+            | Self::EndSeal { .. }
+            | Self::Prove { .. } => [None, None],
         }
     }
 }
@@ -620,7 +741,28 @@ impl Edit {
             | Action::Timeout {
                 until: at, lasts, ..
             } => time(lasts.unwrap_or(0).max(*at)),
-            _ => Ok(()),
+            Action::HandOver { .. }
+            | Action::Join { .. }
+            | Action::RequestJoin { .. }
+            | Action::Approve { .. }
+            | Action::SetDoor { .. }
+            | Action::Leave { .. }
+            | Action::SetName { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CloseChannel { .. }
+            | Action::LimitChannel { .. }
+            | Action::AssignRole { .. }
+            | Action::Hide { .. }
+            | Action::Remove { .. }
+            | Action::Ban { .. }
+            | Action::BanAndHide { .. }
+            | Action::Post { .. }
+            | Action::Revise { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Claim { .. }
+            | Action::Prove { .. } => Ok(()),
         }
     }
 }

@@ -101,7 +101,40 @@ fn vacate_name(core: &mut Core, action: &Action) {
                 core.roles[usize::from(number)].spec.name.clear();
             }
         }
-        _ => {}
+        Action::Found { .. }
+        | Action::SetProfile { .. }
+        | Action::HandOver { .. }
+        | Action::Join { .. }
+        | Action::RequestJoin { .. }
+        | Action::Approve { .. }
+        | Action::SetDoor { .. }
+        | Action::Leave { .. }
+        | Action::SetName { .. }
+        | Action::CreateInvite { .. }
+        | Action::RevokeInvite { .. }
+        | Action::CloseChannel { .. }
+        | Action::LimitChannel { .. }
+        | Action::AssignRole { .. }
+        | Action::Pin { .. }
+        | Action::MovePin { .. }
+        | Action::Unpin { .. }
+        | Action::Hide { .. }
+        | Action::Remove { .. }
+        | Action::Ban { .. }
+        | Action::BanAndHide { .. }
+        | Action::Timeout { .. }
+        | Action::Post { .. }
+        | Action::Revise { .. }
+        | Action::React { .. }
+        | Action::ClearReaction { .. }
+        | Action::Retract { .. }
+        | Action::Abandon { .. }
+        | Action::RevokeKey { .. }
+        | Action::Recall { .. }
+        | Action::Report { .. }
+        | Action::Claim { .. }
+        | Action::EndSeal { .. }
+        | Action::Prove { .. } => {}
     }
 }
 
@@ -181,7 +214,42 @@ fn expected(core: &Core, id: EditId, action: &Action) -> Option<Effect> {
                 ends: Vec::new(),
             }
         }
-        _ => return None,
+        Action::Found { .. }
+        | Action::SetProfile { .. }
+        | Action::HandOver { .. }
+        | Action::Join { .. }
+        | Action::RequestJoin { .. }
+        | Action::Approve { .. }
+        | Action::SetDoor { .. }
+        | Action::Leave { .. }
+        | Action::SetName { .. }
+        | Action::CreateInvite { .. }
+        | Action::RevokeInvite { .. }
+        | Action::CreateChannel { .. }
+        | Action::RenameChannel { .. }
+        | Action::CreateRole { .. }
+        | Action::ChangeRole { .. }
+        | Action::AssignRole { .. }
+        | Action::Pin { .. }
+        | Action::MovePin { .. }
+        | Action::Unpin { .. }
+        | Action::Hide { .. }
+        | Action::Remove { .. }
+        | Action::Ban { .. }
+        | Action::BanAndHide { .. }
+        | Action::Timeout { .. }
+        | Action::Post { .. }
+        | Action::Revise { .. }
+        | Action::React { .. }
+        | Action::ClearReaction { .. }
+        | Action::Retract { .. }
+        | Action::Abandon { .. }
+        | Action::RevokeKey { .. }
+        | Action::Recall { .. }
+        | Action::Report { .. }
+        | Action::Claim { .. }
+        | Action::EndSeal { .. }
+        | Action::Prove { .. } => return None,
     })
 }
 

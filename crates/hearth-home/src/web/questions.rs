@@ -121,7 +121,37 @@ pub(super) fn on(action: &Action, core: &Core, name: impl Fn(&Did) -> String) ->
             format!("Clear the reaction {emoji} from this post, whoever gave it?")
         }
         Action::Retract { .. } => RETRACT.into(),
-        _ => return None,
+        Action::Found { .. }
+        | Action::SetProfile { .. }
+        | Action::Join { .. }
+        | Action::RequestJoin { .. }
+        | Action::Approve { .. }
+        | Action::SetDoor { .. }
+        | Action::SetName { .. }
+        | Action::CreateInvite { .. }
+        | Action::RevokeInvite { .. }
+        | Action::CreateChannel { .. }
+        | Action::RenameChannel { .. }
+        | Action::LimitChannel { .. }
+        | Action::CreateRole { .. }
+        | Action::ChangeRole { .. }
+        | Action::AssignRole { .. }
+        | Action::Pin { .. }
+        | Action::MovePin { .. }
+        | Action::Unpin { .. }
+        | Action::Hide { .. }
+        | Action::Ban { .. }
+        | Action::Timeout { .. }
+        | Action::Post { .. }
+        | Action::Revise { .. }
+        | Action::React { .. }
+        | Action::Abandon { .. }
+        | Action::RevokeKey { .. }
+        | Action::Recall { .. }
+        | Action::Report { .. }
+        | Action::Claim { .. }
+        | Action::EndSeal { .. }
+        | Action::Prove { .. } => return None,
     })
 }
 

@@ -223,7 +223,34 @@ impl Writes {
                 }
                 (writing(action), Vec::new())
             }
-            action => {
+            action @ Action::Found { .. }
+            | action @ Action::HandOver { .. }
+            | action @ Action::Join { .. }
+            | action @ Action::RequestJoin { .. }
+            | action @ Action::Approve { .. }
+            | action @ Action::Leave { .. }
+            | action @ Action::SetName { .. }
+            | action @ Action::RevokeInvite { .. }
+            | action @ Action::CreateChannel { .. }
+            | action @ Action::CloseChannel { .. }
+            | action @ Action::CreateRole { .. }
+            | action @ Action::AssignRole { .. }
+            | action @ Action::Pin { .. }
+            | action @ Action::MovePin { .. }
+            | action @ Action::Unpin { .. }
+            | action @ Action::Hide { .. }
+            | action @ Action::Remove { .. }
+            | action @ Action::Ban { .. }
+            | action @ Action::BanAndHide { .. }
+            | action @ Action::React { .. }
+            | action @ Action::ClearReaction { .. }
+            | action @ Action::Retract { .. }
+            | action @ Action::Abandon { .. }
+            | action @ Action::Recall { .. }
+            | action @ Action::Report { .. }
+            | action @ Action::Claim { .. }
+            | action @ Action::EndSeal { .. }
+            | action @ Action::Prove { .. } => {
                 // These do not say what their author saw, so nothing rules out a change since.
                 let part = match action {
                     Action::Ban { .. } | Action::BanAndHide { .. } => Some("Banned"),
@@ -422,7 +449,30 @@ pub(super) fn objects(action: &mut Action) -> Vec<&mut EditId> {
             parent: b,
             ..
         } => [a].into_iter().chain(b).collect(),
-        _ => Vec::new(),
+        Action::Found { .. }
+        | Action::SetProfile { .. }
+        | Action::HandOver { .. }
+        | Action::Join { .. }
+        | Action::RequestJoin { .. }
+        | Action::Approve { .. }
+        | Action::SetDoor { .. }
+        | Action::Leave { .. }
+        | Action::SetName { .. }
+        | Action::CreateInvite { .. }
+        | Action::CreateChannel { .. }
+        | Action::CreateRole { .. }
+        | Action::Remove { .. }
+        | Action::Ban { .. }
+        | Action::BanAndHide { .. }
+        | Action::Timeout { .. }
+        | Action::Retract { .. }
+        | Action::Abandon { .. }
+        | Action::RevokeKey { .. }
+        | Action::Recall { .. }
+        | Action::Report { .. }
+        | Action::Claim { .. }
+        | Action::EndSeal { .. }
+        | Action::Prove { .. } => Vec::new(),
     }
 }
 

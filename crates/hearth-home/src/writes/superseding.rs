@@ -53,7 +53,22 @@ impl Setting {
             | Action::MovePin { list, post, .. }
             | Action::Unpin { list, post } => Self::Pinned(post, text::key(&list).into()),
             Action::React { post, emoji, .. } => Self::Reaction(post, text::key(&emoji).into()),
-            _ => return None,
+            Action::Found { .. }
+            | Action::CreateInvite { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CreateChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::CreateRole { .. }
+            | Action::Post { .. }
+            | Action::ClearReaction { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::Claim { .. }
+            | Action::EndSeal { .. }
+            | Action::Prove { .. } => return None,
         })
     }
 
