@@ -376,7 +376,10 @@ impl Client {
                 }
                 session.link.ponged(session.now_ms, beat.token);
             }
-            ServerMessage::CutOff(_) => session.link.cut_off(session.now_ms, &mut session.rng),
+            ServerMessage::CutOff(_) => {
+                session.link.cut_off(session.now_ms, &mut session.rng);
+                (self.followers.values_mut()).for_each(|it| it.hear_of_outage(session));
+            }
             ServerMessage::Unserved(unserved) => {
                 let excuse = Excuse {
                     group: Some(unserved.group),

@@ -1,6 +1,7 @@
 //! A group that nobody is looking at makes no work of a server's lateness, and still leaves one that is useless.
 
 use hearth_client::{Changes, Event, Following, Unattended};
+use hearth_core::Action;
 use hearth_core::wire::{Call, ClientMessage, Ended, ProblemCode, ServerMessage};
 
 use crate::world::{Health, World};
@@ -166,6 +167,51 @@ fn meanwhile_no_text_is_kept_that_may_have_been_retracted_30_seconds_ago() {
             .is_some_and(|it| it.settled)
     });
     assert!(is_on_disk(&mut world));
+}
+
+/// The same, once it holds the text of the newest post.
+fn holding_a_text() -> World {
+    let mut world = unwatched(Unattended::Rationed);
+    world.host.post("ann", 0, "in doubt");
+    world.read(0, None, 1);
+    world.run(30_000);
+    assert!(has_text(&world));
+    world
+}
+
+fn has_text(world: &World) -> bool {
+    world.view().posts(0, None, 1)[0].body.is_some()
+}
+
+#[test]
+fn servers_that_talk_and_hold_a_retraction_back_without_a_word_keep_no_text_alive() {
+    let lost: [fn(&ServerMessage) -> bool; 2] = [
+        |it| matches!(it, ServerMessage::Frame(_)),
+        |it| {
+            use ServerMessage::{Frame, Head, Heads};
+            matches!(it, Frame(_) | Head(_) | Heads(_))
+        },
+    ];
+    for is_lost in lost {
+        let mut world = holding_a_text();
+        let post = world.view().posts(0, None, 1)[0].uri.post;
+        world.meddler = Box::new(move |it| !is_lost(it));
+        world.host.write("ann", Action::Retract { post });
+        world.run(29_000);
+        assert!(!has_text(&world));
+    }
+}
+
+#[test]
+fn texts_outlast_an_outage_a_dead_line_and_time_offline() {
+    for health in [Health::CutOff, Health::Frozen, Health::Dead] {
+        let mut world = holding_a_text();
+        world.health = [health; 3];
+        world.run(600_000);
+        world.health = [Health::Up; 3];
+        world.until(is_current);
+        assert!(has_text(&world), "{health:?}");
+    }
 }
 
 #[test]

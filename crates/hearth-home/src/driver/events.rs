@@ -260,7 +260,7 @@ impl Link {
                 tracing::warn!("a server sent something wrong of {group}: {invalid}");
             }
             Event::Reply { token, reply } => drop(self.calls.remove(&token)?.send(reply)),
-            Event::Unchained { .. } | Event::Guarded { .. } => {}
+            Event::Unchained { .. } | Event::Guarded { .. } | Event::Doubt { .. } => {}
         }
         None
     }
