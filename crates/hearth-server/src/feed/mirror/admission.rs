@@ -78,9 +78,11 @@ impl Feed {
         hurried: impl Future<Output = ()>,
     ) -> Option<Admitted> {
         self.head()?;
+        // The signatures are checked after this, so a storm's wait for time that is left over.
+        caller.check_challenge(pass).ok()?;
+        self.catch_up_with_host(&caller.reads, hurried).await?;
         caller.verify(pass).ok()?;
         self.learn_members(&caller.reads).await?;
-        self.catch_up_with_host(&caller.reads, hurried).await?;
         let admitted = self.admit_member(caller, pass)?;
         caller.note_admitted(self.group, pass.key);
         Some(admitted)
