@@ -343,3 +343,17 @@ async fn a_relay_fetches_a_text_once_and_gives_it_to_nobody_after_its_retraction
         ProblemCode::Forbidden
     );
 }
+
+#[tokio::test]
+async fn a_pass_with_a_false_signature_lets_nobody_in_at_a_relay() {
+    let scene = Mirrored::start(1, true).await;
+    for relay in &scene.relays {
+        let client = connect(relay.address()).await;
+        let (mut follow, mut pass) = (after(scene.group, 0), client.pass(&scene.owner.device));
+        pass.sig.0[0] ^= 1;
+        follow.pass = Some(pass.into());
+        let mut reader = Reader::over(client, follow).await;
+        assert_eq!(reader.end().await.error, ProblemCode::AuthRequired);
+        assert_eq!(reader.cursor, 0);
+    }
+}
