@@ -305,7 +305,10 @@ impl<'a> Forwarder<'a> {
                         self.progress.note_no_room(batch.shard, now);
                     }
                     Fate::OutOfTurn => count!("proposal_retries.out_of_turn", batch.edits),
-                    _ => count!("proposal_retries.not_leader", batch.edits),
+                    _ => {
+                        count!("proposal_retries.not_leader", batch.edits);
+                        self.progress.note_disowned(batch.shard, now);
+                    }
                 }
                 batch.sent_to = None;
                 self.held.insert(batch.shard);
@@ -336,17 +339,25 @@ impl<'a> Forwarder<'a> {
             if let Some(leader) = leader.filter(|_| age > OVERDUE) {
                 self.node.peers().doubt(leader);
             }
+            let is_unsent = |it: &NodeId| batch.sent_to != Some(*it);
+            let has_lease =
+                (leader.filter(is_unsent)).is_none_or(|it| self.node.may_propose(shard, it, age));
+            if !has_lease {
+                self.progress.note_disowned(shard, now);
+            }
             let standing = Standing {
                 shard,
                 since: batch.proposed.unwrap_or(batch.made),
                 trip: batch.proposed.map_or(Duration::ZERO, |_| trip),
                 leader,
                 is_with_leader: leader.is_some() && batch.sent_to == leader,
-                is_live,
             };
             let is_out_of_reach = || {
                 let is_unserved = |it: &Ticket| self.reads.source.is_unserved(&it.group);
-                !hears_majority(self.node, shard) || batch.tickets.first().is_some_and(is_unserved)
+                let is_heard = |it| it == self.node.id() || self.node.peers().is_heard(it);
+                !hears_majority(self.node, shard)
+                    || !leader.is_none_or(is_heard)
+                    || batch.tickets.first().is_some_and(is_unserved)
             };
             let reason = (self.progress).reason_to_give_up(standing, is_out_of_reach, now);
             if leader.is_none() && silence > OVERDUE && !is_strained {
@@ -364,7 +375,7 @@ impl<'a> Forwarder<'a> {
                 given_up.push((id, why));
             } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard))
                 && (batch.sent_to == Some(leader)
-                    || self.node.may_propose(shard, leader, age)
+                    || has_lease
                         && self.progress.has_room(shard, follows.is_none(), now)
                         && !(is_jammed && sent_edits >= JAMMED_EDITS))
             {

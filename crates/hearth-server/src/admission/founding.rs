@@ -106,10 +106,9 @@ impl<'a> Foundings<'a> {
         courier: &mut Courier,
     ) -> Vec<(ShardId, Ticket)> {
         let has_leader = self.node.route(ShardId::CATALOG).leader.is_some();
-        let wait = if has_leader {
-            CATALOG_WAIT
-        } else {
-            LEADER_WAIT
+        let (wait, why) = match has_leader {
+            true => (CATALOG_WAIT, Wait::Busy),
+            false => (LEADER_WAIT, Wait::NoMajority),
         };
         let mut placed = Vec::new();
         self.waiting.retain(|group, (asked, tickets)| {
@@ -117,7 +116,7 @@ impl<'a> Foundings<'a> {
                 placed.extend(tickets.drain(..).map(|ticket| (shard, ticket)));
             } else if asked.elapsed() > wait {
                 for ticket in tickets.drain(..) {
-                    courier.answer(ticket, retry(Wait::NoMajority, RETRY_DELAY_MS));
+                    courier.answer(ticket, retry(why, RETRY_DELAY_MS));
                 }
             }
             !tickets.is_empty()
