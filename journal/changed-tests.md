@@ -63,3 +63,8 @@ Each failed once in a run of the whole suite, and neither was reproduced, so bot
 ## Two tests that gained a case or a helper
 
 `a_post_keeps_some_text_while_that_of_its_revision_is_pending` also sends a revision that is flagged `uncached`. The scene of `reboots.rs` now fetches the operator's word and gives it in two steps. Neither checks less.
+
+## A slow shard, and a gate for each tempo
+
+- **`only_a_leader_that_gives_no_sign_of_work_is_said_to_have_no_majority`** demanded [the wrong answer](bugs/slow-shard-said-no-majority.md). Its successor demands `busy` of a silent shard, and `no_majority` in two cases that the old one lacked.
+- **`overdue_backlog_still_fills_its_shard`** no longer has a live batch, and **the lobby's test of a sender who writes live** calls `attend` itself. Neither part sees live runs any more.

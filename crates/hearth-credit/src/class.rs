@@ -112,7 +112,8 @@ impl Class {
 }
 
 impl Terms {
-    pub(crate) fn price(&self, late: Duration) -> f64 {
-        (self.prices.0 * (1.0 + late.div_duration_f64(self.doubling).powi(2))).min(self.prices.1)
+    pub(crate) fn price(&self, late: Duration, aged: f64) -> f64 {
+        (self.prices.0 * (1.0 + late.div_duration_f64(self.doubling).powi(2)))
+            .min(self.prices.1 / aged)
     }
 }

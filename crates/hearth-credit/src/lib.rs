@@ -25,9 +25,9 @@ use signs::Signs;
 
 /// The system adds up the threads' time only about this often.
 const READING: Duration = Duration::from_millis(4);
-/// The least share of backlog begins to grow once it has been held back for this long, and ends growing then.
-const AGEING: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(50));
-/// By then it is this many times as large.
+/// Backlog begins to age once it has been held back for this long, and is fully aged then.
+const AGEING: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(30));
+/// By then its least share is this many times as large, and its highest price this many times as low.
 const AGED_SHARES: f64 = 4.5;
 /// Backlog that has had all it asked for during this long is no longer held back.
 const RELIEF: Duration = Duration::from_secs(2);
@@ -157,20 +157,21 @@ impl Scheduler {
         let (now, terms, signs) = (self.filled.0, class.terms(), &self.signs);
         let gives_way = terms.brings_traffic && signs.is_congested(now)
             || terms.yields_to_wave && signs.is_in_wave(now);
+        let (aged, room) = match class {
+            Class::Backlog => (self.ageing(), signs.network_room),
+            Class::Prompt => (1.0, signs.network_room),
+            _ => (1.0, 1.0),
+        };
         let bought = match gives_way {
             true => 0.0,
-            false => signs.idle / terms.price(signs.lateness(now)),
+            false => signs.idle / terms.price(signs.lateness(now), aged),
         };
-        let (least, room) = match class {
-            Class::Backlog => (terms.least * self.ageing(), signs.network_room),
-            Class::Prompt => (terms.least, signs.network_room),
-            _ => (terms.least, 1.0),
-        };
-        bought.min(terms.greatest).max(least) * room * self.cores
+        bought.min(terms.greatest).max(terms.least * aged) * room * self.cores
     }
 
     /// A storm's first seconds belong to its handshakes, retractions and views. One that lasts gets ever more, or
-    /// on a node whose live edits are always late it would take many minutes.
+    /// on a node whose live edits are always late it would take many minutes. Lateness beside many idle
+    /// cores is mostly not the backlog's doing, so that counts for ever less.
     fn ageing(&self) -> f64 {
         let held = (self.held_back).map_or(Duration::ZERO, |(first, last)| last - first);
         let part = (held.saturating_sub(AGEING.0)).div_duration_f64(AGEING.1 - AGEING.0);

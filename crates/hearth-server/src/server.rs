@@ -181,6 +181,7 @@ impl Running {
             admin.steward.observer(),
             admin.pulse.clone(),
             Arc::new(Tally),
+            node.credit.clone(),
         ];
 
         let mut threads = opened.start(

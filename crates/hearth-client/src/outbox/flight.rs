@@ -255,7 +255,10 @@ impl Outbox {
                     }
                     false => self.run_edits,
                 });
-                if waiting > room && !plenty {
+                // A server takes a backlog that stops short of this for all that there is, and serves it first.
+                let seems_short = kind == Kind::Backlog
+                    && self.unanswered[kind as usize] <= limits::SHORT_BACKLOG_EDITS;
+                if waiting > room && !plenty && !(seems_short && room > 0) {
                     self.ready[kind as usize].push_front(number);
                     break;
                 }

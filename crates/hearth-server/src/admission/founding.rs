@@ -63,6 +63,15 @@ impl<'a> Foundings<'a> {
         self.waiting.is_empty()
     }
 
+    /// Keeps a ticket behind the founding of its group, or gives it back if none waits here.
+    pub(super) fn join(&mut self, ticket: Ticket) -> Option<Ticket> {
+        let Some((_, tickets)) = self.waiting.get_mut(&ticket.group) else {
+            return Some(ticket);
+        };
+        tickets.push(ticket);
+        None
+    }
+
     /// Gives the ticket back with its shard, or else keeps it or answers it.
     pub(super) fn place(
         &mut self,

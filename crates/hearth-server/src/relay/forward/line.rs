@@ -15,6 +15,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use hearth_client::count;
 use hearth_core::GroupId;
+use hearth_core::limits::SHORT_BACKLOG_EDITS;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -28,8 +29,6 @@ const GROUP_KNOCKING: usize = 64;
 const GROUP_LINES: usize = 1024;
 /// A client counts as knocking for so long at most. One that reads nothing would never be seen to be served.
 const KNOCK: Duration = Duration::from_secs(10);
-/// A backlog of up to this many edits waits nowhere.
-const SHORT_EDITS: usize = 16;
 /// Backlog that comes after a pause this long is a new one.
 const PAUSE: Duration = Duration::from_secs(10);
 
@@ -103,7 +102,7 @@ impl Turn {
         match self {
             Self::Waiting(_) | Self::Knocking(_) => {}
             Self::Served(last) if is_busy || last.elapsed() < PAUSE => *last = Instant::now(),
-            _ if edits <= SHORT_EDITS && !is_busy => {}
+            _ if edits <= SHORT_BACKLOG_EDITS && !is_busy => {}
             _ => {
                 *self = Self::Waiting(Box::new(Waiting {
                     flights: Vec::new(),
@@ -215,7 +214,7 @@ mod tests {
         // A few may share the hot group's line.
         let others = (1..=8).map(|it| come(&line, GroupId([it; 20]), 64));
         assert!(others.filter(Turn::is_waiting).count() < 4);
-        assert!(!come(&line, hot, SHORT_EDITS).is_waiting());
+        assert!(!come(&line, hot, SHORT_BACKLOG_EDITS).is_waiting());
 
         storm[0].heard(false, 32);
         assert_eq!(let_on(&mut storm), GROUP_KNOCKING);
