@@ -127,6 +127,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [web-app](web-app.md): Why the server renders every page
 - [browser-sessions](browser-sessions.md): Browser sessions and a stopped server's port
 - [joining-by-a-link](joining-by-a-link.md): Joining from a link
+- [personal-server-backups](personal-server-backups.md): Backing up a shared personal server, and coming back by phrase
 - [one-command-host](one-command-host.md): Hosting a community with one command
 - [forms-and-drafts](forms-and-drafts.md): Forms, drafts and sending again
 - [late-pages](late-pages.md): A page that comes late

@@ -27,6 +27,7 @@
 
 mod accepting;
 pub mod api;
+mod backup;
 mod client;
 mod clock;
 mod connection;
@@ -39,6 +40,7 @@ mod home;
 mod keys;
 mod link;
 mod members;
+mod monitoring;
 mod outbox;
 mod owning;
 mod peers;
@@ -52,6 +54,7 @@ mod views;
 mod web;
 mod writes;
 
+pub use backup::restore;
 pub use client::{Client, Follower};
 pub use error::Error;
 pub use serve::HomeArgs;

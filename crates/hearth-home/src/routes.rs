@@ -52,6 +52,7 @@ pub(crate) fn router(app: Arc<App>, token: String) -> Router {
         .member(|app, me, it: RemovePasskey| async move { app.remove_passkey(&me, it).await })
         .member(|app, me, it: SetSignUps| async move { app.set_sign_ups(&me, it).await })
         .server(|app, it: RemoveSignUp| async move { app.remove_sign_up(&it.member).await })
+        .server(|app, it: LimitSignUps| async move { app.limit_sign_ups(it.hourly).await })
         .server(|app, _: ListSignUps| async move { app.sign_ups().await })
         .member(|app, me, it: Dismiss| async move { app.writes.dismiss(&me, it.edit).await })
         .member(|app, me, it: Weigh| async move { app.weigh(&me, it).await })
@@ -121,6 +122,7 @@ pub(crate) fn router(app: Arc<App>, token: String) -> Router {
         .view(|app, me, it: ListPins| async move { app.views.pins(&me, it).await })
         .view(|app, me, it: Read| async move { app.views.read(&me, it).await });
     (routes.0.route(&path::<Follow>(), post(follow)))
+        .route(&path::<BackUp>(), post(back_up))
         .fallback(async || no_such_method())
         .layer(middleware::from_fn_with_state(
             (app.clone(), digest(token.as_bytes())),
@@ -224,6 +226,13 @@ async fn follow(State(app): State<Arc<App>>, request: Request) -> Result<Respons
         Body::from_stream(lines),
     )
         .into_response())
+}
+
+async fn back_up(State(app): State<Arc<App>>, request: Request) -> Result<Response, Error> {
+    parse::<BackUp>(request).await?;
+    let bytes = to_its_end(crate::backup::make(app.db.clone(), app.folder.clone())).await?;
+    let kind = [(header::CONTENT_TYPE, "application/octet-stream")];
+    Ok((kind, Body::from_stream(bytes)).into_response())
 }
 
 fn path<M: Method>() -> String {

@@ -21,10 +21,10 @@ use crate::keys::KeyFiles;
 use crate::link::Link;
 use crate::peers::PeerArgs;
 use crate::reach::Reach;
-use crate::routes;
 use crate::store::settings::{self, Host};
 use crate::store::{Database, groups};
 use crate::web::{self, App, Origin, Site, Way};
+use crate::{backup, monitoring, routes};
 
 /// Requests share one connection and one database, so more threads would only wait.
 const THREADS: usize = 4;
@@ -74,6 +74,9 @@ impl HomeArgs {
         let folder = Folder::at(path);
         let cannot = || format!("cannot use the folder {}", path.display());
         let lock = folder.claim().with_context(cannot)?;
+        if let Err(error) = backup::erase_draft(&folder.draft()) {
+            tracing::error!("could not erase what a backup has left: {error}");
+        }
         let db = Database::open(&folder.database()).with_context(cannot)?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(THREADS).enable_all().build()?;
@@ -130,10 +133,21 @@ impl HomeArgs {
             fence: self.peers.fence(),
         };
         let home = Home::open(db, KeyFiles(folder.keys()), link, reach).await?;
-        let app = Arc::new(App { home, site });
+        let app = Arc::new(App {
+            home,
+            site,
+            folder: folder.clone(),
+        });
         tokio::spawn(app.driver.clone().check_addresses(new_servers));
         let methods = routes::router(app.clone(), token);
-        let routes = |way| web::around(app.clone(), methods.clone(), way);
+        let routes = |way| {
+            web::around(
+                app.clone(),
+                methods.clone(),
+                monitoring::router(app.clone(), way),
+                way,
+            )
+        };
         let ports = listeners.into_iter().map(|listener| {
             let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
             axum::serve(listener, routes(Way::Port))
@@ -163,6 +177,7 @@ impl HomeArgs {
             ended = tokio::spawn(app.returner.clone().keep_reviewing_waits()) => ended?,
             ended = tokio::spawn(app.views.clone().keep_knocking()) => ended?,
             ended = tokio::spawn(app.owning.clone().keep_sweeping()) => ended?,
+            ended = tokio::spawn(app.owning.clone().keep_catching_up()) => ended?,
             ended = tokio::spawn(app.owning.clone().keep_undoing()) => ended?,
             ended = tokio::spawn(app.owning.clone().keep_releasing_textless()) => ended?,
             ended = tokio::spawn(app.owning.clone().keep_spreading_revocations()) => ended?,

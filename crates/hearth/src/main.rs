@@ -53,6 +53,8 @@ enum Command {
     #[command(flatten)]
     Member(member::Command),
     #[command(flatten)]
+    Backups(member::backups::Command),
+    #[command(flatten)]
     Log(audit::Command),
 }
 
@@ -105,6 +107,7 @@ impl Command {
             Self::Relay(args) => args.run().map(done),
             Self::Completions { shell } => complete(shell).map(done),
             Self::Member(command) => command.run(options),
+            Self::Backups(command) => command.run(options),
             Self::Log(command) => command.run(options),
         }
     }

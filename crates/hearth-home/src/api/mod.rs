@@ -6,6 +6,7 @@
 
 mod apps;
 mod attachments;
+mod backups;
 mod following;
 mod identity;
 mod log;
@@ -25,6 +26,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::apps::*;
 pub use self::attachments::*;
+pub use self::backups::*;
 pub use self::following::*;
 pub use self::identity::*;
 pub use self::log::*;
@@ -81,6 +83,8 @@ methods! {
     "set-sign-ups" SetSignUps -> SignUps,
     "remove-sign-up" RemoveSignUp -> SignUps,
     "list-sign-ups" ListSignUps -> SignUps,
+    "limit-sign-ups" LimitSignUps -> SignUps,
+    "back-up" BackUp -> Done,
     "add-guarded-peer" AddGuardedPeer -> PeerInfo,
     "dismiss" Dismiss -> Done,
     "weigh" Weigh -> Questions,

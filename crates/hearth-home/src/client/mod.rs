@@ -179,6 +179,12 @@ impl Client {
         Follower::new(self.clone(), self.send(request)?, request)
     }
 
+    /// Writes a backup of the whole server to `out`, and fails unless that is whole.
+    pub fn back_up(&self, out: impl io::Write) -> Result<(), Error> {
+        let copied = crate::backup::copy_checked(self.send(&crate::api::BackUp {})?, out);
+        copied.map_err(|error| Error::Unavailable(error.to_string()))
+    }
+
     /// What it takes to download a group's whole log straight from its host, as the member.
     pub fn log_request(&self, group: &str) -> Result<Request, Error> {
         let group = group.into();

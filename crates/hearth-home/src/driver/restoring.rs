@@ -63,7 +63,10 @@ pub(crate) async fn restore(link: &mut Link, db: &Database, members: &Roster) ->
         }
     }
     let pending = db.read(|db| {
-        let with_record = |stored: edits::Stored| Ok((stored.record(db)?, stored));
+        let with_record = |stored: edits::Stored| match stored.is_textless {
+            true => Ok((None, stored)),
+            false => Ok((stored.record(db)?, stored)),
+        };
         let pending = edits::unanswered(db)?.into_iter();
         pending.map(with_record).collect::<Result<Vec<_>, _>>()
     });

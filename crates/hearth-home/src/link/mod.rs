@@ -224,6 +224,19 @@ impl Link {
         [&self.host.servers[..], &self.host.learned].concat()
     }
 
+    /// Those that someone on another machine can use, if there are any.
+    pub(crate) fn servers_for_others(&self) -> Vec<String> {
+        let is_loopback = |it: &hearth_client::Address| {
+            !it.tls && (it.host.parse()).is_ok_and(|ip: std::net::IpAddr| ip.is_loopback())
+        };
+        let mut others = self.servers();
+        others.retain(|it| !it.parse().is_ok_and(|it| is_loopback(&it)));
+        match others.is_empty() {
+            true => self.servers(),
+            false => others,
+        }
+    }
+
     pub(crate) fn network(&self) -> &Network {
         self.connection.network()
     }

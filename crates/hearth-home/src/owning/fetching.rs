@@ -15,8 +15,8 @@ use crate::Error;
 use crate::api::{FetchRecords, FetchedRecords};
 use crate::members::Member;
 use crate::store::groups::Membership;
-use crate::store::records;
 use crate::store::recovered::Recovered;
+use crate::store::{records, rooms};
 use crate::views::{CONFIRM_PATIENCE, attachments};
 
 /// One call asks for records until they have this many bytes.
@@ -171,6 +171,11 @@ impl Owning {
 
     async fn keep(&self, member: &Member, mut checked: Checked) -> Result<(), Error> {
         checked.is_fetched = true;
+        let did = member.did;
+        let room = self.db.read(move |db| rooms::of(db, &did)).await?;
+        if !checked.recovered.is_empty() && room.is_some_and(|it| it.used() >= it.limit) {
+            return Err(rooms::full());
+        }
         let _turn = self.intake.turn(member).await;
         self.take_in(member.did, checked, &Default::default(), false)
             .await

@@ -3,6 +3,7 @@
 
 mod archive;
 mod believing;
+mod catching_up;
 mod devices;
 mod fetching;
 mod retract_all;

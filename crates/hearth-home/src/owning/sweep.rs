@@ -112,7 +112,7 @@ impl Owning {
 
     /// Asks for a list of a member's posts, and notes those that are retracted. There is none if the
     /// group does not know the member.
-    async fn hear_list(
+    pub(super) async fn hear_list(
         &self,
         group: GroupId,
         owner: Did,

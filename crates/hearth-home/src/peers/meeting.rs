@@ -17,7 +17,7 @@ use super::nudging::nudge;
 use super::site::Resident;
 use crate::api::Meeting;
 use crate::clock::now_us;
-use crate::store::{peers, unmet};
+use crate::store::{peers, restored, unmet};
 
 /// How long a connection may take until both sides know who the other is.
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
@@ -179,6 +179,12 @@ impl Resident {
         peer: Peer,
     ) -> Result<bool, Failure> {
         let (db, did) = (&self.peers.db, self.member.did);
+        let doubts = db.read(move |db| restored::doubts_devices(db, &did)).await;
+        if doubts.map_err(io::Error::from)? {
+            let why = "that server was restored from a backup, and meets no peer until it has heard its host";
+            session.refuse(why).await?;
+            return Err(io::Error::other(why).into());
+        }
         let chosen = db
             .read(move |db| peers::chosen(db, &did, peer.key))
             .await

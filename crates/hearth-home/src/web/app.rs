@@ -3,12 +3,14 @@
 use std::ops::Deref;
 
 use super::Site;
+use crate::folder::Folder;
 use crate::home::Home;
 
 /// The server, with where browsers reach it.
 pub(crate) struct App {
     pub(crate) home: Home,
     pub(crate) site: Site,
+    pub(crate) folder: Folder,
 }
 
 impl Deref for App {

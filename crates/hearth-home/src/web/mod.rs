@@ -46,8 +46,8 @@ pub(crate) use self::site::{Origin, Site, Way};
 /// Bytes in the key of a sign-in link, or in a farewell, at most.
 const KEY_BYTES: usize = 256;
 
-/// The web app beside the local API, and both behind the checks against other sites.
-pub(crate) fn around(app: Arc<App>, api: Router, way: Way) -> Router {
+/// The web app beside the local API and the monitors' paths, and all behind the checks against other sites.
+pub(crate) fn around(app: Arc<App>, api: Router, monitoring: Router, way: Way) -> Router {
     let sign_in = post(sessions::sign_in).layer(DefaultBodyLimit::max(KEY_BYTES));
     let farewell = post(resuming::farewell).layer(DefaultBodyLimit::max(KEY_BYTES));
     let (callee, methods) = (app.clone(), api.clone());
@@ -62,6 +62,7 @@ pub(crate) fn around(app: Arc<App>, api: Router, way: Way) -> Router {
         .merge(entry::router())
         .with_state(app.clone())
         .merge(assets::router())
+        .merge(monitoring)
         .merge(api)
         .layer(middleware::from_fn_with_state((app, way), site::guard))
 }

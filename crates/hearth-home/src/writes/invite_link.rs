@@ -26,7 +26,7 @@ impl Writes {
             _ => "web+hearth://join/".into(),
         };
         let link = self.link.lock();
-        let hosts = link.servers().into_iter().take(ADDRESSES);
+        let hosts = link.servers_for_others().into_iter().take(ADDRESSES);
         let key = link.host_key().map(|key| ("key", key.to_string()));
         let query = Vec::from_iter(hosts.map(|it| ("host", it)).chain(key));
         let query = serde_urlencoded::to_string(query).expect("plain data");

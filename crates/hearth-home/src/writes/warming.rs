@@ -67,7 +67,12 @@ impl Writes {
         due.sort_by_key(|upload| failing.get(&upload.id).map(|it| it.next));
         for &upload in due.iter().take(ROUND) {
             let id = upload.id;
-            if self.warm_edit(id).await? {
+            // One member's text that is held back must not hold up the others'.
+            let is_done = match self.warm_edit(id).await {
+                Err(Error::Unavailable(_)) => false,
+                tried => tried?,
+            };
+            if is_done {
                 failing.remove(&id);
                 self.db.write(move |db| uploads::remove(db, upload)).await?;
                 continue;

@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use hearth_core::{Did, GroupId, Profile};
-use hearth_home::Client;
 use hearth_home::api::{
     Change, CheckPhrase, GetStatus, ListResidents, ListSignUps, MakeWebLink, SetSignUps, Settle,
-    Status, WhoAmI, WriteOnce, Written,
+    ShowGroup, Status, WhoAmI, WriteOnce, Written,
 };
+use hearth_home::{Client, Error};
 use serde::{Deserialize, Serialize};
 
 use super::node::Node;
@@ -30,7 +30,7 @@ const COMPLAINT_PERIOD: Duration = Duration::from_secs(30);
 /// What is remembered once the community is founded.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Community {
-    owner: Did,
+    pub(super) owner: Did,
     group: GroupId,
     /// The node's address, as the cluster was last told it.
     url: String,
@@ -64,10 +64,15 @@ impl Community {
             public: false,
             open: false,
         };
-        let written = save(&home, None, Change::Found { profile }, "the first group");
+        let written = save(
+            &home,
+            None,
+            Change::Found { profile },
+            Some("the first group"),
+        );
         let edits = written.context("cannot found the first group")?.edits;
         let group = edits.first().context("the founding made no edit")?.group;
-        until("the node", || node.announce_url());
+        until("the node", || node.announce_url(true));
         let url = node.url();
         let community = Self {
             owner,
@@ -90,6 +95,7 @@ impl Community {
         };
         let home = || connected(folder, self.owner);
         until("sign-ups", || self.open_sign_ups(&home()));
+        until("the group", || self.confirm_group(&home()));
         let mut text = format!("ready: the community is at {}\n", node.domain.url("https"));
         if is_new || stdout().is_terminal() {
             let link = until("a link", || Ok(home().call(&MakeWebLink {})?.link));
@@ -113,8 +119,9 @@ impl Community {
         }
         // Nobody need be listening.
         text.lines().try_for_each(output::line).ok();
-        if self.url != node.url() {
-            until("the node", || node.announce_url());
+        let has_moved = self.url != node.url();
+        until("the node", || node.announce_url(has_moved));
+        if has_moved {
             self.url = node.url();
             self.store(folder)?;
         }
@@ -145,6 +152,16 @@ impl Community {
         }
     }
 
+    /// Fails while the host cannot serve the first group. The owner may have left that since.
+    fn confirm_group(&self, home: &Client) -> Result<()> {
+        let group = self.group.to_string();
+        match home.call(&ShowGroup { group }) {
+            Ok(shown) if shown.as_of.stale => bail!("the host has not confirmed it"),
+            Ok(_) | Err(Error::Forbidden(_) | Error::NotFound(_)) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
     /// Terms that the operator has set stay as they are.
     fn open_sign_ups(&self, home: &Client) -> Result<()> {
         let terms = home.call(&ListSignUps {})?.groups;
@@ -159,11 +176,14 @@ impl Community {
     }
 
     fn invite(&self, home: &Client) -> Result<String> {
+        // The link names the addresses that the personal server knows, and at first that is only loopback.
+        let servers = home.call(&GetStatus {})?.servers;
+        ensure!(servers.len() > 1, "the node has yet to name its address");
         let change = Change::CreateInvite {
             uses: NEWCOMERS,
             lasts_ms: INVITE_DAYS * 24 * 3_600_000,
         };
-        let written = save(home, Some(self.group), change, "the first invite")?;
+        let written = save(home, Some(self.group), change, None)?;
         written.link.context("the invite has no link")
     }
 
@@ -190,9 +210,14 @@ fn connected(folder: &Path, owner: Did) -> Client {
     })
 }
 
-/// Makes the edit that is called `once`, unless an earlier run has, and waits until it is saved.
-fn save(home: &Client, group: Option<GroupId>, change: Change, once: &str) -> Result<Written> {
-    let (group, once) = (group.map(|it| it.to_string()), Some(once.into()));
+/// Makes an edit, unless an earlier run has made the one that is called `once`, and waits until it is saved.
+fn save(
+    home: &Client,
+    group: Option<GroupId>,
+    change: Change,
+    once: Option<&str>,
+) -> Result<Written> {
+    let (group, once) = (group.map(|it| it.to_string()), once.map(Into::into));
     let written = home.call(&WriteOnce {
         group,
         change,

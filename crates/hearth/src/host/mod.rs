@@ -127,7 +127,10 @@ impl HostArgs {
         let serve = async {
             home.start()?;
             let community = match known {
-                Some(known) => server.start().map(|()| known)?,
+                Some(known) => {
+                    node.lay_out(known.owner).await?;
+                    server.start().map(|()| known)?
+                }
                 None => self.found(&folder, &node, &mut home, &mut server).await?,
             };
             let welcome = async {

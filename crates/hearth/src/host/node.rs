@@ -11,6 +11,7 @@ use hearth_server::Config;
 use hearth_server::ops::admin::AdminArgs;
 use hearth_server::ops::cluster::Addresses;
 use serde::de::IgnoredAny;
+use serde_json::{Value, json};
 use tokio::process::Command;
 
 use super::child;
@@ -44,6 +45,12 @@ impl Node {
             "this folder had a node, and {} is gone; put it back, or restore the cluster from a \
              backup and move its node-1 here",
             path.display()
+        );
+        // A first run makes the owner before the node. Another owner could not even read the node's groups.
+        ensure!(
+            !path.exists() || was_founded || folder.join("home").exists(),
+            "{} has a node, but no community.json or home/ to say whose it is; put either back from a backup",
+            folder.display()
         );
         let stored = path.exists().then(|| Config::load(&path)).transpose()?;
         let mut config = stored.clone().unwrap_or_default();
@@ -88,9 +95,7 @@ impl Node {
             tokio::time::sleep(PORT_PATIENCE / 200).await;
         }
         if stored.is_some_and(|it| it != config) {
-            let draft = path.with_extension("new");
-            config.save(&draft)?;
-            fs::rename(draft, &path).with_context(|| format!("cannot write {}", path.display()))?;
+            save(&config, &path)?;
         }
         Ok(Self {
             folder: folder.into(),
@@ -108,12 +113,17 @@ impl Node {
         self.domain.url("wss")
     }
 
-    /// Writes a cluster of one node, in which only `owner` may found groups, unless it is there.
+    /// Writes a cluster of one node, in which only `owner` may found groups, unless it is there. One that was
+    /// restored from a backup is there, and has no founder.
     pub(super) async fn lay_out(&self, owner: Did) -> Result<()> {
-        if config_file(&self.folder).exists() {
+        let (path, mut config) = (config_file(&self.folder), self.config.clone());
+        if path.exists() {
+            if config.founders.is_empty() && !config.anyone_may_found {
+                config.founders.push(owner);
+                save(&config, &path)?;
+            }
             return Ok(());
         }
-        let config = &self.config;
         let mut addresses = [config.listen, config.peer_listen, config.admin_listen]
             .map(|it| it.to_string())
             .to_vec();
@@ -142,20 +152,31 @@ impl Node {
         Ok(command)
     }
 
-    /// Has the cluster tell clients that the node is at the domain.
-    pub(super) fn announce_url(&self) -> Result<()> {
+    /// Has the cluster tell clients that the node is at the domain, if it tells them no address, or if the
+    /// domain `is_new`. Any other address is the operator's own choice.
+    pub(super) fn announce_url(&self, is_new: bool) -> Result<()> {
         let operator = AdminArgs {
             config: Some(config_file(&self.folder)),
             ..AdminArgs::default()
         };
-        let change = serde_json::json!({"node": NUMBER, "url": self.url()});
-        (operator
-            .client()?
-            .post::<IgnoredAny>("/cluster/node", &change))
-        .map(drop)
+        let operator = operator.client()?;
+        let cluster: Value = operator.get("/cluster")?;
+        let mut nodes = cluster["nodes"].as_array().into_iter().flatten();
+        let listed = nodes.find(|it| it["node"] == NUMBER);
+        if listed.context("the cluster does not list it")?["url"].is_null() || is_new {
+            let change = json!({"node": NUMBER, "url": self.url()});
+            operator.post::<IgnoredAny>("/cluster/node", &change)?;
+        }
+        Ok(())
     }
 }
 
 fn config_file(folder: &Path) -> PathBuf {
     folder.join(format!("node-{NUMBER}/config.toml"))
+}
+
+fn save(config: &Config, path: &Path) -> Result<()> {
+    let draft = path.with_extension("new");
+    config.save(&draft)?;
+    fs::rename(draft, path).with_context(|| format!("cannot write {}", path.display()))
 }

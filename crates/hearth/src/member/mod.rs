@@ -1,6 +1,7 @@
 //! The commands that a member gives their personal server.
 
 mod attachments;
+pub(crate) mod backups;
 mod channels;
 mod groups;
 mod identity;

@@ -31,6 +31,7 @@ mod founders;
 mod fresh_marks;
 mod harness;
 mod holdups;
+mod home_backups;
 mod home_disks;
 mod host_keys;
 #[cfg(target_os = "linux")]

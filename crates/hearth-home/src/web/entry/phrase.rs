@@ -6,10 +6,12 @@ use axum::Json;
 use axum::extract::State;
 use bip39::Language;
 use hearth_client::now_ms;
-use hearth_core::{Claim, Did, Hash, PublicKey, Signature};
-use serde::Deserialize;
+use hearth_core::format::run::grant_claim;
+use hearth_core::{Claim, Device, Did, Hash, PublicKey, Signature};
+use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::keys::Seed;
 use crate::web::App;
 use crate::web::Site;
 use crate::web::sessions::Begun;
@@ -37,9 +39,34 @@ impl Proof {
             false => Err(forged()),
         }
     }
+
+    /// The challenge's device key as theirs, with its secret, if they have signed `grant` for it.
+    pub(super) fn granted_device(
+        &self,
+        site: &Site,
+        grant: &[u8],
+    ) -> Result<(Device, Seed), Error> {
+        let (author, seed) = (self.signer(site)?, site.challenges.device(&self.challenge));
+        let (key, grant) = (seed.key(), Some(signature(grant)?));
+        match grant_claim(&author, key.public(), grant)?.is_some_and(|it| it.holds()) {
+            true => Ok((Device { author, key, grant }, seed)),
+            false => Err(forged()),
+        }
+    }
 }
 
-pub(super) fn signature(bytes: &[u8]) -> Result<Signature, Error> {
+/// What a phrase leads to.
+#[derive(Serialize)]
+#[serde(untagged)]
+pub(super) enum Outcome {
+    SignedIn(Begun),
+    /// Its member lives elsewhere, and may [move in](super::moving_in) with the same challenge.
+    Stranger {
+        may_move_in: bool,
+    },
+}
+
+fn signature(bytes: &[u8]) -> Result<Signature, Error> {
     bytes.try_into().map(Signature).map_err(|_| forged())
 }
 
@@ -55,13 +82,12 @@ pub(super) async fn words() -> String {
 pub(super) async fn sign_in(
     State(app): State<Arc<App>>,
     Json(proof): Json<Proof>,
-) -> Result<Json<Begun>, Error> {
+) -> Result<Json<Outcome>, Error> {
     let did = proof.signer(&app.site)?;
     if app.members.roster.read().get(did.as_str()).is_none() {
-        return Err(Error::NotFound(
-            "Nobody on this server has that phrase.".into(),
-        ));
+        app.group_that_takes(did).await?;
+        return Ok(Json(Outcome::Stranger { may_move_in: true }));
     }
     app.site.challenges.spend(&proof.challenge, now_ms())?;
-    app.begin_session(did).await.map(Json)
+    Ok(Json(Outcome::SignedIn(app.begin_session(did).await?)))
 }

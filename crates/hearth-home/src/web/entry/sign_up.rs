@@ -10,12 +10,11 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use hearth_core::format::run::grant_claim;
 use hearth_core::page::Invite;
-use hearth_core::{Action, Device, Did, Edit, EditId, Invalid, Nonce, Profile, limits, text};
+use hearth_core::{Action, Did, Edit, EditId, Invalid, Nonce, Profile, limits, text};
 use serde::{Deserialize, Serialize};
 
-use super::phrase::{Proof, forged, signature};
+use super::phrase::Proof;
 use crate::Error;
 use crate::api::{Change, SetSignUps, Settle, SignUpTerms, SignUps, WriteOnce};
 use crate::members::Member;
@@ -94,7 +93,7 @@ fn read_code(text: &str) -> Result<InviteCode, Error> {
 }
 
 /// What this server calls a newcomer: as much of their display name as such a name can hold, and their tag.
-fn local_name(name: &str, did: &Did) -> String {
+pub(super) fn local_name(name: &str, did: &Did) -> String {
     let mut plain = String::from_iter(name.chars().filter(char::is_ascii_alphanumeric).take(24));
     plain.extend((!plain.is_empty()).then_some('-'));
     plain + Group::tag(did)
@@ -179,12 +178,20 @@ impl App {
         for terms in &mut groups {
             terms.suspended = self.reader_for(terms).is_none();
         }
-        Ok(SignUps { groups })
+        let hourly = self.db.read(sign_ups::hourly).await?;
+        Ok(SignUps { groups, hourly })
+    }
+
+    pub(crate) async fn limit_sign_ups(&self, hourly: u32) -> Result<SignUps, Error> {
+        self.db
+            .write(move |db| sign_ups::set_hourly(db, hourly))
+            .await?;
+        self.sign_ups().await
     }
 
     /// A member here whose view tells which of a group's invites are in force. Members come and go, so it is
     /// whoever can read the group now.
-    fn reader_for(&self, terms: &SignUpTerms) -> Option<Did> {
+    pub(super) fn reader_for(&self, terms: &SignUpTerms) -> Option<Did> {
         let mut link = self.link.lock();
         let mut all = Vec::from_iter(link.acting_in(terms.group));
         let inside = all.first().copied();
@@ -291,19 +298,8 @@ impl App {
             proof,
             grant,
         } = newcomer;
-        let (did, code) = (proof.signer(&self.site)?, read_code(invite)?);
-        let (seed, grant) = (
-            self.site.challenges.device(&proof.challenge),
-            Some(signature(grant)?),
-        );
-        let device = Device {
-            author: did,
-            key: seed.key(),
-            grant,
-        };
-        if !grant_claim(&did, device.key.public(), grant)?.is_some_and(|it| it.holds()) {
-            return Err(forged());
-        }
+        let ((device, seed), code) = (proof.granted_device(&self.site, grant)?, read_code(invite)?);
+        let did = device.author;
         let naming = Action::SetName { name: name.clone() };
         if name.is_empty() || naming.is_blank() || name.len() > limits::DISPLAY_NAME_BYTES {
             return Err(Error::Invalid(

@@ -90,7 +90,7 @@ fn signing_in(passkeys: &[(String, u64)]) -> Markup {
 /// For a member who signed up on someone else's server.
 fn lodging(look: &Look, room: &rooms::Room) -> Markup {
     let mib = |bytes: u64| format!("{:.1}", bytes as f64 / f64::from(1 << 20));
-    let server = look.app.link.lock().servers().into_iter().next();
+    let server = look.app.link.lock().servers_for_others().into_iter().next();
     html! {
         p { "You have used " (mib(room.used())) " of your " (mib(room.limit)) " MiB here." }
         p.muted { "Whoever runs this server can read what you can, and could write as you. They do not have your recovery phrase, so you can always leave and shut this server out." }

@@ -60,6 +60,27 @@ impl Visitor {
         Ok(())
     }
 
+    /// Types their phrase, and agrees to whatever is asked. Returns whether their account had to be brought here.
+    pub(crate) fn use_phrase(&mut self) -> Result<bool, Value> {
+        let (proof, grant) = self.answer_challenge()?;
+        let mut begun = self.send("/sign-in/phrase", proof.to_string())?;
+        let moves_in = begun["may_move_in"] == true;
+        if moves_in {
+            begun = self.send(
+                "/move-in",
+                json!({"proof": proof, "grant": grant}).to_string(),
+            )?;
+        }
+        self.token = begun.text("token");
+        Ok(moves_in)
+    }
+
+    /// A program that shows this token.
+    pub(crate) fn with_token(self, token: &str) -> Self {
+        let token = token.into();
+        Self { token, ..self }
+    }
+
     pub(crate) fn call<M: Method>(&self, request: &M) -> Result<Value, Value> {
         let input = serde_json::to_string(request).unwrap();
         self.send(&format!("/api/{}", M::NAME), input)

@@ -2,6 +2,7 @@
 
 mod acme;
 mod community;
+mod losses;
 
 use std::fs;
 use std::net::TcpListener;
@@ -83,6 +84,9 @@ fn the_port_shows_nothing_of_the_admin_port_and_takes_a_new_certificate_at_a_han
     community.start();
     assert_eq!(community.status_of("/"), Some(200));
     assert_eq!(community.status_of(NODE_PATH), Some(200));
+    assert_eq!(community.status_of("/health"), Some(200));
+    let invite = community.link("/join").unwrap();
+    assert!(invite.contains("?host=wss%3A%2F%2Flocalhost") && !invite.contains("127.0.0.1"));
     for path in ["/status", "/cluster", "/metrics", "/xrpc/../status"] {
         assert!(community.status_of(path) > Some(400), "{path}");
     }
