@@ -275,7 +275,7 @@ fn admit_edit<L: Ledger>(
 #[expect(clippy::expect_used, reason = "only members post")]
 fn save<L: Ledger>(ledger: &mut L, signer: &mut Signer, entry: Entry) -> Result<Decided, L::Error> {
     for key in entry.touches() {
-        ledger.page_mut(key)?.apply(key, &entry);
+        ledger.apply(key, &entry)?;
     }
     let mut made = Made::Other;
     match entry.effect {

@@ -262,7 +262,15 @@ impl GroupReader {
     )]
     pub fn memo<M: Memo>(&self, name: &M) -> Result<Option<M::Value>, Error> {
         let held = |group: Seen, key: &_| group.memo(key);
-        let load = |stored: Option<&Stored>, key: &_| stored.map_or(Ok(None), |it| it.memo(*key));
+        let flushes = self.shard.live.lock().flushes;
+        let load = |stored: Option<&Stored>, key: &_| {
+            let row = stored.map_or(Ok(None), |it| it.memo(*key))?;
+            // Most do not exist, and some of those are asked for with every command.
+            if stored.is_some() && row.is_none() {
+                self.shard.note_no_memo((self.id, *key), flushes);
+            }
+            Ok(row)
+        };
         let (_, rows) = self.rows(&[name.key()], held, load)?;
         Ok(rows[0].as_ref().map(|row| M::decode(row)))
     }

@@ -4,12 +4,14 @@
 //! Readers look there before they look at the group, and so never wait.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use hearth_core::page::Mark;
 use hearth_core::proof::LogTree;
 use hearth_core::rules::{Barred, Decided, MemoKey};
-use hearth_core::{Blob, Did, EditId, GroupId, Hash, MemberNo, Page, PageKey};
+use hearth_core::{Blob, Did, EditId, GroupId, Hash, MemberNo, Page, PageKey, PostAt};
 
 use super::Shard;
 use super::digest::ROWS_SINCE_RULES;
@@ -39,16 +41,25 @@ impl Veil {
 pub(super) struct Before {
     pub(super) command: u64,
     pub(super) log: LogTree,
-    /// Timelines are left out, since they only grow and their rows are numbered.
+    /// All pages but timelines and marks, which are large and change in nearly every command.
     pub(super) pages: HashMap<PageKey, Arc<Page>>,
-    /// The timelines that it has added to.
-    pub(super) timelines: HashMap<PageKey, ()>,
-    pub(super) verdicts: HashMap<EditId, Option<Decided>>,
+    /// The timelines that it has added to. They only grow, and their rows are numbered.
+    pub(super) timelines: Vec<PageKey>,
+    pub(super) marks: HashMap<PostAt, Option<Box<Mark>>>,
+    /// The places in the open sheaf of the verdicts that it has added.
+    pub(super) verdicts: Range<usize>,
+    pub(super) overruled: HashMap<EditId, Option<Decided>>,
     pub(super) members: HashMap<Did, Option<MemberNo>>,
     /// Whether memory had each tombstone.
     pub(super) tombstones: HashMap<(Did, Barred), bool>,
     /// What memory had of each memo.
     pub(super) memos: HashMap<MemoKey, Option<Option<Blob>>>,
+}
+
+impl Before {
+    pub(super) fn has_added(&self, verdict: Option<usize>) -> bool {
+        verdict.is_some_and(|place| self.verdicts.contains(&place))
+    }
 }
 
 /// What a reader may see of a group's memory. Whatever it lacks is as the newest flush has it.
@@ -60,7 +71,7 @@ pub(super) struct Seen<'a> {
 
 impl<'a> Seen<'a> {
     /// What the first hidden command that overwrote something has kept of it.
-    fn kept<T>(self, of: impl Fn(&'a Before) -> Option<T>) -> Option<T> {
+    fn kept<T>(self, of: impl FnMut(&'a Before) -> Option<T>) -> Option<T> {
         let hidden = self.group.hidden.iter();
         hidden.take_while(|_| !self.sees_hidden).find_map(of)
     }
@@ -78,7 +89,32 @@ impl<'a> Seen<'a> {
         {
             rows.retain(|it| it.seq <= head);
         }
+        if let PageKey::Marks(..) = key {
+            self.take_back_marks(*key, &mut page);
+        }
         Some(page)
+    }
+
+    /// Gives each mark of a page what the first hidden command that changed it has kept.
+    fn take_back_marks(self, key: PageKey, page: &mut Arc<Page>) {
+        let mut kept = Vec::new();
+        self.kept(|it| {
+            kept.extend(
+                it.marks
+                    .iter()
+                    .filter(|(at, _)| PageKey::marks(**at) == key),
+            );
+            None::<()>
+        });
+        if !kept.is_empty()
+            && let Page::Marks(rows) = Arc::make_mut(page)
+        {
+            for (at, mark) in kept.into_iter().rev() {
+                let start = rows.partition_point(|it| it.index < at.index);
+                let end = rows.partition_point(|it| it.index <= at.index);
+                rows.splice(start..end, mark.as_deref().cloned());
+            }
+        }
     }
 
     /// The core, which is not copied.
@@ -88,7 +124,10 @@ impl<'a> Seen<'a> {
     }
 
     pub(super) fn decided(self, id: &EditId) -> Option<Decided> {
-        let kept = self.kept(|it| it.verdicts.get(id).copied());
+        let place = self.group.verdicts.place_of(id);
+        let kept = self.kept(|it| {
+            (it.overruled.get(id).copied()).or_else(|| it.has_added(place).then_some(None))
+        });
         kept.unwrap_or_else(|| self.group.decided(id))
     }
 
