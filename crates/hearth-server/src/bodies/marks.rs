@@ -134,6 +134,11 @@ impl Marks {
         Vec::from_iter(self.groups.iter().map(|(group, it)| (*group, it.seq)))
     }
 
+    pub(super) fn unswept_groups(&self) -> Vec<GroupId> {
+        let unswept = self.groups.iter().filter(|it| !it.1.unswept.is_empty());
+        unswept.map(|it| *it.0).collect()
+    }
+
     /// Whether all that can be swept has been, up to `heads`.
     pub(super) fn is_swept_to(&self, heads: &[(GroupId, Seq)]) -> bool {
         let first = |group| self.groups.get(group)?.sweepable().min();

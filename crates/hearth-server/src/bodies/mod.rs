@@ -6,7 +6,7 @@
 //! | It waits there for as long as its edit can be decided. | [`transit`], [`latecomers`], [`needless`] |
 //! | Applying the entry caches it, erases what it outdates, and moves the group's mark. | [`intake`], [`marks`] |
 //! | If too few have said so, they are asked before the sender hears "saved", and given what they lack. | [`synced`], [`handover`] |
-//! | The shelves are synced, and then the marks are stored. | [`ward`] |
+//! | The shelves are synced, the journal lets go, and the marks are stored. | [`shelved`], [`ward`] |
 //! | Entries that the cache has not followed are read from the log and compared with it. | [`sweep`], [`compare`] |
 //! | What is missing is borrowed from the other replicas. | [`mend`], [`lending`] |
 //! | A reader's miss is sought from its owner, whose offer goes to every replica. | [`fetch`], [`share`] |
@@ -48,6 +48,7 @@ mod report;
 mod reshown;
 mod room;
 mod share;
+mod shelved;
 mod stalled;
 mod stock;
 mod stopping;
