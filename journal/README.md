@@ -103,6 +103,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [twins](twins.md): An edit that returns beside its copy
 - [lost-waits](lost-waits.md): Waiting for lost edits
 - [seal](seal.md): Sealing a group after a loss
+- [vouching](vouching.md): Who reads a private group after a loss
 - [refill](refill.md): Getting texts back after a disaster
 - [lasting-orders](lasting-orders.md): Purges and suspensions that outlast a disaster
 - [upgrades](upgrades.md): Hosts and members on different releases

@@ -68,3 +68,19 @@ Each failed once in a run of the whole suite, and neither was reproduced, so bot
 
 - **`only_a_leader_that_gives_no_sign_of_work_is_said_to_have_no_majority`** demanded [the wrong answer](bugs/slow-shard-said-no-majority.md). Its successor demands `busy` of a silent shard, and `no_majority` in two cases that the old one lacked.
 - **`overdue_backlog_still_fills_its_shard`** no longer has a live batch, and **the lobby's test of a sender who writes live** calls `attend` itself. Neither part sees live runs any more.
+
+## Readers after a loss
+
+A sealed private group now refuses its ordinary members, and [devices need vouching](vouching.md). Nobody but their author has reviewed these changes yet.
+
+| Test | Change |
+|---|---|
+| `a_member_whose_ban_only_the_absent_owner_knows_of_is_given_no_text`, `a_carried_post_does_not_return_ahead_of_a_ban_that_its_author_never_saw` | The banned member read a post with no text. They must now be refused, and the second test then ends the seal and asks what it did before. |
+| `a_housemate_whose_ban_is_lost_gets_no_attachment_of_a_withheld_post`, `an_idle_server_behind_a_relay_hears_of_the_epoch_and_its_rejection_stands`, `whoever_is_reading_when_a_seal_lists_their_ban_is_stopped_until_it_is_waived`, `a_group_is_private_while_its_seal_lists_a_lost_change_to_private` | The operator ends the seal before a member reads. The assertions are the same. |
+| `the_operator_ends_all_seals_and_releases_nothing_until_it_is_waived`, `a_seal_outlasts_the_owners_only_device_and_ends_by_their_phrase` | A refused member cannot see what the seal waits for. The first asks that after `unseal`, and the second asks the operator's list. |
+| `a_private_post_is_withheld_until_the_edit_that_made_it_private_is_back` | It waits for the author to hear that the seal has gone, since their server had no feed. |
+| `a_carrier_takes_no_text_from_an_author_who_has_yet_to_hear_of_the_loss` | By chance its carrier had the host's word on the change to private, and would now be refused. It always misses that change, which is the case in which a text could leak. |
+| Two in `cut_off.rs` | The operator waives the device that reaches the host only through a peer. The first also checks that it got nothing before. |
+| Three in `formats` | Stored roots are audited with the host's key or the owner's root key, since a device's reading would first seal the group and add entries. One compares a private group's lists without those entries. |
+| The server tests' `end_seal`, and the outside checker | They also waive devices. The checker demands that no device reads before that, and reads a sealed group's state with a relay's credentials. |
+| The stories `mover-stops-witnessing` and `removal-withholds-later-files` | Their newcomer joins by an invite that is made after the loss. They are in `known-issues/stories/kept`, and are otherwise the same. |

@@ -4,5 +4,6 @@
   Likewise, an owner who had lent the group out and got it back before a loss, and gave it away after, had it again when the two lost hand-overs returned.
 - **Cause:** [The oldest proved hand-over prevailed](earlier-owner-bans-heir.md) over every one that no log held together with it, even those that its own heir had made. No release had that rule.
 - **Fix:** The owner is found by following the line of heirs from that hand-over, each by their own later one. If the last has been put out meanwhile, the first heir has the group, so that a ban cannot keep it for whoever made it.
-- **Tests:** The last four in `core/tests/rules/heirs.rs`.
-- **What is left:** An heir who was brought back in is not put out again when their own hand-over returns later. That needs a sequel that bans, and every reader takes such an entry for a closing with an edit behind it.
+- **Tests:** Four in `core/tests/rules/heirs.rs`.
+- **A second fix:** An heir who was brought back in stayed in when their own hand-over returned later, though in the other order they stayed out. A sequel now puts them out again, unless that hand-over is known to have followed their ban. It is no closing, since it has no edit to bring back.
+  `an_heir_who_was_brought_back_in_is_out_again_once_their_own_hand_over_returns` was the expected failure.

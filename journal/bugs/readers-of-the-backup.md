@@ -19,7 +19,7 @@ We next withheld texts from their own authors too. Four tests of `account recove
 
 **Left.** A text whose retraction no witness brings back shows once the seal has ended. The host then holds just what it would if the post had never been retracted. `nor_once_the_operator_has_stopped_waiting_for_them` is expected to fail.
 
-A banned member still sees the members and who posted when, and a post whose retraction is away shows without its text. `a_member_whose_ban_is_lost_reads_nothing` is expected to fail.
+A banned member still saw the members and who posted when, until [a later fix](lost-ban-still-reads.md). A post whose retraction is away shows without its text.
 [A patch](../experiments/losses/no-readers-in-doubt.patch) refuses every reader of a private group while it is sealed. With it, 5 of the 21 end-to-end tests of seals failed.
 In three a member got no fresh read, in one a member could not see whom the seal awaited, and in one a leaver was never told that they were out. Members must see the seal to know that their report is wanted, so it is not in.
 Nor could it cover a public group that had turned private, unless every public group went dark too.

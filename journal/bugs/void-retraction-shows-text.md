@@ -7,10 +7,13 @@
 **Cause.** A thief who has that device and that key can make the same bytes for a post that nobody retracted, and a retraction erases its author's own copies. So the host cannot take it.
 Waiting brings no better proof, and the operator has said all that they know.
 
-**Fix.** The owner's server saw it saved, and the owner may hide any post. So on that rejection it hides the post, which erases nothing and can be undone.
+**First fix.** The owner's server hid the post, if it had witnessed the retraction. That did nothing for other witnesses, or for the device itself.
 
-**Test.** `an_owner_hides_a_post_whose_witnessed_retraction_could_be_a_thiefs`.
+**Fix.** A node now passes a void proof of a retraction on to the rules, if some key of the host's signed it. If the retraction is rejected for its key, a sequel hides the post. That erases nothing, and the owner's hiding is deleted.
+A thief who has both secrets can so hide each of that member's earlier posts once, and a moderator can show it again for good.
 
-**Cost.** The audit log shows a hiding that the owner did not ask for.
+**Tests.** The three in `core/tests/rules/disowned.rs`, and `the_host_hides_a_post_whose_witnessed_retraction_could_be_a_thiefs`. The expected failure asked for the retraction to be saved, which [no system can do](../limits-reviewed.md#a-thief-has-every-key-behind-a-proof).
 
-**Left.** The retraction stays rejected, and the host keeps the hidden text, until its author retracts again: `a_revoked_devices_retraction_returns_though_its_proofs_key_was_stolen` is expected to fail.
+**Cost.** An audit sees no rejection, so it takes the host's word that one called for the hiding.
+
+**Left.** The host keeps the hidden text until its author retracts again.

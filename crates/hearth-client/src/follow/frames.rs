@@ -213,7 +213,7 @@ impl Follower {
                 _ => {}
             }
             session.outbox.wake(entry.id);
-            if entry.seal_step().is_some() {
+            if entry.moves_seal() {
                 self.heed_seal(session);
             }
         }

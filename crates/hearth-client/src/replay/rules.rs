@@ -175,7 +175,7 @@ impl Rules {
 
     /// Takes an entry that has no edit, if it is the sequel that is due.
     fn take_sequel(&mut self, entry: &Entry) -> Result<(), Failure> {
-        let Ok(due) = sequel::next(self, self.upgrades.rules_at(entry.seq), entry.time_ms);
+        let Ok(due) = sequel::audited(self, self.upgrades.rules_at(entry.seq), entry);
         let due = due.filter(|it| it == entry);
         let due = due.ok_or_else(|| Failure::at(entry.seq, "nothing calls for it"))?;
         let Ok(()) = reset::enter(self, due);

@@ -185,6 +185,13 @@ pub enum Action {
     /// Says that this device has sent all that it has to bring back in `epoch`. `devices` are the
     /// author's others.
     Report { epoch: u32, devices: Vec<PublicKey> },
+    /// Says that the author's `devices` were not revoked before `epoch`. `sig` is the root key's
+    /// [word](Action::vouch), which any device can take to any group.
+    Vouch {
+        epoch: u32,
+        devices: Vec<PublicKey>,
+        sig: Box<Signature>,
+    },
     /// Says with no proof that the author's closing `edit` was saved before `epoch`, and is not back.
     Claim {
         epoch: u32,
@@ -349,6 +356,7 @@ impl Action {
             | Self::RevokeKey { .. }
             | Self::Recall { .. }
             | Self::Report { .. }
+            | Self::Vouch { .. }
             | Self::Claim { .. }
             | Self::Prove { .. }
             | Self::EndSeal { .. } => Class::Withdrawal,
@@ -388,6 +396,8 @@ impl Action {
     /// The first version of the rules that knows this action.
     pub fn least_rules(&self) -> u16 {
         match self {
+            Self::Vouch { .. } => 7,
+            Self::EndSeal { waive, .. } if waive.devices.is_some() => 7,
             Self::SetProfile { saw: Some(_), .. }
             | Self::SetDoor { saw: Some(_), .. }
             | Self::LimitChannel { saw: Some(_), .. }
@@ -477,6 +487,7 @@ impl Action {
             | Self::RevokeKey { .. }
             | Self::Recall { .. }
             | Self::Report { .. }
+            | Self::Vouch { .. }
             | Self::Claim { .. }
             | Self::EndSeal { .. }
             | Self::Prove { .. } => return false,
@@ -550,6 +561,7 @@ impl Action {
             | Self::RevokeKey { .. }
             | Self::Recall { .. }
             | Self::Report { .. }
+            | Self::Vouch { .. }
             | Self::Claim { .. }
             | Self::EndSeal { .. }
             | Self::Prove { .. } => [None, None],
@@ -614,6 +626,7 @@ impl Action {
             | Self::RevokeKey { .. }
             | Self::Recall { .. }
             | Self::Report { .. }
+            | Self::Vouch { .. }
             | Self::Claim { .. }
             | Self::EndSeal { .. }
             | Self::Prove { .. } => [None, None],
@@ -722,14 +735,16 @@ impl Edit {
                 closings.unverified()?.closings.len(),
                 Closings::MOST,
             ),
-            Action::Report { devices, .. } => Invalid::within(
-                "the devices in a report",
+            Action::Report { devices, .. } | Action::Vouch { devices, .. } => Invalid::within(
+                "the devices that an edit names",
                 devices.len(),
                 limits::REPORTED_DEVICES,
             ),
             Action::EndSeal { waive, .. } => Invalid::within(
                 "the members and closings that are waived at once",
-                waive.members.len() + waive.closings.len(),
+                waive.members.len()
+                    + waive.closings.len()
+                    + waive.devices.as_ref().map_or(0, Vec::len),
                 limits::WAIVERS,
             ),
             Action::CreateInvite { uses: 0, .. } => {

@@ -130,6 +130,9 @@ impl<L: Ledger> Case<'_, L> {
             Action::Abandon { edit } => return self.abandon(edit),
             Action::RevokeKey { key, .. } => return self.revoke_key(key),
             Action::Report { epoch, ref devices } => return self.report(epoch, devices),
+            Action::Vouch {
+                epoch, ref devices, ..
+            } => return self.vouch(epoch, devices),
             // It has come with no proof.
             Action::Prove { .. } => return Err(Reason::NoChange.into()),
             Action::Claim {
@@ -269,6 +272,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::RevokeKey { .. }
             | Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Vouch { .. }
             | Action::Claim { .. }
             | Action::Prove { .. }
             | Action::EndSeal { .. } => {

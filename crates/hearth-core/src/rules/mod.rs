@@ -163,7 +163,7 @@ fn admit_edit<L: Ledger>(
         is_exposed: false,
     };
     let outcome = case.judge(run, place);
-    let (bars, paces) = (case.bars, case.paces);
+    let (bars, paces, is_new) = (case.bars, case.paces, case.returned_ms.is_none());
     let bans_again = (outcome.as_ref()).is_ok_and(|it| liftings::bans_again(edit, it));
     let decided = match outcome {
         Ok(effect) => {
@@ -184,6 +184,7 @@ fn admit_edit<L: Ledger>(
             if rules >= SIGHT_SINCE_RULES {
                 sight::note(ledger, &entry, signer.key)?;
             }
+            seal::vouching::note(ledger, &entry, is_new, rules)?;
             strangers::note(ledger, &entry, rules)?;
             returning::abandoned::note(ledger, &entry, rules);
             returning::ranking::note_resumption(ledger, &entry, rules);

@@ -27,7 +27,7 @@ pub use self::message::*;
 pub use self::pass::Pass;
 pub use self::poll::{ChannelCount, GroupHead, Heads, Poll, Summarise, Summary, Terms};
 pub use self::post::{PostStatus, PostView, ReactionCount};
-pub use self::problem::{Outsider, Problem, ProblemCode};
+pub use self::problem::{Awaits, Outsider, Problem, ProblemCode};
 pub use self::submit::{Answered, AttachedBody, Outcome, Submission};
 
 /// The path of the WebSocket.

@@ -361,7 +361,7 @@ impl Link {
         let epoch = self.client().view(group).and_then(|view| view.epoch());
         let (epoch, now) = (epoch.unwrap_or_default(), Instant::now());
         self.note_closings(group, Some(entries));
-        if entries.iter().any(|it| it.entry.seal_step().is_some()) {
+        if entries.iter().any(|it| it.entry.moves_seal()) {
             self.heed_seal(group);
         }
         self.returns.stir(group, Some(entries));
@@ -454,7 +454,7 @@ impl Link {
             let reshapes = |Applied { entry, .. }: &Applied| {
                 matches!(entry.effect, Effect::Channel { .. } | Effect::Role { .. })
                     || is_private && entry.closes().is_some()
-                    || entry.seal_step().is_some()
+                    || entry.moves_seal()
             };
             match entries.iter().any(reshapes) {
                 true => followed.upkeep.reshape(),

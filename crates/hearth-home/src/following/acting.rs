@@ -60,10 +60,4 @@ impl Link {
         };
         Some(self.is_home_of(&did))
     }
-
-    /// The group's owner, if they are known to live here.
-    pub(crate) fn resident_owner(&mut self, group: GroupId) -> Option<Did> {
-        self.is_home_of_owner(group).filter(|it| *it)?;
-        Some(self.groups.get(&group)?.owner?.1)
-    }
 }

@@ -125,7 +125,7 @@ impl Link {
         if seat.admission.ended > Some(place) {
             return;
         }
-        (seat.admission.answered, seat.refused) = (Some(place), false);
+        (seat.admission.answered, seat.refused, seat.awaits) = (Some(place), false, None);
         if let Some(row) = row {
             self.learn_standing(group, member, row.standing, row.since);
         }

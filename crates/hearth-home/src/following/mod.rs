@@ -289,7 +289,18 @@ impl Link {
         if let Some(asker) = asker.filter(|_| self.seat(group, &member).is_some()) {
             self.learn_standing(group, member, asker.standing, asker.since);
         }
+        let was_awaited = self.awaits((group, member));
         self.refuse(group, member);
+        if let Some(seat) = self.seat(group, &member) {
+            seat.awaits = problem.awaits;
+        }
+        if let Some(awaits) = problem.awaits {
+            self.keep_seat(group, member);
+            // This server may have the word or the report that is wanted.
+            if Some(awaits) != was_awaited {
+                self.returns.hurry((group, member));
+            }
+        }
     }
 
     /// A member's pass is of no use.
@@ -297,7 +308,7 @@ impl Link {
         self.note_last_channels(group, member);
         self.shut_out(group, member);
         if let Some(seat) = self.seat(group, &member) {
-            seat.refused = true;
+            (seat.refused, seat.awaits) = (true, None);
         }
     }
 

@@ -1,5 +1,6 @@
 //! What a loss and a group's seal mean for the members here: who may be shown what, and who must report.
 
+use hearth_core::wire::Awaits;
 use hearth_core::{Did, Entry, GroupId, Place, Seq};
 
 use crate::link::Link;
@@ -37,11 +38,23 @@ impl Link {
         self.devices.len() == 1
     }
 
-    /// Whether the seal in a group's view withholds the body that entry `seq` pins.
+    /// What a group waits for after a loss, if the host last refused a member only for that.
+    pub(crate) fn awaits(&self, (group, member): (GroupId, Did)) -> Option<Awaits> {
+        self.groups.get(&group)?.seats.get(&member)?.awaits
+    }
+
+    /// Whether this server is about to tell the host what it can, or is asking again after that.
+    pub(crate) fn is_answering_refusal(&mut self, pair: (GroupId, Did)) -> bool {
+        self.returns.is_busy(pair) || self.seat(pair.0, &pair.1).is_some_and(|it| !it.refused)
+    }
+
+    /// Whether a group's seal withholds the body that entry `seq` pins. One that refuses readers withholds all.
     pub(crate) fn seal_withholds(&self, group: GroupId, seq: Seq) -> bool {
-        let view = self.connection.peek().view(group);
-        view.and_then(|it| it.core())
-            .is_some_and(|it| it.withholds(seq))
+        let mut seats = self.groups.get(&group).into_iter().flat_map(|it| &it.seats);
+        match self.connection.peek().view(group).and_then(|it| it.core()) {
+            Some(core) => core.withholds(seq),
+            None => seats.any(|(_, it)| it.awaits == Some(Awaits::Seal)),
+        }
     }
 
     /// Whether a member's records may stand in for the texts that the host has not given. After a loss, only
@@ -75,8 +88,14 @@ impl Link {
         }
     }
 
-    /// Ends the admission of the members here whom an entry lists as put out or revoked.
+    /// Ends the admission of the members here whom an entry lists as put out or revoked, or may put in doubt.
     pub(crate) fn heed_missing(&mut self, group: GroupId, entry: &Entry, epoch: u32) {
+        let core = self.connection.peek().view(group).and_then(|it| it.core());
+        if entry.may_raise_doubt() && core.is_some_and(|it| it.seal.is_some()) {
+            for (did, seq) in self.seated(group).into_iter().map(|it| (it, entry.seq)) {
+                self.shut_out_at(group, did, Place { epoch, seq });
+            }
+        }
         for (did, key) in entry.lists_as_out() {
             let device = self.devices.get(&did);
             if device.is_some_and(|it| key.is_none_or(|key| key == it.key.public())) {

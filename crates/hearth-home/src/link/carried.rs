@@ -10,13 +10,11 @@ use hearth_core::{Answer, EditId, GroupId, Reason, Wait};
 pub(crate) struct Carried(HashMap<GroupId, HashMap<EditId, Heard>>);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Heard {
+enum Heard {
     Nothing,
     Answered,
-    /// Its key is revoked, and its proof did not count.
+    /// Its key is revoked, and its proof did not count. The host has hidden its post.
     Disowned,
-    /// The same, and this server has hidden its post.
-    Replaced,
 }
 
 impl Carried {
@@ -54,14 +52,14 @@ impl Carried {
         }
     }
 
-    pub(crate) fn raise(&mut self, group: GroupId, id: EditId, heard: Heard) {
+    fn raise(&mut self, group: GroupId, id: EditId, heard: Heard) {
         if let Some(known) = self.0.get_mut(&group).and_then(|it| it.get_mut(&id)) {
             *known = heard.max(*known);
         }
     }
 
-    pub(crate) fn of(&self, group: GroupId, id: EditId) -> Option<Heard> {
-        self.0.get(&group)?.get(&id).copied()
+    pub(crate) fn is_disowned(&self, group: GroupId, id: EditId) -> bool {
+        self.0.get(&group).and_then(|it| it.get(&id)) == Some(&Heard::Disowned)
     }
 
     pub(crate) fn has_any_of(&self, group: GroupId) -> bool {

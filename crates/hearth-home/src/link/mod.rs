@@ -25,7 +25,6 @@ use hearth_core::{Device, Did, EditId, GroupId, PublicKey, Retry, Seq, Standing}
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-pub(crate) use self::carried::Heard;
 use self::errands::Errands;
 pub(crate) use self::files::{Download, Files, Parts};
 pub(crate) use self::followed::{Followed, OwnerNo, VIEW_BODY_BYTES};

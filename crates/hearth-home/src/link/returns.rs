@@ -53,6 +53,12 @@ impl Returns {
         self.reopening || self.pairs.contains_key(&pair)
     }
 
+    /// Whether a pair is in a round, or is due for one.
+    pub(crate) fn is_busy(&self, pair: Pair) -> bool {
+        let is_busy = |of: &Return| of.is_at_work || of.due.is_some_and(|it| it <= Instant::now());
+        self.reopening || self.pairs.get(&pair).is_some_and(is_busy)
+    }
+
     pub(crate) fn has_any_of(&self, group: GroupId) -> bool {
         self.reopening || self.pairs.keys().any(|pair| pair.0 == group)
     }

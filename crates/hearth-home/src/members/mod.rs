@@ -2,6 +2,7 @@
 
 mod acting;
 mod devices;
+mod vouching;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -196,9 +197,18 @@ impl Members {
                 (granted_by(&root), vec![root, fresh])
             }
             Origin::Phrase(phrase) => {
-                let device = granted_by(&Seed::from_phrase(&phrase)?);
+                let root = Seed::from_phrase(&phrase)?;
+                let device = granted_by(&root);
                 // Their other devices know this server by its key, so one that still works stays.
-                if let Some(member) = self.with_sound_device(device.author).await? {
+                let resident = self.with_sound_device(device.author).await?;
+                let key = resident
+                    .as_ref()
+                    .map_or(&device, |it| &it.device)
+                    .key
+                    .public();
+                self.hear_of_epoch().await;
+                self.vouch_for(&root.key(), &[key]).await?;
+                if let Some(member) = resident {
                     return Ok(member);
                 }
                 (device, vec![fresh])

@@ -87,6 +87,7 @@ impl Owning {
         self.db
             .write(move |db| members::note_device(db, &did, &device))
             .await?;
+        self.members.vouch_for(&root, &[key]).await?;
         let grant = format!("{did}-{key}-{}", Device::grant(&root, key));
         Ok(DeviceGrant { grant })
     }

@@ -14,6 +14,7 @@ mod reporting;
 mod stranded;
 mod summons;
 mod testifying;
+mod vouching;
 mod witnessing;
 
 use std::collections::HashMap;
@@ -182,6 +183,7 @@ impl Returner {
             of.is_behind_join = !joins.is_empty();
         }
         self.send_held(pair, epoch, !joins.is_empty()).await?;
+        let has_vouched = self.send_vouch(pair, epoch).await?;
         let obstacle = match unrecalled.is_empty() {
             true => self.report(pair, epoch).await?,
             false => Some(unrecalled),
@@ -189,8 +191,14 @@ impl Returner {
         for awaited in obstacle
             .into_iter()
             .chain((!joins.is_empty()).then_some(joins))
+            .chain((!has_vouched).then(Vec::new))
         {
             self.link.lock_in(epoch)?.returns.rest(pair, &awaited);
+        }
+        // The host may have refused this device only for want of what it has now been told.
+        let mut link = self.link.lock_in(epoch)?;
+        if link.awaits(pair).is_some() {
+            link.ask(pair.0, pair.1);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@
 //! This server can, if the host once attested them to it. Most are left for the member to send again, but a
 //! retraction must hold.
 
-use hearth_core::{Action, Did, EditId, GroupId};
+use hearth_core::{Action, Did, EditId};
 
 use super::Returner;
 use crate::Error;
@@ -46,17 +46,5 @@ impl Returner {
             self.intake.accept(vec![again]).await?;
         }
         Ok(())
-    }
-
-    /// Nobody can sign another member's retraction again, but the group's owner can hide its post.
-    pub(crate) async fn hide_instead(
-        &self,
-        owner: &Member,
-        group: GroupId,
-        post: EditId,
-    ) -> Result<(), Error> {
-        let hiding = writing(Action::Hide { post, on: true });
-        let hiding = self.intake.prepare(&owner.device, Some(group), hiding)?;
-        self.intake.accept(vec![hiding]).await.map(drop)
     }
 }

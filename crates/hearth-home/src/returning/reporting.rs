@@ -20,7 +20,7 @@ use super::proving::{self, Telling};
 use super::{PATIENCE, Pair, Parcel};
 use crate::Error;
 use crate::clock::now_us;
-use crate::link::{Link, Note};
+use crate::link::{Link, Note, Seat};
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::{closings, members, returning};
 
@@ -28,7 +28,7 @@ use crate::store::{closings, members, returning};
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
 
 impl Link {
-    /// A seal that lists the loss of a member's ban or the like has the host refuse them. They see neither
+    /// The host refuses a member whom a private group's seal doubts, or whose lost ban it lists. They see neither
     /// that end, nor the seal come to wait for them, so both are asked about.
     pub(crate) fn try_refused_again(&mut self) {
         if self.host.epoch <= Some(1) {
@@ -37,7 +37,9 @@ impl Link {
         for group in self.group_ids() {
             for member in self.seated(group) {
                 let seat = self.seat(group, &member);
-                if seat.is_some_and(|it| it.refused && it.standing == Some(Standing::Active)) {
+                let is_member =
+                    |it: &Seat| it.awaits.is_some() || it.standing == Some(Standing::Active);
+                if seat.is_some_and(|it| it.refused && is_member(it)) {
                     self.ask(group, member);
                     self.returns.hurry((group, member));
                 }
@@ -249,19 +251,7 @@ impl Returner {
 
     /// A report that names the member's devices, beginning with this one.
     pub(crate) async fn report_of(&self, author: Did, epoch: u32) -> Result<Action, Error> {
-        let known = self
-            .db
-            .read(move |db| members::devices(db, &author))
-            .await?;
-        let keys = known.iter().filter(|it| !it.revoked).map(|it| it.key);
-        let own = self
-            .link
-            .lock()
-            .devices
-            .get(&author)
-            .map(|it| it.key.public());
-        let keys = own.into_iter().chain(keys.filter(|it| Some(*it) != own));
-        let devices = keys.take(limits::REPORTED_DEVICES).collect();
+        let devices = self.unrevoked_devices(author).await?;
         Ok(Action::Report { epoch, devices })
     }
 

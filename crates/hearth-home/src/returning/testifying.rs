@@ -2,13 +2,12 @@
 //!
 //! A witness reports to a seal only once the host has answered those edits, so they are in force when it goes.
 
-use hearth_core::{EditId, GroupId};
+use hearth_core::GroupId;
 use tokio::time::Instant;
 
 use super::PATIENCE;
 use super::Returner;
 use crate::Error;
-use crate::link::Heard;
 use crate::link::Link;
 
 impl Returner {
@@ -27,31 +26,6 @@ impl Returner {
             }
             // This acts on those answers.
             self.carry_lost(group, epoch).await?;
-        }
-        Ok(true)
-    }
-
-    /// Hides a post whose retraction the host cannot tell from a thief's, if the group's owner lives here.
-    /// This server saw it saved, and a hiding erases nothing. Says whether that is done.
-    pub(super) async fn hide_in_place_of(
-        &self,
-        group: GroupId,
-        retraction: EditId,
-        post: EditId,
-    ) -> Result<bool, Error> {
-        let heard = || self.link.lock().returns.carried.of(group, retraction);
-        if heard() < Some(Heard::Disowned) {
-            return Ok(false);
-        }
-        let Some(owner) = self.link.lock().resident_owner(group) else {
-            return Ok(false);
-        };
-        let owner = self.members.member(Some(owner.as_str())).await?;
-        let _turn = self.intake.turn(&owner).await;
-        if heard() == Some(Heard::Disowned) {
-            self.hide_instead(&owner, group, post).await?;
-            let carried = &mut self.link.lock().returns.carried;
-            carried.raise(group, retraction, Heard::Replaced);
         }
         Ok(true)
     }

@@ -438,15 +438,9 @@ impl Returner {
             if self.link.lock().returns.reopening || self.db.read(returns).await? {
                 continue;
             }
-            let mut open = Vec::new();
-            for edit in &edits {
-                let post = edit.post.filter(|_| !is_saved(&verdicts, &edit.id));
-                match post {
-                    Some(post) if self.hide_in_place_of(group, edit.id, post).await? => {}
-                    _ => open.push(*edit),
-                }
-            }
             let mut link = self.link.lock_in(Some(epoch))?;
+            let mut open = edits.clone();
+            open.retain(|it| it.post.is_none() || !link.returns.carried.is_disowned(group, it.id));
             if link.carry_witnessed(run, &open, testimony, &verdicts)? {
                 settled.push(edits[0].id);
             }

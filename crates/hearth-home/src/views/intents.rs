@@ -132,6 +132,7 @@ pub(crate) fn intent(
         | Action::RevokeKey { .. }
         | Action::Recall { .. }
         | Action::Report { .. }
+        | Action::Vouch { .. }
         | Action::Claim { .. }
         | Action::Prove { .. }
         | Action::EndSeal { .. } => return None,

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use hearth_client::View;
 use hearth_client::home::Lookup;
 use hearth_core::page::PAGE_ROWS;
-use hearth_core::wire::call::{FoundPost, GetLog, GetVerdicts, Verdicts};
+use hearth_core::wire::call::{FoundPost, GetAttestations, GetLog, GetVerdicts, Verdicts};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{Cid, Did, EditId, Entry, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict};
 use tokio::time::timeout;
@@ -329,7 +329,24 @@ impl Views {
             runs: Vec::new(),
             signed: false,
         };
-        self.link.call(&member.device, request).await
+        match self.link.call(&member.device, request).await {
+            // A member whom a loss keeps from reading must still find the post that they retract.
+            Err(problem) if problem.awaits.is_some() => {
+                let request = GetAttestations {
+                    group,
+                    ids: vec![edit],
+                    closings_after: Seq::from(u32::MAX),
+                };
+                let found = self.link.call(&member.device, request).await?;
+                Ok(Verdicts {
+                    seq: 0,
+                    stale: found.stale,
+                    verdicts: found.verdicts,
+                    receipts: Vec::new(),
+                })
+            }
+            reply => reply,
+        }
     }
 }
 

@@ -29,7 +29,7 @@ mod whole;
 use std::time::Duration;
 
 use hearth_client::View;
-use hearth_core::wire::ProblemCode;
+use hearth_core::wire::{Awaits, ProblemCode};
 use hearth_core::{Did, GroupId, PageKey, Standing};
 use tokio::time::Instant;
 
@@ -106,6 +106,24 @@ impl Views {
     /// Brings a group's view up to date for a member, as far as can be done within `patience`.
     /// A group that the member could read once is followed from then on.
     pub(crate) async fn visit<'a>(
+        &self,
+        member: &'a Member,
+        group: GroupId,
+        patience: Duration,
+    ) -> Result<Visit<'a>, Error> {
+        let (pair, deadline) = ((group, member.did), Instant::now() + patience);
+        let visit = self.visit_once(member, group, patience).await;
+        if self.link.lock().awaits(pair).is_none() {
+            return visit;
+        }
+        // After a loss, the host may only be waiting for what this server is about to tell it.
+        let has_told = |link: &mut Link| (!link.returns.is_busy(pair)).then_some(());
+        self.link.changed.notify_waiters();
+        self.link.until(deadline, has_told).await;
+        self.visit_once(member, group, patience).await
+    }
+
+    async fn visit_once<'a>(
         &self,
         member: &'a Member,
         group: GroupId,
@@ -245,6 +263,29 @@ impl Views {
 
 /// Why a member has no view of a group.
 fn why_unseen(link: &mut Link, group: GroupId, did: &Did) -> Error {
+    match link.awaits((group, *did)) {
+        Some(Awaits::Seal) => {
+            return Error::Unavailable(format!(
+                "the group {group} is private and sealed, since its host lost data; it opens once \
+                 its owner and moderators are back, or the host's operator ends the seal"
+            ));
+        }
+        Some(Awaits::Vouch) if link.is_answering_refusal((group, *did)) => {
+            return Error::Unavailable(format!(
+                "the group {group} wants your root key's word for this device, since its host lost \
+                 data; try again in a moment"
+            ));
+        }
+        Some(Awaits::Vouch) => {
+            return Error::Forbidden(format!(
+                "the group {group} is private, and since its host lost data it cannot tell this \
+                 device from a stolen one; start your personal server that has your root key, or \
+                 give your recovery phrase to `hearth group confirm {group}`, or ask the host's \
+                 operator to waive the devices of {did}"
+            ));
+        }
+        None => {}
+    }
     let doubtful = link.awaits_admission(group, did);
     let held = !doubtful && link.client().view(group).and_then(View::core).is_some();
     let problem = link

@@ -132,6 +132,7 @@ fn vacate_name(core: &mut Core, action: &Action) {
         | Action::RevokeKey { .. }
         | Action::Recall { .. }
         | Action::Report { .. }
+        | Action::Vouch { .. }
         | Action::Claim { .. }
         | Action::EndSeal { .. }
         | Action::Prove { .. } => {}
@@ -247,6 +248,7 @@ fn expected(core: &Core, id: EditId, action: &Action) -> Option<Effect> {
         | Action::RevokeKey { .. }
         | Action::Recall { .. }
         | Action::Report { .. }
+        | Action::Vouch { .. }
         | Action::Claim { .. }
         | Action::EndSeal { .. }
         | Action::Prove { .. } => return None,

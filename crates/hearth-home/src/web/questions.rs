@@ -149,6 +149,7 @@ pub(super) fn on(action: &Action, core: &Core, name: impl Fn(&Did) -> String) ->
         | Action::RevokeKey { .. }
         | Action::Recall { .. }
         | Action::Report { .. }
+        | Action::Vouch { .. }
         | Action::Claim { .. }
         | Action::EndSeal { .. }
         | Action::Prove { .. } => return None,

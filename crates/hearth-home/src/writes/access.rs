@@ -73,6 +73,7 @@ impl Access {
             | Action::RevokeKey { .. }
             | Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Vouch { .. }
             | Action::Claim { .. }
             | Action::EndSeal { .. }
             | Action::Prove { .. } => Self::default(),
@@ -155,6 +156,7 @@ impl Access {
             | Action::RevokeKey { .. }
             | Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Vouch { .. }
             | Action::Claim { .. }
             | Action::EndSeal { .. }
             | Action::Prove { .. } => None,

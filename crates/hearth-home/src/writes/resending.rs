@@ -185,7 +185,7 @@ impl Writes {
                 let text = matter.ok_or_else(retracted)?.text;
                 (self.revision(member, group, PostUri { owner, post }, text, fetched)).await?
             }
-            Action::CreateInvite { .. } | Action::RevokeKey { .. } => {
+            Action::CreateInvite { .. } | Action::RevokeKey { .. } | Action::Vouch { .. } => {
                 return Err(Error::Invalid(
                     "this kind of edit cannot be sent again; repeat its command instead".into(),
                 ));
@@ -470,6 +470,7 @@ pub(super) fn objects(action: &mut Action) -> Vec<&mut EditId> {
         | Action::RevokeKey { .. }
         | Action::Recall { .. }
         | Action::Report { .. }
+        | Action::Vouch { .. }
         | Action::Claim { .. }
         | Action::EndSeal { .. }
         | Action::Prove { .. } => Vec::new(),

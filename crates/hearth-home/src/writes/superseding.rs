@@ -66,6 +66,7 @@ impl Setting {
             | Action::RevokeKey { .. }
             | Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Vouch { .. }
             | Action::Claim { .. }
             | Action::EndSeal { .. }
             | Action::Prove { .. } => return None,

@@ -135,7 +135,7 @@ impl Digest {
             } => Some(Item::Reshown(post.into())),
             Effect::Profile { .. } | Effect::Owner { .. } => Some(Item::Reshaping),
             Effect::Channel { .. } | Effect::CloseChannel { .. } => Some(Item::Channels),
-            _ => entry.seal_step().map(|_| Item::Reshaping),
+            _ => entry.moves_seal().then_some(Item::Reshaping),
         };
         let closing = entry.closes().map(|_| Item::Closing);
         (self.items).extend(closing.into_iter().chain(item).map(|it| (seq, it)));

@@ -1,17 +1,20 @@
 //! What a relay answers by itself, and that nobody gets past a closing by asking a relay that has yet to hear of it.
 
-use hearth_core::wire::call::{BodyRef, FindPosts, GetBodies, GetMembers, GetSummary, SummaryFor};
-use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::page::{Waiver, Waivers};
+use hearth_core::wire::call::{
+    BodyRef, FindPosts, GetAttestations, GetBodies, GetMembers, GetSummary, SummaryFor,
+};
+use hearth_core::wire::{Awaits, Problem, ProblemCode};
 use hearth_core::{
-    Action, Cid, Closes, Closings, EditId, FORMAT_VERSION, NamedClosing, PostUri, Seq, Signed,
-    Standing,
+    Action, Cid, Closes, Closings, Device, EditId, FORMAT_VERSION, NamedClosing, PostUri,
+    SecretKey, Seq, Signed, Standing,
 };
 use hearth_server::relay::Relay;
 use tokio::time::timeout;
 
 use crate::access::two_devices;
 use crate::feeds::founded;
-use crate::loss::{key_with_serial, start_epoch};
+use crate::loss::{key_with_serial, lose_entries, start_epoch, waive};
 use crate::reader::{QUIET, Reader, after, connect};
 use crate::support::{Client, Cluster, Group, Member, eventually};
 use crate::wire::Wire;
@@ -56,6 +59,40 @@ impl Mirrored {
             writer,
             owner,
             group,
+        }
+    }
+
+    /// A private group on a shard that may have lost entries, with a member and their post. Its owner has the root key.
+    async fn after_a_loss() -> (Self, Member, EditId) {
+        let (mut cluster, mut writer, owner, group) = founded(1).await;
+        writer.close(&owner, group).await;
+        let member = writer.join(group).await;
+        let (post, _) = writer.post(&member, group, b"secret").await;
+        lose_entries(&mut cluster, &owner).await;
+        let writer = cluster.connect(1).await;
+        (
+            Self::of(cluster, writer, owner.by_root_key(), group).await,
+            member,
+            post,
+        )
+    }
+
+    /// Neither a node nor a relay lets `member` in, and the owner's server does not take them for a peer who may read.
+    async fn assert_awaits(&mut self, member: &Member, post: EditId, awaits: Awaits) {
+        let asked = self.writer.call(find(self.group, post), Some(member)).await;
+        assert_eq!(asked.unwrap_err().awaits, Some(awaits));
+        self.assert_refused(member, post, ProblemCode::Forbidden)
+            .await;
+        let row = self
+            .writer
+            .call(own_row(self.group, member), Some(&self.owner));
+        assert_eq!(row.await.unwrap_err().awaits, Some(awaits));
+    }
+
+    async fn assert_reads(&self, member: &Member, seq: Seq) {
+        for relay in &self.relays {
+            let mut reader = Reader::as_member(relay.address(), after(self.group, 0), member).await;
+            reader.reach(seq).await;
         }
     }
 
@@ -273,6 +310,97 @@ async fn a_member_whose_lost_ban_a_seal_lists_gets_nothing_from_a_relay() {
     let it = Mirrored::of(cluster, writer, owner, group).await;
     it.assert_refused(&banned, post, ProblemCode::Forbidden)
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_whose_ban_is_lost_reads_nothing() {
+    let (mut it, member, post) = Mirrored::after_a_loss().await;
+    let (group, member) = (it.group, member.by_root_key());
+    let epoch = it.writer.hello.epoch.unwrap();
+    // First the seal has yet to begin. Then it waits for the owner's device.
+    for has_begun in [false, true] {
+        it.assert_awaits(&member, post, Awaits::Seal).await;
+        let get = GetAttestations {
+            group: group.id,
+            ids: vec![post],
+            closings_after: 0,
+        };
+        let found = it.writer.call(get, Some(&member)).await.unwrap();
+        assert_eq!((found.verdicts.len(), found.readers), (1, None));
+        if !has_begun {
+            let devices = Vec::new();
+            (it.writer
+                .act(&it.owner, group, Action::Report { epoch, devices }))
+            .await;
+        }
+    }
+    // Its author can still retract it.
+    it.writer
+        .act(&member, group, Action::Retract { post })
+        .await;
+
+    let seq = waive(&it.cluster, group, Waivers::default()).await;
+    it.assert_reads(&member, seq).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_absent_members_stolen_device_reads_nothing() {
+    let (mut it, stolen, post) = Mirrored::after_a_loss().await;
+    let (group, root) = (it.group, stolen.by_root_key());
+    let seq = waive(
+        &it.cluster,
+        group,
+        [Waiver::Member(it.owner.device.author)]
+            .into_iter()
+            .collect(),
+    )
+    .await;
+    // The seal is gone, so the relays mirror the members.
+    it.assert_reads(&root, seq).await;
+    it.assert_awaits(&stolen, post, Awaits::Vouch).await;
+
+    let device = Device::granted(&root.device.key, SecretKey::from_seed(&rand::random()));
+    let (good, epoch) = (Member { device }, it.writer.hello.epoch.unwrap());
+    let vouch = Action::vouch(&root.device.key, epoch, vec![good.device.key.public()]);
+    let (_, seq) = it.writer.act(&good, group, vouch).await;
+    it.assert_reads(&good, seq).await;
+    it.assert_awaits(&stolen, post, Awaits::Vouch).await;
+
+    // A relay knows that by itself, whether it saw the entry or was told of it by a node.
+    let late = it.cluster.relay(&[it.wire.address]);
+    let mut reader = Reader::as_member(late.address(), after(group, 0), &root).await;
+    reader.reach(seq).await;
+    reader
+        .client
+        .call(own_row(group, &root), Some(&root))
+        .await
+        .unwrap();
+    let refused = Reader::as_member(late.address(), after(group, 0), &stolen)
+        .await
+        .end()
+        .await;
+    assert_eq!(refused.awaits, Some(Awaits::Vouch));
+    let devices = Some(vec![stolen.device.author]);
+    it.wire.trap.send_replace(Some(b"#reply"));
+    for relay in [&it.relays[0], &late] {
+        let mut client = connect(relay.address()).await;
+        client
+            .call(own_row(group, &good), Some(&good))
+            .await
+            .unwrap();
+    }
+    it.wire.trap.send_replace(None);
+
+    let seq = waive(
+        &it.cluster,
+        group,
+        Waivers {
+            devices,
+            ..Waivers::default()
+        },
+    )
+    .await;
+    it.assert_reads(&stolen, seq).await;
 }
 
 #[tokio::test]

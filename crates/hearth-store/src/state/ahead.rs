@@ -161,6 +161,7 @@ fn named_post(action: &Action) -> Option<EditId> {
         | Action::RevokeKey { .. }
         | Action::Recall { .. }
         | Action::Report { .. }
+        | Action::Vouch { .. }
         | Action::Claim { .. }
         | Action::EndSeal { .. }
         | Action::Prove { .. } => None,

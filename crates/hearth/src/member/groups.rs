@@ -102,7 +102,7 @@ pub(crate) enum Group {
     },
     /// Make another member the owner
     HandOver { group: String, member: Did },
-    /// Show a sealed group that you own or moderate that this is no stolen device. It asks for your recovery phrase
+    /// After the host has lost data, show your groups that this is no stolen device. It asks for your recovery phrase
     Confirm { group: String },
     /// Stop following a group that you never joined
     Forget { group: String },

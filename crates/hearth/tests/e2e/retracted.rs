@@ -328,7 +328,7 @@ fn it_is_shown_once_nobody_waits_for_them_and_until_a_witness_is_back() {
 }
 
 #[test]
-fn an_owner_hides_a_post_whose_witnessed_retraction_could_be_a_thiefs() {
+fn the_host_hides_a_post_whose_witnessed_retraction_could_be_a_thiefs() {
     let (mut dev, ref group) = lose_a_revoked_devices_retraction("stolen", miss_a_replacement);
     let newcomer = dev.add_home("newcomer");
     eventually("it is hidden", || newcomer.texts(group) == ["(hidden)"]);

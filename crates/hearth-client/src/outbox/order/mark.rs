@@ -146,6 +146,7 @@ impl Mark {
                 | Action::RevokeKey { .. }
                 | Action::Recall { .. }
                 | Action::Report { .. }
+                | Action::Vouch { .. }
                 | Action::Claim { .. }
                 | Action::EndSeal { .. }
                 | Action::Prove { .. } => None,
@@ -214,6 +215,7 @@ fn rank(action: &Action) -> Rank {
         | Action::RevokeKey { .. }
         | Action::Recall { .. }
         | Action::Report { .. }
+        | Action::Vouch { .. }
         | Action::Claim { .. }
         | Action::EndSeal { .. }
         | Action::Prove { .. } => Rank::Firm,
@@ -258,6 +260,7 @@ fn switch(action: &Action) -> Option<u64> {
         | Action::RevokeKey { .. }
         | Action::Recall { .. }
         | Action::Report { .. }
+        | Action::Vouch { .. }
         | Action::Claim { .. }
         | Action::EndSeal { .. }
         | Action::Prove { .. } => return None,

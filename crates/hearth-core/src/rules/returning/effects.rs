@@ -26,6 +26,7 @@ impl<L: Ledger> Case<'_, L> {
             // What was asked of one seal means nothing to the next.
             Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Vouch { .. }
             | Action::Claim { .. }
             | Action::Prove { .. }
             | Action::EndSeal { .. } => {
@@ -274,6 +275,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::RevokeKey { .. }
             | Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Vouch { .. }
             | Action::Claim { .. }
             | Action::Prove { .. }
             | Action::EndSeal { .. }

@@ -206,6 +206,7 @@ impl Subject {
             | Action::RevokeKey { .. }
             | Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Vouch { .. }
             | Action::Claim { .. }
             | Action::EndSeal { .. }
             | Action::Prove { .. } => return [None, None],

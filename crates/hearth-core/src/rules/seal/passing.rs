@@ -54,6 +54,7 @@ fn would_stop(seal: &Seal, did: Did, key: PublicKey, action: &Action) -> bool {
         | Action::Retract { .. }
         | Action::Abandon { .. }
         | Action::Report { .. }
+        | Action::Vouch { .. }
         | Action::Claim { .. }
         | Action::Prove { .. } => is_revoked || seal.misses_parting_of(did),
     }
@@ -99,6 +100,7 @@ pub fn outlasts_a_closing(action: &Action, old: &Profile) -> bool {
         | Action::RevokeKey { .. }
         | Action::Recall { .. }
         | Action::Report { .. }
+        | Action::Vouch { .. }
         | Action::Claim { .. }
         | Action::EndSeal { .. }
         | Action::Prove { .. } => false,
@@ -304,6 +306,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::RevokeKey { .. }
             | Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Vouch { .. }
             | Action::Claim { .. }
             | Action::EndSeal { .. }
             | Action::Prove { .. } => false,

@@ -52,6 +52,7 @@ impl Subject {
             | Action::RevokeKey { .. }
             | Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Vouch { .. }
             | Action::Claim { .. }
             | Action::Prove { .. } => return None,
         })

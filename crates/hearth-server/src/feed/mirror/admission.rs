@@ -129,12 +129,12 @@ impl Feed {
             };
             let reply = (reads.source).call(get.into_call(), &Asker::Operator, Line::Feeds);
             let found = GetMembers::output(reply.await?.into_inner())?;
-            if found.stale {
+            // A group whose seal has yet to begin shows nothing else of its loss.
+            if found.stale || found.sealed {
                 return Err(access::unconfirmed());
             }
             let is_last = found.members.len() < limits::CALL_ITEMS;
-            let mut roster = self.mirror.roster.write();
-            found.members.into_iter().for_each(|row| roster.put(row));
+            self.mirror.roster.write().learn(found);
             if is_last {
                 break;
             }

@@ -89,6 +89,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::RevokeKey { .. }
             | Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Vouch { .. }
             | Action::Claim { .. }
             | Action::EndSeal { .. }
             | Action::Prove { .. } => return Ok(Vec::new()),

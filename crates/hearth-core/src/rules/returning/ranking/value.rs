@@ -96,6 +96,7 @@ impl Value {
             | Action::RevokeKey { .. }
             | Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Vouch { .. }
             | Action::Claim { .. }
             | Action::EndSeal { .. }
             | Action::Prove { .. } => return [None, None],
