@@ -37,6 +37,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [one-budget](one-budget.md): The single budget that classes replaced
 - [first-seconds](first-seconds.md): Saving through the storm and a failover
 - [ticks](ticks.md): Gathering live edits once
+- [beat](beat.md): One beat, and deciding before the commit
 - [threads](threads.md): Threads on two cores: who runs, and how often they wake
 - [long-commands](long-commands.md): Long commands, and what else an edit costs on its way to the log
 - [storm-cost](storm-cost.md): Where a storm's processor time goes, and what did not halve it

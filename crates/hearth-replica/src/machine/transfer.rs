@@ -140,6 +140,18 @@ impl Machine {
         Ok(())
     }
 
+    pub(super) fn rewind(&self, worker: &mut Worker, id: ShardId) -> Result<(), Error> {
+        let replica = self.replica(id);
+        let mut replica = replica.lock();
+        // A copy that is damaged too is reopened only once it is mended.
+        if replica.shard.damage().is_none() {
+            replica.retire();
+            replica.is_mended = true;
+        }
+        drop(replica);
+        self.reopen(worker, id)
+    }
+
     /// Puts what `new` makes in the place of a shard's state.
     fn replace(
         &self,

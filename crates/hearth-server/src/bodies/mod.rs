@@ -159,7 +159,7 @@ impl Bodies {
         let epoch = CacheEpoch::open(folder.clone(), node.epoch(), node.was_only_restarted)?;
         let (journal, parcels) = Journal::open(&folder)?;
         let transit = Transit::new(journal.clone(), &parcels);
-        let writer = journal.start(node.peers().clone())?;
+        let writer = journal.start(node.clone())?;
         let bodies = Arc::new_cyclic(|this| Self {
             node: node.clone(),
             cache: BodyCache::new(folder).with_file_limit(descriptors / 4),

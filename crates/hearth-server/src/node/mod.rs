@@ -19,6 +19,7 @@ mod alarm;
 mod apply;
 pub(crate) mod attest;
 mod audit;
+mod beat;
 pub(crate) mod clock;
 mod directory;
 mod driver;
@@ -35,6 +36,7 @@ mod pressure;
 pub(crate) mod proposal;
 pub(crate) mod restored;
 mod revocations;
+mod round;
 pub(crate) mod signing;
 mod strangers;
 mod threads;
@@ -141,6 +143,7 @@ pub struct Node {
     /// The time by a majority's clocks.
     pub(crate) clock: clock::Clock,
     inputs: mpsc::UnboundedSender<Input>,
+    reads: parking_lot::Mutex<driver::Reads>,
     pub(crate) orders: Arc<Orders>,
     /// The devices that are revoked in any group.
     pub(crate) revocations: Arc<revocations::Revocations>,
@@ -262,7 +265,13 @@ impl Node {
     /// committed before this call.
     pub fn confirm(&self, shard: ShardId) -> impl Future<Output = Result<(), Refusal>> + use<> {
         let (sender, confirmed) = oneshot::channel();
-        self.tell(Input::Read(shard, sender));
+        let mut reads = self.reads.lock();
+        if !self.inputs.is_closed() {
+            reads.waiting.push((shard, sender));
+        }
+        if !std::mem::replace(&mut reads.will_be_taken, true) {
+            self.tell(Input::Reported);
+        }
         async { confirmed.await.unwrap_or(Err(Refusal::NoMajority)) }
     }
 

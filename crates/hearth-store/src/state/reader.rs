@@ -78,7 +78,7 @@ impl Shard {
         reader.check_agreed().map(|()| reader)
     }
 
-    /// The same, but it sees hidden commands too. Nothing that it reads may be told to a client.
+    /// The same, but it sees the hidden commands that are committed. Nothing that it reads may be told to a client.
     pub fn unagreed_group(self: &Arc<Self>, id: GroupId) -> Result<GroupReader, Error> {
         self.space.check()?;
         if self.space.stops.has(&id) {
@@ -396,8 +396,12 @@ impl GroupReader {
             let live = self.shard.live.lock();
             space.check()?;
             let group = live.groups.get(&self.id);
-            let sees_hidden = self.sees_hidden;
-            let seen = group.map(|group| Seen { group, sees_hidden });
+            let sees_up_to = if self.sees_hidden {
+                live.veil.committed
+            } else {
+                0
+            };
+            let seen = group.map(|group| Seen { group, sees_up_to });
             let held = seen.map(|it| (it.group.number, it.log().seq(), Ok(copy(it))));
             let rows = space.rows();
             drop(live);

@@ -25,6 +25,8 @@ pub(super) struct Veil {
     pub(super) command: Option<u64>,
     /// Each hidden command, once with each group that it has touched.
     pub(super) touched: VecDeque<(u64, GroupId)>,
+    /// The commands after this one may yet be replaced, so no reader sees them.
+    pub(super) committed: u64,
     agreed: u64,
     /// Up to here the state cannot be seen as it was, so nothing is read until this is agreed.
     unchecked: u64,
@@ -66,14 +68,17 @@ impl Before {
 #[derive(Clone, Copy)]
 pub(super) struct Seen<'a> {
     pub(super) group: &'a Group,
-    pub(super) sees_hidden: bool,
+    /// The hidden commands up to this one are seen all the same.
+    pub(super) sees_up_to: u64,
 }
 
 impl<'a> Seen<'a> {
     /// What the first hidden command that overwrote something has kept of it.
     fn kept<T>(self, of: impl FnMut(&'a Before) -> Option<T>) -> Option<T> {
         let hidden = self.group.hidden.iter();
-        hidden.take_while(|_| !self.sees_hidden).find_map(of)
+        hidden
+            .skip_while(|it| it.command <= self.sees_up_to)
+            .find_map(of)
     }
 
     pub(super) fn log(self) -> &'a LogTree {
@@ -156,7 +161,19 @@ impl Shard {
 
     /// Hides the runs that are admitted from now on, as those of the command at `index`.
     pub fn hide_command(&self, index: u64) {
+        let veil = &mut self.live.lock().veil;
+        (veil.command, veil.committed) = (Some(index), index);
+    }
+
+    /// The same for one that is not yet committed, which even [unagreed](Self::unagreed_group) readers do not see.
+    pub fn hide_early_command(&self, index: u64) {
         self.live.lock().veil.command = Some(index);
+    }
+
+    /// The commands up to `index` are committed.
+    pub fn note_committed(&self, index: u64) {
+        let veil = &mut self.live.lock().veil;
+        veil.committed = veil.committed.max(index);
     }
 
     /// Stops hiding the commands up to `index`. Unless they are agreed, nothing can be read until
