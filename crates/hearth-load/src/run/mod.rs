@@ -266,7 +266,11 @@ impl<'a> Run<'a> {
                 bail!("--workers must be a multiple of the {copies} copies")
             }
             Some(workers) => Staffing::for_workers(&self.workload, workers / copies),
-            None => Staffing::for_cores(&self.workload, self.cores.tool_count() / copies),
+            None => Staffing::for_cores(
+                &self.workload,
+                self.cores.tool_count() / copies,
+                self.cores.pinned() && copies == 1,
+            ),
         };
         staffing.homes = self
             .folder
@@ -325,6 +329,7 @@ impl<'a> Run<'a> {
                 roots: self.roots.clone(),
                 records: keeps_records.then(|| folder.join(format!("homes-{}", worker + 1))),
                 set_aside_bytes,
+                seat: staffing.seat(worker, &self.cores.tool),
             };
             crew.send(worker, Command::Brief(Box::new(briefing)));
         }

@@ -165,6 +165,7 @@ async fn serve(
             }
             Command::Start { zero, end } => {
                 gauge = Some(shared.start_gauge(zero));
+                system::take_seat(&shared.briefing.seat);
                 homes.iter_mut().for_each(|homes| homes.start(zero, end));
                 readers.start(&shared, zero, end);
             }
