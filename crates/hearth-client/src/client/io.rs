@@ -153,6 +153,29 @@ impl Client {
         }
     }
 
+    /// Several have arrived together. This does what [`Client::receive`] would do with each, at less cost.
+    pub fn receive_all<'a>(
+        &mut self,
+        socket: Socket,
+        messages: impl IntoIterator<Item = &'a [u8]>,
+    ) {
+        let mut frames = Vec::<(CompactFrame, usize)>::new();
+        for message in messages {
+            let frame = CompactFrame::parse(message).and_then(Result::ok);
+            if frames.last().map(|it| it.0.tag) != frame.as_ref().map(|it| it.tag) {
+                self.take_compact(socket, &std::mem::take(&mut frames));
+            }
+            match frame.filter(|_| self.session.link.socket() == Some(socket)) {
+                Some(frame) => {
+                    self.note_message(message.len());
+                    frames.push((frame, message.len()));
+                }
+                None => self.receive(socket, message),
+            }
+        }
+        self.take_compact(socket, &frames);
+    }
+
     /// A socket has closed, or could not be opened.
     pub fn closed(&mut self, socket: Socket, why: String) {
         let session = &mut self.session;
@@ -195,12 +218,24 @@ impl Client {
         self.session.link.advise(self.session.now_ms, server);
     }
 
+    /// Takes frames of one group that came one after another, each with its length.
+    fn take_compact(&mut self, socket: Socket, frames: &[(CompactFrame, usize)]) {
+        let group = frames.first().and_then(|it| self.compact_group(it.0.tag));
+        if let Some(group) = group.filter(|_| self.session.link.socket() == Some(socket)) {
+            self.with_follower(group, |it, session| it.compact_frames(session, frames));
+        }
+    }
+
+    fn note_message(&mut self, size_bytes: usize) {
+        self.session.flow.arriving(self.session.now_ms, size_bytes);
+        self.session.flow.rest();
+        self.session.link.heard(self.session.now_ms);
+    }
+
     fn read(&mut self, socket: Socket, bytes: &[u8]) -> Result<(), Invalid> {
         let in_use = self.session.link.socket() == Some(socket);
         if in_use {
-            self.session.flow.arriving(self.session.now_ms, bytes.len());
-            self.session.flow.rest();
-            self.session.link.heard(self.session.now_ms);
+            self.note_message(bytes.len());
             if self.skims
                 && let Some((header, frame)) = Outline::of(bytes)
                 && (self.followers.get(&header.group)).is_none_or(|it| it.is_light())
@@ -212,11 +247,7 @@ impl Client {
             }
         }
         if let Some(frame) = CompactFrame::parse(bytes).transpose()? {
-            if let Some(group) = self.compact_group(frame.tag).filter(|_| in_use) {
-                self.with_follower(group, |it, session| {
-                    it.compact_frame(session, &frame, bytes.len())
-                });
-            }
+            self.take_compact(socket, &[(frame, bytes.len())]);
             return Ok(());
         }
         match ServerMessage::decode(bytes)? {

@@ -96,19 +96,22 @@ impl Follower {
         }
     }
 
-    /// A frame that came compact has its entries `rebuilt` beside it.
+    /// A frame that came compact has its entries `rebuilt` beside it, and the host whose signature on it has been
+    /// checked already, if any.
     pub(super) fn advance(
         &mut self,
         session: &mut Session,
         header: FrameHeader,
         mut frame: Option<Frame>,
-        mut rebuilt: Option<Vec<Incoming>>,
+        rebuilt: Option<(Vec<Incoming>, Option<PublicKey>)>,
         bytes: usize,
     ) -> Result<(), Invalid> {
         let (group, first, last) = (self.view.group, self.view.seq + 1, header.last);
-        let host = self.host(session);
+        let (host, (mut rebuilt, signer)) = (self.host(session), rebuilt.unzip());
         if let Some(frame) = &frame {
-            frame.header.check(host)?;
+            if signer.flatten() != Some(host) {
+                frame.header.check(host)?;
+            }
             session.signed_by(host, frame.header.serial())?;
         }
         if !self.in_epoch(session, header.epoch)? || last < first {

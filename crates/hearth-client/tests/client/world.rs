@@ -68,6 +68,8 @@ pub(crate) struct World {
     pub(crate) now_ms: u64,
     pub(crate) health: [Health; 3],
     pub(crate) credit: u32,
+    /// If present, it gets what would reach the client.
+    pub(crate) held_back: Option<Vec<(Socket, Vec<u8>)>>,
     /// How long a message takes to reach the client.
     pub(crate) delay_ms: u64,
     /// What the client's uplink carries in a second. Its buffers have no bound.
@@ -133,6 +135,7 @@ impl World {
             now_ms: 1_000_000,
             health: [Health::Up; 3],
             credit: 1000,
+            held_back: None,
             delay_ms: 1,
             uplink_bytes_s: None,
             uplink_free_us: 0,
@@ -327,8 +330,11 @@ impl World {
                     .filter(|_| self.compact)
                     .and_then(|it| pack(&message, &it));
                 self.compact_frames += usize::from(compact.is_some());
-                self.client
-                    .receive(socket, &compact.unwrap_or_else(|| message.encode()));
+                let message = compact.unwrap_or_else(|| message.encode());
+                match &mut self.held_back {
+                    Some(held) => held.push((socket, message)),
+                    None => self.client.receive(socket, &message),
+                }
                 self.exchange();
             }
         }
