@@ -47,7 +47,7 @@ pub fn server_config(tls: &Tls) -> Result<ServerConfig> {
     }
     let shown = Arc::new(Shown(RwLock::new(certified.into())));
     tokio::spawn(keep_renewing(tls.clone(), Arc::downgrade(&shown), hangups));
-    let mut config = ServerConfig::builder_with_provider(credentials::provider())
+    let mut config = ServerConfig::builder_with_provider(super::sealing::provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_cert_resolver(shown);

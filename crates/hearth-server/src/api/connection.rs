@@ -92,7 +92,10 @@ pub(super) async fn serve<S>(
 {
     let limits = Limits::default().max_payload_len(Some(CLIENT_MESSAGE_BYTES));
     let mut connection = Connection {
-        socket: Socket::new(ServerBuilder::new().limits(limits).serve(stream)),
+        socket: Socket::new(
+            ServerBuilder::new().limits(limits).serve(stream),
+            place.clone(),
+        ),
         parts,
         place,
         pieces: Pieces::default(),

@@ -129,12 +129,7 @@ impl Listener {
                 // Closing at once sends the client on to another node.
                 continue;
             };
-            let stream = Metered {
-                tcp,
-                place,
-                is_blocked: false,
-                opening: None,
-            };
+            let stream = Metered::new(tcp, place);
             let (router, place) = (router.clone(), Some(stream.place.clone()));
             let approach = Approach {
                 session: None,
