@@ -48,6 +48,7 @@ Each page records one decision: the problem, the options with their numbers, and
 
 - [feeds](feeds.md): Feeds: frame length against delay
 - [walkers](walkers.md): Walkers: sending to a crowd without waking it
+- [shortcut](shortcut.md): From saved to visible: a shortcut for sends, and a pace that ignores jitter
 - [frames-in-turns](frames-in-turns.md): Shorter frames, sent in turns
 - [sends](sends.md): The fixed cost of a send
 - [bytes](bytes.md): When bytes bound a relay

@@ -56,6 +56,10 @@ Each failed once in a run of the whole suite, and neither was reproduced, so bot
 - `no_false_head_makes_a_view_fresh_by_probe_or_by_poll` no longer strips `signsHeads` from greetings, since the client would then leave before it heard the lie. A test of its own covers that greeting.
 - Four steps in `sealed.rs` checked that the hidden `group unseal` was rejected. The command is gone, and the rules' own tests cover an `endSeal` by a member.
 
+## The pace of backlog
+
+- Two tests in `feed/pace.rs` follow [the new rule](shortcut.md#the-pace). A reader must now be 185 ms late to count in full by itself, where the test had 125, and one that is 12 ms late counts only through the median, which a new test covers.
+
 ## The load tool's delays
 
 - The tests of `held.rs` and `shape.rs` moved to `transit/tests.rs`, with the same sizes and limits, and now use real sockets. `a_thin_line_is_as_thin_for_a_reader_that_is_timed` ran once for each of two ways of delaying, and there is now [one](tool-delays.md).
