@@ -156,7 +156,8 @@ impl Scheduler {
     fn cores_for(&self, class: Class) -> f64 {
         let (now, terms, signs) = (self.filled.0, class.terms(), &self.signs);
         let gives_way = terms.brings_traffic && signs.is_congested(now)
-            || terms.yields_to_wave && signs.is_in_wave(now);
+            || terms.yields_to_wave && signs.is_in_wave(now)
+            || terms.yields_to_backlog && self.held_back.is_some();
         let (aged, room) = match class {
             Class::Backlog => (self.ageing(), signs.network_room),
             Class::Prompt => (1.0, signs.network_room),

@@ -20,6 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::seat::Flight;
+use crate::upstream::{Carrier, InLobby};
 
 /// The clients that may be knocking. It keeps every node's lobby from running empty.
 const KNOCKING: usize = 256;
@@ -60,6 +61,8 @@ pub(super) struct Waiting {
 
 pub(super) struct Knock {
     _permits: Permits,
+    /// Absent only until its runs have left.
+    lobby: Option<InLobby>,
     /// As its node last gave it.
     credit: u32,
     end: Pin<Box<Sleep>>,
@@ -144,6 +147,7 @@ impl Turn {
             let end = Box::pin(sleep(KNOCK));
             flights = self.end_wait(Self::Knocking(Box::new(Knock {
                 _permits,
+                lobby: None,
                 credit,
                 end,
             })));
@@ -154,6 +158,13 @@ impl Turn {
             *self = Self::Served(Instant::now());
         }
         flights
+    }
+
+    /// If it is knocking, that is now at the node of `carrier`.
+    pub(super) fn knock_at(&mut self, carrier: &Carrier) {
+        if let Self::Knocking(knock) = self {
+            knock.lobby = Some(carrier.enter_lobby());
+        }
     }
 
     /// The runs that waited, since a member is writing, and the edit may have to follow one of them.

@@ -104,6 +104,11 @@ impl Seat {
         self.kinds.contains_key(&kind)
     }
 
+    /// Whether nothing that it was sent still needs an answer.
+    pub(super) fn is_idle(&self) -> bool {
+        self.flights.is_empty() && self.pings.is_empty() && !self.guest.is_lost()
+    }
+
     pub(super) fn has_backlog(&self) -> bool {
         self.class_bytes[Kind::BULK] > 0
     }
