@@ -144,13 +144,11 @@ impl Submitter {
             && !self.admission.node.is_cut_off();
     }
 
-    /// Only a sender whose backlog waits for a turn is told, since it loses least by moving. What waits for
-    /// a crowd's pace would wait as long anywhere.
+    /// Only a sender whose backlog waits for a turn is told, since it loses least by moving.
     fn advise(&mut self) {
         if self.advice == Advice::None
             && self.sender.turn_edits.load(Ordering::Relaxed) == 0
             && self.sender.has_backlog()
-            && self.sender.mailbox.lock().aside_edits == 0
             && self.admission.surplus.take_one()
         {
             self.advice = Advice::Unsent;
