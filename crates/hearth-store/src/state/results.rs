@@ -14,7 +14,7 @@ use super::veil::Before;
 use super::{Shard, verdicts};
 use crate::codec::encode_into;
 
-/// Under earlier rules the sum covers every mark of a changed page, and all results go through SHA-256.
+/// Under earlier rules the sum covers every mark of a changed page, takes pages in their own encoding, and puts all results through SHA-256.
 const SHORT_SINCE_RULES: u16 = 7;
 
 impl Shard {
@@ -82,7 +82,8 @@ impl RowSum {
             tombstones,
             memos,
         } = before;
-        let whole = marks.keys().filter(|_| !self.is_short);
+        let is_short = self.is_short;
+        let whole = marks.keys().filter(|_| !is_short);
         let whole = HashSet::from_iter(whole.map(|at| PageKey::marks(*at)));
         let mut add = |write: &dyn Fn(&mut Vec<u8>)| {
             self.row.clear();
@@ -100,6 +101,7 @@ impl RowSum {
                         row.extend((posts.len() as u32).to_le_bytes());
                         added.for_each(|it| encode_into(row, it));
                     }
+                    Some(page) if is_short && write_plainly(row, page).is_ok() => {}
                     Some(page) => page.encode_into(row),
                     None => {}
                 }
@@ -134,6 +136,22 @@ impl RowSum {
             add(&|row| encode_into(row, &(key.0, group.memos.peek(key))));
         }
     }
+}
+
+/// Several times as quick as a page's own encoding, which sorts every map's keys.
+fn write_plainly(row: &mut Vec<u8>, page: &Page) -> postcard::Result<()> {
+    match page {
+        Page::Core(core) => postcard::to_io(core, row),
+        Page::Members(rows) => postcard::to_io(rows, row),
+        Page::Count(posts) => postcard::to_io(posts, row),
+        Page::Timeline(rows) => postcard::to_io(rows, row),
+        Page::Marks(rows) => postcard::to_io(rows, row),
+        Page::Reactors(rows) => postcard::to_io(rows, row),
+        Page::Names(rows) => postcard::to_io(rows, row),
+        Page::Audit(rows) => postcard::to_io(rows, row),
+        Page::AuditIndex(rows) => postcard::to_io(rows, row),
+    }
+    .map(drop)
 }
 
 #[cfg(test)]
