@@ -172,7 +172,8 @@ impl HiddenGivers {
 }
 
 impl Wrapper {
-    pub(super) fn new(entry: &Entry, post: &Posted) -> Self {
+    /// The wrapper that a post's entry makes.
+    pub fn new(entry: &Entry, post: &Posted) -> Self {
         Self {
             seq: entry.seq,
             time_ms: entry.time_ms,

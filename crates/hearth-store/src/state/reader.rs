@@ -20,12 +20,10 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use hearth_core::page::{Mark, Wrapper};
 use hearth_core::proof::LogTree;
-use hearth_core::rules::{Barred, Decided, Made, Memo};
+use hearth_core::rules::{Barred, Decided, Memo};
 use hearth_core::{
-    Blob, ChannelNo, Did, EditId, Entry, GroupId, MemberNo, Page, PageKey, PostAt, PublicKey, Seq,
-    Standing,
+    Blob, ChannelNo, Did, EditId, Entry, GroupId, MemberNo, Page, PageKey, PublicKey, Seq, Standing,
 };
 
 use super::proven::asked_for;
@@ -55,17 +53,6 @@ pub struct HeadPages {
     pub log: LogTree,
     /// The pages.
     pub pages: Vec<(PageKey, Arc<Page>)>,
-}
-
-/// A post as it is now.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Post {
-    /// Where it is.
-    pub at: PostAt,
-    /// How it was admitted.
-    pub wrapper: Wrapper,
-    /// What has happened to it since.
-    pub mark: Option<Mark>,
 }
 
 impl Shard {
@@ -148,40 +135,6 @@ impl GroupReader {
         self.rows(ids, held, |stored, id| {
             stored.map_or(Ok(None), |stored| stored.decided(id))
         })
-    }
-
-    /// Posts by id, and a number that they are as of. A post newer than the call may be missing.
-    #[expect(
-        clippy::indexing_slicing,
-        reason = "the places come from the same list"
-    )]
-    pub fn posts(&self, ids: &[EditId]) -> Result<(Seq, Vec<Option<Post>>), Error> {
-        let place = |decided| match decided {
-            Some(Decided::Saved {
-                made: Made::Post(at, _),
-                ..
-            }) => Some(at),
-            _ => None,
-        };
-        let places: Vec<_> = self.decided(ids)?.1.into_iter().map(place).collect();
-        let keys = places
-            .iter()
-            .flatten()
-            .flat_map(|&at| [PageKey::timeline(at), PageKey::marks(at)]);
-        let mut keys: Vec<_> = keys.collect();
-        keys.sort_unstable_by_key(|key| key.path());
-        keys.dedup();
-        let (seq, pages) = self.pages(&keys)?;
-        let page = |key: PageKey| &pages[keys.partition_point(|other| other.path() < key.path())];
-        let post = |at| {
-            let wrapper = page(PageKey::timeline(at)).wrapper(at)?.clone();
-            let mark = page(PageKey::marks(at)).mark(at).cloned();
-            Some(Post { at, wrapper, mark })
-        };
-        Ok((
-            seq,
-            places.into_iter().map(|at| at.and_then(post)).collect(),
-        ))
     }
 
     /// Someone's number, if they ever joined or were banned.
@@ -386,7 +339,7 @@ impl GroupReader {
 
     /// Calls `copy` under the lock if the group is in memory, and then `finish` if the group
     /// exists: with the head, and the copy or else the stored row.
-    fn read<H, T>(
+    pub(super) fn read<H, T>(
         &self,
         copy: impl FnOnce(Seen) -> H,
         finish: impl FnOnce(&Stored, Seq, Result<H, GroupRow>) -> Result<T, Error>,

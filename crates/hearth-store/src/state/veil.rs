@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use hearth_core::page::Mark;
+use hearth_core::page::{Mark, Wrapper};
 use hearth_core::proof::LogTree;
 use hearth_core::rules::{Barred, Decided, MemoKey};
 use hearth_core::{Blob, Did, EditId, GroupId, Hash, MemberNo, Page, PageKey, PostAt};
@@ -16,6 +16,7 @@ use hearth_core::{Blob, Did, EditId, GroupId, Hash, MemberNo, Page, PageKey, Pos
 use super::Shard;
 use super::digest::ROWS_SINCE_RULES;
 use super::group::Group;
+use super::lost_pages::is_blank;
 use super::shard::Live;
 
 /// Which of a shard's commands are hidden, by their indexes in its log.
@@ -120,6 +121,18 @@ impl<'a> Seen<'a> {
                 rows.splice(start..end, mark.as_deref().cloned());
             }
         }
+    }
+
+    /// The wrapper of a post that is known to be shown.
+    pub(super) fn wrapper(self, at: PostAt) -> Option<Wrapper> {
+        let page = self.group.pages.peek(&PageKey::timeline(at))?.page();
+        page.wrapper(at).filter(|_| !is_blank(page)).cloned()
+    }
+
+    pub(super) fn mark(self, at: PostAt) -> Option<Option<Mark>> {
+        let kept = self.kept(|it| Some(it.marks.get(&at)?.as_deref()));
+        let held = || Some(self.group.pages.peek(&PageKey::marks(at))?.page().mark(at));
+        kept.or_else(held).map(|it| it.cloned())
     }
 
     /// The core, which is not copied.

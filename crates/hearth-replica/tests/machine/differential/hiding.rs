@@ -26,7 +26,8 @@ fn readers_see_nothing_of_the_commands_that_are_not_shown() {
         let group: GroupId = Run::open_admitted(&steps[0].0).unwrap().group;
         let look = |node: &Node| {
             let reader = node.machine.group(SHARD, group).unwrap();
-            (reader.pages(&keys).unwrap(), reader.decided(&ids).unwrap())
+            let (pages, posts) = (reader.pages(&keys).unwrap(), reader.posts(&ids).unwrap());
+            (pages, posts, reader.decided(&ids).unwrap())
         };
         let (ahead, level) = (Node::new(Budget::default()), Node::new(Budget::default()));
         let commands = Vec::from_iter(steps.chunks(rng.random_range(1..40)).map(command));
