@@ -117,6 +117,8 @@ Each page records one decision: the problem, the options with their numbers, and
 
 - [personal-server](personal-server.md): The personal server
 - [home-erasure](home-erasure.md): Erasing on the owner's own server
+- [search-index](search-index.md): An index that finds parts of words and can be erased
+- [home-parts](home-parts.md): Making the personal server's parts depend one way
 - [view-parts](view-parts.md): Storing a view in parts, and one bound on memory
 - [shared-syncs](shared-syncs.md): One member's writes, and the other slow calls of a personal server
 - [sending-again](sending-again.md): Sending a rejected edit again

@@ -88,3 +88,8 @@ A sealed private group now refuses its ordinary members, and [devices need vouch
 | Three in `formats` | Stored roots are audited with the host's key or the owner's root key, since a device's reading would first seal the group and add entries. One compares a private group's lists without those entries. |
 | The server tests' `end_seal`, and the outside checker | They also waive devices. The checker demands that no device reads before that, and reads a sealed group's state with a relay's credentials. |
 | The stories `mover-stops-witnessing` and `removal-withholds-later-files` | Their newcomer joins by an invite that is made after the loss. They are in `known-issues/stories/kept`, and are otherwise the same. |
+
+## Search has an index
+
+- The browser test "a search says how far it looked, and goes on into older posts" pressed a button that is gone. Its successor finds the old post unasked, at desktop and phone size, and keeps its checks of retraction and paging.
+- The two unit tests of the old search's matching moved to `search/query.rs`, with the same cases.

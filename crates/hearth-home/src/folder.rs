@@ -56,6 +56,10 @@ impl Folder {
         self.0.join("web.sock")
     }
 
+    pub(crate) fn search(&self) -> PathBuf {
+        self.0.join("search")
+    }
+
     pub(crate) fn keys(&self) -> PathBuf {
         self.0.join("keys")
     }

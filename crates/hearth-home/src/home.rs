@@ -15,6 +15,7 @@ use crate::owning::Owning;
 use crate::peers::Peers;
 use crate::reach::Reach;
 use crate::returning::Returner;
+use crate::search::{Room, Search};
 use crate::store::{Database, removals};
 use crate::views::Views;
 use crate::writes::Writes;
@@ -29,6 +30,7 @@ pub(crate) struct Home {
     #[cfg(test)]
     pub(crate) intake: Arc<Intake>,
     pub(crate) views: Arc<Views>,
+    pub(crate) search: Arc<Search>,
     pub(crate) returner: Arc<Returner>,
     pub(crate) writes: Arc<Writes>,
     pub(crate) owning: Arc<Owning>,
@@ -42,6 +44,7 @@ impl Home {
         keys: KeyFiles,
         mut link: Link,
         reach: Reach,
+        index_room: Room,
     ) -> anyhow::Result<Self> {
         match db.write(removals::finish).await {
             Ok(devices) => drop(try_join_all(devices.into_iter().map(|it| keys.erase(it))).await?),
@@ -77,6 +80,7 @@ impl Home {
             driver: driver.clone(),
             intake: intake.clone(),
         });
+        let search = Search::open(&db, link.clone(), views.clone(), index_room).await?;
         let returner = Arc::new(Returner {
             db: db.clone(),
             keys: keys.clone(),
@@ -133,6 +137,7 @@ impl Home {
             #[cfg(test)]
             intake,
             views,
+            search,
             returner,
             writes,
             owning,
@@ -152,7 +157,13 @@ impl Home {
         };
         let (keys, network) = (KeyFiles(folder.into()), host.network().unwrap());
         let link = Link::new(host, network, Default::default());
-        Self::open(db, keys, link, Reach::default()).await.unwrap()
+        let room = Room {
+            folder: folder.join("search"),
+            size_bytes: 0,
+        };
+        Self::open(db, keys, link, Reach::default(), room)
+            .await
+            .unwrap()
     }
 }
 

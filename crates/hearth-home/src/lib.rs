@@ -47,6 +47,7 @@ mod peers;
 mod reach;
 mod returning;
 mod routes;
+mod search;
 mod serve;
 mod store;
 mod tasks;

@@ -120,6 +120,9 @@ pub(crate) fn router(app: Arc<App>, token: String) -> Router {
         .member(|app, me, it: FindGroups| async move { app.views.find_groups(&me, it).await })
         .member(|app, me, it: ListWithdrawals| async move { app.views.withdrawals(&me, it) })
         .view(|app, me, it: ListPins| async move { app.views.pins(&me, it).await })
+        .view(|app, me, it: GetPost| async move { app.views.one_post(&me, it).await })
+        .view(|app, me, it: GetThread| async move { app.views.thread(&me, it).await })
+        .view(|app, me, it: SearchPosts| async move { app.search.search_posts(&me, it).await })
         .view(|app, me, it: Read| async move { app.views.read(&me, it).await });
     (routes.0.route(&path::<Follow>(), post(follow)))
         .route(&path::<BackUp>(), post(back_up))

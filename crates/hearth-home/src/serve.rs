@@ -21,6 +21,7 @@ use crate::keys::KeyFiles;
 use crate::link::Link;
 use crate::peers::PeerArgs;
 use crate::reach::Reach;
+use crate::search::Room;
 use crate::store::settings::{self, Host};
 use crate::store::{Database, groups};
 use crate::web::{self, App, Origin, Site, Way};
@@ -56,6 +57,10 @@ pub struct HomeArgs {
     /// The Unix socket that the proxy forwards to [default: web.sock, in the server's folder]
     #[arg(long, value_name = "FILE", requires = "web_origin")]
     proxy_socket: Option<PathBuf>,
+    /// How much disk the search indexes of all groups may take. With 0, a search covers only the
+    /// posts that are held anyway
+    #[arg(long, default_value_t = 1024, value_name = "MIB")]
+    search_quota: u16,
     /// How many pages a view keeps that nobody has lately asked for. Tests make it small
     #[arg(long, hide = true, value_name = "N")]
     view_pages: Option<usize>,
@@ -132,7 +137,11 @@ impl HomeArgs {
             page_origin: site.page_origin().into(),
             fence: self.peers.fence(),
         };
-        let home = Home::open(db, KeyFiles(folder.keys()), link, reach).await?;
+        let index_room = Room {
+            folder: folder.search(),
+            size_bytes: u64::from(self.search_quota) << 20,
+        };
+        let home = Home::open(db, KeyFiles(folder.keys()), link, reach, index_room).await?;
         let app = Arc::new(App {
             home,
             site,

@@ -16,6 +16,7 @@ mod peers;
 mod reading;
 mod records;
 mod safety;
+mod searching;
 mod sign_ups;
 pub(crate) mod strict;
 mod web;
@@ -36,6 +37,7 @@ pub use self::peers::*;
 pub use self::reading::*;
 pub use self::records::*;
 pub use self::safety::*;
+pub use self::searching::*;
 pub use self::sign_ups::*;
 pub use self::web::*;
 pub use self::writing::*;
@@ -138,6 +140,9 @@ methods! {
     "list-pins" ListPins -> Pins,
     "locate-log" LocateLog -> LogLocation,
     "read" Read -> Timeline,
+    "get-post" GetPost -> OnePost,
+    "get-thread" GetThread -> Thread,
+    "search" SearchPosts -> FoundPosts,
     "follow" Follow -> Line,
     "list-withdrawals" ListWithdrawals -> Withdrawals,
 }

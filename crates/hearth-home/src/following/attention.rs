@@ -27,6 +27,7 @@ impl Link {
         let followed = &self.groups[&group];
         self.has_peers
             || followed.has_published_peers
+            || followed.unindexed.is_some()
             || followed.audience.is_some()
             || self.cargo.has_any_of(group)
             || self.returns.has_any_of(group)

@@ -7,6 +7,7 @@ use hearth_core::{Did, MemberNo, Place, Seq};
 use tokio::sync::broadcast;
 
 use super::news::{Audience, News};
+use super::unindexed::Unindexed;
 use super::upkeep::Upkeep;
 use crate::api::Withdrawals;
 
@@ -30,6 +31,8 @@ pub(crate) struct Followed {
     /// Who owned the group when that was last known.
     pub(crate) owner: Option<(OwnerNo, Did)>,
     pub(crate) audience: Option<Audience>,
+    /// It is there while the group has a search index.
+    pub(crate) unindexed: Option<Unindexed>,
 }
 
 impl Deref for Followed {
@@ -60,6 +63,7 @@ impl Followed {
     }
 
     pub(crate) fn tell(&mut self, news: News) {
+        self.unindexed.iter_mut().for_each(|it| it.hear(&news));
         self.audience.take_if(|audience| !audience.tell(news));
     }
 

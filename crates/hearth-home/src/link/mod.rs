@@ -11,6 +11,7 @@ mod guarding;
 mod news;
 mod notes;
 mod returns;
+mod unindexed;
 mod upkeep;
 pub(crate) mod waits;
 
@@ -21,7 +22,8 @@ pub(crate) use hearth_client::home::Seat;
 use hearth_client::peer::{Cargo, Quota};
 use hearth_client::{Client, Config, Connection, Network};
 use hearth_core::wire::Reply;
-use hearth_core::{Device, Did, EditId, GroupId, PublicKey, Retry, Seq, Standing};
+use hearth_core::wire::call::Log;
+use hearth_core::{Device, Did, EditId, Entry, GroupId, Place, PublicKey, Retry, Seq, Standing};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -32,6 +34,7 @@ use self::guarding::Guarding;
 pub(crate) use self::news::News;
 pub(crate) use self::notes::Note;
 pub(crate) use self::returns::Returns;
+pub(crate) use self::unindexed::Unindexed;
 pub(crate) use self::upkeep::Wanted;
 use self::waits::Waits;
 use crate::Error;
@@ -217,6 +220,22 @@ impl Link {
 
     pub(crate) fn client(&mut self) -> &mut Client {
         self.connection.client()
+    }
+
+    /// A reply's entries, if the host has signed that they are the ones after `from`.
+    pub(crate) fn believed_entries(
+        &mut self,
+        log: Log,
+        group: GroupId,
+        from: Place,
+    ) -> Option<Vec<Entry>> {
+        let frame = log.frame?;
+        let header = self.client().believe(&frame.header).ok()?;
+        if (header.group, header.epoch, header.first) != (group, from.epoch, from.seq + 1) {
+            return None;
+        }
+        let entries = frame.entries(&header, None).ok()?;
+        Some(entries.into_iter().map(|it| it.entry).collect())
     }
 
     pub(crate) fn servers(&self) -> Vec<String> {

@@ -32,7 +32,7 @@ pub(crate) enum News {
 }
 
 impl News {
-    fn size_bytes(&self) -> usize {
+    pub(super) fn size_bytes(&self) -> usize {
         let of = |it: &Applied| size_of::<Applied>() + it.body.as_ref().map_or(0, |it| it.len());
         match self {
             Self::Entries(entries, ..) => entries.iter().map(of).sum(),

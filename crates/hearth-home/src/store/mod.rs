@@ -19,6 +19,7 @@ pub(crate) mod forgotten;
 pub(crate) mod groups;
 pub(crate) mod guards;
 pub(crate) mod guesses;
+pub(crate) mod index;
 pub(crate) mod journal;
 pub(crate) mod members;
 pub(crate) mod notify_levels;

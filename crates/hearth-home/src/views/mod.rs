@@ -23,6 +23,7 @@ mod outlook;
 mod own_posts;
 mod posts;
 mod tallies;
+mod threads;
 pub(crate) mod timely;
 mod whole;
 

@@ -25,7 +25,7 @@ use crate::store::edits::{self, Stored};
 use crate::store::records;
 
 /// The text in one page of a timeline.
-const READ_BYTES: usize = VIEW_BODY_BYTES / 2;
+pub(super) const READ_BYTES: usize = VIEW_BODY_BYTES / 2;
 /// The text in one answer of pins, which is that of the longest list.
 const PINS_BYTES: usize = limits::PINS * limits::BODY_BYTES;
 
@@ -146,7 +146,7 @@ impl Views {
 
     /// The posts of the members here are filled in from their records; and if one turns out to be
     /// retracted, by an entry that the view skipped, its records are erased.
-    async fn filled(
+    pub(super) async fn filled(
         &self,
         group: GroupId,
         mut posts: Vec<PostView>,

@@ -14,6 +14,7 @@ mod posts;
 mod reading;
 mod recovery;
 mod roles;
+mod search;
 mod sign_ups;
 mod tokens;
 mod web;
@@ -88,6 +89,8 @@ pub(crate) enum Command {
     #[command(flatten)]
     Reading(reading::Command),
     #[command(flatten)]
+    Search(search::Command),
+    #[command(flatten)]
     Moderation(moderation::Command),
     /// Define roles, and give them to members
     #[command(subcommand)]
@@ -125,6 +128,7 @@ impl Command {
             Self::Channel(command) => command.run(session),
             Self::Posts(command) => command.run(session),
             Self::Reading(command) => command.run(session),
+            Self::Search(command) => command.run(session),
             Self::Moderation(command) => command.run(session),
             Self::Role(command) => command.run(session),
             Self::Outbox(command) => command.run(session),

@@ -77,6 +77,7 @@ mod running;
 mod saved_texts;
 mod scale;
 mod sealed;
+mod searching;
 mod status_page;
 mod stranded;
 mod thieves;

@@ -22,7 +22,7 @@ pub(super) use self::group::{Group, Office, Seated};
 pub(super) use self::mentions::{Found, Mentions};
 pub(super) use self::own::{LISTED, OwnEdit};
 pub(super) use self::posts::{Body, Shown};
-pub(super) use self::search::{FOUND, Matches, Query, Results, Sweep};
+pub(super) use self::search::{FOUND, Results};
 pub(super) use self::subject::Subject;
 pub(super) use self::thread::Replies;
 pub(super) use self::unread::{Reading, Unread};

@@ -7,11 +7,11 @@ use hearth_core::wire::PostStatus;
 use hearth_core::{Action, Content, Did, EditId, GroupId, PostUri, Seq};
 use rusqlite::Connection;
 
-use super::search::Sieve;
-use super::{FOUND, Group, Look, Query, Shown, Subject};
+use super::{FOUND, Group, Look, Shown, Subject};
 use crate::Error;
 use crate::api::{EditState, FileInfo, Status};
 use crate::clock::now_us;
+use crate::search::{Folding, Words};
 use crate::store::edits::{self, Stored};
 use crate::store::recovered::{self, Recovered};
 use crate::store::{records, searching, web};
@@ -230,14 +230,14 @@ impl Look<'_> {
     pub(in crate::web) async fn records(
         &self,
         group: Option<GroupId>,
-        query: &Query,
+        words: &Words,
         skip: u32,
     ) -> Result<(Vec<OwnEdit>, Option<u32>), Error> {
         let version = self.app.db.read(searching::version).await?;
-        let (did, mut sieve) = (self.me.did, Sieve::new(query));
-        let fit = move |body: &[u8]| sieve.matches(body);
+        let (did, sought, mut folding) = (self.me.did, words.clone(), Folding::default());
+        let fit = move |body: &[u8]| sought.are_in(&folding.of_body(body));
         let page = move |db: &_| searching::with_records(db, &did, group, fit, (skip, FOUND));
-        let asked = (group, query.clone(), skip, version);
+        let asked = (group, words.clone(), skip, version);
         let ids = self
             .tab
             .own_matches

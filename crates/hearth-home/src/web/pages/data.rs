@@ -9,8 +9,9 @@ use crate::api::{
     AddGuardedPeer, Change, DecideRetractions, Devices, Export, FindDevices, GroupSummary,
     PeerKind, PeerList, RemovePeer, Resend, RetractAll, RevokeDevice, SyncPeers,
 };
+use crate::search::Words;
 use crate::store::rooms;
-use crate::web::gather::{Look, OwnEdit, Query};
+use crate::web::gather::{Look, OwnEdit};
 use crate::web::html::{Call, PUNCTUATION, card, counted, field, search_box, time, unsent};
 use crate::web::place::{Page, Place};
 use crate::web::questions::RETRACT;
@@ -47,7 +48,7 @@ pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pan
 }
 
 pub(super) async fn records(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pane, Error> {
-    let (query, skip) = (Query::new(&look.place.q), look.place.start().unwrap_or(0));
+    let (query, skip) = (Words::new(&look.place.q), look.place.start().unwrap_or(0));
     let (found, next) = look.records(None, &query, skip).await?;
     let list = html! {
         div {
