@@ -10,7 +10,7 @@ The Rust and browser tests were read and not run.
 | `verdicts` in the aftermath check | A revoked device could say `unknown` even of an edit that is in the log, which `agreement` used to catch. The story's end also still waited for the excused edit, so the run would have failed as stuck. | It is excused only if the edit is not in the log, and the end uses the same rule. Three bent records test it. |
 | Three tests of `resend`'s search, two of which passed | The search is deleted. So an unsynced copy by 0.2.0 or earlier can now be saved twice even with the host in reach. The known issue was removed, but had grown. | It is stated in [the limits](../docs/limits.md). |
 | `uncached_and_rejected_bodies_never_reach_a_disk` | A rejected text now reaches the journal, and the test asks only that it leaves. | Nothing. It follows [the design](../docs/storage.md), and the half about uncached texts is kept. |
-| `formats::invites` | A restore ends every invite, so no test with real processes shows that an invite of 0.1.0 still admits after an upgrade. | Nothing. The stored data is a backup, and the rules' own tests cover those invites. |
+| `formats::invites` | A restore ends every invite, so no test with real processes shows that an invite of 0.1.0 still admits after an upgrade. | The test is back with the same assertions, on a node's folder that 0.1.0 wrote. |
 | `a_text_has_its_last_look_only_once_its_replica_has_been_in_step_for_a_while` | It went with its mechanism. The new rule for dropping a text that has no verdict, in `bodies/needless.rs`, has no unit test. | Nothing. The story `kept/staged-text-expires-before-its-edit` covers dropping one too soon. |
 | A revision whose text never comes has its post's file erased | That half of a test is gone, since a file now stays until a text is known not to pin it. | Nothing. It follows the fix. |
 | `a_revoked_device_learns_that_a_proof_has_overruled_the_rejection_of_its_copy` | It no longer sees the reason, which `unknown` hides. | Nothing. Only a rejection leads to that state. |

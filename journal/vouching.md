@@ -35,5 +35,5 @@ A relay learns each member's trusted devices with its list of members, and from 
 | A browser-only member waits for the operator. | The page that signs in by phrase could sign the same word. |
 | A server that reaches the host only through peers waits too. | Peers would have to carry a `vouch` from a device that they must tell nothing else, the epoch excepted. |
 | The stolen device reads a group that its member joins or founds after the loss. | Trust only the key that signed the join. A member with two devices and no stored root key would then need their phrase after a disaster of years ago. |
-| It writes, and fetches its member's own texts. | Refuse those too. That would hold back the texts and retractions of everyone who has no root key at hand. |
+| It writes, and fetches its member's own texts. A moderator's could thus invite a thief, once the seal has gone. | Refuse those too. That would hold back the texts and retractions of everyone who has no root key at hand. |
 | A server that has the root key vouches for a device that a third one has revoked. | Nothing. While the third is away, the past without that revocation leaves the same bytes, and waiting would shut out everyone who has a device switched off. |
