@@ -87,6 +87,7 @@ A sealed private group now refuses its ordinary members, and [devices need vouch
 | Two in `cut_off.rs` | The operator waives the device that reaches the host only through a peer. The first also checks that it got nothing before. |
 | Three in `formats` | Stored roots are audited with the host's key or the owner's root key, since a device's reading would first seal the group and add entries. One compares a private group's lists without those entries. |
 | The server tests' `end_seal`, and the outside checker | They also waive devices. The checker demands that no device reads before that, and reads a sealed group's state with a relay's credentials. |
+| The checker's `aftermath` | Seeds 1 and 4 failed `views`: a member had moved to a device with no root key, which is now told to ask for the phrase. At the end such a device is given it, once, and only if it asks and the device with the root key is revoked or away. The checks, seeds and limits are the same. |
 | The stories `mover-stops-witnessing` and `removal-withholds-later-files` | Their newcomer joins by an invite that is made after the loss. They are in `known-issues/stories/kept`, and are otherwise the same. |
 
 ## Search has an index
