@@ -34,6 +34,8 @@ struct Shared<W: ?Sized> {
     shortcut: Option<Shortcut>,
     /// That of the TCP socket beneath `socket`, if it is a client's.
     place: Option<Arc<Place>>,
+    /// Whether the last flush left something unsent, or failed.
+    is_full: bool,
     socket: W,
 }
 
@@ -57,6 +59,7 @@ impl<W: Sink<Message, Error = Error> + Send + Unpin + 'static> Socket<W> {
         Self(Arc::new(Mutex::new(Shared {
             shortcut,
             place,
+            is_full: false,
             socket,
         })))
     }
@@ -102,6 +105,7 @@ impl Courier {
             return true;
         }
         shared.end_shortcut();
+        shared.is_full = true;
         if let Some(place) = &shared.place {
             *place.unsent.lock() = self.records.concat().split_off(written_bytes).into();
         }
@@ -143,18 +147,27 @@ impl<W: ?Sized> Shared<W> {
     }
 }
 
+impl<W: Sink<Message, Error = Error> + Unpin + ?Sized> Shared<W> {
+    fn flush(&mut self, cx: &mut Context) -> Poll<Result<(), Error>> {
+        let flushed = self.socket.poll_flush_unpin(cx);
+        self.is_full = !matches!(flushed, Poll::Ready(Ok(())));
+        flushed
+    }
+}
+
 impl Shared<AnySocket> {
     /// Sends `parcel` through all the layers, and opens the shortcut if they are then empty.
     fn send(&mut self, parcel: &Parcel) -> bool {
         self.end_shortcut();
-        let mut is_sent = false;
         let key = Loan::after(|| {
             // This fails only on a socket that is closing, which its connection knows.
             let queued = (parcel.messages().iter())
                 .try_for_each(|it| self.socket.start_send_unpin(Message::binary(it.clone())));
-            let flushed = (self.socket).poll_flush_unpin(&mut Context::from_waker(Waker::noop()));
-            is_sent = matches!(flushed, Poll::Ready(Ok(())));
-            is_sent && queued.is_ok()
+            // The connection may be waiting for room, and a flush from here would take its waker's place.
+            if !self.is_full {
+                _ = self.flush(&mut Context::from_waker(Waker::noop()));
+            }
+            !self.is_full && queued.is_ok()
         });
         let descriptor = self.place.as_ref().and_then(|it| it.descriptor.get());
         self.shortcut = key.zip(descriptor).map(|(key, &descriptor)| Shortcut {
@@ -162,7 +175,7 @@ impl Shared<AnySocket> {
             descriptor,
             written_bytes: 0,
         });
-        is_sent
+        !self.is_full
     }
 }
 
@@ -186,7 +199,7 @@ impl<W: Sink<Message, Error = Error> + Unpin> Sink<Message> for Socket<W> {
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<(), Error>> {
-        self.hold().socket.poll_flush_unpin(cx)
+        self.hold().flush(cx)
     }
 
     fn poll_close(self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<(), Error>> {

@@ -137,3 +137,19 @@ async fn what_a_full_socket_leaves_of_a_shortcut_goes_before_all_that_follows() 
         .0
         .unwrap();
 }
+
+#[tokio::test]
+async fn a_connection_that_waits_for_room_is_still_woken_after_a_walker_has_come_by() {
+    let Pair {
+        mut server,
+        mut client,
+    } = Pair::with(CipherSuite::TLS13_AES_128_GCM_SHA256).await;
+    let (outlet, sent) = (server.outlet(), [message(0, 32 << 20), message(1, 10)]);
+    let own = Message::binary(sent[0].clone());
+    let connection = tokio::spawn(async move { server.send(own).await.unwrap() });
+    tokio::task::yield_now().await;
+    assert!(!Courier::default().send(&outlet, &Parcel::new(sent[1..].to_vec())));
+    let all = Pair::expect(&mut client, &sent);
+    (tokio::time::timeout(std::time::Duration::from_secs(60), all).await).unwrap();
+    connection.await.unwrap();
+}
