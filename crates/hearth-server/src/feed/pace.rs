@@ -61,11 +61,11 @@ const LATE_SHARE: (f32, f32) = (0.01, 0.15);
 /// A server's readers have their full say if the largest crowd is at most this many times as many.
 const FULL_SAY: u64 = 4;
 
-/// The least time between frames for this many readers on one process. It is most of their round.
+/// The least time between frames for this many readers on one process. It is about half of their round.
 pub(super) fn frame_for(readers: usize) -> Duration {
     match readers {
         ..=FEW_READERS => Duration::ZERO,
-        _ => Duration::from_micros((62.0 * (readers as f64).powf(2.0 / 3.0)) as u64)
+        _ => Duration::from_micros((40.0 * (readers as f64).powf(2.0 / 3.0)) as u64)
             .clamp(SHORTEST_FRAME, LONGEST_FRAME),
     }
 }
@@ -268,7 +268,7 @@ mod tests {
     #[test]
     fn a_few_readers_wait_for_nothing_and_a_crowd_for_a_few_milliseconds() {
         let frames_ms = [8, 9, 2500, 15_000].map(|readers| frame_for(readers).as_millis());
-        assert_eq!(frames_ms, [0, 2, 11, 37]);
+        assert_eq!(frames_ms, [0, 2, 7, 24]);
         assert_eq!(frame_for(weight_of(1_000_000, LEAST_ROOM)), 200 * MS);
         assert_eq!(
             [1, 1_000_000].map(body_wait_for),
@@ -287,7 +287,7 @@ mod tests {
     #[test]
     fn a_crowd_that_stays_late_gets_longer_frames() {
         let frame_ms = |room| frame_for(weight_of(2500, room)).as_millis();
-        assert_eq!([100, 35, 23, LEAST_ROOM].map(frame_ms), [11, 11, 17, 22]);
+        assert_eq!([100, 35, 23, LEAST_ROOM].map(frame_ms), [7, 7, 11, 14]);
     }
 
     /// The room after a second in which `count` probes in a hundred are this late, and count this much alone.
