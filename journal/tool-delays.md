@@ -17,3 +17,38 @@ Nothing is handed on before its delay has passed. Bytes that came between the sa
 |---|---|
 | The `nix` crate, for a safe `recvmsg` | It turns on a feature of `libc`, so every library would be built again. Three short unsafe calls stand in its place. |
 | The whole round trip on the way down, and none on the way up | It is the same as setting the servers' clocks ahead, and would save a timer for each edit. But a reader can have a round trip of its own, and the figures would be harder to believe. |
+
+Workers of readers also send their notices ten times a second, and not 250. Neither change was timed by itself. With both, and eight workers of timed readers in place of sixteen, those readers took 4.3 cores in calm, where they had taken 5.1.
+
+## Who gets a core
+
+One run of the worst day, with a short history, on 32 quiet cores of an EPYC (Zen 5). Every 3 s the workers changed their places, the crowd how often it reads, and the nodes the length of frames, each in a cycle of its own
+([the patch](experiments/shortcut/factors.patch)). The figures are means of about ten seconds each, from 42 s on. The servers were the same throughout, so **none of this is the product's gain.**
+
+| Timed readers; personal servers; the crowd | Visible p99 above saved p99, ms | Gbit/s to readers |
+|---|---|---|
+| All alike, as before | 99 | 39 |
+| Anywhere; nice 5; nice 5 | 41 | 38 |
+| Anywhere; anywhere; the idle class | 25 | 32 |
+| **A core each; the other five cores; anywhere at nice 8** | 25 | 33 |
+| A core each; nice 3; the idle class | 23 | 30 |
+
+The last row starved the crowd as the storm began, and its gap was then 91 ms. The chosen row's two samples of that phase missed the peak. In the next run, which had it throughout, timed readers were 7 ms behind at p99.
+Reading the crowd's sockets every 80 ms, and not 40, saved 0.1 cores and a tenth of the drain's pace was lost, so 40 stays.
+
+## The crowd's probes
+
+The crowd now waited for cores, and its probes told the relays that they were late. Backlog stayed at 35% of its pace, even under [a rule that ignores jitter](shortcut.md#the-pace). There were two causes.
+
+- A probe passed three waits for a core: the read before it, its making, and its writing. A tenth of the crowd's rounds ended over 38 ms late.
+- A client's time was set before it was given what had arrived. So a probe that was due left after the first frame, and not the last. With missing bodies, a third of all probes said 30 to 50 ms too much.
+
+A busy reader's clock now stands short of its deadline until its socket was read one delay ago, within 8 ms. If not, it reads again, for up to 300 ms. A thread of its own writes the probe on time.
+So a probe may be put off, but it has its whole round trip, and says only what its client has checked. A relay that is late, or a socket that holds over 512 KiB, still shows.
+We turned down filling in a probe's number just as it is written, which is simpler, since the reader would then know of frames before their delay had passed.
+
+## Connected servers
+
+In `half-on-two-cores` the tool spends 55 to 65% of its time on frames for connected servers that are not timed. **They do not skim them yet.** A view regularly compares some of its pages with the host's, so one that kept no pages of posts would ask for others, and check less.
+Remembering each frame's rebuilt entries for a worker's other servers would drop nothing. By the profile it saves about an eighth, and it was not built.
+The tool did not cause that workload's waits of seconds: its orders were 22 ms late at p99, while all four relays were full.
