@@ -56,10 +56,11 @@ impl Staffing {
             && cores >= LEAST_CORES_FOR_SEATS
             && crowd >= LEAST_CROWD_PER_WORKER
             && workload.population.homes == Homes::OnDemand;
-        let for_readers = match has_seats {
-            true => cores * 5 / 8,
-            // One that needs less than its fair share of a core is not kept waiting, and timed readers must not be.
-            false => cores + cores / 4,
+        // One that needs less than its fair share of a core is not kept waiting, and timed readers must not be.
+        // With seats it is the crowd's workers that must be small, to fit in what timed readers leave.
+        let (for_readers, for_crowd) = match has_seats {
+            true => (cores * 5 / 8, cores + cores / 4),
+            false => (cores + cores / 4, cores * 2 / 3),
         };
         let readers = workers(readers, LEAST_READERS_PER_WORKER, for_readers);
         Self {
@@ -72,7 +73,7 @@ impl Staffing {
                 },
             ),
             readers,
-            crowd: workers(crowd, LEAST_CROWD_PER_WORKER, cores * 2 / 3),
+            crowd: workers(crowd, LEAST_CROWD_PER_WORKER, for_crowd),
             visitors: workers(
                 visitors_at_once(workload),
                 LEAST_READERS_PER_WORKER,

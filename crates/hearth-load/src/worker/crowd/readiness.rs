@@ -1,4 +1,4 @@
-//! When a busy reader's client may act on a deadline.
+//! When a reader's client may act on a deadline.
 //!
 //! A probe says how far its reader is, and servers hold backlog back for readers who are behind. A reader on a machine
 //! of its own has all that has reached it. So the client's clock stands just short of its deadline until its sockets

@@ -108,14 +108,9 @@ impl Skimmer {
         }
     }
 
-    fn is_busy(&self) -> bool {
-        let lines = &self.crowd.borrow().lines;
-        (self.lines.iter()).any(|&(_, place)| lines[place].turns.is_busy())
-    }
-
-    /// Sets the client's time, which stands still short of a deadline while a line is busy.
+    /// Sets the client's time, which stands still short of a deadline while it has a line.
     fn set_time(&mut self) {
-        let deadline_ms = self.client.deadline_ms().filter(|_| self.is_busy());
+        let deadline_ms = self.client.deadline_ms().filter(|_| !self.lines.is_empty());
         let latest_ms = deadline_ms.map_or(u64::MAX, |it| it.saturating_sub(1));
         self.client.set_time(now_ms().min(latest_ms));
     }
@@ -126,7 +121,7 @@ impl Skimmer {
         let (deadline_ms, now_ms) = (self.client.deadline_ms()?, now_ms());
         let span = |from_ms: u64, to_ms: u64| Duration::from_millis(to_ms.saturating_sub(from_ms));
         let deadline = now + span(now_ms, deadline_ms) - span(deadline_ms, now_ms).min(LONG_AGO);
-        if !self.is_busy() {
+        if self.lines.is_empty() {
             return Some(deadline.max(now + Duration::from_millis(1)));
         }
         let one_way = self.dialer.round_trip / 2;

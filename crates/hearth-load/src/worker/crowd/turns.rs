@@ -41,7 +41,9 @@ impl Turns {
 
     pub(super) fn got_bytes(&mut self, now: Instant) {
         let (last, reads) = self.streak;
-        let reads = if now < last + PAUSE { reads } else { 0 };
+        // A busy line's pause was its worker's own, and to read it more often would put that further behind.
+        let goes_on = now < last + PAUSE || self.rate == Rate::Busy;
+        let reads = if goes_on { reads } else { 0 };
         self.streak = (now, reads.saturating_add(1));
     }
 
@@ -60,11 +62,7 @@ impl Turns {
 
     /// Whether it is busy, and is to be read in this round.
     pub(super) fn is_due(&self, round: usize, now: Instant) -> bool {
-        self.is_busy() && (round.is_multiple_of(ROUNDS_APART) || now < self.awaited)
-    }
-
-    pub(super) fn is_busy(&self) -> bool {
-        self.rate == Rate::Busy
+        self.rate == Rate::Busy && (round.is_multiple_of(ROUNDS_APART) || now < self.awaited)
     }
 }
 
@@ -85,6 +83,8 @@ mod tests {
         assert_eq!(due(&turns), [0, 4, 8]);
         turns.will_send(now);
         assert_eq!(due(&turns), [0, 1, 2, 3, 4, 5, 8]);
-        assert_eq!(turns.was_read(now + PAUSE), Some(Rate::Quiet));
+        turns.got_bytes(now + 2 * PAUSE);
+        assert_eq!(turns.was_read(now + 2 * PAUSE), None);
+        assert_eq!(turns.was_read(now + 3 * PAUSE), Some(Rate::Quiet));
     }
 }
