@@ -8,7 +8,7 @@
 //! until it is far too late, so readers say in their probes how far they are. Backlog gives way to the two
 //! things that it can cause. A server or network that is full makes most readers a little late. A reader's own
 //! line or processor that is full makes that one later and later. A few who are a little late have only met
-//! jitter, which less backlog would not cure. See `journal/shortcut.md`.
+//! jitter, which less backlog would not cure, and so have all if it soon passes. See `journal/shortcut.md`.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -51,6 +51,9 @@ const FARTHEST: Duration = Duration::from_millis(400);
 const SAY_PERIOD: Duration = Duration::from_secs(1);
 /// The fewest probes that a review rests on.
 const PROBES: usize = 16;
+/// Lateness counts only as far as it has stood for so many reviews. A crowd that probes all at once, for a body that
+/// it lacks, seems late for one or two.
+const STANDING: usize = 3;
 /// Backlog keeps this much room, in percent.
 const LEAST_ROOM: u8 = 10;
 /// The room that a crowd regains in each second, in percent.
@@ -185,6 +188,8 @@ pub(super) fn fan_out(servers: usize) -> usize {
 pub(super) struct Room {
     /// The probes since the last review.
     probes: Vec<Lateness>,
+    /// The share that each of the last reviews would have taken away by itself.
+    losses: [f32; STANDING],
     /// The last review's result, in percent, and its time.
     reviewed: Option<(f32, Instant)>,
 }
@@ -201,7 +206,9 @@ impl Room {
             let to_most = LATE_SHARE.1 * median.by.div_duration_f32(MOST_LATE);
             let very_late: f32 = self.probes.drain(..).map(|it| it.alone).sum();
             let to_some = very_late / count as f32 - LATE_SHARE.0;
-            let lost = to_most.max(to_some).min(LATE_SHARE.1);
+            let [_, second, third] = self.losses;
+            self.losses = [second, third, to_most.max(to_some)];
+            let lost = self.losses.into_iter().fold(LATE_SHARE.1, f32::min);
             let regained = REGAINED * since.as_secs_f32() * (1.0 - lost / LATE_SHARE.1);
             let percent = recent(self.reviewed, now).unwrap_or(100.0) * (1.0 - lost) + regained;
             let percent = percent.clamp(LEAST_ROOM.into(), 100.0);
@@ -325,6 +332,18 @@ mod tests {
         assert_eq!(after(40, 70), 100);
         assert!((40..70).contains(&after(60, 5)));
         assert_eq!(after(60, 20), LEAST_ROOM);
+    }
+
+    #[test]
+    fn lateness_that_passes_in_a_moment_costs_no_room() {
+        let (mut room, mut now) = (Room::default(), Instant::now());
+        for by_ms in [0, 200, 200].repeat(20) {
+            let (by, alone) = (by_ms * MS, by_ms as f32 / 200.0);
+            (0..100).for_each(|_| room.note(Lateness { by, alone }, now));
+            now += REVIEW_PERIOD;
+            room.note(Lateness { by, alone }, now);
+            assert_eq!(room.percent(now), 100);
+        }
     }
 
     #[test]
